@@ -1,0 +1,1 @@
+//! A simulated Bitcoin chain behind bitcoind's JSON-RPC.
