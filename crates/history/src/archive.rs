@@ -1,0 +1,160 @@
+//! Segments on this host's disk. Every read is verified, and a bad file is fetched again.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+
+use crate::entry;
+use crate::segment::{Segment, Tip};
+use crate::state::History;
+
+/// Where to get a segment that this host lacks.
+pub trait OtherHosts: Send + Sync {
+    /// Each reachable host's file for segment `number`, unverified, fetched as it is asked for.
+    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = Vec<u8>> + '_>;
+}
+
+/// Why history could not be read or kept. Trying again later may work.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// No good copy is in reach.
+    #[error(
+        "history segment {0} is missing or damaged here and on every host in reach; \
+         bring back a host that has it"
+    )]
+    Unavailable(u64),
+    /// This host's disk failed.
+    #[error("cannot write history to {path}: {source}; check that disk's space and permissions")]
+    Disk {
+        /// The archive's folder.
+        path: PathBuf,
+        /// What the system said.
+        source: io::Error,
+    },
+}
+
+/// What a query needs to know of a segment to pass over it.
+#[derive(Clone)]
+pub(crate) struct Summary {
+    pub(crate) tip: Tip,
+    pub(crate) forwards: u64,
+    pub(crate) unix_ms: RangeInclusive<u64>,
+}
+
+impl Summary {
+    fn of(segment: &Segment) -> Self {
+        let (forwards, first, last) = entry::forwards(segment.entries()).fold(
+            (0, u64::MAX, 0),
+            |(count, first, last), forward| {
+                (count + 1, forward.unix_ms.min(first), forward.unix_ms.max(last))
+            },
+        );
+        Self { tip: segment.tip(), forwards, unix_ms: first..=last }
+    }
+}
+
+/// This host's copy of the sealed segments. Its methods block on the disk and on other hosts.
+pub struct Archive {
+    folder: PathBuf,
+    others: Box<dyn OtherHosts>,
+    /// Segments from the first on, each seen whole and synced on this disk since the process began.
+    catalog: Mutex<Vec<Summary>>,
+    held: Mutex<Tip>,
+}
+
+impl Archive {
+    /// An archive in `folder`, which may be missing, old or damaged: nothing in it is trusted.
+    pub fn new(folder: PathBuf, others: Box<dyn OtherHosts>) -> Self {
+        Self { folder, others, catalog: Mutex::default(), held: Mutex::default() }
+    }
+
+    /// The chain that this host has verified and synced.
+    pub fn held(&self) -> Tip {
+        *self.held.lock()
+    }
+
+    /// The file of segment `number` as it is, for another host to verify.
+    pub fn file(&self, number: u64) -> io::Result<Vec<u8>> {
+        fs::read(self.path(number))
+    }
+
+    /// Makes this disk hold every segment of `history`.
+    pub fn catch_up(&self, history: &History) -> Result<(), Error> {
+        self.with_catalog(history, |_| ())
+    }
+
+    /// Reads every segment again and repairs those that have been damaged since.
+    pub fn scrub(&self, history: &History) -> Result<(), Error> {
+        let catalog = self.with_catalog(history, <[Summary]>::to_vec)?;
+        catalog.iter().try_for_each(|summary| self.read(summary.tip, history).map(drop))
+    }
+
+    /// Shows `look` the summaries of all of `history`'s segments. A hash is known only from the
+    /// segment after it, so new ones are verified from the tip back to one that is already known.
+    pub(crate) fn with_catalog<T>(
+        &self,
+        history: &History,
+        look: impl FnOnce(&[Summary]) -> T,
+    ) -> Result<T, Error> {
+        let mut catalog = self.catalog.lock();
+        let mut newer = Vec::new();
+        let mut tip = history.tip;
+        while tip.number > 0 && catalog.get(tip.number as usize - 1).is_none_or(|s| s.tip != tip) {
+            let segment = self.read(tip, history)?;
+            // A process that died before its sync may have left this file in the page cache.
+            self.sync(tip.number).map_err(|source| self.disk_error(source))?;
+            newer.push(Summary::of(&segment));
+            tip = segment.previous();
+        }
+        if !newer.is_empty() {
+            catalog.truncate(tip.number as usize);
+            catalog.extend(newer.into_iter().rev());
+            *self.held.lock() = history.tip;
+        }
+        Ok(look(&catalog[..history.tip.number as usize]))
+    }
+
+    pub(crate) fn read(&self, tip: Tip, history: &History) -> Result<Segment, Error> {
+        let verify = |bytes| Segment::verify(tip, bytes);
+        if let Some(segment) = self.file(tip.number).ok().and_then(verify) {
+            return Ok(segment);
+        }
+        let segment = match history.unsaved.iter().find(|segment| segment.tip() == tip) {
+            Some(segment) => segment.clone(),
+            None => {
+                tracing::warn!(
+                    segment = tip.number,
+                    "history segment missing or damaged; fetching"
+                );
+                let copy = self.others.copies(tip.number).find_map(verify);
+                copy.ok_or(Error::Unavailable(tip.number))?
+            }
+        };
+        self.write(&segment).map_err(|source| self.disk_error(source))?;
+        Ok(segment)
+    }
+
+    fn write(&self, segment: &Segment) -> io::Result<()> {
+        fs::create_dir_all(&self.folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
+        file.write_all(segment.bytes())?;
+        file.persist(self.path(segment.tip().number))?;
+        self.sync(segment.tip().number)
+    }
+
+    fn sync(&self, number: u64) -> io::Result<()> {
+        File::open(self.path(number))?.sync_all()?;
+        self.folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+    }
+
+    fn path(&self, number: u64) -> PathBuf {
+        self.folder.join(format!("{number:010}.segment"))
+    }
+
+    fn disk_error(&self, source: io::Error) -> Error {
+        Error::Disk { path: self.folder.clone(), source }
+    }
+}

@@ -1,0 +1,54 @@
+//! The things that history remembers.
+
+use serde::{Deserialize, Serialize};
+
+/// One settled forward: a line of the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forward {
+    /// When the preimage reached the incoming channel, by the active host's wall clock.
+    pub unix_ms: u64,
+    /// Short channel id of the incoming channel.
+    #[serde(with = "postcard::fixint::be")]
+    pub incoming_scid: u64,
+    /// Short channel id of the outgoing channel.
+    #[serde(with = "postcard::fixint::be")]
+    pub outgoing_scid: u64,
+    /// What left on the outgoing channel.
+    pub amount_msat: u64,
+    /// What came in beyond that.
+    pub fee_msat: u64,
+}
+
+/// One thing to keep for ever.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// A settled forward.
+    Forward(Forward),
+    /// An HTLC that is now only in commitments that the peer has revoked.
+    RetiredHtlc {
+        /// The node's own number for the channel.
+        channel: u64,
+        /// The HTLC, as the channel encodes it.
+        #[serde(with = "serde_bytes")]
+        htlc: Vec<u8>,
+    },
+}
+
+/// The entries in `bytes`, which this crate encoded and a hash or the log has vouched for.
+pub(crate) fn decode(mut bytes: &[u8]) -> impl Iterator<Item = Entry> {
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| {
+            let (entry, rest) = postcard::take_from_bytes(bytes).expect("verified entries decode");
+            bytes = rest;
+            entry
+        })
+    })
+}
+
+/// The ledger lines among the entries in `bytes`.
+pub(crate) fn forwards(bytes: &[u8]) -> impl Iterator<Item = Forward> {
+    decode(bytes).filter_map(|entry| match entry {
+        Entry::Forward(forward) => Some(forward),
+        Entry::RetiredHtlc { .. } => None,
+    })
+}

@@ -1,0 +1,65 @@
+//! The two questions that history answers.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use crate::archive::{Archive, Error, Summary};
+use crate::entry::{self, Entry, Forward};
+use crate::state::History;
+
+impl Archive {
+    /// The forwards within `unix_ms`, in the order of the log, less the first `skip`: `limit` at
+    /// most. Segments outside the time range or the page are not read.
+    pub fn forwards(
+        &self,
+        history: &History,
+        unix_ms: Range<u64>,
+        mut skip: u64,
+        limit: usize,
+    ) -> Result<Vec<Forward>, Error> {
+        let mut page = Vec::new();
+        let take = |entries: &[u8], skip: &mut u64, page: &mut Vec<Forward>| {
+            for forward in entry::forwards(entries).filter(|f| unix_ms.contains(&f.unix_ms)) {
+                if *skip > 0 {
+                    *skip -= 1;
+                } else if page.len() < limit {
+                    page.push(forward);
+                }
+            }
+        };
+        for summary in self.with_catalog(history, <[Summary]>::to_vec)? {
+            let (first, last) = summary.unix_ms.into_inner();
+            if unix_ms.contains(&first) && unix_ms.contains(&last) && summary.forwards <= skip {
+                skip -= summary.forwards;
+            } else if first < unix_ms.end && last >= unix_ms.start && page.len() < limit {
+                take(self.read(summary.tip, history)?.entries(), &mut skip, &mut page);
+            }
+        }
+        take(&history.open, &mut skip, &mut page);
+        Ok(page)
+    }
+
+    /// Every retired HTLC of each of `channels`, oldest first. One pass over all history serves
+    /// any number of channels.
+    pub fn retired_htlcs(
+        &self,
+        history: &History,
+        channels: impl IntoIterator<Item = u64>,
+    ) -> Result<HashMap<u64, Vec<Vec<u8>>>, Error> {
+        let mut found: HashMap<_, _> = channels.into_iter().map(|key| (key, Vec::new())).collect();
+        let mut take = |entries: &[u8]| {
+            for entry in entry::decode(entries) {
+                if let Entry::RetiredHtlc { channel, htlc } = entry
+                    && let Some(htlcs) = found.get_mut(&channel)
+                {
+                    htlcs.push(htlc);
+                }
+            }
+        };
+        for summary in self.with_catalog(history, <[Summary]>::to_vec)? {
+            take(self.read(summary.tip, history)?.entries());
+        }
+        take(&history.open);
+        Ok(found)
+    }
+}

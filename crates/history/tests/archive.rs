@@ -1,0 +1,129 @@
+//! Three archives, with disks that are wiped, damaged and out of reach.
+
+use std::fs;
+use std::path::PathBuf;
+
+use picket_history::{Archive, Change, Entry, Error, Forward, History, OtherHosts, Saving};
+use tempfile::TempDir;
+
+struct Folders(Vec<PathBuf>);
+
+impl OtherHosts for Folders {
+    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = Vec<u8>> + '_> {
+        Box::new(self.0.iter().filter_map(move |f| fs::read(f.join(name(number))).ok()))
+    }
+}
+
+fn name(number: u64) -> String {
+    format!("{number:010}.segment")
+}
+
+fn folder(root: &TempDir, host: usize) -> PathBuf {
+    root.path().join(host.to_string())
+}
+
+fn archive(root: &TempDir, host: usize) -> Archive {
+    let others = (0..3).filter(|other| *other != host).map(|other| folder(root, other)).collect();
+    Archive::new(folder(root, host), Box::new(Folders(others)))
+}
+
+fn forward(n: u64) -> Forward {
+    Forward { unix_ms: n, incoming_scid: 1, outgoing_scid: 2, amount_msat: n * 7, fee_msat: 1000 }
+}
+
+fn history(forwards: u64) -> History {
+    let mut history = Some(History::default());
+    for n in 0..forwards {
+        let htlc = n.to_be_bytes().repeat(4);
+        History::apply(&mut history, Change::Add(Entry::Forward(forward(n))));
+        History::apply(&mut history, Change::Add(Entry::RetiredHtlc { channel: n % 100, htlc }));
+    }
+    history.unwrap()
+}
+
+/// 60,000 forwards whose sealed segments are on three disks and no longer in the log.
+fn saved(root: &TempDir) -> History {
+    let history = history(60_000);
+    let held = [0, 1, 2].map(|host| {
+        let archive = archive(root, host);
+        archive.catch_up(&history).unwrap();
+        Some(archive.held())
+    });
+    assert_eq!(history.saving(&held), Some(Saving::Everywhere(3)));
+    let mut history = Some(history);
+    History::apply(&mut history, Change::Saved(3));
+    history.unwrap()
+}
+
+#[test]
+fn a_wiped_host_finds_the_oldest_htlc() {
+    let root = TempDir::new().unwrap();
+    let history = saved(&root);
+    assert_eq!(history.unsaved_segments(), 0);
+    fs::remove_dir_all(folder(&root, 0)).unwrap();
+    let found = archive(&root, 0).retired_htlcs(&history, [7]).unwrap();
+    let expected: Vec<_> = (7..60_000u64).step_by(100).map(|n| n.to_be_bytes().repeat(4)).collect();
+    assert_eq!(found[&7], expected);
+}
+
+#[test]
+fn a_damaged_segment_is_repaired_from_the_host_with_a_good_copy() {
+    let root = TempDir::new().unwrap();
+    let history = saved(&root);
+    let archive = archive(&root, 0);
+    archive.catch_up(&history).unwrap();
+    let good = archive.file(2).unwrap();
+    let mut bad = good.clone();
+    bad[5000] ^= 1;
+    for host in [0, 1] {
+        fs::write(folder(&root, host).join(name(2)), &bad).unwrap();
+    }
+    archive.scrub(&history).unwrap();
+    assert!(archive.file(2).unwrap() == good);
+}
+
+#[test]
+fn a_segment_lost_everywhere_is_an_error_and_not_a_shorter_answer() {
+    let root = TempDir::new().unwrap();
+    let history = saved(&root);
+    for host in 0..3 {
+        fs::write(folder(&root, host).join(name(1)), b"").unwrap();
+    }
+    let archive = archive(&root, 0);
+    assert!(matches!(archive.retired_htlcs(&history, [7]), Err(Error::Unavailable(1))));
+    assert_eq!(archive.held().number, 0);
+}
+
+#[test]
+fn pages_of_the_ledger_cross_segments() {
+    let root = TempDir::new().unwrap();
+    let history = saved(&root);
+    let archive = archive(&root, 1);
+    for (times, skip, limit) in
+        [(0..u64::MAX, 0, 10), (0..u64::MAX, 40_000, 50_000), (100..45_000, 17_000, 9_000)]
+    {
+        let all = (0..60_000).filter(|n| times.contains(n));
+        let expected: Vec<_> = all.skip(skip).take(limit).map(forward).collect();
+        assert!(archive.forwards(&history, times, skip as u64, limit).unwrap() == expected);
+    }
+}
+
+#[test]
+fn a_majority_is_enough_only_when_the_store_is_filling() {
+    for (forwards, filling) in [(60_000, false), (700_000, true)] {
+        let history = history(forwards);
+        let tip = history.tip();
+        let on_majority = filling.then_some(Saving::OnMajority(tip.number));
+        assert_eq!(history.saving(&[Some(tip), Some(tip), None]), on_majority);
+        assert_eq!(history.saving(&[Some(tip), None, None]), None);
+    }
+}
+
+#[test]
+fn changes_before_the_first_image_are_ignored() {
+    let mut replayed = None;
+    History::apply(&mut replayed, Change::Add(Entry::Forward(forward(1))));
+    assert_eq!(replayed, None);
+    History::apply(&mut replayed, Change::Image(history(3)));
+    assert_eq!(replayed, Some(history(3)));
+}
