@@ -1,0 +1,122 @@
+//! What each setting may be, and how settings must relate to each other.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, bail, ensure};
+
+use crate::{Config, FORMAT};
+
+pub(crate) fn settings(config: &Config) -> Result<()> {
+    ensure!(
+        config.format == FORMAT,
+        "`format` is {}, but this version of Picket reads format {FORMAT}",
+        config.format
+    );
+    ensure!(!config.data_dir.as_os_str().is_empty(), "`data_dir` is empty; name a folder");
+    addresses(config)?;
+    node(config)?;
+    chain(config)?;
+    timings(config)
+}
+
+fn within(key: &str, value: u64, allowed: RangeInclusive<u64>) -> Result<()> {
+    ensure!(
+        allowed.contains(&value),
+        "`{key}` is {value}, but must be from {} to {}",
+        allowed.start(),
+        allowed.end()
+    );
+    Ok(())
+}
+
+fn addresses(config: &Config) -> Result<()> {
+    let hosts = &config.cluster.hosts;
+    ensure!(hosts.len() == 3, "`cluster.hosts` has {} addresses, but needs three", hosts.len());
+    let mut seen = HashSet::new();
+    for ip in hosts {
+        ensure!(seen.insert(ip), "`cluster.hosts` lists {ip} twice; each host needs its own");
+        ensure!(
+            !ip.is_unspecified() && !ip.is_multicast(),
+            "`cluster.hosts` lists {ip}, which is not the address of one host"
+        );
+    }
+    if let Some(floating) = config.cluster.floating_address {
+        ensure!(
+            !hosts.contains(&floating.ip),
+            "`cluster.floating_address` is a host's own address; it needs an unused one"
+        );
+    }
+    let mut taken = HashMap::new();
+    for (key, port) in config.ports.by_key() {
+        within(&format!("ports.{key}"), port.into(), 1..=65_535)?;
+        if let Some(other) = taken.insert(port, key) {
+            bail!("`ports.{key}` and `ports.{other}` are both {port}; each needs its own");
+        }
+    }
+    Ok(())
+}
+
+fn node(config: &Config) -> Result<()> {
+    let Config { node, fees, .. } = config;
+    let length = node.alias.len();
+    ensure!(length <= 32, "`node.alias` is {length} bytes long, but Lightning allows 32");
+    within("node.workers", node.workers as u64, 0..=256)?;
+    within("node.reconnect_wait_s", node.reconnect_wait_s, 0..=3600)?;
+    within("fees.rate_ppm", fees.rate_ppm.into(), 0..=1_000_000)?;
+    // BOLT 2 derives 34 blocks as the least that leaves time to claim both sides on chain.
+    within("fees.expiry_delta", fees.expiry_delta.into(), 34..=2016)?;
+    ensure!(
+        fees.max_expiry > fees.expiry_delta,
+        "`fees.max_expiry` ({}) must exceed `fees.expiry_delta` ({}), or nothing can be forwarded",
+        fees.max_expiry,
+        fees.expiry_delta
+    );
+    Ok(())
+}
+
+fn chain(config: &Config) -> Result<()> {
+    ensure!(!config.chain.is_empty(), "`chain` is empty; add a [[chain]] with a bitcoind's URL");
+    for (index, endpoint) in config.chain.iter().enumerate() {
+        let url = &endpoint.url;
+        ensure!(url.scheme() == "http", "`chain[{index}].url` must start with http://");
+        ensure!(
+            url.username().is_empty() && url.password().is_none(),
+            "`chain[{index}].url` holds credentials; put `user:password` in a file of mode 0600 \
+             and name it in `credentials_file`"
+        );
+    }
+    Ok(())
+}
+
+fn timings(config: &Config) -> Result<()> {
+    let Config { store, lease, .. } = config;
+    within("store.quota_mb", store.quota_mb, 16..=8192)?;
+    within("store.heartbeat_ms", store.heartbeat_ms, 5..=1000)?;
+    within("store.election_ms", store.election_ms, 25..=5000)?;
+    within("lease.length_ms", lease.length_ms, 100..=8000)?;
+    within("lease.offline_after_ms", lease.offline_after_ms, 100..=600_000)?;
+    ensure!(
+        store.election_ms >= 5 * store.heartbeat_ms,
+        "`store.election_ms` ({}) must be at least five times `store.heartbeat_ms` ({}), \
+         or one late heartbeat starts an election",
+        store.election_ms,
+        store.heartbeat_ms
+    );
+    // etcd draws each election timeout from one to two times the setting.
+    ensure!(
+        lease.length_ms >= 2 * store.election_ms,
+        "`lease.length_ms` ({}) must be at least twice `store.election_ms` ({}), \
+         or the lease runs out before etcd notices a lost leader",
+        lease.length_ms,
+        store.election_ms
+    );
+    ensure!(
+        lease.offline_after_ms >= lease.length_ms,
+        "`lease.offline_after_ms` ({}) must be at least `lease.length_ms` ({}), \
+         or a short stall drops every peer",
+        lease.offline_after_ms,
+        lease.length_ms
+    );
+    Ok(())
+}

@@ -1,0 +1,180 @@
+//! `picket init`: a new cluster's seed, certificates, tokens and configuration files.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::Write;
+use std::net::IpAddr;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use percent_encoding::percent_decode_str;
+use url::Url;
+
+use crate::certificates::Authority;
+use crate::{Config, FORMAT, Files, FloatingAddress, HostId, Network, Secret};
+
+/// Write the configuration, certificates, tokens and seed of a new cluster's three hosts
+#[derive(Clone, clap::Args)]
+pub struct Args {
+    /// The folder in which to make host-1, host-2 and host-3
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+    /// The three hosts' own addresses
+    #[arg(long, value_name = "IP1,IP2,IP3", value_delimiter = ',', required = true)]
+    pub hosts: Vec<IpAddr>,
+    /// An unused address on the hosts' network, which follows the active instance
+    #[arg(long, value_name = "IP/PREFIX")]
+    pub floating_address: Option<FloatingAddress>,
+    /// Go without: LDK and LND peers can then lock a successor out for 10 to 90 s
+    #[arg(long, conflicts_with = "floating_address")]
+    pub no_floating_address: bool,
+    /// regtest, signet, testnet or testnet4
+    #[arg(long)]
+    pub network: Network,
+    /// bitcoind's JSON-RPC, as http://user:password@IP:PORT; repeat for more
+    #[arg(long, value_name = "URL", required = true, env = "PICKET_CHAIN", hide_env_values = true)]
+    pub chain: Vec<String>,
+    /// Each host's data folder. A relative path starts from its picket.toml, and {host} becomes 1, 2 or 3
+    #[arg(long, value_name = "PATH", default_value = "/var/lib/picket")]
+    pub data_dir: String,
+    /// The name announced to the network
+    #[arg(long, default_value = "picket")]
+    pub alias: String,
+}
+
+impl Args {
+    /// A regtest cluster with no floating address, each host's data beside its configuration.
+    pub fn regtest(out: &Path, hosts: [IpAddr; 3], chain: &str) -> Args {
+        Args {
+            out: out.to_owned(),
+            hosts: hosts.to_vec(),
+            floating_address: None,
+            no_floating_address: true,
+            network: Network::Regtest,
+            chain: vec![chain.to_owned()],
+            data_dir: "data".into(),
+            alias: "picket".into(),
+        }
+    }
+
+    fn folder(&self, host: HostId) -> PathBuf {
+        self.out.join(host.to_string())
+    }
+}
+
+/// Writes the files and says what to do next.
+pub fn run(args: Args) -> Result<()> {
+    let configs = write(&args)?;
+    println!(
+        "Wrote cluster {}. Copy each folder to /etc/picket on its host:",
+        configs[0].cluster.id
+    );
+    for config in &configs {
+        println!("  {}  ->  {}", args.folder(config.host).display(), config.ip(config.host));
+    }
+    println!("On each host, run `picket store init` once, then `picket store` and `picket node`.");
+    println!("Keep {} offline: its seed controls the node's money.", args.out.display());
+    Ok(())
+}
+
+/// Writes the files, never over existing ones, and returns each host's configuration.
+pub fn write(args: &Args) -> Result<[Config; 3]> {
+    ensure!(
+        args.floating_address.is_some() || args.no_floating_address,
+        "give --floating-address IP/PREFIX, or waive it with --no-floating-address: without one, \
+         LDK and LND peers can lock a successor out for 10 to 90 s after a host goes silent"
+    );
+    let seed = Secret(rand::random::<[u8; 32]>());
+    let id = seed.cluster_id();
+    let (chain, mut shared) = split_chain_credentials(&args.chain)?;
+    let settings = HostId::ALL.map(|host| render(args, host, &id, &chain));
+    Config::parse(settings[0].as_bytes()).context("these flags give an invalid configuration")?;
+    let authority_key = args.out.join("ca.key");
+    for path in HostId::ALL.map(|host| args.folder(host)).iter().chain([&authority_key]) {
+        ensure!(
+            !path.exists(),
+            "{} exists, and may hold a node's keys; give another --out",
+            path.display()
+        );
+    }
+
+    let names = Files::default();
+    let authority = Authority::generate(&id)?;
+    let root = authority.identity()?;
+    let token = || hex::encode(rand::random::<[u8; 32]>());
+    shared.extend([
+        (names.seed, hex::encode(seed.expose())),
+        (names.admin_token, token()),
+        (names.readonly_token, token()),
+        (names.ca_certificate, root.certificate),
+    ]);
+    write_private(&authority_key, &root.key)?;
+    let mut configs = Vec::new();
+    for (host, settings) in HostId::ALL.into_iter().zip(settings) {
+        let folder = args.folder(host);
+        let floating = args.floating_address.map(|floating| floating.ip);
+        let own = authority.issue(host, [args.hosts[host.index()]].into_iter().chain(floating))?;
+        for (name, text) in &shared {
+            write_private(&folder.join(name), text)?;
+        }
+        write_private(&folder.join(&names.certificate), &own.certificate)?;
+        write_private(&folder.join(&names.key), &own.key)?;
+        write_private(&folder.join("picket.toml"), &settings)?;
+        configs.push(Config::load(&folder.join("picket.toml"))?);
+    }
+    Ok(configs.try_into().expect("one for each of three hosts"))
+}
+
+/// The `[[chain]]` tables, and the files that take the passwords out of them.
+fn split_chain_credentials(urls: &[String]) -> Result<(String, Vec<(PathBuf, String)>)> {
+    let mut tables = String::new();
+    let mut files = Vec::new();
+    for (number, url) in (1..).zip(urls) {
+        let mut url =
+            Url::parse(url).context("--chain must be like http://user:password@IP:PORT")?;
+        let credentials = url.password().map(|password| format!("{}:{password}", url.username()));
+        if credentials.is_some() {
+            url.set_password(None).and(url.set_username("")).expect("it had credentials");
+        }
+        tables += &format!("[[chain]]\nurl = {}\n", quoted(url.as_str()));
+        if let Some(credentials) = credentials {
+            let name = format!("chain-{number}.credentials");
+            tables += &format!("credentials_file = {}\n", quoted(&name));
+            files.push((name.into(), percent_decode_str(&credentials).decode_utf8()?.into_owned()));
+        }
+    }
+    Ok((tables, files))
+}
+
+fn render(args: &Args, host: HostId, id: &str, chain: &str) -> String {
+    let number = u8::from(host).to_string();
+    let hosts: Vec<_> = args.hosts.iter().map(|ip| quoted(&ip.to_string())).collect();
+    format!(
+        include_str!("picket.template.toml"),
+        format = FORMAT,
+        host = number,
+        network = args.network,
+        data_dir = quoted(&args.data_dir.replace("{host}", &number)),
+        id = id,
+        hosts = hosts.join(", "),
+        floating_address = args.floating_address.map_or("none".into(), |at| at.to_string()),
+        chain = chain,
+        alias = quoted(&args.alias),
+    )
+}
+
+fn quoted(text: &str) -> String {
+    toml::Value::from(text).to_string()
+}
+
+fn write_private(path: &Path, text: &str) -> Result<()> {
+    let write = || {
+        let folder = path.parent().expect("a file has a folder");
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

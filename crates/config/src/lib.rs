@@ -1,0 +1,162 @@
+//! One host's `picket.toml`, the secrets beside it, and `picket init`, which writes both.
+//!
+//! A [`Config`] that exists has been checked: loading names the key and the cause of any problem.
+
+mod certificates;
+mod check;
+mod hosts;
+pub mod init;
+mod secrets;
+mod settings;
+mod tls;
+
+use std::fs;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail};
+use serde::Deserialize;
+
+pub use hosts::{FloatingAddress, HostId, Service};
+pub use secrets::{Files, Secret, Seed};
+pub use settings::{ChainEndpoint, Cluster, Fees, Lease, Network, Node, Ports, Store};
+pub use tls::Tls;
+
+/// The version of the file's format that this build reads and writes.
+pub const FORMAT: u32 = 1;
+
+/// Where the Debian package keeps the file.
+pub const DEFAULT_PATH: &str = "/etc/picket/picket.toml";
+
+/// The `--config` flag, for every command that needs it.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ConfigArg {
+    /// This host's picket.toml
+    #[arg(long = "config", id = "config", value_name = "FILE", env = "PICKET_CONFIG")]
+    #[arg(default_value = DEFAULT_PATH, global = true)]
+    pub path: PathBuf,
+}
+
+impl ConfigArg {
+    /// Loads and checks the named file.
+    pub fn load(&self) -> Result<Config> {
+        Config::load(&self.path)
+    }
+}
+
+/// One host's settings. Paths are absolute. Secrets are read on demand, through [`Config::seed`] and its neighbours.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    format: u32,
+    /// Which of the cluster's hosts this is.
+    pub host: HostId,
+    /// The Bitcoin network.
+    pub network: Network,
+    /// Holds `store/` and `node/`.
+    pub data_dir: PathBuf,
+    /// What the three hosts share.
+    pub cluster: Cluster,
+    /// Ports, the same on every host.
+    #[serde(default)]
+    pub ports: Ports,
+    /// The Lightning node.
+    #[serde(default)]
+    pub node: Node,
+    /// The forwarding policy of channels that have none of their own.
+    #[serde(default)]
+    pub fees: Fees,
+    /// bitcoind endpoints, in order of preference. Never empty.
+    pub chain: Vec<ChainEndpoint>,
+    /// The active instance's lease.
+    #[serde(default)]
+    pub lease: Lease,
+    /// The etcd member.
+    #[serde(default)]
+    pub store: Store,
+    /// Secrets and certificates.
+    #[serde(default)]
+    pub files: Files,
+    /// The file that this was read from.
+    #[serde(skip)]
+    pub path: PathBuf,
+}
+
+impl Config {
+    /// Reads and checks a file. Relative paths in it start from its folder.
+    pub fn load(path: &Path) -> Result<Config> {
+        let path = std::path::absolute(path)?;
+        let bytes = fs::read(&path).with_context(|| {
+            format!("cannot read {} (`picket init` writes it; --config names it)", path.display())
+        })?;
+        let mut config = Self::parse(&bytes).with_context(|| path.display().to_string())?;
+        config.resolve_paths(path.parent().expect("a file has a folder"));
+        config.path = path;
+        Ok(config)
+    }
+
+    fn parse(bytes: &[u8]) -> Result<Config> {
+        let Some(text) = str::from_utf8(bytes).ok().filter(|text| !text.contains('\0')) else {
+            bail!("the file is not UTF-8 text (UTF-16 or Latin-1, perhaps); save it as UTF-8");
+        };
+        // The parser's own rendering quotes the line, which could hold a password.
+        let locate = |error: &toml::de::Error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line = 1 + bytes.iter().take(offset).filter(|&&byte| byte == b'\n').count();
+            format!("line {line}: {}", error.message().trim_end())
+        };
+        let document = toml::Deserializer::parse(text).map_err(|error| anyhow!(locate(&error)))?;
+        let config: Config =
+            serde_path_to_error::deserialize(document).map_err(|error| {
+                match error.path().to_string().as_str() {
+                    "." => anyhow!(error.inner().message().to_owned()),
+                    key => anyhow!("`{key}`, {}", locate(error.inner())),
+                }
+            })?;
+        check::settings(&config)?;
+        Ok(config)
+    }
+
+    fn resolve_paths(&mut self, folder: &Path) {
+        let credentials = self.chain.iter_mut().filter_map(|chain| chain.credentials_file.as_mut());
+        for path in self.files.paths_mut().into_iter().chain(credentials) {
+            *path = folder.join(&path);
+        }
+        self.data_dir = folder.join(&self.data_dir);
+    }
+
+    /// A host's own address.
+    pub fn ip(&self, host: HostId) -> IpAddr {
+        self.cluster.hosts[host.index()]
+    }
+
+    /// Where a host serves `service`.
+    pub fn address(&self, host: HostId, service: Service) -> SocketAddr {
+        SocketAddr::new(self.ip(host), self.ports.of(service))
+    }
+
+    /// Where this host serves `service`.
+    pub fn listen(&self, service: Service) -> SocketAddr {
+        self.address(self.host, service)
+    }
+
+    /// `https://` and the address at which a host serves `service`.
+    pub fn url(&self, host: HostId, service: Service) -> String {
+        format!("https://{}", self.address(host, service))
+    }
+
+    /// The client URLs of the three etcd members, in host order.
+    pub fn etcd_endpoints(&self) -> Vec<String> {
+        HostId::ALL.iter().map(|&host| self.url(host, Service::EtcdClient)).collect()
+    }
+
+    /// The data folder of `picket store`.
+    pub fn store_dir(&self) -> PathBuf {
+        self.data_dir.join("store")
+    }
+
+    /// The data folder of `picket node`.
+    pub fn node_dir(&self) -> PathBuf {
+        self.data_dir.join("node")
+    }
+}

@@ -1,0 +1,152 @@
+//! Secrets: each in its own file that only its owner can read, and never printed.
+
+use std::fmt;
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use ring::digest::{SHA256, digest};
+use serde::Deserialize;
+
+use crate::{ChainEndpoint, Config};
+
+/// A value that `Debug` hides.
+#[derive(Clone)]
+pub struct Secret<T>(pub(crate) T);
+
+impl<T> Secret<T> {
+    /// The value. Do not log it.
+    pub fn expose(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T> fmt::Debug for Secret<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("<secret>")
+    }
+}
+
+/// The 32 bytes from which every key of the node derives.
+pub type Seed = Secret<[u8; 32]>;
+
+impl Seed {
+    /// An independent key for the named purpose.
+    pub fn derive(&self, purpose: &str) -> [u8; 32] {
+        let hash = digest(&SHA256, &[&self.0, b"picket/".as_slice(), purpose.as_bytes()].concat());
+        hash.as_ref().try_into().expect("SHA-256 gives 32 bytes")
+    }
+
+    /// The key under which the log's batches are encrypted.
+    pub fn log_key(&self) -> [u8; 32] {
+        self.derive("log")
+    }
+
+    pub(crate) fn cluster_id(&self) -> String {
+        hex::encode(&self.derive("cluster id")[..8])
+    }
+}
+
+/// `[files]`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Files {
+    /// The seed, in hex.
+    pub seed: PathBuf,
+    /// The cluster's certificate authority.
+    pub ca_certificate: PathBuf,
+    /// This host's certificate, for serving and as a client.
+    pub certificate: PathBuf,
+    /// That certificate's private key.
+    pub key: PathBuf,
+    /// The API token that may do anything.
+    pub admin_token: PathBuf,
+    /// The API token that may only read.
+    pub readonly_token: PathBuf,
+}
+
+impl Default for Files {
+    fn default() -> Self {
+        Files {
+            seed: "seed".into(),
+            ca_certificate: "ca.crt".into(),
+            certificate: "host.crt".into(),
+            key: "host.key".into(),
+            admin_token: "admin.token".into(),
+            readonly_token: "readonly.token".into(),
+        }
+    }
+}
+
+impl Files {
+    pub(crate) fn paths_mut(&mut self) -> [&mut PathBuf; 6] {
+        let Files { seed, ca_certificate, certificate, key, admin_token, readonly_token } = self;
+        [seed, ca_certificate, certificate, key, admin_token, readonly_token]
+    }
+}
+
+impl Config {
+    /// Reads the seed, and refuses one that is not this cluster's.
+    pub fn seed(&self) -> Result<Seed> {
+        let path = &self.files.seed;
+        let mut seed = Secret([0; 32]);
+        hex::decode_to_slice(read_private("files.seed", path)?, &mut seed.0)
+            .map_err(|_| anyhow!("`files.seed`: {} must hold 64 hex digits", path.display()))?;
+        ensure!(
+            seed.cluster_id() == self.cluster.id,
+            "wrong seed: {} belongs to cluster {}, but `cluster.id` is {}; \
+             copy the seed from another host of this cluster",
+            path.display(),
+            seed.cluster_id(),
+            self.cluster.id
+        );
+        Ok(seed)
+    }
+
+    /// Reads the admin token: the file's text, less surrounding white space.
+    pub fn admin_token(&self) -> Result<Secret<String>> {
+        read_token("files.admin_token", &self.files.admin_token)
+    }
+
+    /// Reads the read-only token: the file's text, less surrounding white space.
+    pub fn readonly_token(&self) -> Result<Secret<String>> {
+        read_token("files.readonly_token", &self.files.readonly_token)
+    }
+}
+
+impl ChainEndpoint {
+    /// Reads `user:password`. bitcoind writes a new cookie at each start, so read again after a refusal.
+    pub fn credentials(&self) -> Result<Option<Secret<String>>> {
+        let Some(path) = &self.credentials_file else { return Ok(None) };
+        let text = read_private("chain.credentials_file", path)?;
+        ensure!(
+            text.contains(':'),
+            "`chain.credentials_file`: {} must hold `user:password`",
+            path.display()
+        );
+        Ok(Some(Secret(text)))
+    }
+}
+
+fn read_token(key: &str, path: &Path) -> Result<Secret<String>> {
+    let token = read_private(key, path)?;
+    ensure!(token.len() >= 32, "`{key}`: {} must hold at least 32 characters", path.display());
+    Ok(Secret(token))
+}
+
+/// Reads the secret that setting `key` names, unless other users could read it too.
+pub(crate) fn read_private(key: &str, path: &Path) -> Result<String> {
+    let unreadable = || format!("`{key}`: cannot read {}", path.display());
+    let mut file = File::open(path).with_context(unreadable)?;
+    let mode = file.metadata()?.permissions().mode() & 0o777;
+    ensure!(
+        mode & 0o077 == 0,
+        "`{key}`: {0} has mode {mode:04o}, which lets other users at it; run `chmod 600 {0}`",
+        path.display()
+    );
+    let mut text = String::new();
+    file.read_to_string(&mut text).with_context(unreadable)?;
+    Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
+}

@@ -1,0 +1,258 @@
+//! The tables of `picket.toml` and their defaults.
+
+use std::net::IpAddr;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+use std::{fmt, thread};
+
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer};
+use url::Url;
+
+use crate::{FloatingAddress, Service};
+
+/// A Bitcoin test network. Mainnet is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub enum Network {
+    /// A private chain.
+    Regtest,
+    /// The default signet.
+    Signet,
+    /// Testnet 3.
+    Testnet,
+    /// Testnet 4.
+    Testnet4,
+}
+
+impl Network {
+    /// The name in the file, which `bitcoin::Network` also parses.
+    pub fn name(self) -> &'static str {
+        match self {
+            Network::Regtest => "regtest",
+            Network::Signet => "signet",
+            Network::Testnet => "testnet",
+            Network::Testnet4 => "testnet4",
+        }
+    }
+}
+
+impl FromStr for Network {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        if matches!(name, "mainnet" | "main" | "bitcoin") {
+            return Err("mainnet is refused, because Picket has not been tested with real money; \
+                        use regtest, signet, testnet or testnet4");
+        }
+        [Network::Regtest, Network::Signet, Network::Testnet, Network::Testnet4]
+            .into_iter()
+            .find(|network| network.name() == name)
+            .ok_or("expected regtest, signet, testnet or testnet4")
+    }
+}
+
+impl TryFrom<String> for Network {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        name.parse()
+    }
+}
+
+impl fmt::Display for Network {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+/// `[cluster]`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    /// A public fingerprint of the seed, in hex. It tells a wrong seed or another cluster's disk.
+    pub id: String,
+    /// The three hosts' own addresses, in host order.
+    pub hosts: Vec<IpAddr>,
+    /// `None` if the operator waived it.
+    #[serde(deserialize_with = "address_or_waiver")]
+    pub floating_address: Option<FloatingAddress>,
+}
+
+fn address_or_waiver<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<FloatingAddress>, D::Error> {
+    match String::deserialize(input)?.as_str() {
+        "none" => Ok(None),
+        text => text.parse().map(Some).map_err(|e| D::Error::custom(format!("{e}, or \"none\""))),
+    }
+}
+
+/// `[ports]`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Ports {
+    peers: u16,
+    api: u16,
+    health: u16,
+    node_mesh: u16,
+    store_mesh: u16,
+    etcd_client: u16,
+    etcd_peer: u16,
+}
+
+impl Default for Ports {
+    fn default() -> Self {
+        Ports {
+            peers: 9735,
+            api: 10009,
+            health: 9736,
+            node_mesh: 9737,
+            store_mesh: 9738,
+            etcd_client: 2379,
+            etcd_peer: 2380,
+        }
+    }
+}
+
+impl Ports {
+    /// The port of one service.
+    pub fn of(&self, service: Service) -> u16 {
+        match service {
+            Service::Peers => self.peers,
+            Service::Api => self.api,
+            Service::Health => self.health,
+            Service::NodeMesh => self.node_mesh,
+            Service::StoreMesh => self.store_mesh,
+            Service::EtcdClient => self.etcd_client,
+            Service::EtcdPeer => self.etcd_peer,
+        }
+    }
+
+    pub(crate) fn by_key(&self) -> [(&'static str, u16); 7] {
+        [
+            ("peers", self.peers),
+            ("api", self.api),
+            ("health", self.health),
+            ("node_mesh", self.node_mesh),
+            ("store_mesh", self.store_mesh),
+            ("etcd_client", self.etcd_client),
+            ("etcd_peer", self.etcd_peer),
+        ]
+    }
+}
+
+/// `[node]`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Node {
+    /// The name announced to the network, at most 32 bytes.
+    pub alias: String,
+    pub(crate) workers: usize,
+    pub(crate) reconnect_wait_s: u64,
+}
+
+impl Default for Node {
+    fn default() -> Self {
+        Node { alias: "picket".into(), workers: 0, reconnect_wait_s: 90 }
+    }
+}
+
+impl Node {
+    /// How many threads share the channels: as configured, or one for each core, up to 16.
+    pub fn workers(&self) -> usize {
+        match self.workers {
+            0 => thread::available_parallelism().map_or(1, NonZero::get).min(16),
+            chosen => chosen,
+        }
+    }
+
+    /// How long a payment waits for a next peer that a takeover disconnected.
+    pub fn reconnect_wait(&self) -> Duration {
+        Duration::from_secs(self.reconnect_wait_s)
+    }
+}
+
+/// `[fees]`.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Fees {
+    /// Charged on every forward.
+    pub base_msat: u32,
+    /// Charged in millionths of the amount.
+    pub rate_ppm: u32,
+    /// Blocks that an incoming HTLC must outlast the outgoing one.
+    pub expiry_delta: u16,
+    /// The furthest that an HTLC may expire ahead, in blocks.
+    pub max_expiry: u16,
+}
+
+impl Default for Fees {
+    fn default() -> Self {
+        Fees { base_msat: 1000, rate_ppm: 100, expiry_delta: 80, max_expiry: 2016 }
+    }
+}
+
+/// One `[[chain]]`: a bitcoind's JSON-RPC.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChainEndpoint {
+    /// `http://host:port`, with no password in it, so it is safe to log.
+    #[serde(deserialize_with = "unquoted_url")]
+    pub url: Url,
+    /// Holds `user:password`, as bitcoind's cookie file does. See [`ChainEndpoint::credentials`].
+    pub credentials_file: Option<PathBuf>,
+}
+
+/// `Url`'s own deserializer quotes a bad URL, password and all.
+fn unquoted_url<'de, D: Deserializer<'de>>(input: D) -> Result<Url, D::Error> {
+    String::deserialize(input)?.parse().map_err(D::Error::custom)
+}
+
+/// `[lease]`.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Lease {
+    pub(crate) length_ms: u64,
+    pub(crate) offline_after_ms: u64,
+}
+
+impl Default for Lease {
+    fn default() -> Self {
+        Lease { length_ms: 500, offline_after_ms: 3000 }
+    }
+}
+
+impl Lease {
+    /// The lease's length on a healthy store.
+    pub fn length(&self) -> Duration {
+        Duration::from_millis(self.length_ms)
+    }
+
+    /// How long a holder stays parked before it drops its connections.
+    pub fn offline_after(&self) -> Duration {
+        Duration::from_millis(self.offline_after_ms)
+    }
+}
+
+/// `[store]`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Store {
+    /// The etcd program: a name on the `PATH`, or an absolute path.
+    pub etcd: PathBuf,
+    /// Time between the etcd leader's heartbeats.
+    pub heartbeat_ms: u64,
+    /// Silence after which etcd's members elect another leader.
+    pub election_ms: u64,
+    /// The size at which etcd refuses writes.
+    pub quota_mb: u64,
+}
+
+impl Default for Store {
+    fn default() -> Self {
+        Store { etcd: "etcd".into(), heartbeat_ms: 25, election_ms: 150, quota_mb: 2048 }
+    }
+}

@@ -1,0 +1,82 @@
+//! A host's TLS identity, in the forms that its servers and clients take.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rustls::client::verify_server_name;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::secrets::read_private;
+use crate::{Config, Secret};
+
+/// The cluster's authority, and this host's certificate and key.
+///
+/// The certificate names the host's address, the floating address and `localhost`.
+#[derive(Clone, Debug)]
+pub struct Tls {
+    /// The authority's certificate.
+    pub ca_pem: String,
+    /// This host's certificate.
+    pub certificate_pem: String,
+    /// This host's private key.
+    pub key_pem: Secret<String>,
+    /// Serves only the holders of a certificate from the authority.
+    pub mutual_server: Arc<ServerConfig>,
+    /// Trusts only the authority, and presents this host's certificate.
+    pub mutual_client: Arc<ClientConfig>,
+}
+
+impl Config {
+    /// Reads this host's TLS identity, and refuses another host's.
+    pub fn tls(&self) -> Result<Tls> {
+        let (ca_pem, ca) = read_certificate("files.ca_certificate", &self.files.ca_certificate)?;
+        let (certificate_pem, own) =
+            read_certificate("files.certificate", &self.files.certificate)?;
+        let key_pem = read_private("files.key", &self.files.key)?;
+        let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes())
+            .ok()
+            .context("`files.key` does not hold a PEM private key")?;
+        let ip = self.ip(self.host);
+        ensure!(
+            verify_server_name(&ParsedCertificate::try_from(&own)?, &ServerName::from(ip)).is_ok(),
+            "`files.certificate` is not for {ip}, the address of {}; is it another host's?",
+            self.host
+        );
+
+        let mut roots = RootCertStore::empty();
+        roots.add(ca).context("`files.ca_certificate`")?;
+        let roots = Arc::new(roots);
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, and so does etcd 3.4")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let clients =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let server = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(clients)
+            .with_single_cert(vec![own.clone()], key.clone_key())
+            .context("`files.key` is not the key of `files.certificate`")?;
+        let client = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![own], key)?;
+        Ok(Tls {
+            ca_pem,
+            certificate_pem,
+            key_pem: Secret(key_pem),
+            mutual_server: Arc::new(server),
+            mutual_client: Arc::new(client),
+        })
+    }
+}
+
+fn read_certificate(key: &str, path: &Path) -> Result<(String, CertificateDer<'static>)> {
+    let problem = || format!("`{key}`: cannot read a PEM certificate from {}", path.display());
+    let pem = fs::read_to_string(path).with_context(problem)?;
+    let der = CertificateDer::from_pem_slice(pem.as_bytes()).with_context(problem)?;
+    Ok((pem, der))
+}

@@ -1,0 +1,120 @@
+//! Requests between a cluster's hosts: HTTP over mutual TLS, under the cluster's own authority.
+//!
+//! A server is an [`axum::Router`]. Every call has a deadline, because a lost host says nothing.
+
+use std::error::Error as _;
+use std::future::Future;
+use std::net::{SocketAddr, TcpListener};
+use std::time::Duration;
+use std::{io, iter};
+
+pub use axum::body::Bytes;
+use axum::extract::DefaultBodyLimit;
+pub use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum_server::accept::NoDelayAcceptor;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use picket_config::Tls;
+use reqwest::RequestBuilder;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The largest request body that a server reads.
+pub const MAX_REQUEST_BYTES: usize = 64 << 20;
+
+/// Binds `address` now, and returns the future that serves `router` on it to the cluster's hosts.
+pub fn serve(
+    address: SocketAddr,
+    tls: &Tls,
+    router: axum::Router,
+) -> io::Result<impl Future<Output = io::Result<()>> + Send + use<>> {
+    let listener = TcpListener::bind(address)
+        .map_err(|e| io::Error::new(e.kind(), format!("cannot listen on {address}: {e}")))?;
+    let acceptor = RustlsAcceptor::new(RustlsConfig::from_config(tls.mutual_server.clone()))
+        .acceptor(NoDelayAcceptor);
+    let service = router.layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES)).into_make_service();
+    Ok(axum_server::from_tcp(listener).acceptor(acceptor).serve(service))
+}
+
+/// Why a call gave no usable answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// No complete answer came before the deadline. The request may still have been acted on.
+    #[error("no answer from {0}: {1}")]
+    Unreachable(SocketAddr, String),
+    /// The host answered with this status and text.
+    #[error("{0} answered {1}: {2}")]
+    Refused(SocketAddr, StatusCode, String),
+    /// The request or the answer is not the expected JSON.
+    #[error("bad JSON in a call to {0}: {1}")]
+    Json(SocketAddr, serde_json::Error),
+}
+
+/// Calls other hosts, over connections that it keeps. Clones share them. Needs a tokio runtime.
+#[derive(Clone, Debug)]
+pub struct Client(reqwest::Client);
+
+impl Client {
+    /// A client that presents this host's certificate.
+    pub fn new(tls: &Tls) -> Client {
+        let client = reqwest::Client::builder()
+            .use_preconfigured_tls(rustls::ClientConfig::clone(&tls.mutual_client))
+            .no_proxy()
+            .build();
+        Client(client.expect("the TLS settings were checked when they were read"))
+    }
+
+    /// GETs `path`, which starts with `/`.
+    pub async fn get(&self, to: SocketAddr, path: &str, within: Duration) -> Result<Bytes, Error> {
+        send(to, self.0.get(format!("https://{to}{path}")).timeout(within)).await
+    }
+
+    /// POSTs `body` to `path`.
+    pub async fn post(
+        &self,
+        to: SocketAddr,
+        path: &str,
+        body: impl Into<Bytes>,
+        within: Duration,
+    ) -> Result<Bytes, Error> {
+        send(to, self.0.post(format!("https://{to}{path}")).body(body.into()).timeout(within)).await
+    }
+
+    /// GETs `path` and reads the answer as JSON.
+    pub async fn get_json<T: DeserializeOwned>(
+        &self,
+        to: SocketAddr,
+        path: &str,
+        within: Duration,
+    ) -> Result<T, Error> {
+        serde_json::from_slice(&self.get(to, path, within).await?).map_err(|e| Error::Json(to, e))
+    }
+
+    /// POSTs `body` as JSON and reads the answer as JSON.
+    pub async fn post_json<T: DeserializeOwned>(
+        &self,
+        to: SocketAddr,
+        path: &str,
+        body: &impl Serialize,
+        within: Duration,
+    ) -> Result<T, Error> {
+        let body = serde_json::to_vec(body).map_err(|e| Error::Json(to, e))?;
+        let request = self.0.post(format!("https://{to}{path}")).body(body).timeout(within);
+        let answer = send(to, request.header(CONTENT_TYPE, "application/json")).await?;
+        serde_json::from_slice(&answer).map_err(|e| Error::Json(to, e))
+    }
+}
+
+async fn send(to: SocketAddr, request: RequestBuilder) -> Result<Bytes, Error> {
+    let unreachable = |error: reqwest::Error| {
+        let root = iter::successors(error.source(), |&cause| cause.source()).last();
+        Error::Unreachable(to, root.unwrap_or(&error).to_string())
+    };
+    let response = request.send().await.map_err(unreachable)?;
+    let status = response.status();
+    let body = response.bytes().await.map_err(unreachable)?;
+    if !status.is_success() {
+        return Err(Error::Refused(to, status, String::from_utf8_lossy(&body).into_owned()));
+    }
+    Ok(body)
+}

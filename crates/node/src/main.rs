@@ -1,0 +1,45 @@
+//! The `picket` command.
+
+use std::io::{IsTerminal, stderr};
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A Lightning routing node that runs as one active instance and two hot standbys
+#[derive(Parser)]
+#[command(name = "picket", version)]
+enum Command {
+    Init(picket_config::init::Args),
+    Store(picket_store::Args),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    start_logging();
+    let outcome = match command {
+        Command::Init(args) => picket_config::init::run(args),
+        Command::Store(args) => picket_store::run(args),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("picket: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Logs go to standard error: text on a terminal, otherwise one JSON object a line.
+fn start_logging() {
+    let filter = EnvFilter::builder()
+        .with_default_directive(LevelFilter::INFO.into())
+        .with_env_var("PICKET_LOG")
+        .from_env_lossy();
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    if stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
+}
