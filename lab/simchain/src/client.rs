@@ -1,0 +1,156 @@
+//! The lab's hold on the chain.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
+use serde::de::DeserializeOwned;
+
+use crate::protocol::{Call, Uptime};
+use crate::{Broadcast, Fees, Found, Rejection, Request, Service, Tip, Update, faucet};
+
+/// A blocking client. Clones share connections, and any thread may call.
+#[derive(Clone, Debug)]
+pub struct Client {
+    agent: ureq::Agent,
+    address: SocketAddr,
+}
+
+impl Client {
+    /// A client of the chain at `address`. It connects on first use.
+    pub fn new(address: SocketAddr) -> Client {
+        let timeout = Some(Duration::from_secs(60));
+        let config = ureq::Agent::config_builder().proxy(None).timeout_global(timeout);
+        Client { agent: config.build().into(), address }
+    }
+
+    /// A client of a chain that is starting, once it answers.
+    pub fn connect(address: SocketAddr) -> Result<Client> {
+        let (client, deadline) = (Client::new(address), Instant::now() + Duration::from_secs(30));
+        loop {
+            match client.tip() {
+                Err(_) if Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(10))
+                }
+                outcome => return outcome.map(|_| client),
+            }
+        }
+    }
+
+    /// Where the chain listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn call<T: DeserializeOwned>(&self, call: Call) -> Result<T> {
+        let request = self.agent.post(format!("http://{}/lab", self.address));
+        let reply = request
+            .send(postcard::to_stdvec(&call)?)
+            .and_then(|mut reply| reply.body_mut().with_config().limit(u64::MAX).read_to_vec())
+            .with_context(|| format!("the chain at {} did not answer", self.address))?;
+        Ok(postcard::from_bytes(&reply)?)
+    }
+
+    /// The newest block.
+    pub fn tip(&self) -> Result<Tip> {
+        self.call(Call::Tip)
+    }
+
+    /// The blocks that lead from `known`, or from genesis, to the tip.
+    pub fn blocks_since(&self, known: Option<BlockHash>) -> Result<Update> {
+        self.call(Call::BlocksSince(known))
+    }
+
+    /// Broadcasts a faucet transaction that pays `outputs`, and returns it.
+    pub fn fund(&self, outputs: Vec<TxOut>) -> Result<Transaction> {
+        let tx = faucet::transaction(outputs);
+        self.broadcast(vec![tx.clone()])?.remove(0)?;
+        Ok(tx)
+    }
+
+    /// Offers each transaction to the mempool by itself, in order, with no block in between.
+    pub fn broadcast(&self, txs: Vec<Transaction>) -> Result<Vec<Result<(), Rejection>>> {
+        self.call(Call::Broadcast(txs))
+    }
+
+    /// Offers parents and their child to the mempool, so that the child can pay for them.
+    pub fn broadcast_package(&self, txs: Vec<Transaction>) -> Result<Vec<Result<(), Rejection>>> {
+        self.call(Call::BroadcastPackage(txs))
+    }
+
+    /// A transaction of the best chain or the mempool.
+    pub fn transaction(&self, txid: Txid) -> Result<Option<Found>> {
+        self.call(Call::Transaction(txid))
+    }
+
+    /// The transaction of the best chain or the mempool that spends `outpoint`.
+    pub fn spender(&self, outpoint: OutPoint) -> Result<Option<Found>> {
+        self.call(Call::Spender(outpoint))
+    }
+
+    /// The mempool, parents first.
+    pub fn mempool(&self) -> Result<Vec<Found>> {
+        self.call(Call::Mempool)
+    }
+
+    /// Mines `blocks` blocks from the mempool now.
+    pub fn mine(&self, blocks: u32) -> Result<Tip> {
+        self.call(Call::Mine(blocks))
+    }
+
+    /// Mines one block of exactly `txs`, whatever they pay. The error may be a [`Rejection`].
+    pub fn mine_with(&self, txs: Vec<Transaction>) -> Result<()> {
+        Ok(self.call::<Result<(), Rejection>>(Call::MineWith(txs))??)
+    }
+
+    /// Replaces the newest `depth` blocks with `depth + 1` others: the first holds `with`, the rest
+    /// are empty. Displaced transactions that are still valid return to the mempool.
+    pub fn reorg(&self, depth: u32, with: Vec<Transaction>) -> Result<()> {
+        Ok(self.call::<Result<(), Rejection>>(Call::Reorg { depth, with })??)
+    }
+
+    /// Changes the fee market, and returns what it was.
+    pub fn set_fees(&self, fees: Fees) -> Result<Fees> {
+        self.call(Call::SetFees(fees))
+    }
+
+    /// Stops or resumes the blocks that come by the clock.
+    pub fn set_mining(&self, mining: bool) -> Result<()> {
+        self.call::<bool>(Call::SetMining(mining)).map(drop)
+    }
+
+    /// Changes how the JSON-RPC endpoint with this index in [`crate::Args::listen`] behaves.
+    pub fn set_service(&self, endpoint: usize, service: Service) -> Result<()> {
+        self.call::<Option<Service>>(Call::SetService(endpoint, service)).map(drop)
+    }
+
+    /// Every JSON-RPC call so far.
+    pub fn requests(&self) -> Result<Vec<Request>> {
+        let started = self.started()?;
+        let requests = self.call::<Vec<Request<Uptime>>>(Call::Requests)?.into_iter();
+        Ok(requests
+            .map(|Request { at, from, method }| Request { at: started + at, from, method })
+            .collect())
+    }
+
+    /// Every transaction offered to the mempool so far.
+    pub fn broadcasts(&self) -> Result<Vec<Broadcast>> {
+        let started = self.started()?;
+        let local = |Broadcast::<Uptime> { at, from, height, tx, rejection }| Broadcast {
+            at: started + at,
+            from,
+            height,
+            tx,
+            rejection,
+        };
+        Ok(self.call::<Vec<_>>(Call::Broadcasts)?.into_iter().map(local).collect())
+    }
+
+    /// When the chain's process started, on this process's clock. Each sample is early by its
+    /// request's time on the way, so the latest is the best.
+    fn started(&self) -> Result<Instant> {
+        let sample = || anyhow::Ok(Instant::now() - self.call::<Uptime>(Call::Clock)?);
+        (0..16).try_fold(sample()?, |best, _| Ok(best.max(sample()?)))
+    }
+}

@@ -1,0 +1,147 @@
+//! The blocks, and an index of the best chain's transactions and spends.
+
+use std::collections::HashMap;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bitcoin::block::Header;
+use bitcoin::constants::genesis_block;
+use bitcoin::script::Builder;
+use bitcoin::{
+    Amount, Block, BlockHash, Network, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid,
+    absolute, transaction,
+};
+
+use crate::consensus::Coin;
+use crate::{Found, Tip, Update};
+
+struct Place {
+    height: u32,
+    index: usize,
+    fee: Amount,
+}
+
+pub(crate) struct Ledger {
+    /// Every block ever made, with its height, stale ones too.
+    blocks: HashMap<BlockHash, (u32, Block)>,
+    best: Vec<BlockHash>,
+    places: HashMap<Txid, Place>,
+    spenders: HashMap<OutPoint, Txid>,
+}
+
+impl Ledger {
+    pub fn new() -> Self {
+        let genesis = genesis_block(Network::Regtest);
+        Ledger {
+            best: vec![genesis.block_hash()],
+            blocks: HashMap::from([(genesis.block_hash(), (0, genesis))]),
+            places: HashMap::new(),
+            spenders: HashMap::new(),
+        }
+    }
+
+    pub fn tip(&self) -> Tip {
+        let height = self.best.len() - 1;
+        Tip { height: height as u32, hash: self.best[height] }
+    }
+
+    pub fn hash_at(&self, height: u32) -> Option<BlockHash> {
+        self.best.get(height as usize).copied()
+    }
+
+    pub fn block(&self, hash: &BlockHash) -> Option<&(u32, Block)> {
+        self.blocks.get(hash)
+    }
+
+    pub fn block_at(&self, height: u32) -> &Block {
+        &self.blocks[&self.best[height as usize]].1
+    }
+
+    /// The median of the times of the 11 blocks that end at `height`.
+    pub fn median_time(&self, height: u32) -> u32 {
+        let heights = height.saturating_sub(10)..=height;
+        let mut times: Vec<_> = heights.map(|height| self.block_at(height).header.time).collect();
+        times.sort_unstable();
+        times[times.len() / 2]
+    }
+
+    pub fn contains(&self, txid: &Txid) -> bool {
+        self.places.contains_key(txid)
+    }
+
+    pub fn find(&self, txid: &Txid) -> Option<Found> {
+        let &Place { height, index, fee } = self.places.get(txid)?;
+        Some(Found { tx: self.block_at(height).txdata[index].clone(), fee, height: Some(height) })
+    }
+
+    pub fn spender(&self, outpoint: &OutPoint) -> Option<Txid> {
+        self.spenders.get(outpoint).copied()
+    }
+
+    /// The output, if it is confirmed and unspent.
+    pub fn coin(&self, outpoint: &OutPoint) -> Option<Coin> {
+        let &Place { height, index, .. } = self.places.get(&outpoint.txid)?;
+        let output = self.block_at(height).txdata[index].output.get(outpoint.vout as usize)?;
+        self.spender(outpoint).is_none().then(|| Coin { output: output.clone(), height })
+    }
+
+    /// The blocks after `known`, or after genesis if that is none or was never made.
+    pub fn since(&self, known: Option<BlockHash>) -> Update {
+        let mut hash = known.filter(|hash| self.blocks.contains_key(hash)).unwrap_or(self.best[0]);
+        while self.hash_at(self.blocks[&hash].0) != Some(hash) {
+            hash = self.blocks[&hash].1.header.prev_blockhash;
+        }
+        let fork = Tip { height: self.blocks[&hash].0, hash };
+        let heights = fork.height + 1..=self.tip().height;
+        Update { fork, blocks: heights.map(|height| self.block_at(height).clone()).collect() }
+    }
+
+    /// Adds a block of checked transactions, each with its fee.
+    pub fn extend(&mut self, txs: Vec<(Transaction, Amount)>) {
+        let parent = self.tip();
+        let height = parent.height + 1;
+        let mut txdata = vec![coinbase(height, self.blocks.len())];
+        for (tx, fee) in txs {
+            let txid = tx.compute_txid();
+            self.places.insert(txid, Place { height, index: txdata.len(), fee });
+            self.spenders.extend(tx.input.iter().map(|input| (input.previous_output, txid)));
+            txdata.push(tx);
+        }
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let header = Header {
+            prev_blockhash: parent.hash,
+            time: (now as u32).max(self.median_time(parent.height) + 1),
+            ..self.block_at(0).header
+        };
+        let mut block = Block { header, txdata };
+        block.header.merkle_root = block.compute_merkle_root().expect("there is a coinbase");
+        while block.header.validate_pow(block.header.target()).is_err() {
+            block.header.nonce += 1;
+        }
+        self.best.push(block.block_hash());
+        self.blocks.insert(block.block_hash(), (height, block));
+    }
+
+    /// Takes the tip, which is not genesis, off the best chain and returns its transactions.
+    pub fn retract(&mut self) -> Vec<Transaction> {
+        let txs = self.block_at(self.tip().height).txdata[1..].to_vec();
+        self.best.pop();
+        for tx in &txs {
+            self.places.remove(&tx.compute_txid());
+            for input in &tx.input {
+                self.spenders.remove(&input.previous_output);
+            }
+        }
+        txs
+    }
+}
+
+/// Burns the reward. `serial` makes rival blocks at one height differ.
+fn coinbase(height: u32, serial: usize) -> Transaction {
+    let script_sig = Builder::new().push_int(height.into()).push_int(serial as i64).into_script();
+    Transaction {
+        version: transaction::Version::TWO,
+        lock_time: absolute::LockTime::ZERO,
+        input: vec![TxIn { script_sig, ..TxIn::default() }],
+        output: vec![TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return([]) }],
+    }
+}

@@ -1,0 +1,131 @@
+//! What the lab and the chain's process say to each other.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, Transaction, Txid};
+use serde::{Deserialize, Serialize};
+
+use crate::Rejection;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Call {
+    Clock,
+    Tip,
+    BlocksSince(Option<BlockHash>),
+    Broadcast(Vec<Transaction>),
+    BroadcastPackage(Vec<Transaction>),
+    Transaction(Txid),
+    Spender(OutPoint),
+    Mempool,
+    Mine(u32),
+    MineWith(Vec<Transaction>),
+    Reorg { depth: u32, with: Vec<Transaction> },
+    SetFees(Fees),
+    SetMining(bool),
+    SetService(usize, Service),
+    Requests,
+    Broadcasts,
+}
+
+/// The newest block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    /// Its height. Genesis is 0.
+    pub height: u32,
+    /// Its hash.
+    pub hash: BlockHash,
+}
+
+/// The way from a block that the caller knows to the tip.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Update {
+    /// The newest block that the caller has and the best chain still has. It is below the caller's
+    /// block after a reorganisation.
+    pub fork: Tip,
+    /// The blocks after `fork`, in order.
+    pub blocks: Vec<Block>,
+}
+
+/// A transaction in the best chain or the mempool.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Found {
+    /// The transaction.
+    pub tx: Transaction,
+    /// Its inputs less its outputs.
+    pub fee: Amount,
+    /// The block that holds it, or none while it is in the mempool.
+    pub height: Option<u32>,
+}
+
+/// The fee market.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fees {
+    /// The mempool refuses a transaction or package that pays less.
+    pub relay_floor: FeeRate,
+    /// Miners leave out a transaction that, with its unconfirmed ancestors, pays less.
+    pub block_floor: FeeRate,
+    /// What `estimatesmartfee` answers. With none, it has too little data.
+    pub estimate: Option<FeeRate>,
+}
+
+impl Default for Fees {
+    fn default() -> Self {
+        let floor = FeeRate::BROADCAST_MIN;
+        Fees {
+            relay_floor: floor,
+            block_floor: floor,
+            estimate: Some(FeeRate::from_sat_per_kwu(253)),
+        }
+    }
+}
+
+/// How one JSON-RPC endpoint behaves.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub enum Service {
+    /// It is up to date.
+    #[default]
+    Normal,
+    /// It answers every call with "Loading block index…", as a restarting bitcoind does.
+    WarmingUp,
+    /// It has every header, but no block above this height.
+    StuckAt(u32),
+}
+
+/// One JSON-RPC call that the chain received.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request<Time = Instant> {
+    /// When it arrived.
+    pub at: Time,
+    /// The connection that it came from.
+    pub from: SocketAddr,
+    /// The method called.
+    pub method: String,
+}
+
+/// Who handed the chain a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sender {
+    /// A JSON-RPC caller, which is the node.
+    Rpc(SocketAddr),
+    /// The lab or its peers.
+    Lab,
+}
+
+/// One transaction handed to the chain, accepted or not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Broadcast<Time = Instant> {
+    /// When it arrived.
+    pub at: Time,
+    /// Who sent it.
+    pub from: Sender,
+    /// The height of the tip at that time.
+    pub height: u32,
+    /// The transaction.
+    pub tx: Transaction,
+    /// Why the mempool refused it, if it did.
+    pub rejection: Option<Rejection>,
+}
+
+/// A time as the chain's process keeps it: since its start.
+pub(crate) type Uptime = Duration;

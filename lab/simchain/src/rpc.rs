@@ -1,0 +1,181 @@
+//! The part of bitcoind's JSON-RPC that the node uses, as Bitcoin Core 28 documents it.
+
+use std::net::SocketAddr;
+
+use axum::http::StatusCode;
+use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
+use bitcoin::{Block, BlockHash, FeeRate, Transaction};
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value, json};
+
+use crate::chain::Chain;
+use crate::protocol::Uptime;
+use crate::{Rejection, Request, Sender, Service};
+
+const TYPE_ERROR: i32 = -3;
+const INVALID_ADDRESS_OR_KEY: i32 = -5;
+const INVALID_PARAMETER: i32 = -8;
+const DESERIALIZATION_ERROR: i32 = -22;
+const VERIFY_ERROR: i32 = -25;
+const VERIFY_REJECTED: i32 = -26;
+const VERIFY_ALREADY_IN_UTXO_SET: i32 = -27;
+const IN_WARMUP: i32 = -28;
+const METHOD_NOT_FOUND: i32 = -32601;
+const PARSE_ERROR: i32 = -32700;
+
+struct Error(i32, String);
+
+fn error(code: i32, message: impl ToString) -> Error {
+    Error(code, message.to_string())
+}
+
+/// One caller's view of the chain.
+pub(crate) struct Session<'a> {
+    pub chain: &'a mut Chain,
+    pub service: Service,
+    pub from: SocketAddr,
+    pub at: Uptime,
+}
+
+impl Session<'_> {
+    /// Answers one call or a batch.
+    pub fn answer(&mut self, body: &[u8]) -> (StatusCode, Value) {
+        match serde_json::from_slice(body) {
+            Ok(Value::Array(calls)) => {
+                (StatusCode::OK, calls.iter().map(|call| self.answer_call(call).1).collect())
+            }
+            Ok(call) => self.answer_call(&call),
+            Err(_) => reply(&Value::Null, Err(error(PARSE_ERROR, "Parse error"))),
+        }
+    }
+
+    fn answer_call(&mut self, call: &Value) -> (StatusCode, Value) {
+        let method = call["method"].as_str().unwrap_or_default();
+        self.chain.requests.push(Request { at: self.at, from: self.from, method: method.into() });
+        reply(call, self.dispatch(method, &call["params"]))
+    }
+
+    fn dispatch(&mut self, method: &str, params: &Value) -> Result<Value, Error> {
+        let headers = self.chain.ledger.tip().height;
+        let height = match self.service {
+            Service::Normal => headers,
+            Service::StuckAt(height) => height.min(headers),
+            Service::WarmingUp => return Err(error(IN_WARMUP, "Loading block index…")),
+        };
+        let (ledger, fees) = (&self.chain.ledger, self.chain.fees);
+        match method {
+            "getblockchaininfo" => Ok(json!({
+                "chain": "regtest",
+                "blocks": height,
+                "headers": headers,
+                "bestblockhash": ledger.hash_at(height),
+                "time": ledger.block_at(height).header.time,
+                "mediantime": ledger.median_time(height),
+                "initialblockdownload": false,
+                "pruned": false,
+            })),
+            "getblockhash" => match param(params, 0)? {
+                wanted if wanted <= height => Ok(json!(ledger.hash_at(wanted))),
+                _ => Err(error(INVALID_PARAMETER, "Block height out of range")),
+            },
+            "getblock" if params[1] == 0 || params[1] == false => {
+                Ok(json!(serialize_hex(self.block(param(params, 0)?, height)?)))
+            }
+            "getblock" => Err(error(INVALID_PARAMETER, "only verbosity 0 is simulated")),
+            "getmempoolinfo" => Ok(json!({
+                "loaded": true,
+                "mempoolminfee": btc_per_kvb(fees.relay_floor),
+                "minrelaytxfee": btc_per_kvb(FeeRate::BROADCAST_MIN),
+            })),
+            "estimatesmartfee" => Ok(match fees.estimate {
+                Some(rate) => json!({
+                    "feerate": btc_per_kvb(rate.max(fees.relay_floor)),
+                    "blocks": param::<u16>(params, 0)?.max(2),
+                }),
+                None => json!({ "errors": ["Insufficient data or no feerate found"], "blocks": 0 }),
+            }),
+            "sendrawtransaction" => self.send(decode(&param::<String>(params, 0)?)?),
+            "submitpackage" => {
+                let package: Vec<String> = param(params, 0)?;
+                self.send_package(package.iter().map(|tx| decode(tx)).collect::<Result<_, _>>()?)
+            }
+            _ => Err(error(METHOD_NOT_FOUND, "Method not found")),
+        }
+    }
+
+    fn block(&self, hash: BlockHash, tip: u32) -> Result<&Block, Error> {
+        let found = self.chain.ledger.block(&hash).filter(|(height, _)| *height <= tip);
+        Ok(&found.ok_or(error(INVALID_ADDRESS_OR_KEY, "Block not found"))?.1)
+    }
+
+    fn send(&mut self, tx: Transaction) -> Result<Value, Error> {
+        let txid = tx.compute_txid();
+        match self.chain.submit(vec![tx], Sender::Rpc(self.from), self.at).remove(0) {
+            Ok(()) => Ok(json!(txid)),
+            Err(why @ Rejection::AlreadyConfirmed) => Err(error(VERIFY_ALREADY_IN_UTXO_SET, why)),
+            Err(why @ Rejection::MissingInputs) => Err(error(VERIFY_ERROR, why)),
+            Err(why) => Err(error(VERIFY_REJECTED, why)),
+        }
+    }
+
+    fn send_package(&mut self, package: Vec<Transaction>) -> Result<Value, Error> {
+        let Some((child, parents)) = package.split_last().filter(|_| package.len() <= 25) else {
+            return Err(error(
+                INVALID_PARAMETER,
+                "Array must contain between 1 and 25 transactions.",
+            ));
+        };
+        let spent: Vec<_> = child.input.iter().map(|input| input.previous_output.txid).collect();
+        if !parents.iter().all(|parent| spent.contains(&parent.compute_txid())) {
+            return Err(error(VERIFY_ERROR, "package topology disallowed."));
+        }
+        let verdicts = self.chain.submit(package.clone(), Sender::Rpc(self.from), self.at);
+        let summary =
+            if verdicts.iter().all(Result::is_ok) { "success" } else { "transaction failed" };
+        let results = package.iter().zip(verdicts).map(|(tx, verdict)| {
+            let result = match verdict {
+                Ok(()) => json!({ "txid": tx.compute_txid(), "vsize": tx.vsize() }),
+                Err(why) => json!({ "txid": tx.compute_txid(), "error": why.to_string() }),
+            };
+            (tx.compute_wtxid().to_string(), result)
+        });
+        Ok(json!({ "package_msg": summary, "tx-results": results.collect::<Map<_, _>>() }))
+    }
+}
+
+/// JSON-RPC 2.0 answers always have status 200 and one of `result` and `error`. Older ones have
+/// both, and an error status.
+fn reply(call: &Value, outcome: Result<Value, Error>) -> (StatusCode, Value) {
+    let id = &call["id"];
+    let outcome =
+        outcome.map_err(|Error(code, message)| json!({ "code": code, "message": message }));
+    match (call["jsonrpc"] == "2.0", outcome) {
+        (true, Ok(result)) => {
+            (StatusCode::OK, json!({ "jsonrpc": "2.0", "result": result, "id": id }))
+        }
+        (true, Err(error)) => {
+            (StatusCode::OK, json!({ "jsonrpc": "2.0", "error": error, "id": id }))
+        }
+        (false, Ok(result)) => {
+            (StatusCode::OK, json!({ "result": result, "error": null, "id": id }))
+        }
+        (false, Err(error)) => {
+            let unknown = error["code"] == METHOD_NOT_FOUND;
+            let status =
+                if unknown { StatusCode::NOT_FOUND } else { StatusCode::INTERNAL_SERVER_ERROR };
+            (status, json!({ "result": null, "error": error, "id": id }))
+        }
+    }
+}
+
+fn param<T: DeserializeOwned>(params: &Value, index: usize) -> Result<T, Error> {
+    serde_json::from_value(params[index].clone()).map_err(|why| error(TYPE_ERROR, why))
+}
+
+fn decode(hex: &str) -> Result<Transaction, Error> {
+    deserialize_hex(hex).map_err(|_| error(DESERIALIZATION_ERROR, "TX decode failed"))
+}
+
+fn btc_per_kvb(rate: FeeRate) -> f64 {
+    (rate.to_sat_per_kwu() * 4) as f64 / 1e8
+}

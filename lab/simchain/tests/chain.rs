@@ -1,0 +1,126 @@
+//! The chain's rules, through the lab's client.
+
+use std::time::Instant;
+
+use bitcoin::absolute::LockTime;
+use bitcoin::opcodes::OP_TRUE;
+use bitcoin::script::Builder;
+use bitcoin::transaction::Version;
+use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
+use picket_simchain::{Args, Client, Fees, Rejection, Sender, Server, faucet};
+
+fn anyone() -> ScriptBuf {
+    Builder::new().push_opcode(OP_TRUE).into_script()
+}
+
+fn output(sat: u64) -> TxOut {
+    TxOut { value: Amount::from_sat(sat), script_pubkey: anyone().to_p2wsh() }
+}
+
+fn spend(parent: &Transaction, fee_sat: u64) -> Transaction {
+    let input = TxIn {
+        previous_output: OutPoint::new(parent.compute_txid(), 0),
+        sequence: Sequence::ZERO,
+        witness: Witness::from_slice(&[anyone()]),
+        ..TxIn::default()
+    };
+    let output = vec![output(parent.output[0].value.to_sat() - fee_sat)];
+    Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input: vec![input], output }
+}
+
+/// A chain with one coin, confirmed at height 1.
+fn start() -> (Server, Client, Transaction) {
+    let listen = vec!["127.0.0.1:0".parse().unwrap()];
+    let server = Server::start(Args { listen, block_ms: 0 }).unwrap();
+    let chain = server.client();
+    let coin = chain.fund(vec![output(1_000_000)]).unwrap();
+    chain.mine(1).unwrap();
+    (server, chain, coin)
+}
+
+fn offer(chain: &Client, tx: &Transaction) -> Result<(), Rejection> {
+    chain.broadcast(vec![tx.clone()]).unwrap().remove(0)
+}
+
+fn height(chain: &Client, tx: &Transaction) -> Option<u32> {
+    chain.transaction(tx.compute_txid()).unwrap()?.height
+}
+
+#[test]
+fn a_failing_script_is_refused_and_recorded() {
+    let (_server, chain, coin) = start();
+    let mut tx = spend(&coin, 500);
+    tx.input[0].witness = Witness::from_slice(&[[0x52]]);
+    let before = Instant::now();
+    assert_eq!(offer(&chain, &tx), Err(Rejection::Script(0)));
+    let record = chain.broadcasts().unwrap().pop().unwrap();
+    assert_eq!((record.from, record.rejection), (Sender::Lab, Some(Rejection::Script(0))));
+    assert!(record.at < Instant::now() && (before - record.at).as_secs() < 5);
+}
+
+#[test]
+fn timelocks_open_at_the_exact_block() {
+    let (_server, chain, coin) = start();
+    let mut tx = spend(&coin, 500);
+    tx.lock_time = LockTime::from_height(2).unwrap();
+    tx.input[0].sequence = Sequence::from_height(3);
+    assert_eq!(offer(&chain, &tx), Err(Rejection::NotFinal));
+    chain.mine(1).unwrap();
+    assert_eq!(offer(&chain, &tx), Err(Rejection::InputTooYoung));
+    chain.mine(1).unwrap();
+    assert_eq!(offer(&chain, &tx), Ok(()));
+}
+
+#[test]
+fn a_replacement_must_pay_for_all_it_evicts() {
+    let (_server, chain, coin) = start();
+    let first = spend(&coin, 500);
+    offer(&chain, &first).unwrap();
+    offer(&chain, &spend(&first, 500)).unwrap();
+    assert_eq!(offer(&chain, &spend(&coin, 1_050)), Err(Rejection::InsufficientFee));
+    offer(&chain, &spend(&coin, 1_100)).unwrap();
+    assert_eq!(chain.mempool().unwrap().len(), 1);
+    chain.mine(1).unwrap();
+    assert_eq!(offer(&chain, &spend(&coin, 9_000)), Err(Rejection::MissingInputs));
+}
+
+#[test]
+fn a_child_pays_for_its_parent() {
+    let (_server, chain, coin) = start();
+    let (relay_floor, block_floor) =
+        (FeeRate::from_sat_per_kwu(2_500), FeeRate::from_sat_per_kwu(5_000));
+    chain.set_fees(Fees { relay_floor, block_floor, estimate: None }).unwrap();
+    let parent = spend(&coin, 100);
+    assert_eq!(offer(&chain, &parent), Err(Rejection::BelowFloor));
+    let verdicts = chain.broadcast_package(vec![parent.clone(), spend(&parent, 2_000)]).unwrap();
+    assert_eq!(verdicts, [Ok(()), Ok(())]);
+    chain.mine(1).unwrap();
+    assert_eq!(height(&chain, &parent), None);
+    offer(&chain, &spend(&parent, 4_000)).unwrap();
+    chain.mine(1).unwrap();
+    assert_eq!(height(&chain, &parent), Some(3));
+}
+
+#[test]
+fn a_reorganisation_returns_transactions_unless_they_lost() {
+    let (_server, chain, coin) = start();
+    let (first, rival) = (spend(&coin, 900), spend(&coin, 500));
+    offer(&chain, &first).unwrap();
+    let stale = chain.mine(1).unwrap();
+    chain.reorg(1, vec![]).unwrap();
+    assert_eq!(chain.mempool().unwrap()[0].tx, first);
+    chain.reorg(2, vec![rival.clone()]).unwrap();
+    assert!(chain.mempool().unwrap().is_empty());
+    assert_eq!(height(&chain, &rival), Some(2));
+    let update = chain.blocks_since(Some(stale.hash)).unwrap();
+    assert_eq!((update.fork.height, update.blocks.len()), (1, 3));
+}
+
+#[test]
+fn fifty_thousand_fundings_fill_a_few_blocks() {
+    let (_server, chain, _) = start();
+    let txs = (0..50_000).map(|_| faucet::transaction(vec![output(1_000_000)])).collect();
+    assert!(chain.broadcast(txs).unwrap().iter().all(Result::is_ok));
+    chain.mine(5).unwrap();
+    assert!(chain.mempool().unwrap().is_empty());
+}
