@@ -13,11 +13,11 @@ use crate::*;
 pub struct Swarm {}
 
 impl Swarm {
-    /// Starts the peers, which all dial the node. `chain` is the simulated chain's address.
+    /// Starts the peers, which all dial the node.
     pub fn start(
         options: Options,
         peers: Vec<PeerSpec>,
-        chain: SocketAddr,
+        chain: picket_simchain::Client,
     ) -> Result<(Self, Receiver<Observation>), Error> {
         todo!()
     }
