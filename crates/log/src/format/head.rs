@@ -1,0 +1,111 @@
+//! The head: one line of text that names the holder and commits to the whole log.
+
+use std::fmt;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
+use serde::{Deserialize, Serialize};
+
+use super::batch::Link;
+use crate::{Cause, Epoch, HolderId, Sequence};
+
+/// The record that every write compares and replaces. In the store it reads:
+///
+/// ```text
+/// v1 epoch=3 holder=host-1/5be1f0c29a7d4e68 seq=9041 from=8200 lease=500 at=61250 hash=…
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The fencing token.
+    pub epoch: Epoch,
+    /// The holder's host.
+    pub host: String,
+    /// The holder's process.
+    pub holder: HolderId,
+    /// The last batch, or 0 while there is none.
+    pub sequence: Sequence,
+    /// The batch at which the last finished checkpoint begins. A load starts there.
+    pub start: Sequence,
+    /// How long the holder may act after it first sent this head.
+    pub lease_ms: u32,
+    /// When the holder first sent this head, counted from its takeover. Each renewal raises it.
+    pub renewed_ms: u64,
+    /// The last link of the batches' hash chain.
+    pub hash: Link,
+    /// Set once the holder is silent for good, so that nobody need wait for its lease.
+    pub released: Option<Release>,
+}
+
+/// Why a lease was given up, and to whom.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// What the successor records as the takeover's cause.
+    pub cause: Cause,
+    /// The host that has the first turn.
+    pub to: Option<String>,
+}
+
+impl Head {
+    /// The lease's length.
+    pub fn lease(&self) -> Duration {
+        Duration::from_millis(self.lease_ms.into())
+    }
+
+    /// Whether this head was written after `other`, given that both are of one history.
+    pub fn is_after(&self, other: &Self) -> bool {
+        let rank =
+            |head: &Self| (head.epoch, head.sequence, head.renewed_ms, head.released.is_some());
+        rank(self) > rank(other)
+    }
+
+    /// Reads a head. Only the exact text that [`Display`](fmt::Display) writes is accepted,
+    /// because the fence compares bytes.
+    pub fn parse(value: &[u8]) -> Option<Self> {
+        let text = str::from_utf8(value).ok()?;
+        let mut fields = text.strip_prefix("v1 ")?.split(' ');
+        let mut field = |name: &str| fields.next()?.strip_prefix(name)?.strip_prefix('=');
+        let epoch = Epoch(field("epoch")?.parse().ok()?);
+        let (host, holder) = field("holder")?.split_once('/')?;
+        let head = Self {
+            epoch,
+            host: host.to_owned(),
+            holder: holder.parse().ok()?,
+            sequence: Sequence(field("seq")?.parse().ok()?),
+            start: Sequence(field("from")?.parse().ok()?),
+            lease_ms: field("lease")?.parse().ok()?,
+            renewed_ms: field("at")?.parse().ok()?,
+            hash: BASE64.decode(field("hash")?).ok()?.try_into().ok()?,
+            released: match field("released") {
+                Some(cause) => {
+                    Some(Release { cause: cause.parse().ok()?, to: field("to").map(str::to_owned) })
+                }
+                None => None,
+            },
+        };
+        // No real count comes near the limit, and below it no sum can overflow.
+        let counts = [head.epoch.0, head.sequence.0, head.start.0, head.renewed_ms];
+        (counts.iter().all(|&count| count < 1 << 60) && head.to_string() == text).then_some(head)
+    }
+}
+
+impl fmt::Display for Head {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { epoch, host, holder, sequence, start, lease_ms, renewed_ms, .. } = self;
+        write!(f, "v1 epoch={epoch} holder={host}/{holder} seq={sequence} from={start} ")?;
+        write!(f, "lease={lease_ms} at={renewed_ms} hash={}", BASE64.encode(self.hash))?;
+        if let Some(Release { cause, to }) = &self.released {
+            write!(f, " released={cause}")?;
+            if let Some(host) = to {
+                write!(f, " to={host}")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether `name` can stand in a head as a host's name.
+pub(crate) fn is_host_name(name: &str) -> bool {
+    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte);
+    (1..=63).contains(&name.len()) && name.bytes().all(allowed)
+}

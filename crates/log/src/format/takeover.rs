@@ -1,0 +1,48 @@
+//! The record that each epoch leaves in the store.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, HolderId, Sequence};
+
+/// Why an epoch began.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum Cause {
+    /// The log was empty.
+    FirstStart,
+    /// The holder went silent and its lease ran out.
+    LeaseExpired,
+    /// The holder died and its parent released the lease.
+    Crash,
+    /// An operator asked for it.
+    Handover,
+    /// The holder's service was stopped.
+    Shutdown,
+    /// The holder could not reach peers or the chain, and a standby could.
+    Unreachable,
+    /// The holder halted the cluster, and an operator cleared the halt.
+    Halt,
+}
+
+/// One change of epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Takeover {
+    /// The epoch that began.
+    pub epoch: Epoch,
+    /// The new holder's host.
+    pub host: String,
+    /// The new holder's process.
+    pub holder: HolderId,
+    /// The last batch of the epochs before.
+    pub after: Sequence,
+    /// Why it began.
+    pub cause: Cause,
+    /// When it began, by the new holder's wall clock.
+    pub at_unix_ms: u64,
+    /// The time from the old holder's last renewal to the takeover, if the new holder saw that
+    /// renewal. Reconnecting to peers comes on top.
+    pub outage_ms: Option<u64>,
+}
