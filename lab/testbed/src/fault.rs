@@ -1,0 +1,219 @@
+//! A workload's `[[faults]]`, and the record of one that struck.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Host;
+
+/// Whom a fault hits. Roles are resolved when it strikes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    /// The instance that holds the latest epoch.
+    Active,
+    /// Everything on that instance's host.
+    ActiveHost,
+    /// One of the other instances.
+    Standby,
+    /// The store member that leads.
+    StoreLeader,
+    /// One of the other members.
+    StoreFollower,
+    /// The leader and one follower.
+    StoreMajority,
+    /// The instance on a given host, whatever its role.
+    Instance(Host),
+    /// The store member on a given host.
+    Member(Host),
+    /// Everything on a given host.
+    Host(Host),
+}
+
+/// What a partition separates its target from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Side {
+    /// The other two hosts.
+    Cluster,
+    /// The peers and the chain.
+    Peers,
+    /// Both.
+    All,
+}
+
+/// Which of the target's packets a partition drops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    /// All.
+    Both,
+    /// Those that it sends.
+    Outbound,
+    /// Those that it would receive.
+    Inbound,
+}
+
+/// What happens to the target.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case", tag = "action")]
+pub enum Action {
+    /// It dies and its connections close. Written data survives.
+    Kill,
+    /// It is not scheduled.
+    Freeze,
+    /// It dies, its connections go silent and its unsynced writes are lost.
+    PowerLoss,
+    /// Its packets are dropped silently.
+    Partition {
+        /// The other end of the dropped packets.
+        from: Side,
+        /// Which way they travel.
+        direction: Direction,
+    },
+    /// It is killed and restarts with an empty data directory.
+    WipeDisk,
+    /// It is killed and restarts with an earlier data directory.
+    OldDisk {
+        /// How long before the fault the directory was in that state.
+        age_s: f64,
+    },
+    /// Its syncs are slow.
+    SlowDisk {
+        /// Time added to each sync.
+        sync_ms: f64,
+    },
+    /// The operator asks for a planned handover.
+    Handover,
+    /// Its wall clock jumps.
+    ClockStep {
+        /// Size of the jump; negative is back.
+        step_s: f64,
+    },
+}
+
+impl Action {
+    /// Whether the target's process dies.
+    pub fn kills(self) -> bool {
+        matches!(self, Self::Kill | Self::PowerLoss | Self::WipeDisk | Self::OldDisk { .. })
+    }
+}
+
+/// One `[[faults]]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "Table")]
+pub struct Fault {
+    /// Start, in seconds from the start of the load.
+    pub at_s: f64,
+    /// Whom it hits.
+    pub target: Target,
+    /// What it does.
+    #[serde(flatten)]
+    pub action: Action,
+    /// Time until it is undone. Without one it lasts until [`crate::Testbed::end_faults`].
+    pub for_s: Option<f64>,
+    /// It destroys committed data, so only the safety checks apply from its start.
+    pub safety_only: bool,
+}
+
+impl Fault {
+    /// A fault for a test to inject now.
+    pub fn new(target: Target, action: Action, for_s: f64) -> Self {
+        Self { at_s: 0.0, target, action, for_s: Some(for_s), safety_only: false }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Table {
+    at_s: f64,
+    target: Target,
+    action: String,
+    for_s: Option<f64>,
+    #[serde(default)]
+    safety_only: bool,
+    from: Option<Side>,
+    direction: Option<Direction>,
+    age_s: Option<f64>,
+    sync_ms: Option<f64>,
+    step_s: Option<f64>,
+}
+
+impl TryFrom<Table> for Fault {
+    type Error = String;
+
+    fn try_from(mut table: Table) -> Result<Self, String> {
+        let name = &table.action;
+        let needs = |field: &str| format!("the action `{name}` needs `{field}`");
+        let spans = [
+            ("at_s", Some(table.at_s)),
+            ("for_s", table.for_s),
+            ("age_s", table.age_s),
+            ("sync_ms", table.sync_ms),
+            ("the size of step_s", table.step_s.map(f64::abs)),
+        ];
+        for (field, value) in spans {
+            if value.is_some_and(|value| !(0.0..=4e9).contains(&value)) {
+                return Err(format!("{field} must be from 0 to 4,000,000,000"));
+            }
+        }
+        let action = match name.as_str() {
+            "kill" => Action::Kill,
+            "freeze" => Action::Freeze,
+            "power_loss" => Action::PowerLoss,
+            "partition" => Action::Partition {
+                from: table.from.take().ok_or_else(|| needs("from"))?,
+                direction: table.direction.take().unwrap_or(Direction::Both),
+            },
+            "wipe_disk" => Action::WipeDisk,
+            "old_disk" => {
+                Action::OldDisk { age_s: table.age_s.take().ok_or_else(|| needs("age_s"))? }
+            }
+            "slow_disk" => {
+                Action::SlowDisk { sync_ms: table.sync_ms.take().ok_or_else(|| needs("sync_ms"))? }
+            }
+            "handover" => Action::Handover,
+            "clock_step" => {
+                Action::ClockStep { step_s: table.step_s.take().ok_or_else(|| needs("step_s"))? }
+            }
+            _ => return Err(format!("unknown action `{name}`")),
+        };
+        let left_over = [
+            ("from", table.from.is_some()),
+            ("direction", table.direction.is_some()),
+            ("age_s", table.age_s.is_some()),
+            ("sync_ms", table.sync_ms.is_some()),
+            ("step_s", table.step_s.is_some()),
+            ("for_s", action == Action::Handover && table.for_s.is_some()),
+        ];
+        if let Some((field, _)) = left_over.iter().find(|(_, present)| *present) {
+            return Err(format!("the action `{name}` takes no `{field}`"));
+        }
+        let Table { at_s, target, for_s, safety_only, .. } = table;
+        Ok(Self { at_s, target, action, for_s, safety_only })
+    }
+}
+
+/// A fault that was injected.
+#[derive(Clone, Debug)]
+pub struct Struck {
+    /// Its place in [`crate::Testbed::faults`].
+    pub id: usize,
+    /// What was asked for.
+    pub fault: Fault,
+    /// The hosts that its target resolved to.
+    pub hosts: Vec<Host>,
+    /// When it started. Its clock starts no earlier.
+    pub at: Instant,
+    /// How long after `at` it was certainly in force; only payments offered later follow it.
+    pub onset: Duration,
+    /// When it was undone.
+    pub ended: Option<Instant>,
+    /// Whether it left the active instance's peers with connections that nobody closed.
+    pub silences_connections: bool,
+    /// Why it did not take effect, which makes the run invalid. Some reasons appear only when
+    /// the fault ends.
+    pub no_effect: Option<String>,
+    /// What it did, for the report.
+    pub notes: Vec<String>,
+}

@@ -1,0 +1,121 @@
+//! What the testbed is told by the peers, and what it reports.
+
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+
+use crate::Host;
+
+/// An epoch as the lab saw it in the store. It was committed between the two times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EpochSeen {
+    /// Its number.
+    pub epoch: u64,
+    /// Its holder's host.
+    pub host: Host,
+    /// The start of the last linearizable read that showed an earlier epoch.
+    pub committed_after: Instant,
+    /// When the lab first saw it.
+    pub committed_by: Instant,
+}
+
+/// A time in which the faults left no store majority and instance that could reach each other
+/// and the peers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outage {
+    /// Its start.
+    pub from: Instant,
+    /// Its end, or the present if it still lasts.
+    pub until: Instant,
+    /// What was missing, for the report.
+    pub reason: &'static str,
+}
+
+/// What the cluster has used so far, measured from outside.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// CPU time of each instance while it was the active one, summed. `None` on attached hosts.
+    pub active_cpu: Option<Duration>,
+    /// Peak resident memory of any instance. `None` on attached hosts.
+    pub peak_rss_bytes: Option<u64>,
+    /// Peak database size of any store member.
+    pub peak_store_bytes: u64,
+    /// Bytes of log batches written to the store.
+    pub log_bytes: u64,
+}
+
+/// A message from the node that a peer received, and that needs a committed update.
+#[derive(Clone, Copy, Debug)]
+pub struct SentMessage {
+    /// The channel that it is about.
+    pub channel_id: [u8; 32],
+    /// What it says.
+    pub content: Content,
+    /// When the lab read it from the socket. It left its host no later.
+    pub left: Instant,
+    /// When the peer got it, after the simulated link delay.
+    pub delivered: Instant,
+}
+
+/// What a message commits the node to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Content {
+    /// A signature for the peer's commitment of this number, counting up from 0 at funding.
+    Signature(u64),
+    /// The revocation of the node's commitment of this number.
+    Revocation(u64),
+    /// An HTLC offered to the peer.
+    Forward {
+        /// Its id on the channel.
+        htlc_id: u64,
+        /// Its payment hash.
+        hash: [u8; 32],
+    },
+    /// The fulfilment or failure of the peer's HTLC of this id.
+    Settlement(u64),
+}
+
+/// A count of violations, with the first few in words.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Tally {
+    /// How many.
+    pub count: u64,
+    /// The first few.
+    pub examples: Vec<String>,
+}
+
+/// The verdict on everything that left the hosts.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Audit {
+    /// Dials and TCP segments with new data that reached peers or chain from an instance whose
+    /// epoch was superseded, and those with data that only an epoch's holder may send.
+    pub superseded: Tally,
+    /// Messages that left before a later epoch was committed and were delivered after.
+    pub on_the_wire: u64,
+    /// Messages that left before their update was committed, and committed updates that a later
+    /// instance did not know.
+    pub uncommitted: Tally,
+    /// Packets that were judged.
+    pub packets_checked: u64,
+    /// Messages that were matched against the committed log.
+    pub messages_checked: u64,
+    /// Linearizable reads that bounded the commit times.
+    pub reads: u64,
+    /// What the audit could not see. A run with any is invalid.
+    pub blind_spots: Vec<String>,
+}
+
+/// A channel as the committed log has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommittedChannel {
+    /// Its id.
+    pub channel_id: [u8; 32],
+    /// The node's balance, before commitment fee and anchors.
+    pub node_msat: u64,
+    /// The peer's balance, before commitment fee and anchors.
+    pub peer_msat: u64,
+    /// HTLCs in either direction that are not yet irrevocably removed.
+    pub pending_htlcs: usize,
+    /// Whether the node has closed it or seen it closed.
+    pub closed: bool,
+}

@@ -1,0 +1,56 @@
+//! How a testbed is set up.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::Fault;
+
+/// Hosts that the testbed starts itself.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Where configurations, data and logs go. The caller removes it.
+    pub folder: PathBuf,
+    /// The chain's JSON-RPC URL, with credentials.
+    pub chain_url: String,
+    /// The `picket` executable. By default, the one beside the running executable.
+    pub picket: Option<PathBuf>,
+    /// A program to run as `PROGRAM node --config FILE` in place of `picket node`. It is one
+    /// process with records of its own, so messages are not matched against its log.
+    pub other_node: Option<PathBuf>,
+    /// Extra environment variables for everything on the hosts.
+    pub environment: Vec<(String, String)>,
+    /// The CPUs that the node may use. Empty means all.
+    pub node_cpus: Vec<usize>,
+    /// Whether the cluster is given [`crate::FLOATING_ADDRESS`].
+    pub floating_address: bool,
+    /// The faults to come. Disks can lose, delay and roll back writes only if one needs that.
+    pub faults: Vec<Fault>,
+    /// Decides among equal candidates for a fault's target.
+    pub seed: u64,
+}
+
+impl Options {
+    /// The shipped `picket`, with no floating address and no disk faults.
+    pub fn new(folder: impl Into<PathBuf>, chain_url: impl Into<String>) -> Self {
+        Self {
+            folder: folder.into(),
+            chain_url: chain_url.into(),
+            picket: None,
+            other_node: None,
+            environment: Vec::new(),
+            node_cpus: Vec::new(),
+            floating_address: false,
+            faults: Vec::new(),
+            seed: 0,
+        }
+    }
+}
+
+/// Hosts on other machines, started and struck by other means.
+#[derive(Clone, Debug)]
+pub struct Attach {
+    /// The folder that `picket init` wrote.
+    pub cluster: PathBuf,
+    /// The longest that a packet takes from a host to the lab.
+    pub wire_delay: Duration,
+}
