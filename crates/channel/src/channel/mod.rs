@@ -1,0 +1,272 @@
+//! A funded channel: its state, and what can be read from it.
+
+mod pending;
+
+use bitcoin::secp256k1::PublicKey;
+use bitcoin::{Amount, ScriptBuf, Transaction};
+use serde::{Deserialize, Serialize};
+
+use crate::commitment::Commitment;
+use crate::curve::Signature;
+use crate::revocations::Revocations;
+use crate::{
+    AddHtlc, AnnouncementProof, ChannelId, ChannelKey, CommitmentNumber, Feerate, HtlcId,
+    IncomingHtlc, Msat, NewHtlc, NodeId, Outcome, OutgoingHtlc, Point, ShortChannelId, Terms,
+};
+
+/// One funded channel. Its serialized form is its durable state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Channel {
+    key: ChannelKey,
+    peer: NodeId,
+    terms: Terms,
+    alias: ShortChannelId,
+    peer_alias: Option<ShortChannelId>,
+    scid: Option<ShortChannelId>,
+    announcement: Option<Box<AnnouncementProof>>,
+    /// Our share, leaving aside the HTLCs in the two lists below.
+    balance: Msat,
+    /// Both lists are in order of id.
+    incoming: Vec<IncomingHtlc>,
+    outgoing: Vec<OutgoingHtlc>,
+    local: Local,
+    remote: Remote,
+    /// Whether our last `revoke_and_ack` followed our last `commitment_signed`.
+    revoked_last: bool,
+    counters: Counters,
+    shutdown: Option<ScriptBuf>,
+    peer_shutdown: Option<ScriptBuf>,
+    closure: Option<Box<Closure>>,
+    stopped: bool,
+    #[serde(skip)]
+    session: Session,
+}
+
+/// Our one unrevoked commitment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Local {
+    number: CommitmentNumber,
+    feerate: Feerate,
+    signature: Signature,
+    htlc_signatures: Vec<Signature>,
+}
+
+/// The peer's one or two unrevoked commitments.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Remote {
+    revocations: Revocations,
+    /// The point and fee rate of the oldest.
+    point: Point,
+    feerate: Feerate,
+    /// The point of the one after it, known from `channel_ready` on.
+    next_point: Option<Point>,
+    /// Set while we have signed that one and wait for the oldest to be revoked.
+    signed_feerate: Option<Feerate>,
+}
+
+/// What BOLT 2 forgets when the connection ends.
+#[derive(Clone, Debug, Default)]
+struct Session {
+    link: Link,
+    /// The peer's updates since its last signature.
+    adds: Vec<AddHtlc>,
+    removals: Vec<(HtlcId, Outcome)>,
+    feerate: Option<Feerate>,
+    /// Ours, between `offer` and `sign`.
+    offers: Vec<NewHtlc>,
+    /// Whether the peer has sent `shutdown` on this connection.
+    peer_shutdown: bool,
+    /// The fee in our last `closing_signed`.
+    closing_fee: Option<Amount>,
+    /// Our per-commitment point that the peer was last sent, which its next signature uses.
+    next_point: Option<(CommitmentNumber, PublicKey)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Link {
+    #[default]
+    Down,
+    Reestablishing,
+    Up,
+}
+
+/// How a channel ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Closure {
+    /// Both sides signed this transaction.
+    Cooperative(Transaction),
+    /// We chose to broadcast our commitment.
+    Forced,
+    /// The funding output was spent before either of those.
+    OnChain,
+}
+
+/// Running totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// HTLCs that the peer has offered and signed.
+    pub incoming_htlcs: u64,
+    /// HTLCs that we have offered.
+    pub outgoing_htlcs: u64,
+    /// The value of the incoming ones that were fulfilled.
+    pub received: Msat,
+    /// The value of the outgoing ones that were fulfilled.
+    pub sent: Msat,
+}
+
+/// How our current commitment divides the capacity. The three amounts add up to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Balances {
+    /// Ours, before any fee.
+    pub local: Msat,
+    /// The peer's, before any fee.
+    pub remote: Msat,
+    /// In pending HTLCs.
+    pub pending: Msat,
+    /// What the funder's share pays for the commitment: its fee and both anchors.
+    pub funder_cost: Amount,
+    /// The commitment's fee rate.
+    pub feerate: Feerate,
+}
+
+/// Our commitment, ready to broadcast.
+#[derive(Clone, Debug)]
+pub struct LocalCommitment {
+    /// Its outputs and keys.
+    pub commitment: Commitment,
+    /// The transaction with both signatures.
+    pub signed: Transaction,
+    /// The peer's signature for each of `commitment.htlcs`, as `SINGLE|ANYONECANPAY`.
+    pub htlc_signatures: Vec<bitcoin::secp256k1::ecdsa::Signature>,
+}
+
+impl Channel {
+    /// The node's own name for the channel.
+    pub fn key(&self) -> ChannelKey {
+        self.key
+    }
+
+    /// Its name on the wire.
+    pub fn id(&self) -> ChannelId {
+        ChannelId::of_funding(self.terms.funding)
+    }
+
+    /// The node at the other end.
+    pub fn peer(&self) -> NodeId {
+        self.peer
+    }
+
+    /// What was agreed at opening.
+    pub fn terms(&self) -> &Terms {
+        &self.terms
+    }
+
+    /// Where its funding output is, once that is deep enough.
+    pub fn scid(&self) -> Option<ShortChannelId> {
+        self.scid
+    }
+
+    /// The alias in our `channel_ready`, by which payers may name the channel to us.
+    pub fn alias(&self) -> ShortChannelId {
+        self.alias
+    }
+
+    /// The alias in the peer's `channel_ready`.
+    pub fn peer_alias(&self) -> Option<ShortChannelId> {
+        self.peer_alias
+    }
+
+    /// The peer's signatures on the channel's announcement, once it has sent them.
+    pub fn announcement(&self) -> Option<&AnnouncementProof> {
+        self.announcement.as_deref()
+    }
+
+    /// Running totals.
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// The number of our one unrevoked commitment.
+    pub fn local_number(&self) -> CommitmentNumber {
+        self.local.number
+    }
+
+    /// The number of the peer's latest commitment that we signed.
+    pub fn remote_number(&self) -> CommitmentNumber {
+        let oldest = self.remote.revocations.next();
+        if self.awaits_revocation() { oldest.next() } else { oldest }
+    }
+
+    /// Whether both sides have sent `channel_ready`.
+    pub fn is_ready(&self) -> bool {
+        self.scid.is_some() && self.remote.next_point.is_some()
+    }
+
+    /// Whether either side has sent `shutdown`.
+    pub fn is_shutting_down(&self) -> bool {
+        self.shutdown.is_some() || self.peer_shutdown.is_some()
+    }
+
+    /// How the channel ended, if it has.
+    pub fn closure(&self) -> Option<&Closure> {
+        self.closure.as_deref()
+    }
+
+    /// Whether the channel has ended. Nothing is signed or revoked from then on.
+    pub fn is_closed(&self) -> bool {
+        self.closure.is_some()
+    }
+
+    /// Whether the peer has claimed that we are behind. See [`Channel::stop`].
+    pub fn is_stopped(&self) -> bool {
+        self.stopped
+    }
+
+    /// Whether the peer is connected and has agreed on the channel's state.
+    pub fn is_reestablished(&self) -> bool {
+        self.session.link == Link::Up
+    }
+
+    /// Whether updates can flow: reestablished, ready, and neither stopped nor closed.
+    pub fn is_live(&self) -> bool {
+        self.is_reestablished() && self.is_ready() && !self.stopped && !self.is_closed()
+    }
+
+    /// Whether the peer has yet to answer our last signature.
+    pub fn awaits_revocation(&self) -> bool {
+        self.remote.signed_feerate.is_some()
+    }
+
+    /// Whether [`Channel::offer`] and [`Channel::sign`] can act now.
+    pub fn can_sign(&self) -> bool {
+        self.is_live() && !self.awaits_revocation()
+    }
+
+    /// The peer's HTLCs that are in any unrevoked commitment, in order of id.
+    pub fn incoming(&self) -> impl ExactSizeIterator<Item = &IncomingHtlc> {
+        self.incoming.iter()
+    }
+
+    /// Our HTLCs that are in any unrevoked commitment, in order of id.
+    pub fn outgoing(&self) -> impl ExactSizeIterator<Item = &OutgoingHtlc> {
+        self.outgoing.iter()
+    }
+
+    /// One of [`Channel::incoming`].
+    pub fn incoming_htlc(&self, id: HtlcId) -> Option<&IncomingHtlc> {
+        self.incoming_index(id).map(|index| &self.incoming[index])
+    }
+
+    /// One of [`Channel::outgoing`].
+    pub fn outgoing_htlc(&self, id: HtlcId) -> Option<&OutgoingHtlc> {
+        self.outgoing_index(id).map(|index| &self.outgoing[index])
+    }
+
+    fn incoming_index(&self, id: HtlcId) -> Option<usize> {
+        self.incoming.binary_search_by_key(&id, |htlc| htlc.id).ok()
+    }
+
+    fn outgoing_index(&self, id: HtlcId) -> Option<usize> {
+        self.outgoing.binary_search_by_key(&id, |htlc| htlc.id).ok()
+    }
+}

@@ -1,0 +1,231 @@
+//! Commitment transactions and their scripts (BOLT 3, `option_anchors`).
+//!
+//! LDK's `CommitmentTransaction` derives four keys from public points for every commitment. Here
+//! the HTLC keys are derived only if there is an HTLC output, and from secrets where we hold them.
+//! The tests compare the result with LDK's and with the BOLT's vectors.
+
+mod keys;
+mod scripts;
+
+use bitcoin::absolute::LockTime;
+use bitcoin::hashes::Hash;
+use bitcoin::secp256k1::ecdsa::Signature;
+use bitcoin::sighash::SighashCache;
+use bitcoin::transaction::Version;
+use bitcoin::{
+    Amount, EcdsaSighashType, OutPoint, Script, ScriptBuf, Sequence, Transaction, TxIn, TxOut,
+    Txid, Witness,
+};
+
+pub use keys::{CommitmentKeys, HtlcKeys, htlc_secret};
+pub use scripts::{anchor_script, funding_script, htlc_script, to_local_script, to_remote_script};
+
+use crate::{CommitmentNumber, Direction, Feerate, Height, HtlcId, Msat, PaymentHash, Side, Terms};
+
+/// The value of each of a commitment's two anchor outputs.
+pub const ANCHOR: Amount = Amount::from_sat(330);
+const BASE_WEIGHT: u64 = 1124;
+const HTLC_WEIGHT: u64 = 172;
+
+/// What a commitment with this many HTLC outputs costs its funder: the fee and both anchors.
+pub fn funder_cost(feerate: Feerate, htlc_outputs: usize) -> Amount {
+    feerate.fee(BASE_WEIGHT + HTLC_WEIGHT * htlc_outputs as u64) + ANCHOR * 2
+}
+
+/// An HTLC as a commitment sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Htlc {
+    /// Who offered it.
+    pub direction: Direction,
+    /// Its id among those of its direction.
+    pub id: HtlcId,
+    /// Its amount.
+    pub amount: Msat,
+    /// The hash that locks it.
+    pub hash: PaymentHash,
+    /// Its expiry.
+    pub expiry: Height,
+}
+
+/// Everything that one commitment settles.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Contents {
+    /// The side that can broadcast it.
+    pub owner: Side,
+    /// Its number among that side's commitments.
+    pub number: CommitmentNumber,
+    /// Its fee rate.
+    pub feerate: Feerate,
+    /// Our balance, less our pending HTLCs, before any fee.
+    pub local: Msat,
+    /// The peer's balance, likewise.
+    pub remote: Msat,
+    /// The pending HTLCs, with those too small for an output.
+    pub htlcs: Vec<Htlc>,
+}
+
+/// An HTLC that has an output.
+#[derive(Clone, Debug)]
+pub struct HtlcOutput {
+    /// The HTLC.
+    pub htlc: Htlc,
+    /// The output's index.
+    pub vout: u32,
+    /// Its witness script.
+    pub script: ScriptBuf,
+}
+
+/// A commitment transaction, without signatures.
+#[derive(Clone, Debug)]
+pub struct Commitment {
+    /// The side that can broadcast it.
+    pub owner: Side,
+    /// Its number among that side's commitments.
+    pub number: CommitmentNumber,
+    /// The keys in its scripts.
+    pub keys: CommitmentKeys,
+    /// The transaction.
+    pub transaction: Transaction,
+    /// Its id.
+    pub txid: Txid,
+    /// Its HTLC outputs, in order.
+    pub htlcs: Vec<HtlcOutput>,
+    /// The witness script of the owner's output and of its HTLC transactions' outputs.
+    pub to_local_script: ScriptBuf,
+}
+
+impl Htlc {
+    /// Whether `side` offered it.
+    pub fn is_offered_by(&self, side: Side) -> bool {
+        (self.direction == Direction::Outgoing) == (side == Side::Local)
+    }
+}
+
+impl Contents {
+    /// The balance of `side`.
+    pub fn balance(&self, side: Side) -> Msat {
+        match side {
+            Side::Local => self.local,
+            Side::Remote => self.remote,
+        }
+    }
+
+    /// The HTLCs that are large enough for an output. Their transactions pay no fee of their own,
+    /// so the fee rate plays no part.
+    pub fn untrimmed(&self, terms: &Terms) -> impl Iterator<Item = &Htlc> {
+        let dust_limit = terms.party(self.owner).dust_limit;
+        self.htlcs.iter().filter(move |htlc| htlc.amount.floor() >= dust_limit)
+    }
+
+    /// What this commitment costs its funder.
+    pub fn funder_cost(&self, terms: &Terms) -> Amount {
+        funder_cost(self.feerate, self.untrimmed(terms).count())
+    }
+
+    /// What `side`'s own output would hold.
+    pub fn payout(&self, terms: &Terms, side: Side) -> Amount {
+        let cost = if side == terms.funder { self.funder_cost(terms) } else { Amount::ZERO };
+        self.balance(side).floor().checked_sub(cost).unwrap_or(Amount::ZERO)
+    }
+}
+
+impl Commitment {
+    /// Builds the transaction. `keys` must have HTLC keys if any HTLC has an output.
+    pub fn build(terms: &Terms, contents: &Contents, keys: CommitmentKeys) -> Commitment {
+        let (owner, other) = (contents.owner, contents.owner.other());
+        let to_local_script = to_local_script(&keys, terms.party(owner).delay);
+        let pay = |value, script: &Script| TxOut { value, script_pubkey: scripts::p2wsh(script) };
+
+        let mut outputs = Vec::with_capacity(contents.htlcs.len() + 4);
+        for htlc in contents.untrimmed(terms) {
+            let offered = htlc.is_offered_by(owner);
+            let script = htlc_script(&keys, offered, &htlc.hash.hash160(), htlc.expiry);
+            outputs.push((pay(htlc.amount.floor(), &script), Some((*htlc, script))));
+        }
+        let has_htlcs = !outputs.is_empty();
+        let to_remote_script = to_remote_script(&terms.party(other).keys.payment);
+        for (side, script) in [(owner, &to_local_script), (other, &to_remote_script)] {
+            let value = contents.payout(terms, side);
+            let has_output = value >= terms.party(owner).dust_limit;
+            if has_output {
+                outputs.push((pay(value, script), None));
+            }
+            if has_output || has_htlcs {
+                outputs.push((pay(ANCHOR, &anchor_script(&terms.party(side).keys.funding)), None));
+            }
+        }
+        let expiry = |htlc: &Option<(Htlc, _)>| htlc.as_ref().map(|(htlc, _)| htlc.expiry);
+        outputs
+            .sort_by(|(a, a_htlc), (b, b_htlc)| a.cmp(b).then(expiry(a_htlc).cmp(&expiry(b_htlc))));
+
+        let (output, htlcs): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
+        let htlcs = (htlcs.into_iter().zip(0..))
+            .filter_map(|(htlc, vout)| htlc.map(|(htlc, script)| HtlcOutput { htlc, vout, script }))
+            .collect();
+        let obscured = contents.number.0 ^ terms.obscuring_factor();
+        let sequence = Sequence(0x80 << 24 | (obscured >> 24) as u32);
+        let lock_time = 0x20 << 24 | obscured as u32 & 0xff_ffff;
+        let transaction = spend(terms.funding, sequence, lock_time, output);
+        let txid = transaction.compute_txid();
+        Commitment {
+            owner,
+            number: contents.number,
+            keys,
+            transaction,
+            txid,
+            htlcs,
+            to_local_script,
+        }
+    }
+
+    /// The owner's HTLC-timeout or HTLC-success transaction for `output`, without its witness.
+    pub fn htlc_transaction(&self, output: &HtlcOutput) -> Transaction {
+        let htlc = &output.htlc;
+        let lock_time = if htlc.is_offered_by(self.owner) { htlc.expiry.0 } else { 0 };
+        let script_pubkey = scripts::p2wsh(&self.to_local_script);
+        let payout = TxOut { value: htlc.amount.floor(), script_pubkey };
+        spend(OutPoint::new(self.txid, output.vout), Sequence(1), lock_time, vec![payout])
+    }
+
+    /// What the other side signs so that the owner can spend `output`.
+    pub fn htlc_digest(&self, output: &HtlcOutput) -> [u8; 32] {
+        let (transaction, value) = (self.htlc_transaction(output), output.htlc.amount.floor());
+        digest(&transaction, &output.script, value, EcdsaSighashType::SinglePlusAnyoneCanPay)
+    }
+}
+
+fn spend(input: OutPoint, sequence: Sequence, lock_time: u32, output: Vec<TxOut>) -> Transaction {
+    Transaction {
+        version: Version::TWO,
+        lock_time: LockTime::from_consensus(lock_time),
+        input: vec![TxIn { previous_output: input, sequence, ..TxIn::default() }],
+        output,
+    }
+}
+
+fn digest(spend: &Transaction, script: &Script, value: Amount, kind: EcdsaSighashType) -> [u8; 32] {
+    let hash = SighashCache::new(spend).p2wsh_signature_hash(0, script, value, kind);
+    hash.expect("the transaction has an input").to_byte_array()
+}
+
+/// What each side signs to spend the funding output with `spend`.
+pub fn funding_digest(terms: &Terms, spend: &Transaction) -> [u8; 32] {
+    digest(spend, &terms.funding_script(), terms.capacity, EcdsaSighashType::All)
+}
+
+/// Completes `spend` of the funding output with both sides' signatures.
+pub fn with_signatures(
+    terms: &Terms,
+    mut spend: Transaction,
+    local: Signature,
+    remote: Signature,
+) -> Transaction {
+    let local_first = terms.local.keys.funding < terms.remote.keys.funding;
+    let mut witness = Witness::from_slice(&[[]]);
+    for signature in if local_first { [local, remote] } else { [remote, local] } {
+        witness.push_ecdsa_signature(&bitcoin::ecdsa::Signature::sighash_all(signature));
+    }
+    witness.push(terms.funding_script());
+    spend.input[0].witness = witness;
+    spend
+}

@@ -1,0 +1,60 @@
+//! Every curve operation that channels need, in one place.
+
+use std::sync::LazyLock;
+
+use bitcoin::secp256k1::{self, All, PublicKey, Scalar, Secp256k1, SecretKey, ecdh, ecdsa};
+use ring::digest;
+use serde::{Deserialize, Serialize};
+
+static CONTEXT: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
+
+/// An ECDSA signature in its 64-byte wire form.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(#[serde(with = "serde_bytes")] [u8; 64]);
+
+impl From<ecdsa::Signature> for Signature {
+    fn from(signature: ecdsa::Signature) -> Signature {
+        Signature(signature.serialize_compact())
+    }
+}
+
+impl From<Signature> for ecdsa::Signature {
+    fn from(signature: Signature) -> ecdsa::Signature {
+        ecdsa::Signature::from_compact(&signature.0).expect("it was made from a parsed signature")
+    }
+}
+
+/// Signs `digest` with an RFC 6979 nonce, so that signing again gives the same bytes.
+pub fn sign(digest: [u8; 32], secret: &SecretKey) -> ecdsa::Signature {
+    CONTEXT.sign_ecdsa(&secp256k1::Message::from_digest(digest), secret)
+}
+
+/// Whether `signature` is `key`'s on `digest`, in the low-S form that Bitcoin relays.
+pub fn verify(digest: [u8; 32], signature: &ecdsa::Signature, key: &PublicKey) -> bool {
+    CONTEXT.verify_ecdsa(&secp256k1::Message::from_digest(digest), signature, key).is_ok()
+}
+
+/// The public key of `secret`.
+pub fn public_key(secret: &SecretKey) -> PublicKey {
+    secret.public_key(&CONTEXT)
+}
+
+pub(crate) fn multiply(point: &PublicKey, factor: [u8; 32]) -> Option<PublicKey> {
+    point.mul_tweak(&CONTEXT, &Scalar::from_be_bytes(factor).ok()?).ok()
+}
+
+pub(crate) fn shared_secret(point: &PublicKey, secret: &SecretKey) -> [u8; 32] {
+    ecdh::SharedSecret::new(point, secret).secret_bytes()
+}
+
+/// A secret key from the output of a hash.
+pub(crate) fn secret(hash: [u8; 32]) -> SecretKey {
+    SecretKey::from_slice(&hash).expect("a hash is a valid key but for a chance of 2^-128")
+}
+
+pub(crate) fn hash_pair(first: &[u8], second: &[u8]) -> [u8; 32] {
+    let mut context = digest::Context::new(&digest::SHA256);
+    context.update(first);
+    context.update(second);
+    context.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}

@@ -1,0 +1,149 @@
+//! Why a payment failed, and the encrypted message that tells its payer (BOLT 4).
+
+use bitcoin::hashes::{Hash, sha256};
+use ring::hmac;
+use serde::{Deserialize, Serialize};
+
+use crate::onion::SharedSecret;
+use crate::{Height, Msat, Onion};
+
+pub(crate) const BAD_ONION: u16 = 0x8000;
+const PERMANENT: u16 = 0x4000;
+const NODE: u16 = 0x2000;
+const UPDATE: u16 = 0x1000;
+
+/// A failure and its padding add up to this, so that its length says nothing about it.
+const PADDED_LENGTH: usize = 256;
+
+/// The longest failure that is relayed. BOLT 4 has longer ones cut to this.
+pub(crate) const MAX_RELAYED_LENGTH: usize = 32_768;
+
+/// Why an HTLC was not paid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// A later node's failure, which only the payer can read.
+    Downstream(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// An onion could not be read, by us or by the next node.
+    Malformed {
+        /// A BOLT 4 code with the `BADONION` bit.
+        code: u16,
+        /// The SHA-256 of that onion.
+        onion_hash: [u8; 32],
+    },
+    /// This node refused the payment.
+    Local(FailureCode),
+}
+
+/// The BOLT 4 failures that this node reports as its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FailureCode {
+    /// The node cannot forward at present.
+    TemporaryNodeFailure,
+    /// The outgoing channel cannot carry the payment at present.
+    TemporaryChannelFailure,
+    /// The outgoing channel is closed.
+    PermanentChannelFailure,
+    /// The node has no such channel.
+    UnknownNextPeer,
+    /// This outgoing amount is below the channel's minimum.
+    AmountBelowMinimum(Msat),
+    /// This incoming amount does not cover the fee.
+    FeeInsufficient(Msat),
+    /// This outgoing expiry is too close to the incoming one.
+    IncorrectCltvExpiry(Height),
+    /// The expiry is too close to the chain's tip.
+    ExpiryTooSoon,
+    /// The expiry is too far from the chain's tip.
+    ExpiryTooFar,
+    /// The outgoing channel is offline or closing.
+    ChannelDisabled,
+    /// The onion's payload for this node is not valid.
+    InvalidOnionPayload,
+    /// The payment, of this amount at this height, is for this node, which issues no invoices.
+    IncorrectPaymentDetails(Msat, Height),
+}
+
+impl From<FailureCode> for Failure {
+    fn from(code: FailureCode) -> Failure {
+        Failure::Local(code)
+    }
+}
+
+impl FailureCode {
+    /// The number that BOLT 4 gives it.
+    pub fn number(self) -> u16 {
+        match self {
+            FailureCode::TemporaryNodeFailure => NODE | 2,
+            FailureCode::TemporaryChannelFailure => UPDATE | 7,
+            FailureCode::PermanentChannelFailure => PERMANENT | 8,
+            FailureCode::UnknownNextPeer => PERMANENT | 10,
+            FailureCode::AmountBelowMinimum(_) => UPDATE | 11,
+            FailureCode::FeeInsufficient(_) => UPDATE | 12,
+            FailureCode::IncorrectCltvExpiry(_) => UPDATE | 13,
+            FailureCode::ExpiryTooSoon => UPDATE | 14,
+            FailureCode::IncorrectPaymentDetails(..) => PERMANENT | 15,
+            FailureCode::ChannelDisabled => UPDATE | 20,
+            FailureCode::ExpiryTooFar => 21,
+            FailureCode::InvalidOnionPayload => PERMANENT | 22,
+        }
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let mut message = self.number().to_be_bytes().to_vec();
+        match self {
+            FailureCode::AmountBelowMinimum(amount) | FailureCode::FeeInsufficient(amount) => {
+                message.extend(amount.0.to_be_bytes());
+            }
+            FailureCode::IncorrectCltvExpiry(expiry) => message.extend(expiry.0.to_be_bytes()),
+            FailureCode::IncorrectPaymentDetails(amount, height) => {
+                message.extend(amount.0.to_be_bytes());
+                message.extend(height.0.to_be_bytes());
+            }
+            FailureCode::ChannelDisabled => message.extend([0, 0]),
+            _ => {}
+        }
+        if self.number() & UPDATE != 0 {
+            // An empty `channel_update`: payers no longer apply one that a failure carries.
+            message.extend([0, 0]);
+        }
+        message
+    }
+}
+
+/// The ways in which an onion can be unreadable.
+#[derive(Clone, Copy)]
+pub(crate) enum BadOnion {
+    Version = 4,
+    Hmac = 5,
+    Key = 6,
+    Blinding = 24,
+}
+
+impl Failure {
+    pub(crate) fn malformed(fault: BadOnion, onion: &Onion) -> Failure {
+        let onion_hash = sha256::Hash::hash(&onion.0).to_byte_array();
+        Failure::Malformed { code: BAD_ONION | PERMANENT | fault as u16, onion_hash }
+    }
+
+    /// The `reason` of an `update_fail_htlc` for the HTLC whose onion gave us `secret`.
+    pub(crate) fn wrap(&self, secret: &SharedSecret) -> Vec<u8> {
+        let mut packet = match self {
+            Failure::Downstream(packet) => packet.clone(),
+            Failure::Local(code) => authenticate(&code.encode(), secret),
+            Failure::Malformed { code, onion_hash } => {
+                authenticate(&[&code.to_be_bytes()[..], onion_hash].concat(), secret)
+            }
+        };
+        secret.apply_stream(b"ammag", &mut packet);
+        packet
+    }
+}
+
+fn authenticate(message: &[u8], secret: &SharedSecret) -> Vec<u8> {
+    let padding = PADDED_LENGTH - message.len();
+    let mut body = (message.len() as u16).to_be_bytes().to_vec();
+    body.extend(message);
+    body.extend((padding as u16).to_be_bytes());
+    body.resize(body.len() + padding, 0);
+    [hmac::sign(&secret.mac_key(b"um"), &body).as_ref(), &body].concat()
+}

@@ -1,0 +1,219 @@
+//! HTLCs, and the stages by which they enter and leave the two sides' commitments.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::onion::SharedSecret;
+use crate::{
+    ChannelKey, CommitmentNumber, Failure, Height, HtlcId, Msat, Onion, PaymentHash, Preimage,
+    ShortChannelId,
+};
+
+/// Names an incoming HTLC across the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Source {
+    /// The channel that it came in on.
+    pub channel: ChannelKey,
+    /// Its id there.
+    pub htlc: HtlcId,
+}
+
+/// Which way an HTLC pays, seen from this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Direction {
+    /// The peer offered it.
+    Incoming,
+    /// We offered it.
+    Outgoing,
+}
+
+/// How an HTLC ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It was paid.
+    Fulfilled(Preimage),
+    /// It was not paid.
+    Failed(Failure),
+}
+
+/// What an incoming HTLC's onion asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Route {
+    /// Offer it on another channel. Fee and expiry have not been checked against any policy.
+    Forward {
+        /// The outgoing channel.
+        scid: ShortChannelId,
+        /// The outgoing amount.
+        amount: Msat,
+        /// The outgoing expiry.
+        expiry: Height,
+        /// The onion for the next hop.
+        onion: Arc<Onion>,
+    },
+    /// Settle it with this failure once it is locked in.
+    Reject(Failure),
+}
+
+/// An HTLC to offer.
+#[derive(Clone, Debug)]
+pub struct NewHtlc {
+    /// The incoming HTLC that it forwards.
+    pub source: Source,
+    /// That HTLC's amount, which comes back in [`Notice::Resolved`](crate::Notice::Resolved).
+    pub source_amount: Msat,
+    /// Its own amount.
+    pub amount: Msat,
+    /// The hash that locks it.
+    pub hash: PaymentHash,
+    /// The height from which we can take it back.
+    pub expiry: Height,
+    /// The onion for the peer.
+    pub onion: Arc<Onion>,
+}
+
+/// What a penalty needs in order to spend an HTLC's output on a revoked commitment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetiredHtlc {
+    /// Who offered it.
+    pub direction: Direction,
+    /// The payment hash as the script holds it.
+    pub hash160: [u8; 20],
+    /// Its expiry.
+    pub expiry: Height,
+    /// The first of the peer's commitments that has the output.
+    pub first: CommitmentNumber,
+    /// The last one that has it.
+    pub last: CommitmentNumber,
+}
+
+/// The message that removes an incoming HTLC.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Settlement {
+    /// `update_fulfill_htlc`.
+    Fulfill(Preimage),
+    /// `update_fail_htlc`, with the failure that it wraps for the payer.
+    Fail(Failure),
+}
+
+/// Where an incoming HTLC stands. We revoke as soon as the peer signs, so we have one commitment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum IncomingStage {
+    /// In our commitment only. We owe a signature.
+    Received,
+    /// Also in the peer's newer commitment.
+    Signed,
+    /// In every unrevoked commitment.
+    LockedIn,
+    /// Gone from the peer's newer commitment.
+    RemovalSigned,
+    /// In our commitment only. The peer owes a signature.
+    RemovalAcked,
+}
+
+/// Where an outgoing HTLC stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum OutgoingStage {
+    /// In the peer's newer commitment only.
+    Signed,
+    /// In the peer's only commitment. The peer owes a signature.
+    Acked,
+    /// In every unrevoked commitment.
+    LockedIn,
+    /// Gone from our commitment. We owe a signature.
+    Removed,
+    /// In the peer's older commitment only.
+    RemovalSigned,
+}
+
+/// An HTLC that the peer offered and signed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IncomingHtlc {
+    /// Its id on this channel.
+    pub id: HtlcId,
+    /// Its amount.
+    pub amount: Msat,
+    /// The hash that locks it.
+    pub hash: PaymentHash,
+    /// The height from which the peer can take it back.
+    pub expiry: Height,
+    pub(crate) stage: IncomingStage,
+    /// The first of the peer's commitments that holds it, once there is one.
+    pub(crate) first: CommitmentNumber,
+    pub(crate) secret: Option<SharedSecret>,
+    pub(crate) fate: Fate,
+}
+
+/// An incoming HTLC has a route until it has a settlement, which frees the onion.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Fate {
+    Open(Route),
+    Settled(Settlement),
+}
+
+impl IncomingHtlc {
+    /// Whether it has been irrevocably committed, so that it may be forwarded or settled.
+    pub fn is_locked_in(&self) -> bool {
+        self.stage >= IncomingStage::LockedIn
+    }
+
+    /// Whether it has been given its outcome.
+    pub fn is_settled(&self) -> bool {
+        matches!(self.fate, Fate::Settled(_))
+    }
+
+    /// What its onion asks for, until it is settled.
+    pub fn route(&self) -> Option<&Route> {
+        match &self.fate {
+            Fate::Open(route) => Some(route),
+            Fate::Settled(_) => None,
+        }
+    }
+
+    /// Its preimage, if it was settled with one.
+    pub fn preimage(&self) -> Option<Preimage> {
+        match self.fate {
+            Fate::Settled(Settlement::Fulfill(preimage)) => Some(preimage),
+            _ => None,
+        }
+    }
+}
+
+/// An HTLC that we offered and signed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutgoingHtlc {
+    /// Its id on this channel.
+    pub id: HtlcId,
+    /// The incoming HTLC that it forwards.
+    pub source: Source,
+    /// That HTLC's amount.
+    pub source_amount: Msat,
+    /// Its own amount.
+    pub amount: Msat,
+    /// The hash that locks it.
+    pub hash: PaymentHash,
+    /// The height from which we can take it back.
+    pub expiry: Height,
+    pub(crate) stage: OutgoingStage,
+    /// The first of the peer's commitments that holds it.
+    pub(crate) first: CommitmentNumber,
+    /// What the peer signed when it removed the HTLC.
+    pub(crate) removal: Option<Outcome>,
+    pub(crate) resolved: bool,
+    /// Logged once already, with the source.
+    #[serde(skip)]
+    pub(crate) onion: Option<Arc<Onion>>,
+}
+
+impl OutgoingHtlc {
+    /// Whether [`Notice::Resolved`](crate::Notice::Resolved) has been given for it.
+    pub fn is_resolved(&self) -> bool {
+        self.resolved
+    }
+
+    /// Whether it may have to be sent again and its onion is not in memory. See
+    /// [`Channel::restore_onion`](crate::Channel::restore_onion).
+    pub fn needs_onion(&self) -> bool {
+        self.stage == OutgoingStage::Signed && self.onion.is_none()
+    }
+}

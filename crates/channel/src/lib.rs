@@ -1,0 +1,49 @@
+#![allow(unused)]
+//! The Lightning channel protocol for anchor channels: BOLT 2, 3 and 4, with no I/O and no clock.
+//!
+//! A [`Channel`] has a durable part, which only [`Channel::apply`] changes, and a volatile part
+//! that lasts for one connection. Every other method *decides*: it checks its input, applies the
+//! [`Event`]s that follow from it, and leaves them in [`Effects`] beside the messages to send.
+//!
+//! **The caller must log all the events in one `Effects` as one atomic record, and send its
+//! messages only after that record and all the channel's earlier ones have committed.** A message
+//! sent sooner can reveal a secret or a signature that a successor does not know about, and the
+//! peer can then take every coin in the channel.
+//!
+//! A serialized `Channel` is its checkpoint image. Image plus later events gives the same durable
+//! state on any host, with no curve operation.
+
+mod channel;
+pub mod commitment;
+pub mod curve;
+mod effects;
+mod env;
+mod event;
+mod failure;
+mod htlc;
+mod ids;
+mod keys;
+mod message;
+mod onion;
+mod opening;
+mod revocations;
+mod terms;
+mod units;
+
+pub use channel::{Balances, Channel, Closure, Counters, LocalCommitment};
+pub use effects::{Effects, Notice, Refusal, Violation};
+pub use env::{Env, Limits};
+pub use event::{AddedHtlc, AnnouncementProof, Event, ReceivedHtlc};
+pub use failure::{Failure, FailureCode};
+pub use htlc::{
+    Direction, IncomingHtlc, NewHtlc, Outcome, OutgoingHtlc, RetiredHtlc, Route, Source,
+};
+pub use ids::{
+    ChannelId, ChannelKey, HtlcId, NodeId, PaymentHash, Point, Preimage, ShortChannelId,
+};
+pub use keys::{ChannelSecrets, Keys};
+pub use message::{AddHtlc, DecodeError, Message, decode, encode, error, read, warning};
+pub use onion::Onion;
+pub use opening::{Opening, Progress, Proposal};
+pub use terms::{Basepoints, Party, Side, Terms};
+pub use units::{CommitmentNumber, Feerate, Height, Msat};

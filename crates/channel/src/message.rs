@@ -1,0 +1,223 @@
+//! The wire messages that concern one channel. LDK parses them; this module picks the parser.
+
+use std::sync::Arc;
+
+use lightning::ln::msgs;
+use lightning::ln::wire::Type;
+use lightning::util::ser::LengthReadable;
+
+use crate::failure::MAX_RELAYED_LENGTH;
+use crate::{ChannelId, Failure, Height, HtlcId, Msat, Onion, Outcome, PaymentHash, Preimage};
+
+const ADD: u16 = 128;
+const FULFILL: u16 = 130;
+const FAIL: u16 = 131;
+const FAIL_MALFORMED: u16 = 135;
+
+/// Where the rest of an HTLC update starts, after the channel's id and the HTLC's.
+const AFTER_IDS: usize = 32 + 8;
+
+/// A BOLT 2 message, or a BOLT 1 `error` or `warning`.
+#[derive(Clone, Debug)]
+pub enum Message {
+    /// `open_channel`, for [`Opening::accept`](crate::Opening::accept).
+    OpenChannel(Box<msgs::OpenChannel>),
+    /// `accept_channel`, for an [`Opening`](crate::Opening).
+    AcceptChannel(Box<msgs::AcceptChannel>),
+    /// `funding_created`, for an [`Opening`](crate::Opening).
+    FundingCreated(msgs::FundingCreated),
+    /// `funding_signed`, for an [`Opening`](crate::Opening).
+    FundingSigned(msgs::FundingSigned),
+    /// `channel_ready`.
+    ChannelReady(msgs::ChannelReady),
+    /// `update_add_htlc`.
+    AddHtlc(AddHtlc),
+    /// `update_fulfill_htlc`, `update_fail_htlc` or `update_fail_malformed_htlc`.
+    RemoveHtlc {
+        /// The channel.
+        channel_id: ChannelId,
+        /// The HTLC, which we offered.
+        id: HtlcId,
+        /// What the peer says became of it.
+        outcome: Outcome,
+    },
+    /// `update_fee`.
+    UpdateFee(msgs::UpdateFee),
+    /// `commitment_signed`.
+    CommitmentSigned(msgs::CommitmentSigned),
+    /// `revoke_and_ack`.
+    RevokeAndAck(msgs::RevokeAndACK),
+    /// `channel_reestablish`.
+    Reestablish(Box<msgs::ChannelReestablish>),
+    /// `shutdown`.
+    Shutdown(msgs::Shutdown),
+    /// `closing_signed`.
+    ClosingSigned(msgs::ClosingSigned),
+    /// `error`. Its channel may be [`ChannelId::ALL`].
+    Error(msgs::ErrorMessage),
+    /// `warning`. Its channel may be [`ChannelId::ALL`].
+    Warning(msgs::WarningMessage),
+}
+
+/// `update_add_htlc`, with its onion exactly as it arrived.
+#[derive(Clone, Debug)]
+pub struct AddHtlc {
+    /// The channel.
+    pub channel_id: ChannelId,
+    /// The HTLC's id.
+    pub id: HtlcId,
+    /// Its amount.
+    pub amount: Msat,
+    /// The hash that locks it.
+    pub hash: PaymentHash,
+    /// Its expiry.
+    pub expiry: Height,
+    /// Its onion.
+    pub onion: Arc<Onion>,
+    /// Whether it is part of a blinded route, which this node does not offer.
+    pub blinded: bool,
+}
+
+/// Why bytes are not a [`Message`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// Another layer's message or an unknown one. BOLT 1: ignore an odd type, disconnect on even.
+    #[error("message type {0} is not known")]
+    OtherType(u16),
+    /// Send a `warning` and disconnect.
+    #[error("a message is malformed: {0}")]
+    Malformed(String),
+}
+
+/// Parses a message's `body`, which follows its 2-byte type, with LDK's parser for `T`.
+pub fn read<T: LengthReadable>(mut body: &[u8]) -> Result<T, DecodeError> {
+    T::read_from_fixed_length_buffer(&mut body)
+        .map_err(|error| DecodeError::Malformed(error.to_string()))
+}
+
+/// Parses a message that starts with its 2-byte type.
+pub fn decode(bytes: &[u8]) -> Result<Message, DecodeError> {
+    let Some((kind, body)) = bytes.split_first_chunk() else {
+        return Err(DecodeError::Malformed("it has no type".into()));
+    };
+    Ok(match u16::from_be_bytes(*kind) {
+        1 => Message::Warning(read(body)?),
+        17 => Message::Error(read(body)?),
+        32 => Message::OpenChannel(Box::new(read(body)?)),
+        33 => Message::AcceptChannel(Box::new(read(body)?)),
+        34 => Message::FundingCreated(read(body)?),
+        35 => Message::FundingSigned(read(body)?),
+        36 => Message::ChannelReady(read(body)?),
+        38 => Message::Shutdown(read(body)?),
+        39 => Message::ClosingSigned(read(body)?),
+        ADD => Message::AddHtlc(decode_add(body)?),
+        kind @ (FULFILL | FAIL | FAIL_MALFORMED) => decode_removal(kind, body)?,
+        132 => Message::CommitmentSigned(read(body)?),
+        133 => Message::RevokeAndAck(read(body)?),
+        134 => Message::UpdateFee(read(body)?),
+        136 => Message::Reestablish(Box::new(read(body)?)),
+        other => return Err(DecodeError::OtherType(other)),
+    })
+}
+
+// LDK drops an onion's key if it is invalid, and keeps a failure's fields private. So once it has
+// accepted a message, which proves the lengths, those fields are read from the bytes.
+
+fn field<const LENGTH: usize>(body: &[u8], offset: usize) -> [u8; LENGTH] {
+    *body[offset..].first_chunk().expect("LDK has read this field")
+}
+
+fn decode_add(body: &[u8]) -> Result<AddHtlc, DecodeError> {
+    let add: msgs::UpdateAddHTLC = read(body)?;
+    Ok(AddHtlc {
+        channel_id: add.channel_id.into(),
+        id: HtlcId(add.htlc_id),
+        amount: Msat(add.amount_msat),
+        hash: PaymentHash(add.payment_hash.0),
+        expiry: Height(add.cltv_expiry),
+        onion: Arc::new(Onion(field(body, AFTER_IDS + 8 + 32 + 4))),
+        blinded: add.blinding_point.is_some(),
+    })
+}
+
+fn decode_removal(kind: u16, body: &[u8]) -> Result<Message, DecodeError> {
+    let outcome = match kind {
+        FULFILL => {
+            let fulfill: msgs::UpdateFulfillHTLC = read(body)?;
+            Outcome::Fulfilled(Preimage(fulfill.payment_preimage.0))
+        }
+        FAIL => {
+            read::<msgs::UpdateFailHTLC>(body)?;
+            let length = usize::from(u16::from_be_bytes(field(body, AFTER_IDS)));
+            let reason = body[AFTER_IDS + 2..].iter().take(length.min(MAX_RELAYED_LENGTH));
+            Outcome::Failed(Failure::Downstream(reason.copied().collect()))
+        }
+        _ => {
+            let code = read::<msgs::UpdateFailMalformedHTLC>(body)?.failure_code;
+            Outcome::Failed(Failure::Malformed { code, onion_hash: field(body, AFTER_IDS) })
+        }
+    };
+    let id = HtlcId(u64::from_be_bytes(field(body, 32)));
+    Ok(Message::RemoveHtlc { channel_id: ChannelId(field(body, 0)), id, outcome })
+}
+
+impl Message {
+    /// The channel that it names: the temporary id until `funding_signed`.
+    pub fn channel_id(&self) -> ChannelId {
+        match self {
+            Message::OpenChannel(open) => open.common_fields.temporary_channel_id.into(),
+            Message::AcceptChannel(accept) => accept.common_fields.temporary_channel_id.into(),
+            Message::FundingCreated(created) => created.temporary_channel_id.into(),
+            Message::FundingSigned(signed) => signed.channel_id.into(),
+            Message::ChannelReady(ready) => ready.channel_id.into(),
+            Message::AddHtlc(add) => add.channel_id,
+            Message::RemoveHtlc { channel_id, .. } => *channel_id,
+            Message::UpdateFee(update) => update.channel_id.into(),
+            Message::CommitmentSigned(signed) => signed.channel_id.into(),
+            Message::RevokeAndAck(revoke) => revoke.channel_id.into(),
+            Message::Reestablish(reestablish) => reestablish.channel_id.into(),
+            Message::Shutdown(shutdown) => shutdown.channel_id.into(),
+            Message::ClosingSigned(signed) => signed.channel_id.into(),
+            Message::Error(error) => error.channel_id.into(),
+            Message::Warning(warning) => warning.channel_id.into(),
+        }
+    }
+}
+
+/// Any of LDK's messages as it goes on the wire, with its 2-byte type.
+pub fn encode(message: &impl Type) -> Vec<u8> {
+    let mut bytes = message.type_id().to_be_bytes().to_vec();
+    message.write(&mut bytes).expect("writing to a vector cannot fail");
+    bytes
+}
+
+/// An `error`, which makes the peer force-close the channel.
+pub fn error(channel_id: ChannelId, text: &str) -> Vec<u8> {
+    encode(&msgs::ErrorMessage { channel_id: channel_id.into(), data: text.into() })
+}
+
+/// A `warning`, which the peer only logs.
+pub fn warning(channel_id: ChannelId, text: &str) -> Vec<u8> {
+    encode(&msgs::WarningMessage { channel_id: channel_id.into(), data: text.into() })
+}
+
+fn encode_update(kind: u16, channel_id: ChannelId, id: HtlcId, fields: &[&[u8]]) -> Vec<u8> {
+    [&[&kind.to_be_bytes()[..], &channel_id.0, &id.0.to_be_bytes()], fields].concat().concat()
+}
+
+pub(crate) fn encode_add(channel: ChannelId, htlc: &crate::OutgoingHtlc, onion: &Onion) -> Vec<u8> {
+    let (amount, expiry) = (htlc.amount.0.to_be_bytes(), htlc.expiry.0.to_be_bytes());
+    encode_update(ADD, channel, htlc.id, &[&amount, &htlc.hash.0, &expiry, &onion.0])
+}
+
+pub(crate) fn encode_fulfill(channel: ChannelId, id: HtlcId, preimage: &Preimage) -> Vec<u8> {
+    encode_update(FULFILL, channel, id, &[&preimage.0])
+}
+
+pub(crate) fn encode_fail(channel: ChannelId, id: HtlcId, reason: &[u8]) -> Vec<u8> {
+    encode_update(FAIL, channel, id, &[&(reason.len() as u16).to_be_bytes(), reason])
+}
+
+pub(crate) fn encode_malformed(channel: ChannelId, id: HtlcId, code: u16, hash: &[u8]) -> Vec<u8> {
+    encode_update(FAIL_MALFORMED, channel, id, &[hash, &code.to_be_bytes()])
+}

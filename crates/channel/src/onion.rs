@@ -1,0 +1,159 @@
+//! Peels one layer from a payment onion (BOLT 4).
+//!
+//! LDK's `peel_payment_onion` keeps the shared secret to itself when it refuses a payload, and
+//! without that secret the payer cannot be told why.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bitcoin::secp256k1::{PublicKey, SecretKey};
+use chacha20::ChaCha20;
+use chacha20::cipher::{KeyIvInit, StreamCipher};
+use lightning::util::ser::{BigSize, Readable};
+use ring::hmac;
+use serde::{Deserialize, Serialize};
+
+use crate::failure::BadOnion;
+use crate::{AddHtlc, Failure, FailureCode, Height, Msat, Route, ShortChannelId, curve};
+
+const PAYLOADS_LENGTH: usize = 1300;
+const KEY: std::ops::Range<usize> = 1..34;
+const PAYLOADS: std::ops::Range<usize> = KEY.end..KEY.end + PAYLOADS_LENGTH;
+const HMAC_LENGTH: usize = 32;
+
+/// A payment onion as it is on the wire: version, key, payloads and HMAC.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Onion(#[serde(with = "serde_bytes")] pub [u8; Onion::LENGTH]);
+
+impl Onion {
+    /// The size of every onion, in bytes.
+    pub const LENGTH: usize = PAYLOADS.end + HMAC_LENGTH;
+}
+
+impl fmt::Debug for Onion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Onion")
+    }
+}
+
+/// The secret that one onion layer shares between its payer and this node.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SharedSecret(pub [u8; 32]);
+
+impl fmt::Debug for SharedSecret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("SharedSecret")
+    }
+}
+
+impl SharedSecret {
+    fn derive(&self, purpose: &[u8]) -> hmac::Tag {
+        hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, purpose), &self.0)
+    }
+
+    pub fn mac_key(&self, purpose: &[u8]) -> hmac::Key {
+        hmac::Key::new(hmac::HMAC_SHA256, self.derive(purpose).as_ref())
+    }
+
+    pub fn apply_stream(&self, purpose: &[u8], bytes: &mut [u8]) {
+        ChaCha20::new(self.derive(purpose).as_ref().into(), &[0; 12].into()).apply_keystream(bytes);
+    }
+}
+
+/// What `add`'s onion asks of this node, and the secret for a failure if it was readable.
+pub(crate) fn peel(
+    node_secret: &SecretKey,
+    add: &AddHtlc,
+    height: Height,
+) -> (Route, Option<SharedSecret>) {
+    let (key, secret) = match authenticate(node_secret, add) {
+        Ok(opened) => opened,
+        Err(fault) => return (Route::Reject(Failure::malformed(fault, &add.onion)), None),
+    };
+    let mut plain = [0; 2 * PAYLOADS_LENGTH];
+    plain[..PAYLOADS_LENGTH].copy_from_slice(&add.onion.0[PAYLOADS]);
+    secret.apply_stream(b"rho", &mut plain);
+
+    let route = match split(&plain) {
+        Some(layer) if layer.next_hmac == [0; HMAC_LENGTH] => {
+            Some(Route::Reject(FailureCode::IncorrectPaymentDetails(add.amount, height).into()))
+        }
+        Some(layer) => forward(&layer, &key, &secret),
+        None => None,
+    };
+    (route.unwrap_or(Route::Reject(FailureCode::InvalidOnionPayload.into())), Some(secret))
+}
+
+fn authenticate(
+    node_secret: &SecretKey,
+    add: &AddHtlc,
+) -> Result<(PublicKey, SharedSecret), BadOnion> {
+    let onion = &add.onion.0;
+    if add.blinded {
+        return Err(BadOnion::Blinding);
+    }
+    if onion[0] != 0 {
+        return Err(BadOnion::Version);
+    }
+    let key = PublicKey::from_slice(&onion[KEY]).map_err(|_| BadOnion::Key)?;
+    let secret = SharedSecret(curve::shared_secret(&key, node_secret));
+    let covered = [&onion[PAYLOADS], &add.hash.0].concat();
+    hmac::verify(&secret.mac_key(b"mu"), &covered, &onion[PAYLOADS.end..])
+        .map_err(|_| BadOnion::Hmac)?;
+    Ok((key, secret))
+}
+
+/// The parts of a decrypted layer.
+struct Layer<'a> {
+    payload: &'a [u8],
+    next_hmac: &'a [u8],
+    next_payloads: &'a [u8],
+}
+
+fn split(mut plain: &[u8]) -> Option<Layer<'_>> {
+    let payload = take_sized(&mut plain).filter(|payload| payload.len() >= 2)?;
+    let (next_hmac, rest) = plain.split_at_checked(HMAC_LENGTH)?;
+    Some(Layer { payload, next_hmac, next_payloads: rest.get(..PAYLOADS_LENGTH)? })
+}
+
+fn forward(layer: &Layer, key: &PublicKey, secret: &SharedSecret) -> Option<Route> {
+    let (scid, amount, expiry) = read_payload(layer.payload)?;
+    let next_key = curve::multiply(key, curve::hash_pair(&key.serialize(), &secret.0))?;
+    let mut onion = [0; Onion::LENGTH];
+    onion[KEY].copy_from_slice(&next_key.serialize());
+    onion[PAYLOADS].copy_from_slice(layer.next_payloads);
+    onion[PAYLOADS.end..].copy_from_slice(layer.next_hmac);
+    Some(Route::Forward { scid, amount, expiry, onion: Arc::new(Onion(onion)) })
+}
+
+/// Reads a forwarding hop's TLV stream. Route blinding's fields are even, and so refused.
+fn read_payload(mut stream: &[u8]) -> Option<(ShortChannelId, Msat, Height)> {
+    let (mut scid, mut amount, mut expiry, mut previous) = (None, None, None, None);
+    while !stream.is_empty() {
+        let kind = BigSize::read(&mut stream).ok()?.0;
+        let value = take_sized(&mut stream)?;
+        if previous.replace(kind) >= Some(kind) {
+            return None;
+        }
+        match kind {
+            2 => amount = Some(Msat(read_truncated(value)?)),
+            4 => expiry = Some(Height(read_truncated(value)?.try_into().ok()?)),
+            6 => scid = Some(ShortChannelId(u64::from_be_bytes(value.try_into().ok()?))),
+            _ if kind % 2 == 0 => return None,
+            _ => {}
+        }
+    }
+    Some((scid?, amount?, expiry?))
+}
+
+/// Takes a length and that many bytes from the front of `stream`.
+fn take_sized<'a>(stream: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = BigSize::read(stream).ok()?.0;
+    stream.split_off(..usize::try_from(length).ok()?)
+}
+
+/// Reads an integer that is written without its leading zero bytes.
+fn read_truncated(bytes: &[u8]) -> Option<u64> {
+    (bytes.len() <= 8 && bytes.first() != Some(&0))
+        .then(|| bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte)))
+}

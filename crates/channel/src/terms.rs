@@ -1,0 +1,122 @@
+//! What the two sides agreed when they opened a channel. None of it ever changes.
+
+use bitcoin::hashes::{Hash, sha256};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
+use serde::{Deserialize, Serialize};
+
+use crate::commitment::funding_script;
+use crate::{CommitmentNumber, Msat, Point};
+
+/// One of a channel's two ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Side {
+    /// This node.
+    Local,
+    /// The peer.
+    Remote,
+}
+
+impl Side {
+    /// The opposite end.
+    pub const fn other(self) -> Side {
+        match self {
+            Side::Local => Side::Remote,
+            Side::Remote => Side::Local,
+        }
+    }
+}
+
+/// One side's public keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basepoints {
+    /// In the funding output and this side's anchor.
+    pub funding: Point,
+    /// Base of the key with which this side punishes the other.
+    pub revocation: Point,
+    /// This side's output on the other's commitments.
+    pub payment: Point,
+    /// Base of the key of this side's output on its own commitments.
+    pub delayed_payment: Point,
+    /// Base of this side's key in HTLC outputs.
+    pub htlc: Point,
+}
+
+/// One side's keys, and the limits that apply to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Party {
+    /// Its keys.
+    pub keys: Basepoints,
+    /// Outputs below this are left out of its commitments.
+    pub dust_limit: Amount,
+    /// The balance that it must keep. The other side chose it.
+    pub reserve: Amount,
+    /// Blocks for which its own commitment locks its coins. The other side chose it.
+    pub delay: u16,
+    /// The smallest HTLC that it accepts.
+    pub htlc_minimum: Msat,
+    /// The most pending HTLCs that it accepts.
+    pub max_accepted_htlcs: u16,
+    /// The most that those may add up to.
+    pub max_in_flight: Msat,
+    /// The only script that its `shutdown` may name, if it promised one.
+    pub upfront_script: Option<ScriptBuf>,
+}
+
+/// A channel's fixed parameters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// The funding output.
+    pub funding: OutPoint,
+    /// Its value.
+    pub capacity: Amount,
+    /// Who opened the channel, and so pays for commitments and the close.
+    pub funder: Side,
+    /// What the funder gave the other side at the start.
+    pub pushed: Msat,
+    /// Whether the channel is to be announced.
+    pub public: bool,
+    /// Whether it may be addressed by its alias only (`option_scid_alias`).
+    pub alias_only: bool,
+    /// Confirmations before it is used.
+    pub minimum_depth: u32,
+    /// This node.
+    pub local: Party,
+    /// The peer.
+    pub remote: Party,
+}
+
+impl Terms {
+    /// The keys and limits of `side`.
+    pub fn party(&self, side: Side) -> &Party {
+        match side {
+            Side::Local => &self.local,
+            Side::Remote => &self.remote,
+        }
+    }
+
+    /// The 2-of-2 witness script of the funding output.
+    pub fn funding_script(&self) -> ScriptBuf {
+        funding_script(&self.local.keys.funding, &self.remote.keys.funding)
+    }
+
+    /// What the funding transaction must hold at [`Terms::funding`]. A channel whose output
+    /// differs in script or value is backed by nothing, and must never be confirmed.
+    pub fn funding_output(&self) -> TxOut {
+        TxOut { value: self.capacity, script_pubkey: self.funding_script().to_p2wsh() }
+    }
+
+    /// The number hidden in `spend` of the funding output, or `None` for a cooperative close.
+    pub fn commitment_number(&self, spend: &Transaction) -> Option<CommitmentNumber> {
+        let [input] = &spend.input[..] else { return None };
+        let (high, low) = (input.sequence.0, spend.lock_time.to_consensus_u32());
+        let obscured = u64::from(high & 0xff_ffff) << 24 | u64::from(low & 0xff_ffff);
+        (high >> 24 == 0x80 && low >> 24 == 0x20)
+            .then(|| CommitmentNumber(obscured ^ self.obscuring_factor()))
+    }
+
+    pub(crate) fn obscuring_factor(&self) -> u64 {
+        let key = |side| self.party(side).keys.payment.0;
+        let hash = sha256::Hash::hash(&[key(self.funder), key(self.funder.other())].concat());
+        hash[26..].iter().fold(0, |factor, &byte| factor << 8 | u64::from(byte))
+    }
+}
