@@ -1,0 +1,154 @@
+//! What the shards that own channels and the service that follows the chain say to each other.
+//!
+//! Neither side logs these messages. After a takeover each side says again all that its own durable
+//! state implies, so every message may arrive twice and must do no harm then. A sender appends the
+//! events behind a message to the log before it sends the message.
+
+use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut};
+use picket_channel::{Channel, ChannelKey, Feerate, Height, HtlcId, Outcome, ShortChannelId};
+use serde::{Deserialize, Serialize};
+
+/// From a shard to the chain service.
+#[derive(Clone, Debug)]
+pub enum ToChain {
+    /// Follow this channel. It must be sent before the message that lets the funding transaction
+    /// be broadcast leaves the node. If we fund the channel, this also broadcasts that transaction.
+    Watch(Box<Watch>),
+    /// The channel is closed: get its closing transaction confirmed and claim what is ours. Send it
+    /// again whenever one of its incoming HTLCs is given a preimage.
+    Enforce(Box<Channel>),
+    /// Build a transaction with this output, without broadcasting it. Answered by
+    /// [`Finding::Funded`].
+    Fund {
+        /// The channel being opened.
+        key: ChannelKey,
+        /// Its funding output.
+        output: TxOut,
+        /// The rate to pay, if not the estimate.
+        feerate: Option<FeeRate>,
+    },
+    /// The shard has dropped this channel after [`Finding::Resolved`], or has given up opening it.
+    Forget(ChannelKey),
+}
+
+/// A funding output to follow.
+#[derive(Clone, Debug)]
+pub struct Watch {
+    /// The channel.
+    pub key: ChannelKey,
+    /// Where the output should be.
+    pub outpoint: OutPoint,
+    /// What it must hold.
+    pub output: TxOut,
+    /// Confirmations before the channel may be used.
+    pub depth: u32,
+    /// Where the shard already knows it to be.
+    pub scid: Option<ShortChannelId>,
+}
+
+impl ToChain {
+    /// What to say about a new channel, and about every channel after a takeover.
+    pub fn introduce(channel: &Channel) -> impl Iterator<Item = ToChain> + use<> {
+        let terms = channel.terms();
+        let watch = Watch {
+            key: channel.key(),
+            outpoint: terms.funding,
+            output: terms.funding_output(),
+            depth: terms.minimum_depth,
+            scid: channel.scid(),
+        };
+        let enforce = channel.is_closed().then(|| ToChain::Enforce(Box::new(channel.clone())));
+        [ToChain::Watch(Box::new(watch))].into_iter().chain(enforce)
+    }
+}
+
+/// From the chain service to the shard that owns one channel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// The funding output, with the right script and amount, is deep enough.
+    Confirmed(ShortChannelId),
+    /// A reorganisation moved a confirmed funding output, or the peer never funded the channel.
+    /// Force-close it.
+    FundingLost,
+    /// The funding output is spent. Close the channel and answer with [`ToChain::Enforce`].
+    Spent,
+    /// The chain has decided an outgoing HTLC: it showed the preimage, or the failure is final.
+    HtlcResolved(HtlcId, Outcome),
+    /// Nothing is left to claim or to watch. Drop the channel and answer with [`ToChain::Forget`].
+    Resolved,
+    /// Where the output of [`ToChain::Fund`] is, or why the wallet cannot pay for it.
+    Funded(Result<OutPoint, String>),
+}
+
+/// What every shard needs to know about the chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct View {
+    /// The newest block that the node has examined.
+    pub height: Height,
+    /// Its hash.
+    pub hash: BlockHash,
+    /// The fee market.
+    pub feerates: Feerates,
+    /// Where a cooperative close should pay us.
+    pub close_script: ScriptBuf,
+    /// Whether `height` is known to be near the real tip. If not, an HTLC that looks safe may have
+    /// expired, and one on chain may be unclaimed: start no new forward.
+    pub is_fresh: bool,
+}
+
+/// The fee market, each rate at least the one before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feerates {
+    /// The least that the mempool accepts.
+    pub floor: FeeRate,
+    /// For confirmation within about two hours.
+    pub normal: FeeRate,
+    /// For confirmation in the next blocks.
+    pub urgent: FeeRate,
+}
+
+impl Feerates {
+    /// The lowest rate that the node ever pays.
+    pub const LEAST: FeeRate = FeeRate::from_sat_per_kwu(Feerate::FLOOR.0 as u64);
+
+    /// The rate for commitments that we fund, and for cooperative closes.
+    pub fn for_channels(&self) -> Feerate {
+        Feerate(self.normal.to_sat_per_kwu().try_into().unwrap_or(u32::MAX))
+    }
+}
+
+impl Default for Feerates {
+    fn default() -> Self {
+        Feerates { floor: Self::LEAST, normal: Self::LEAST, urgent: Self::LEAST }
+    }
+}
+
+/// How a channel's funding output was spent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CloseKind {
+    /// By agreement.
+    Cooperative,
+    /// By our commitment.
+    LocalForce,
+    /// By one of the peer's unrevoked commitments.
+    RemoteForce,
+    /// By a commitment that the peer had revoked.
+    Breach,
+    /// By a commitment that the node has no record of.
+    Unknown,
+    /// It never existed.
+    NeverFunded,
+}
+
+/// Where the money of a closed channel is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// How it closed, once that has confirmed.
+    pub kind: Option<CloseKind>,
+    /// Ours to claim, and not yet in the wallet.
+    pub limbo: Amount,
+    /// Paid or swept to the wallet, before the fees of doing so.
+    pub recovered: Amount,
+    /// When the last timelock on `limbo` ends.
+    pub matures: Option<Height>,
+}
