@@ -1,0 +1,266 @@
+//! One TCP connection, from its first packet through the handshake to a stream of messages.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bitcoin::secp256k1::PublicKey;
+use picket_log::{Gate, Held, Position};
+
+use crate::floating::{Floating, LoggedRoute};
+use crate::noise::{self, Initiator, Responder, Session};
+use crate::outbox::{Flushed, Outbox};
+use crate::prepared::Shared;
+use crate::socket::GatedSocket;
+
+pub struct Connection {
+    pub socket: GatedSocket,
+    pub address: SocketAddr,
+    pub inbound: bool,
+    /// Known from the start for a dial, and after act three for a caller.
+    pub peer: Option<PublicKey>,
+    pub phase: Phase,
+    /// When the phase began.
+    pub since: Instant,
+    /// Whether the peer is one that the node keeps connected.
+    pub kept: bool,
+    pub input: Input,
+    pub output: Output,
+    pub outbox: Outbox,
+    pub backed_up: bool,
+    pub vitals: Vitals,
+    pub route: Option<LoggedRoute>,
+    cipher: Cipher,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    /// Until the peer's `init`.
+    Opening,
+    Live,
+    /// The worker has been told that it is over, and the last output is on its way.
+    Closing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Input {
+    /// The socket had nothing more at the last read.
+    Drained,
+    /// Waiting for its turn to be read.
+    Queued,
+    /// There is more, but the peer must first read some of its own backlog.
+    Paused,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Output {
+    Idle,
+    /// To be flushed in this poll, or when the gate releases it.
+    Due,
+    /// To be flushed when the socket is writable.
+    Blocked,
+}
+
+/// Signs of life and of abuse, reviewed at each sweep.
+#[derive(Default)]
+pub struct Vitals {
+    /// For how long the peer has sent nothing and read nothing, while we were listening.
+    pub silent_for: Duration,
+    pub pinged: bool,
+    pub pong_bytes: usize,
+    /// The socket has reported an end, so a short read does not mean that it is drained.
+    pub hung_up: bool,
+}
+
+enum Cipher {
+    Handshake(Box<Handshake>),
+    Session(Session),
+}
+
+#[derive(Default)]
+struct Handshake {
+    awaiting: Awaiting,
+    received: Vec<u8>,
+}
+
+#[derive(Default)]
+enum Awaiting {
+    Connect,
+    #[default]
+    ActOne,
+    ActTwo(Initiator),
+    ActThree(Responder),
+}
+
+/// Why a connection ended.
+#[derive(Debug, thiserror::Error)]
+pub enum Ended {
+    #[error("the peer closed the connection")]
+    ByPeer,
+    #[error(transparent)]
+    Socket(#[from] io::Error),
+    #[error("the peer stopped answering")]
+    Silent,
+    #[error(transparent)]
+    Noise(#[from] noise::Error),
+    #[error("the peer broke the protocol: {0}")]
+    Violation(&'static str),
+    #[error("a newer connection with the peer replaced it")]
+    Replaced,
+    #[error("the node has no room for it")]
+    Crowded,
+    #[error("the node closed it")]
+    ByUs,
+}
+
+impl Ended {
+    pub fn is_peers_doing(&self) -> bool {
+        match self {
+            Self::Socket(error) => error.kind() == io::ErrorKind::ConnectionReset,
+            other => matches!(other, Self::ByPeer),
+        }
+    }
+
+    pub fn by_us(&self) -> bool {
+        !matches!(self, Self::ByPeer | Self::Socket(_) | Self::Silent | Self::Replaced)
+    }
+}
+
+impl Connection {
+    /// A dial to `peer`, or a call from somebody if that is `None`.
+    pub fn new(socket: GatedSocket, address: SocketAddr, peer: Option<PublicKey>) -> Self {
+        let awaiting = if peer.is_some() { Awaiting::Connect } else { Awaiting::ActOne };
+        Self {
+            socket,
+            address,
+            inbound: peer.is_none(),
+            peer,
+            phase: Phase::Opening,
+            since: Instant::now(),
+            kept: peer.is_some(),
+            input: Input::Drained,
+            output: Output::Idle,
+            outbox: Outbox::default(),
+            backed_up: false,
+            vitals: Vitals::default(),
+            route: None,
+            cipher: Cipher::Handshake(Box::new(Handshake { awaiting, received: Vec::new() })),
+        }
+    }
+
+    pub fn is_connecting(&self) -> bool {
+        matches!(&self.cipher, Cipher::Handshake(h) if matches!(h.awaiting, Awaiting::Connect))
+    }
+
+    pub fn is_authenticated(&self) -> bool {
+        matches!(self.cipher, Cipher::Session(_))
+    }
+
+    /// Takes the handshake one act further, if the socket allows. It never reads past an act, so
+    /// that the connection can change workers with nothing buffered.
+    pub fn advance_handshake(
+        &mut self,
+        shared: &Shared,
+        floating: Option<&Floating>,
+    ) -> Result<(), Ended> {
+        let Cipher::Handshake(handshake) = &mut self.cipher else { return Ok(()) };
+        if !handshake.read_act(&self.socket)? {
+            return Ok(());
+        }
+        let Handshake { awaiting, received } = std::mem::take(&mut **handshake);
+        let whole = "the act was read to its length";
+        let mut log_route = || -> io::Result<()> {
+            let port = self.socket.local_port()?;
+            self.route = floating.and_then(|floating| floating.log_route(port, self.address));
+            Ok(())
+        };
+        // Acts two and three complete the handshake for the peer, which may then refuse our
+        // successor: they wait until the successor would know which connection to reset.
+        let route_logged = |route: &Option<LoggedRoute>| {
+            route.as_ref().map(LoggedRoute::position).unwrap_or_default()
+        };
+
+        match awaiting {
+            Awaiting::Connect => {
+                log_route()?;
+                let peer = self.peer.expect("a dial has a peer");
+                let (initiator, act_one) = Initiator::start(&peer, shared.ephemeral_key());
+                self.outbox.push_act(Position::default(), &act_one);
+                handshake.awaiting = Awaiting::ActTwo(initiator);
+            }
+            Awaiting::ActOne => {
+                let act_one = received[..].try_into().expect(whole);
+                let (responder, act_two) =
+                    Responder::start(&shared.identity, shared.ephemeral_key(), act_one)?;
+                log_route()?;
+                self.outbox.push_act(route_logged(&self.route), &act_two);
+                handshake.awaiting = Awaiting::ActThree(responder);
+            }
+            Awaiting::ActTwo(initiator) => {
+                let act_two = received[..].try_into().expect(whole);
+                let (session, act_three) = initiator.finish(&shared.identity, act_two)?;
+                self.outbox.push_act(route_logged(&self.route), &act_three);
+                self.begin_session(session, shared);
+            }
+            Awaiting::ActThree(responder) => {
+                let (session, peer) = responder.finish(received[..].try_into().expect(whole))?;
+                self.peer = Some(peer);
+                self.begin_session(session, shared);
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_session(&mut self, session: Session, shared: &Shared) {
+        self.cipher = Cipher::Session(session);
+        self.push_control(shared.init.clone());
+    }
+
+    /// Queues a message that derives from no update, and so waits only for an open gate.
+    pub fn push_control(&mut self, message: Vec<u8>) {
+        self.outbox.push_message(Held::new(Position::default(), message));
+    }
+
+    pub fn decrypt(&mut self, input: &mut &[u8]) -> Result<Option<Vec<u8>>, Ended> {
+        let Cipher::Session(session) = &mut self.cipher else { return Ok(None) };
+        Ok(session.decryptor.decrypt(input)?)
+    }
+
+    pub fn flush(&mut self, gate: &Gate) -> Result<Flushed, Ended> {
+        let encryptor = match &mut self.cipher {
+            Cipher::Session(session) => Some(&mut session.encryptor),
+            Cipher::Handshake(_) => None,
+        };
+        self.outbox.flush(&self.socket, gate, encryptor)
+    }
+}
+
+impl Handshake {
+    /// Whether the awaited act is now whole.
+    fn read_act(&mut self, socket: &GatedSocket) -> Result<bool, Ended> {
+        let wanted = match self.awaiting {
+            Awaiting::Connect => return Ok(true),
+            Awaiting::ActOne => noise::ACT_ONE_BYTES,
+            Awaiting::ActTwo(_) => noise::ACT_TWO_BYTES,
+            Awaiting::ActThree(_) => noise::ACT_THREE_BYTES,
+        };
+        let mut buffer = [0; noise::ACT_THREE_BYTES];
+        while self.received.len() < wanted {
+            match read_some(socket, &mut buffer[self.received.len()..wanted])? {
+                [] => return Ok(false),
+                bytes => self.received.extend_from_slice(bytes),
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// One read. Empty if the socket has nothing now.
+pub fn read_some<'a>(socket: &GatedSocket, buffer: &'a mut [u8]) -> Result<&'a [u8], Ended> {
+    match socket.read(buffer) {
+        Ok(0) => Err(Ended::ByPeer),
+        Ok(length) => Ok(&buffer[..length]),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(&[]),
+        Err(error) => Err(error.into()),
+    }
+}

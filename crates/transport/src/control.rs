@@ -1,0 +1,77 @@
+//! The BOLT 1 messages that stay inside the transport: `init`, `ping` and `pong`.
+
+use lightning::ln::msgs::{Init, Ping, Pong};
+use lightning::types::features::InitFeatures;
+use lightning::util::ser::{LengthReadable, Writeable};
+
+use crate::Options;
+use crate::connection::Ended;
+
+const INIT: u16 = 16;
+const PING: u16 = 18;
+const PONG: u16 = 19;
+
+/// A `ping` that asks for this many bytes or more wants no answer.
+const NO_PONG: u16 = 65_532;
+
+/// What to do with a message that follows `init`.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Disposal {
+    Deliver,
+    Answer(Vec<u8>),
+    Ignore,
+}
+
+pub fn init(options: &Options) -> Vec<u8> {
+    let init = Init {
+        features: options.features.clone(),
+        networks: Some(vec![options.chain_hash]),
+        remote_network_address: None,
+    };
+    (INIT, init).encode()
+}
+
+pub fn ping() -> Vec<u8> {
+    (PING, Ping { ponglen: 0, byteslen: 0 }).encode()
+}
+
+/// Checks a peer's first message, and returns its features.
+pub fn accept_init(message: &[u8], options: &Options) -> Result<InitFeatures, Ended> {
+    let (INIT, body) = split(message)? else {
+        return Err(Ended::Violation("its first message was not init"));
+    };
+    let init: Init = parse(body)?;
+    if init.features.requires_unknown_bits_from(&options.features) {
+        return Err(Ended::Violation("it requires a feature that this node lacks"));
+    }
+    if options.features.requires_unknown_bits_from(&init.features) {
+        return Err(Ended::Violation("it lacks a feature that this node requires"));
+    }
+    if init.networks.is_some_and(|chains| !chains.contains(&options.chain_hash)) {
+        return Err(Ended::Violation("it is on another chain"));
+    }
+    Ok(init.features)
+}
+
+pub fn dispose(message: &[u8]) -> Result<Disposal, Ended> {
+    Ok(match split(message)? {
+        (INIT, _) => return Err(Ended::Violation("it sent init twice")),
+        (PING, body) => match parse::<Ping>(body)?.ponglen {
+            NO_PONG.. => Disposal::Ignore,
+            byteslen => Disposal::Answer((PONG, Pong { byteslen }).encode()),
+        },
+        (PONG, _) => Disposal::Ignore,
+        _ => Disposal::Deliver,
+    })
+}
+
+fn split(message: &[u8]) -> Result<(u16, &[u8]), Ended> {
+    let (kind, body) =
+        message.split_first_chunk().ok_or(Ended::Violation("it sent a message with no type"))?;
+    Ok((u16::from_be_bytes(*kind), body))
+}
+
+fn parse<T: LengthReadable>(mut body: &[u8]) -> Result<T, Ended> {
+    T::read_from_fixed_length_buffer(&mut body)
+        .map_err(|_| Ended::Violation("it sent a malformed init or ping"))
+}

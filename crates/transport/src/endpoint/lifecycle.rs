@@ -1,0 +1,111 @@
+//! When a connection becomes a peer's one connection, and when it stops being that.
+
+use std::net::IpAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use lightning::types::features::InitFeatures;
+
+use super::Endpoint;
+use crate::connection::{Ended, Phase};
+use crate::dial_plan::Outcome;
+use crate::{ConnId, Event};
+
+/// A stranger has this long to open a channel before another from as busy a source displaces it.
+const STRANGER_GRACE: Duration = Duration::from_secs(10);
+
+impl Endpoint {
+    /// The peer's `init` has arrived. The newest connection wins: the peer has just shown that it
+    /// accepts this one, and an older one may be a leftover that it has forgotten.
+    pub(super) fn go_live(&mut self, conn: ConnId, features: InitFeatures) -> Result<(), Ended> {
+        let connection = &self.connections[conn];
+        let (address, inbound) = (connection.address, connection.inbound);
+        let peer = connection.peer.expect("init follows the handshake");
+        let kept = self.plan.keeps(&peer);
+        if let Some(&older) = self.live.get(&peer) {
+            self.end(older, Ended::Replaced);
+        } else if !kept {
+            self.make_room_for_stranger(address.ip())?;
+        }
+
+        let connection = &mut self.connections[conn];
+        self.callers.remove(connection.since, conn);
+        (connection.phase, connection.since, connection.kept) = (Phase::Live, Instant::now(), kept);
+        if !kept {
+            self.strangers.add(connection.since, conn, address.ip());
+        }
+        if !inbound {
+            self.plan.set_dial(&peer, None);
+        }
+        self.plan.cancel(&peer);
+        self.live.insert(peer, conn);
+        self.events.push(Event::Connected { conn, peer, features, address, inbound });
+        Ok(())
+    }
+
+    fn make_room_for_stranger(&mut self, address: IpAddr) -> Result<(), Ended> {
+        if self.strangers.len() < self.stranger_room() {
+            return Ok(());
+        }
+        let surplus = self.strangers.surplus().ok_or(Ended::Crowded)?;
+        let is_fairer = self.strangers.count_from(address) + 1 < surplus.from_source;
+        if !is_fairer && surplus.arrived.elapsed() < STRANGER_GRACE {
+            return Err(Ended::Crowded);
+        }
+        self.end(surplus.conn, Ended::Crowded);
+        Ok(())
+    }
+
+    /// Strangers get only the sockets that kept peers and callers cannot need.
+    pub(super) fn stranger_room(&self) -> usize {
+        let shared = &self.shared;
+        let claimed = shared.kept_peers.load(Relaxed) + self.caller_room() * shared.workers.len();
+        let for_all = shared.sockets.saturating_sub(claimed).min(shared.options.limits.strangers);
+        for_all.div_ceil(shared.workers.len())
+    }
+
+    /// Resets the connection at once.
+    pub(super) fn end(&mut self, conn: ConnId, why: Ended) {
+        self.retire(conn, &why);
+        let connection = self.connections.remove(conn).expect("it was just retired");
+        self.callers.remove(connection.since, conn);
+        if let Some(route) = connection.route
+            && why.is_peers_doing()
+            && !connection.socket.was_reset_by_gate()
+        {
+            route.closed_by_peer();
+        }
+    }
+
+    /// Tells the worker that the connection is over and plans the next dial. The socket stays.
+    pub(super) fn retire(&mut self, conn: ConnId, why: &Ended) {
+        let now = Instant::now();
+        let connection = &mut self.connections[conn];
+        let Some(peer) = connection.peer else { return };
+        let outcome = match connection.phase {
+            Phase::Closing => return,
+            Phase::Opening if connection.inbound => return,
+            Phase::Opening => {
+                tracing::debug!(%peer, address = %connection.address, %why, "dial failed");
+                self.plan.set_dial(&peer, None);
+                let refused = connection.is_authenticated() && !why.by_us();
+                if refused { Outcome::Refused } else { Outcome::Unanswered }
+            }
+            Phase::Live => {
+                tracing::debug!(%peer, %why, "disconnected");
+                self.live.remove(&peer);
+                self.strangers.remove(connection.since, conn);
+                let by_us = why.by_us() || connection.socket.was_reset_by_gate();
+                self.events.push(Event::Disconnected { conn, peer, by_us });
+                let lasted = now - connection.since;
+                (connection.phase, connection.since) = (Phase::Closing, now);
+                // Until its output has left, it counts against the same limit as a caller.
+                self.callers.add(now, conn, connection.address.ip());
+                Outcome::Lasted(lasted)
+            }
+        };
+        if !self.live.contains_key(&peer) {
+            self.plan.retry(peer, outcome, now);
+        }
+    }
+}

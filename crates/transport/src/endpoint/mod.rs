@@ -1,0 +1,244 @@
+//! One worker's connections, and the loop that drives them.
+
+mod lifecycle;
+mod opening;
+mod reading;
+mod upkeep;
+mod writing;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bitcoin::secp256k1::PublicKey;
+use crossbeam_channel::Receiver;
+use mio::net::TcpListener;
+use mio::{Events, Poll, Token, Waker};
+use picket_log::{Gate, GateState, Held, Position, Subscription};
+use slotmap::{Key, KeyData, SlotMap};
+
+use crate::connection::{Connection, Ended, Input, Output, Phase};
+use crate::crowd::Crowd;
+use crate::dial_plan::DialPlan;
+use crate::floating::Floating;
+use crate::prepared::Shared;
+use crate::turns::Turns;
+use crate::{ConnId, Event, Prepared};
+
+// No connection has these tokens: the upper half of a `ConnId` is an odd version number.
+pub(crate) const WAKER: Token = Token(0);
+const LISTENER: Token = Token(1);
+
+const READINESS_PER_POLL: usize = 1024;
+
+/// The connections of the peers that one worker owns.
+pub struct Endpoint {
+    index: usize,
+    shared: Arc<Shared>,
+    gate: Gate,
+    subscription: Subscription,
+    floating: Option<Floating>,
+    state: GateState,
+
+    poll: Poll,
+    readiness: Option<Events>,
+    listener: Option<TcpListener>,
+    /// When to try `accept` next, if callers may be waiting.
+    accept_at: Option<Instant>,
+    arrivals: Receiver<Connection>,
+
+    connections: SlotMap<ConnId, Connection>,
+    live: HashMap<PublicKey, ConnId>,
+    callers: Crowd,
+    strangers: Crowd,
+    plan: DialPlan,
+    turns: Turns,
+    to_flush: Vec<ConnId>,
+    held: BinaryHeap<Reverse<(Position, ConnId)>>,
+    sweep: upkeep::Sweep,
+    events: Vec<Event>,
+}
+
+impl Endpoint {
+    pub(crate) fn open(
+        prepared: Prepared,
+        gate: Gate,
+        floating: Option<Floating>,
+    ) -> io::Result<Self> {
+        let waker = prepared.waker();
+        if let Some(floating) = &floating {
+            floating.wake_when_claimed(waker.clone());
+        }
+        let Prepared { index, poll, arrivals, shared } = prepared;
+        let mut endpoint = Self {
+            index,
+            shared,
+            subscription: gate.subscribe(Arc::new(move || drop(waker.wake()))),
+            gate,
+            floating,
+            state: GateState::Parked,
+            poll,
+            readiness: None,
+            listener: None,
+            accept_at: None,
+            arrivals,
+            connections: SlotMap::with_key(),
+            live: HashMap::new(),
+            callers: Crowd::default(),
+            strangers: Crowd::default(),
+            plan: DialPlan::default(),
+            turns: Turns::default(),
+            to_flush: Vec::new(),
+            held: BinaryHeap::new(),
+            sweep: upkeep::Sweep::new(),
+            events: Vec::new(),
+        };
+        endpoint.listen()?;
+        Ok(endpoint)
+    }
+
+    /// Makes the current or next [`poll`](Self::poll) return at once, from any thread.
+    pub fn waker(&self) -> Arc<Waker> {
+        self.shared.workers[self.index].waker.clone()
+    }
+
+    /// Writes what the gate has released, waits up to `timeout` for something to do, and appends
+    /// what happened to `events`. It may return early with none.
+    ///
+    /// One call does a bounded amount of reading, shared fairly among peers. With `read` false it
+    /// reads, accepts and dials nothing, so that TCP holds the peers back.
+    pub fn poll(&mut self, timeout: Duration, read: bool, events: &mut Vec<Event>) {
+        self.follow_gate();
+        self.flush();
+        self.wait(timeout.min(self.idle_time(read)));
+        self.follow_gate();
+        self.flush();
+        if read {
+            self.adopt_arrivals();
+            self.serve_turns();
+            if self.is_open() {
+                self.accept();
+                self.dial();
+            }
+        }
+        self.sweep(read);
+        self.flush();
+        events.append(&mut self.events);
+    }
+
+    /// Dials `peer` now and whenever it is not connected, trying `addresses` in turn. Peers are
+    /// first dialled in the order of these calls. With no address the peer must call us.
+    ///
+    /// A kept peer is exempt from the limits on strangers. Calling again replaces the addresses.
+    pub fn keep_connected(&mut self, peer: PublicKey, addresses: Vec<SocketAddr>) {
+        if !self.plan.keeps(&peer) {
+            self.shared.kept_peers.fetch_add(1, Relaxed);
+        }
+        if !self.plan.keep(peer, addresses) {
+            return;
+        }
+        match self.live.get(&peer) {
+            Some(&conn) => {
+                let connection = &mut self.connections[conn];
+                connection.kept = true;
+                self.strangers.remove(connection.since, conn);
+            }
+            None => self.plan.dial_at(peer, Instant::now()),
+        }
+    }
+
+    /// Stops dialling `peer`. If it is connected it stays, as a stranger.
+    pub fn forget(&mut self, peer: &PublicKey) {
+        if let Some(dial) = self.plan.dial_of(peer) {
+            self.end(dial, Ended::ByUs);
+        }
+        if !self.plan.forget(peer) {
+            return;
+        }
+        self.shared.kept_peers.fetch_sub(1, Relaxed);
+        if let Some(&conn) = self.live.get(peer) {
+            let connection = &mut self.connections[conn];
+            connection.kept = false;
+            self.strangers.add(connection.since, conn, connection.address.ip());
+        }
+    }
+
+    /// Queues a message, with its two-byte type, behind the connection's earlier ones. It leaves
+    /// once the gate releases it, or dies with the connection.
+    pub fn send(&mut self, conn: ConnId, message: Held<Vec<u8>>) {
+        if let Some(connection) = self.connections.get_mut(conn)
+            && connection.phase == Phase::Live
+        {
+            connection.outbox.push_message(message);
+            self.plan_flush(conn);
+        }
+    }
+
+    /// Ends the connection once its queued output has left. Nothing more is delivered from it, and
+    /// the next poll reports [`Event::Disconnected`].
+    pub fn close(&mut self, conn: ConnId) {
+        if self.connections.get(conn).is_some_and(|connection| connection.phase == Phase::Live) {
+            self.retire(conn, &Ended::ByUs);
+            self.plan_flush(conn);
+        }
+    }
+
+    /// Whether the peer has fallen behind in reading. See also [`Event::BackedUp`].
+    pub fn is_backed_up(&self, conn: ConnId) -> bool {
+        self.connections.get(conn).is_some_and(|connection| connection.backed_up)
+    }
+
+    fn is_open(&self) -> bool {
+        self.state == GateState::Open
+    }
+
+    /// How long the endpoint has nothing to do of its own accord.
+    fn idle_time(&self, read: bool) -> Duration {
+        let can_read = read && !(self.turns.is_empty() && self.arrivals.is_empty());
+        if can_read || !self.events.is_empty() {
+            return Duration::ZERO;
+        }
+        let opening = [self.accept_at, self.plan.next_due()].into_iter().flatten();
+        let next = opening.filter(|_| read && self.is_open()).fold(self.sweep.due, Instant::min);
+        next.saturating_duration_since(Instant::now())
+    }
+
+    fn wait(&mut self, timeout: Duration) {
+        let mut readiness =
+            self.readiness.take().unwrap_or_else(|| Events::with_capacity(READINESS_PER_POLL));
+        if let Err(error) = self.poll.poll(&mut readiness, Some(timeout)) {
+            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "epoll failed: {error}");
+        }
+        for ready in &readiness {
+            match ready.token() {
+                WAKER => {}
+                LISTENER => self.accept_at = self.accept_at.or_else(|| Some(Instant::now())),
+                Token(key) => self.note_ready(KeyData::from_ffi(key as u64).into(), ready),
+            }
+        }
+        self.readiness = Some(readiness);
+    }
+
+    fn note_ready(&mut self, conn: ConnId, ready: &mio::event::Event) {
+        let Some(connection) = self.connections.get_mut(conn) else { return };
+        let hung_up = ready.is_read_closed() || ready.is_error();
+        connection.vitals.hung_up |= hung_up;
+        let has_input = ready.is_readable() || hung_up || connection.is_connecting();
+        let is_drained = connection.input == Input::Drained;
+        if ready.is_writable() && connection.output == Output::Blocked {
+            connection.output = Output::Idle;
+            self.plan_flush(conn);
+        }
+        if has_input && is_drained {
+            self.queue_turn(conn);
+        }
+    }
+}
+
+fn token_of(conn: ConnId) -> Token {
+    Token(conn.data().as_ffi() as usize)
+}

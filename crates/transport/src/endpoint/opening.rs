@@ -1,0 +1,151 @@
+//! New connections: accepting, dialling, and passing a caller to the worker that owns it.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use mio::Interest;
+
+use super::{Endpoint, LISTENER, token_of};
+use crate::ConnId;
+use crate::connection::{Connection, Ended, Input, Output};
+use crate::dial_plan::Outcome;
+use crate::socket::{self, GatedSocket};
+use crate::turns::Class;
+
+const ACCEPTS_PER_POLL: usize = 16;
+const DIALS_PER_POLL: usize = 8;
+/// A caller has this long to say who it is before another may take its place.
+const CALLER_GRACE: Duration = Duration::from_millis(500);
+/// How long callers are left in the kernel's backlog when there is no room for them.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(5);
+
+impl Endpoint {
+    pub(super) fn listen(&mut self) -> io::Result<()> {
+        let mut listener = socket::listen(self.shared.options.listen)?;
+        self.poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        self.listener = Some(listener);
+        Ok(())
+    }
+
+    pub(super) fn accept(&mut self) {
+        let now = Instant::now();
+        if self.accept_at.is_none_or(|due| due > now) {
+            return;
+        }
+        for _ in 0..ACCEPTS_PER_POLL {
+            match self.accept_one(now) {
+                Ok(true) => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.accept_at = None;
+                    return;
+                }
+                Ok(false) | Err(_) => {
+                    self.accept_at = Some(now + ACCEPT_PAUSE);
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Returns false if there is no room.
+    fn accept_one(&mut self, now: Instant) -> io::Result<bool> {
+        let mut displaced = None;
+        if self.callers.len() >= self.caller_room() {
+            displaced = self.callers.surplus().filter(|first| now >= first.arrived + CALLER_GRACE);
+            if displaced.is_none() {
+                return Ok(false);
+            }
+        }
+        let listener = self.listener.as_ref().ok_or(io::ErrorKind::WouldBlock)?;
+        let (socket, address) = GatedSocket::accept(listener, &self.gate)?;
+        if let Some(displaced) = displaced {
+            self.end(displaced.conn, Ended::Crowded);
+        }
+        self.insert(Connection::new(socket, address, None));
+        Ok(true)
+    }
+
+    pub(super) fn caller_room(&self) -> usize {
+        let for_all = self.shared.options.limits.handshakes.min(self.shared.sockets / 8);
+        for_all.div_ceil(self.shared.workers.len())
+    }
+
+    /// Dials are paced by the worker's own backlog, not by a count of open attempts: peers that
+    /// have answered go first, and a peer that never answers holds nobody's place.
+    pub(super) fn dial(&mut self) {
+        let now = Instant::now();
+        let dials = if self.turns.has_waiting(Class::Kept) { 1 } else { DIALS_PER_POLL };
+        for _ in 0..dials {
+            let Some((peer, address)) = self.plan.take_due(now) else { return };
+            match GatedSocket::dial(self.shared.options.listen, address, &self.gate) {
+                Ok(socket) => {
+                    let dial = self.insert(Connection::new(socket, address, Some(peer)));
+                    self.plan.set_dial(&peer, dial);
+                }
+                Err(error) => {
+                    tracing::debug!(%peer, %address, %error, "cannot dial");
+                    self.plan.retry(peer, Outcome::Unanswered, now);
+                }
+            }
+        }
+    }
+
+    /// Moves a caller that has just said who it is to the worker that owns that peer.
+    pub(super) fn route_caller(&mut self, conn: ConnId) {
+        let peer = self.connections[conn].peer.expect("the caller is authenticated");
+        let owner = (self.shared.options.shard_of)(&peer);
+        if owner == self.index {
+            return self.recognise_caller(conn);
+        }
+        let mut connection = self.connections.remove(conn).expect("it was just read");
+        self.callers.remove(connection.since, conn);
+        (connection.input, connection.output) = (Input::Drained, Output::Idle);
+        let owner = &self.shared.workers[owner];
+        if connection.socket.unwatch(self.poll.registry()).is_ok()
+            && owner.arrivals.try_send(connection).is_ok()
+        {
+            drop(owner.waker.wake());
+        }
+    }
+
+    pub(super) fn adopt_arrivals(&mut self) {
+        while let Ok(connection) = self.arrivals.try_recv() {
+            // Other workers keep accepting when this one is full, so it needs a limit of its own.
+            if self.callers.len() >= 2 * self.caller_room()
+                && let Some(surplus) = self.callers.surplus()
+            {
+                self.end(surplus.conn, Ended::Crowded);
+            }
+            if let Some(conn) = self.insert(connection) {
+                self.recognise_caller(conn);
+            }
+        }
+    }
+
+    fn recognise_caller(&mut self, conn: ConnId) {
+        let connection = &mut self.connections[conn];
+        let peer = connection.peer.expect("the caller is authenticated");
+        connection.kept = self.plan.keeps(&peer);
+        // Our own dial would make a peer that keeps the newer connection drop this one.
+        if let Some(dial) = self.plan.dial_of(&peer)
+            && !self.connections[dial].is_authenticated()
+        {
+            self.end(dial, Ended::Replaced);
+        }
+        self.plan_flush(conn);
+        self.queue_turn(conn);
+    }
+
+    fn insert(&mut self, connection: Connection) -> Option<ConnId> {
+        let conn = self.connections.insert(connection);
+        let connection = &mut self.connections[conn];
+        if connection.inbound {
+            self.callers.add(connection.since, conn, connection.address.ip());
+        }
+        if let Err(error) = connection.socket.watch(self.poll.registry(), token_of(conn)) {
+            self.end(conn, error.into());
+            return None;
+        }
+        Some(conn)
+    }
+}

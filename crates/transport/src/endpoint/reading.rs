@@ -1,0 +1,114 @@
+//! Reading from peers, one bounded turn at a time.
+
+use std::time::Duration;
+
+use super::Endpoint;
+use crate::connection::{self, Connection, Ended, Input, Phase};
+use crate::control::{self, Disposal};
+use crate::turns::Class;
+use crate::{ConnId, Event, Limits};
+
+/// The most that one connection reads before the next has its turn.
+const TURN_BYTES: usize = 16 << 10;
+/// A `ping` of 40 bytes can ask for 65,531. This much is answered between two sweeps.
+const PONG_BYTES_PER_SWEEP: usize = 256 << 10;
+
+impl Endpoint {
+    pub(super) fn queue_turn(&mut self, conn: ConnId) {
+        let connection = &mut self.connections[conn];
+        if connection.input == Input::Queued {
+            return;
+        }
+        connection.input = Input::Queued;
+        let class = match connection.phase {
+            _ if connection.kept => Class::Kept,
+            Phase::Opening => Class::Caller,
+            Phase::Live | Phase::Closing => Class::Stranger,
+        };
+        self.turns.join(class, conn);
+    }
+
+    pub(super) fn serve_turns(&mut self) {
+        let mut buffer = [0; TURN_BYTES];
+        for conn in self.turns.next_round() {
+            let Some(connection) = self.connections.get_mut(conn) else { continue };
+            connection.input = Input::Drained;
+            let served = if connection.is_authenticated() {
+                self.read_messages(conn, &mut buffer)
+            } else {
+                self.shake_hands(conn)
+            };
+            if let Err(why) = served {
+                self.end(conn, why);
+            }
+        }
+    }
+
+    fn shake_hands(&mut self, conn: ConnId) -> Result<(), Ended> {
+        let connection = &mut self.connections[conn];
+        connection.advance_handshake(&self.shared, self.floating.as_ref())?;
+        if connection.is_authenticated() && connection.inbound {
+            self.route_caller(conn);
+            return Ok(());
+        }
+        if connection.is_authenticated() || connection.vitals.hung_up {
+            self.queue_turn(conn);
+        }
+        self.plan_flush(conn);
+        Ok(())
+    }
+
+    fn read_messages(&mut self, conn: ConnId, buffer: &mut [u8]) -> Result<(), Ended> {
+        let connection = &mut self.connections[conn];
+        if is_over_limit(connection, &self.shared.options.limits) && !connection.vitals.hung_up {
+            connection.input = Input::Paused;
+            return Ok(());
+        }
+        let mut input = connection::read_some(&connection.socket, buffer)?;
+        if input.is_empty() {
+            return Ok(());
+        }
+        (connection.vitals.silent_for, connection.vitals.pinged) = (Duration::ZERO, false);
+        if input.len() == TURN_BYTES || connection.vitals.hung_up {
+            self.queue_turn(conn);
+        }
+        while let Some(message) = self.connections[conn].decrypt(&mut input)? {
+            self.receive(conn, message)?;
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, conn: ConnId, bytes: Vec<u8>) -> Result<(), Ended> {
+        let connection = &mut self.connections[conn];
+        match connection.phase {
+            Phase::Opening => {
+                let features = control::accept_init(&bytes, &self.shared.options)?;
+                return self.go_live(conn, features);
+            }
+            Phase::Closing => return Ok(()),
+            Phase::Live => {}
+        }
+        match control::dispose(&bytes)? {
+            Disposal::Deliver => {
+                let peer = connection.peer.expect("a live connection has a peer");
+                self.events.push(Event::Message { conn, peer, bytes });
+            }
+            Disposal::Answer(pong) => {
+                connection.vitals.pong_bytes += pong.len();
+                if connection.vitals.pong_bytes > PONG_BYTES_PER_SWEEP {
+                    return Err(Ended::Violation("it asked for too many pongs"));
+                }
+                connection.push_control(pong);
+                self.plan_flush(conn);
+            }
+            Disposal::Ignore => {}
+        }
+        Ok(())
+    }
+}
+
+/// Answers are what fills a queue, so a peer with a full one is not asked for more questions.
+pub(super) fn is_over_limit(connection: &Connection, limits: &Limits) -> bool {
+    let limit = if connection.kept { limits.peer_queue_bytes } else { limits.stranger_queue_bytes };
+    connection.outbox.bytes() > limit
+}

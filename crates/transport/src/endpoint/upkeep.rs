@@ -1,0 +1,127 @@
+//! What happens without traffic: following the gate, timeouts and pings.
+
+use std::time::{Duration, Instant};
+
+use picket_log::GateState;
+
+use super::Endpoint;
+use crate::connection::{Ended, Input, Phase};
+use crate::floating::Floating;
+use crate::{ConnId, control};
+
+/// Each connection is looked at once in this many ticks, so that pings do not leave in a burst.
+const TICKS_PER_SWEEP: u32 = 10;
+const LONGEST_TICK: Duration = Duration::from_millis(100);
+
+pub(super) struct Sweep {
+    pub due: Instant,
+    remaining: Vec<ConnId>,
+    ticks_left: u32,
+}
+
+impl Sweep {
+    pub fn new() -> Self {
+        Self { due: Instant::now(), remaining: Vec::new(), ticks_left: 0 }
+    }
+}
+
+impl Endpoint {
+    pub(super) fn follow_gate(&mut self) {
+        let has_address = self.floating.as_ref().is_none_or(Floating::is_claimed);
+        let state = match self.gate.state() {
+            GateState::Open if !has_address => GateState::Parked,
+            state => state,
+        };
+        if state == self.state {
+            return;
+        }
+        self.state = state;
+        if state == GateState::Offline {
+            self.go_offline();
+        } else if state == GateState::Open && self.listener.is_none() {
+            self.plan.start_afresh(Instant::now());
+            self.listen_again();
+        }
+    }
+
+    fn go_offline(&mut self) {
+        (self.listener, self.accept_at) = (None, None);
+        self.arrivals.try_iter().for_each(drop);
+        for conn in self.connections.keys().collect::<Vec<_>>() {
+            self.end(conn, Ended::ByUs);
+        }
+        self.held.clear();
+        self.to_flush.clear();
+    }
+
+    fn listen_again(&mut self) {
+        if let Err(error) = self.listen() {
+            tracing::error!(%error, "peers cannot dial this node; trying again");
+        }
+    }
+
+    /// Silence is counted in sweeps during which we were listening, not on the clock, so that a
+    /// parked, congested or frozen node does not blame its peers.
+    pub(super) fn sweep(&mut self, read: bool) {
+        let now = Instant::now();
+        if now < self.sweep.due {
+            return;
+        }
+        let limits = &self.shared.options.limits;
+        let tick = LONGEST_TICK.min(limits.silence.min(limits.handshake_timeout) / 40);
+        self.sweep.due = now + tick;
+        if self.state == GateState::Offline {
+            self.arrivals.try_iter().for_each(drop);
+        }
+        if !(read && self.is_open()) {
+            return;
+        }
+
+        if self.sweep.ticks_left == 0 {
+            self.begin_sweep();
+        }
+        let share = self.sweep.remaining.len().div_ceil(self.sweep.ticks_left as usize);
+        self.sweep.ticks_left -= 1;
+        for conn in self.sweep.remaining.split_off(self.sweep.remaining.len() - share) {
+            if let Err(why) = self.check_vitals(conn, tick * TICKS_PER_SWEEP) {
+                self.end(conn, why);
+            }
+        }
+    }
+
+    fn begin_sweep(&mut self) {
+        if self.listener.is_none() {
+            self.listen_again();
+        }
+        while self.strangers.len() > self.stranger_room()
+            && let Some(surplus) = self.strangers.surplus()
+        {
+            self.end(surplus.conn, Ended::Crowded);
+        }
+        self.sweep.remaining = self.connections.keys().collect();
+        self.sweep.ticks_left = TICKS_PER_SWEEP;
+    }
+
+    fn check_vitals(&mut self, conn: ConnId, elapsed: Duration) -> Result<(), Ended> {
+        let Some(connection) = self.connections.get_mut(conn) else { return Ok(()) };
+        let limits = &self.shared.options.limits;
+        let vitals = &mut connection.vitals;
+        vitals.pong_bytes = 0;
+        if connection.phase != Phase::Live {
+            let overdue = connection.since.elapsed() > limits.handshake_timeout;
+            return if overdue { Err(Ended::Silent) } else { Ok(()) };
+        }
+        if connection.input != Input::Queued {
+            vitals.silent_for += elapsed;
+        }
+        if vitals.silent_for > 2 * limits.silence {
+            return Err(Ended::Silent);
+        }
+        if vitals.silent_for > limits.silence && !vitals.pinged {
+            vitals.pinged = true;
+            connection.push_control(control::ping());
+            self.plan_flush(conn);
+        }
+        Ok(())
+    }
+}

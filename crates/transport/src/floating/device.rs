@@ -1,0 +1,62 @@
+//! The network device that carries the address, and that the kernel removes with our descriptor.
+//!
+//! It is a TUN device that never comes up and carries no traffic. Linux answers ARP for, and
+//! accepts packets to, any local address on any interface.
+
+use std::fs::File;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::fd::AsRawFd;
+
+use nix::sys::socket::{SockaddrIn, SockaddrLike};
+use socket2::{Domain, Socket, Type};
+
+nix::ioctl_readwrite_bad!(create_tun, libc::TUNSETIFF, libc::ifreq);
+nix::ioctl_write_ptr_bad!(set_interface_address, libc::SIOCSIFADDR, libc::ifreq);
+
+/// The kernel replaces `%d` with the first free number.
+const NAME_PATTERN: &[u8] = b"picket%d";
+
+pub struct Device {
+    _descriptor: File,
+    control: Socket,
+    name: [libc::c_char; libc::IFNAMSIZ],
+    address: Ipv4Addr,
+}
+
+impl Device {
+    pub fn create(address: Ipv4Addr) -> io::Result<Self> {
+        let descriptor = File::options().read(true).write(true).open("/dev/net/tun")?;
+        let mut request = libc::ifreq {
+            ifr_name: std::array::from_fn(|i| {
+                NAME_PATTERN.get(i).map_or(0, |&c| c as libc::c_char)
+            }),
+            ifr_ifru: libc::__c_anonymous_ifr_ifru { ifru_flags: libc::IFF_TUN as libc::c_short },
+        };
+        // SAFETY: the descriptor is open, and the request is an `ifreq` that outlives the call.
+        unsafe { create_tun(descriptor.as_raw_fd(), &mut request) }?;
+        let control = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        Ok(Self { _descriptor: descriptor, control, name: request.ifr_name, address })
+    }
+
+    pub fn add_address(&self) -> io::Result<()> {
+        self.set_address(self.address)
+    }
+
+    pub fn remove_address(&self) -> io::Result<()> {
+        self.set_address(Ipv4Addr::UNSPECIFIED)
+    }
+
+    fn set_address(&self, address: Ipv4Addr) -> io::Result<()> {
+        let address = SockaddrIn::from(SocketAddrV4::new(address, 0));
+        // SAFETY: a `sockaddr_in` is a `sockaddr` of the same size.
+        let ifru_addr = unsafe { address.as_ptr().read() };
+        let request = libc::ifreq {
+            ifr_name: self.name,
+            ifr_ifru: libc::__c_anonymous_ifr_ifru { ifru_addr },
+        };
+        // SAFETY: the socket is open, and the request is an `ifreq` that outlives the call.
+        unsafe { set_interface_address(self.control.as_raw_fd(), &request) }?;
+        Ok(())
+    }
+}

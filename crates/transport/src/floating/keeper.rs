@@ -1,0 +1,160 @@
+//! The thread that makes the address follow the gate, and resets abandoned connections.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender, bounded};
+use picket_log::{Callback, Gate, GateState, Subscription};
+
+use super::routes::{Record, RouteId};
+use super::{FloatingAddress, Shared};
+
+/// The waits between repeats of a packet, since any one can be lost. Linux answers a stray ACK at
+/// most twice a second, so only the first repeat is quick.
+const REPEAT_AFTER_MS: [u64; 6] = [50, 550, 1_000, 4_000, 15_000, 60_000];
+/// Beyond this many abandoned connections, further ones are left to their peers' timeouts.
+const MOST_ABANDONED: usize = 65_536;
+/// Packets sent before the gate and the inbox are looked at again.
+const PACKETS_PER_TURN: usize = 64;
+const RETRY_CLAIM_AFTER: Duration = Duration::from_millis(500);
+/// Removing an address takes a lock that other programs can hold for long. Parking runs against
+/// the kernel timer, so it asks this thread and waits no longer than this.
+const PARKING_WAITS: Duration = Duration::from_millis(5);
+
+pub enum Notice {
+    GateChanged,
+    /// Parking waits until this sender is dropped.
+    Parking(Sender<()>),
+    Closed(RouteId),
+    /// The connection ended, but the peer may not know.
+    Abandoned(RouteId),
+    Stop,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Packet {
+    Announcement,
+    Ack(RouteId),
+}
+
+pub struct Keeper {
+    address: FloatingAddress,
+    gate: Gate,
+    _subscription: Subscription,
+    _on_park: Callback,
+    shared: Arc<Shared>,
+    /// When each packet is due, and how often it has been sent.
+    schedule: BinaryHeap<Reverse<(Instant, Packet, usize)>>,
+    forgotten: Vec<RouteId>,
+}
+
+impl Keeper {
+    pub(super) fn new(
+        address: FloatingAddress,
+        gate: Gate,
+        shared: Arc<Shared>,
+        notices: Sender<Notice>,
+    ) -> Self {
+        let now = Instant::now();
+        let schedule =
+            shared.routes.lock().ids().map(|id| Reverse((now, Packet::Ack(id), 0))).collect();
+        let parking = notices.clone();
+        let _on_park: Callback = Arc::new(move || {
+            let (done, wait) = bounded(0);
+            drop(parking.send(Notice::Parking(done)));
+            _ = wait.recv_timeout(PARKING_WAITS);
+        });
+        gate.on_park(&_on_park);
+        let _subscription =
+            gate.subscribe(Arc::new(move || drop(notices.send(Notice::GateChanged))));
+        Self { address, gate, _subscription, _on_park, shared, schedule, forgotten: Vec::new() }
+    }
+
+    pub fn run(mut self, inbox: &Receiver<Notice>) {
+        loop {
+            let mut wake_at = Instant::now() + RETRY_CLAIM_AFTER;
+            if self.follow_gate() {
+                self.send_due();
+                wake_at = self.schedule.peek().map_or(wake_at, |Reverse((due, ..))| *due);
+            }
+            if !self.forgotten.is_empty() {
+                let record = Record::Forgotten(std::mem::take(&mut self.forgotten));
+                self.shared.record(&mut self.shared.routes.lock(), record);
+            }
+            for notice in inbox.recv_deadline(wake_at).into_iter().chain(inbox.try_iter()) {
+                match notice {
+                    Notice::GateChanged => {}
+                    Notice::Parking(_done) => _ = self.follow_gate(),
+                    Notice::Abandoned(id) if self.schedule.len() < MOST_ABANDONED => {
+                        self.schedule.push(Reverse((Instant::now(), Packet::Ack(id), 0)));
+                    }
+                    Notice::Abandoned(id) | Notice::Closed(id) => self.forgotten.push(id),
+                    Notice::Stop => return,
+                }
+            }
+        }
+    }
+
+    /// Returns whether the address is on this host.
+    fn follow_gate(&mut self) -> bool {
+        let wanted = self.gate.state() == GateState::Open;
+        let was_claimed = self.shared.claimed.fetch_and(wanted, Ordering::AcqRel);
+        if wanted == was_claimed {
+            return wanted;
+        }
+        let device = &self.address.device;
+        if let Err(error) = if wanted { device.add_address() } else { device.remove_address() } {
+            tracing::error!(%error, wanted, "cannot change the floating address");
+            return false;
+        }
+        if wanted {
+            // Before any dial or ACK, or their answers would go to the previous holder.
+            self.send(Packet::Announcement, 0);
+            self.shared.claimed.store(true, Ordering::Release);
+            self.shared.wakers.lock().iter().for_each(|waker| drop(waker.wake()));
+        }
+        wanted
+    }
+
+    fn send_due(&mut self) {
+        let now = Instant::now();
+        for _ in 0..PACKETS_PER_TURN {
+            match self.schedule.peek() {
+                Some(&Reverse((due, packet, sent))) if due <= now => {
+                    self.schedule.pop();
+                    self.send(packet, sent);
+                }
+                _ => return,
+            }
+        }
+    }
+
+    fn send(&mut self, packet: Packet, sent: usize) {
+        let route = match packet {
+            Packet::Announcement => None,
+            Packet::Ack(id) => self.shared.routes.lock().get(id),
+        };
+        let Some(pass) = self.gate.enter() else {
+            let soon = Instant::now() + Duration::from_millis(1);
+            return self.schedule.push(Reverse((soon, packet, sent)));
+        };
+        let outcome = match route {
+            Some(route) => self.address.packets.provoke(pass, route),
+            None => self.address.packets.announce(pass),
+        };
+        if let Err(error) = outcome {
+            tracing::debug!(%error, ?route, "a floating-address packet was not sent");
+        }
+        match (REPEAT_AFTER_MS.get(sent), packet) {
+            (Some(&wait_ms), _) => {
+                let due = Instant::now() + Duration::from_millis(wait_ms);
+                self.schedule.push(Reverse((due, packet, sent + 1)));
+            }
+            (None, Packet::Ack(id)) => self.forgotten.push(id),
+            (None, Packet::Announcement) => {}
+        }
+    }
+}

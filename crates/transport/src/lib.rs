@@ -1,0 +1,27 @@
+//! Connections to Lightning peers: BOLT 8 encryption and BOLT 1 set-up over non-blocking sockets.
+//!
+//! Each worker thread drives one [`Endpoint`], which holds the connections of the peers that the
+//! worker owns. Every byte and every dial leaves through the [`picket_log::Gate`].
+//!
+//! A standby calls [`endpoints`] ahead of time, so that a takeover only has to
+//! [open](Prepared::open) them and name the peers to [keep](Endpoint::keep_connected).
+
+mod connection;
+mod control;
+mod crowd;
+mod dial_plan;
+mod endpoint;
+mod event;
+pub mod floating;
+pub mod noise;
+mod options;
+mod outbox;
+mod prepared;
+mod socket;
+mod turns;
+
+pub use endpoint::Endpoint;
+pub use event::{ConnId, Event};
+pub use mio::Waker;
+pub use options::{Limits, Options, ShardOf};
+pub use prepared::{Prepared, endpoints};

@@ -1,0 +1,101 @@
+//! Messages after the handshake: a sealed length, then a sealed body.
+
+use super::Error;
+use super::primitives::{self, Key, TAG_BYTES};
+
+/// The longest message that a frame can carry, its type included.
+pub const MAX_MESSAGE_BYTES: usize = u16::MAX as usize;
+
+const HEADER_BYTES: usize = size_of::<u16>() + TAG_BYTES;
+const USES_PER_KEY: u64 = 1000;
+
+/// The two directions of a connection whose handshake is complete.
+pub struct Session {
+    /// For what we send.
+    pub encryptor: Encryptor,
+    /// For what we receive.
+    pub decryptor: Decryptor,
+}
+
+impl Session {
+    pub(super) fn new(chaining_key: Key, sending: Key, receiving: Key) -> Self {
+        let rotating = |key| RotatingKey { chaining_key, key, uses: 0 };
+        Self {
+            encryptor: Encryptor(rotating(sending)),
+            decryptor: Decryptor {
+                key: rotating(receiving),
+                body_bytes: None,
+                partial: Vec::new(),
+            },
+        }
+    }
+}
+
+/// Turns messages into frames.
+pub struct Encryptor(RotatingKey);
+
+impl Encryptor {
+    /// Appends the frame for `message` to `wire`.
+    pub fn encrypt(&mut self, message: &[u8], wire: &mut Vec<u8>) -> Result<(), Error> {
+        let length = u16::try_from(message.len()).map_err(|_| Error::TooLong(message.len()))?;
+        wire.reserve(HEADER_BYTES + message.len() + TAG_BYTES);
+        for part in [&length.to_be_bytes(), message] {
+            let start = wire.len();
+            wire.extend_from_slice(part);
+            wire.extend_from_slice(&[0; TAG_BYTES]);
+            let (key, counter) = self.0.next_use();
+            primitives::seal(&key, counter, &[], &mut wire[start..]);
+        }
+        Ok(())
+    }
+}
+
+/// Turns a byte stream, cut anywhere, into messages. It holds no buffer between frames.
+pub struct Decryptor {
+    key: RotatingKey,
+    /// The sealed length of the body, once its header has been read.
+    body_bytes: Option<usize>,
+    partial: Vec<u8>,
+}
+
+impl Decryptor {
+    /// Consumes `input` up to the end of the next message and returns it. Returns `None` after
+    /// taking all of `input` if the message is not complete yet.
+    pub fn decrypt(&mut self, input: &mut &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        loop {
+            let wanted = self.body_bytes.unwrap_or(HEADER_BYTES);
+            let (taken, rest) = input.split_at(input.len().min(wanted - self.partial.len()));
+            self.partial.extend_from_slice(taken);
+            *input = rest;
+            if self.partial.len() < wanted {
+                return Ok(None);
+            }
+
+            let (key, counter) = self.key.next_use();
+            let text = primitives::open(&key, counter, &[], &mut self.partial)?;
+            if self.body_bytes.take().is_some() {
+                self.partial.truncate(wanted - TAG_BYTES);
+                return Ok(Some(std::mem::take(&mut self.partial)));
+            }
+            self.body_bytes = Some(usize::from(u16::from_be_bytes([text[0], text[1]])) + TAG_BYTES);
+            self.partial.clear();
+        }
+    }
+}
+
+struct RotatingKey {
+    chaining_key: Key,
+    key: Key,
+    uses: u64,
+}
+
+impl RotatingKey {
+    fn next_use(&mut self) -> (Key, u64) {
+        if self.uses == USES_PER_KEY {
+            self.key = primitives::ratchet(&mut self.chaining_key, &self.key);
+            self.uses = 0;
+        }
+        self.uses += 1;
+        (self.key, self.uses - 1)
+    }
+}

@@ -1,0 +1,107 @@
+//! One connection's output, in order: held for the log, then encrypted, then written.
+
+use std::collections::VecDeque;
+use std::io::ErrorKind;
+
+use picket_log::{Gate, Held, Position};
+
+use crate::connection::Ended;
+use crate::noise::Encryptor;
+use crate::socket::GatedSocket;
+
+/// Released messages are gathered into writes of about this size.
+const WRITE_BYTES: usize = 32 << 10;
+/// A queue that grew beyond this gives its memory back when it empties.
+const IDLE_SLOTS: usize = 4;
+
+#[derive(Default)]
+pub struct Outbox {
+    queue: VecDeque<Item>,
+    queued_bytes: usize,
+    wire: Vec<u8>,
+}
+
+struct Item {
+    held: Held<Vec<u8>>,
+    /// Handshake acts go out as they are.
+    is_act: bool,
+}
+
+/// Why flushing stopped.
+pub enum Flushed {
+    Empty,
+    /// The gate must be open, with this position committed.
+    Held(Position),
+    /// The kernel takes no more until the peer reads.
+    Blocked,
+}
+
+impl Outbox {
+    pub fn push_message(&mut self, held: Held<Vec<u8>>) {
+        self.push(Item { held, is_act: false });
+    }
+
+    pub fn push_act(&mut self, position: Position, act: &[u8]) {
+        self.push(Item { held: Held::new(position, act.to_vec()), is_act: true });
+    }
+
+    fn push(&mut self, item: Item) {
+        self.queued_bytes += item.held.size_bytes();
+        self.queue.push_back(item);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.queued_bytes + self.wire.len()
+    }
+
+    pub fn flush(
+        &mut self,
+        socket: &GatedSocket,
+        gate: &Gate,
+        mut encryptor: Option<&mut Encryptor>,
+    ) -> Result<Flushed, Ended> {
+        loop {
+            self.encrypt_released(gate, encryptor.as_deref_mut())?;
+            if self.wire.is_empty() {
+                self.wire = Vec::new();
+                let Some(next) = self.queue.front() else {
+                    self.queue.shrink_to(IDLE_SLOTS);
+                    return Ok(Flushed::Empty);
+                };
+                return Ok(Flushed::Held(next.held.position()));
+            }
+            let Some(pass) = gate.enter() else { return Ok(Flushed::Held(Position::default())) };
+            match socket.write(pass, &self.wire) {
+                Ok(written) => drop(self.wire.drain(..written)),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Flushed::Blocked),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    fn encrypt_released(
+        &mut self,
+        gate: &Gate,
+        mut encryptor: Option<&mut Encryptor>,
+    ) -> Result<(), Ended> {
+        while self.wire.len() < WRITE_BYTES
+            && let Some(Item { held, is_act }) = self.queue.pop_front()
+        {
+            let bytes = match gate.release(held) {
+                Ok(released) => released.into_inner(),
+                Err(held) => {
+                    self.queue.push_front(Item { held, is_act });
+                    break;
+                }
+            };
+            self.queued_bytes -= bytes.len();
+            if is_act {
+                self.wire.extend_from_slice(&bytes);
+            } else {
+                let encryptor = encryptor.as_mut().expect("messages follow the handshake");
+                encryptor.encrypt(&bytes, &mut self.wire)?;
+            }
+        }
+        Ok(())
+    }
+}

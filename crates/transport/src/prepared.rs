@@ -1,0 +1,116 @@
+//! The work that a standby does before it has an epoch, so that a takeover need not.
+
+use std::io;
+use std::os::fd::{AsFd, FromRawFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use crossbeam_channel::{Receiver, Sender, bounded};
+use mio::{Poll, Waker};
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::sys::resource::{Resource, getrlimit};
+use picket_log::Gate;
+
+use crate::connection::Connection;
+use crate::endpoint::WAKER;
+use crate::floating::Floating;
+use crate::noise::KeyPair;
+use crate::{Endpoint, Options, control};
+
+/// Ephemeral keys held ready: one for each peer of a large node.
+const SPARE_KEYS: usize = 16_384;
+/// Descriptors left for the store, the chain, history and the API.
+const RESERVED_FILES: usize = 512;
+/// The descriptor table is grown up to this size ahead of a takeover.
+const GROWN_FILES: usize = 65_536;
+
+/// An endpoint that has no socket yet and sends nothing.
+pub struct Prepared {
+    pub(crate) index: usize,
+    pub(crate) poll: Poll,
+    pub(crate) arrivals: Receiver<Connection>,
+    pub(crate) shared: Arc<Shared>,
+}
+
+/// What all of an instance's endpoints have in common.
+pub(crate) struct Shared {
+    pub options: Options,
+    pub identity: KeyPair,
+    pub init: Vec<u8>,
+    pub workers: Vec<Worker>,
+    /// Descriptors that peers may use.
+    pub sockets: usize,
+    pub kept_peers: AtomicUsize,
+    spare_keys: Receiver<KeyPair>,
+}
+
+/// How to pass a worker a connection that turned out to be from one of its peers.
+pub(crate) struct Worker {
+    pub arrivals: Sender<Connection>,
+    pub waker: Arc<Waker>,
+}
+
+/// Prepares one endpoint for each of `workers` threads, in the order of `options.shard_of`.
+pub fn endpoints(options: Options, workers: usize) -> io::Result<Vec<Prepared>> {
+    let mut handles = Vec::new();
+    let mut parts = Vec::new();
+    for _ in 0..workers {
+        let poll = Poll::new()?;
+        let (arrivals, receiver) = bounded(options.limits.handshakes);
+        handles.push(Worker { arrivals, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) });
+        parts.push((poll, receiver));
+    }
+
+    let open_files = usize::try_from(getrlimit(Resource::RLIMIT_NOFILE)?.0).unwrap_or(usize::MAX);
+    grow_descriptor_table(open_files.min(GROWN_FILES))?;
+    let shared = Arc::new(Shared {
+        identity: KeyPair::new(options.node_secret),
+        init: control::init(&options),
+        workers: handles,
+        sockets: open_files.saturating_sub(RESERVED_FILES),
+        kept_peers: AtomicUsize::new(0),
+        spare_keys: keep_keys_ready()?,
+        options,
+    });
+    let prepare =
+        |(index, (poll, arrivals))| Prepared { index, poll, arrivals, shared: shared.clone() };
+    Ok(parts.into_iter().enumerate().map(prepare).collect())
+}
+
+impl Prepared {
+    /// The same waker as [`Endpoint::waker`], for wiring workers together ahead of time.
+    pub fn waker(&self) -> Arc<Waker> {
+        self.shared.workers[self.index].waker.clone()
+    }
+
+    /// Starts listening, under the epoch that `gate` belongs to. Fails if another program has the
+    /// port.
+    pub fn open(self, gate: Gate, floating: Option<Floating>) -> io::Result<Endpoint> {
+        Endpoint::open(self, gate, floating)
+    }
+}
+
+impl Shared {
+    pub fn ephemeral_key(&self) -> KeyPair {
+        self.spare_keys.try_recv().unwrap_or_else(|_| KeyPair::random())
+    }
+}
+
+/// The thread sleeps while the supply is full, and ends with the last endpoint.
+fn keep_keys_ready() -> io::Result<Receiver<KeyPair>> {
+    let (supply, keys) = bounded(SPARE_KEYS);
+    std::thread::Builder::new()
+        .name("handshake-keys".into())
+        .spawn(move || while supply.send(KeyPair::random()).is_ok() {})?;
+    Ok(keys)
+}
+
+/// Linux doubles a process's descriptor table on demand, and each doubling stops every thread that
+/// opens a socket for an RCU grace period. Asking once for a high descriptor pays for all of them.
+fn grow_descriptor_table(files: usize) -> io::Result<()> {
+    let highest = i32::try_from(files - 1).expect("the size is capped");
+    let copy = fcntl(std::fs::File::open("/dev/null")?.as_fd(), FcntlArg::F_DUPFD_CLOEXEC(highest));
+    // SAFETY: `fcntl` has just made this descriptor, and nothing else owns it.
+    drop(copy.map(|copy| unsafe { OwnedFd::from_raw_fd(copy) }));
+    Ok(())
+}

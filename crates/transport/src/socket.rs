@@ -1,0 +1,102 @@
+//! TCP sockets that die with the process and that parking can reset.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr};
+use std::os::fd::AsRawFd;
+
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token};
+use nix::sys::socket::{setsockopt, sockopt};
+use picket_log::{Gate, Pass, Registration};
+use socket2::{Domain, SockRef, Socket, Type};
+
+/// The kernel caps this at `net.core.somaxconn`.
+const BACKLOG: i32 = 65_535;
+/// A slow reader's backlog beyond this stays in our queue, where it is seen and bounded.
+const KERNEL_UNSENT_BYTES: u32 = 64 << 10;
+
+/// A peer's socket. Writing to it takes a [`Pass`].
+pub struct GatedSocket(Registration<TcpStream>);
+
+/// Every worker listens on the same address, and the kernel spreads callers over them.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = configured(address)?;
+    socket.set_reuse_address(true)?;
+    socket.set_reuse_port(true)?;
+    // A floating address comes and goes under its listener.
+    socket.set_freebind_v4(true)?;
+    socket.bind(&address.into()).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen for peers on {address}: {error}"))
+    })?;
+    socket.listen(BACKLOG)?;
+    Ok(TcpListener::from_std(socket.into()))
+}
+
+/// Accepted sockets inherit these options from their listener.
+fn configured(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
+    Ok(socket)
+}
+
+impl GatedSocket {
+    pub fn accept(listener: &TcpListener, gate: &Gate) -> io::Result<(Self, SocketAddr)> {
+        let (stream, address) = listener.accept()?;
+        Ok((Self(gate.register(stream)?), address))
+    }
+
+    pub fn dial(from: SocketAddr, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
+        let socket = configured(to)?;
+        if from.is_ipv4() == to.is_ipv4() {
+            // Choosing the port at `connect` lets different peers share one.
+            setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+            socket.bind(&SocketAddr::new(from.ip(), 0).into())?;
+        }
+        let stream = gate.register(TcpStream::from_std(socket.into()))?;
+        let pass = gate.enter().ok_or_else(|| io::Error::other("the gate is shut"))?;
+        let started = SockRef::from(&*stream).connect(&to.into());
+        drop(pass);
+        match started {
+            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+            _ => Ok(Self(stream)),
+        }
+    }
+
+    /// Parking dissolves a socket's association with its peer, whereas the peer's reset leaves it.
+    pub fn was_reset_by_gate(&self) -> bool {
+        let mut family: libc::sa_family_t = 0;
+        let mut size = size_of_val(&family) as libc::socklen_t;
+        let (socket, value) = (self.0.as_raw_fd(), (&raw mut family).cast());
+        // SAFETY: the descriptor is open, and the kernel writes no more than `size` bytes.
+        unsafe {
+            libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERNAME, value, &mut size) != 0
+        }
+    }
+
+    pub fn watch(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut *self.0, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn unwatch(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut *self.0)
+    }
+
+    /// Our port, once a dial has been answered; otherwise why it failed.
+    pub fn local_port(&self) -> io::Result<u16> {
+        self.0.take_error()?.map_or(Ok(()), Err)?;
+        Ok(self.0.local_addr()?.port())
+    }
+
+    pub fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        (&*self.0).read(buffer)
+    }
+
+    pub fn write(&self, _pass: Pass<'_>, bytes: &[u8]) -> io::Result<usize> {
+        (&*self.0).write(bytes)
+    }
+
+    pub fn finish_writing(&self, _pass: Pass<'_>) -> io::Result<()> {
+        self.0.shutdown(Shutdown::Write)
+    }
+}
