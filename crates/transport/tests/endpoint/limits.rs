@@ -1,0 +1,101 @@
+//! Slow, flooding and idle connections hurt nobody else.
+
+use std::io::Write;
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use picket_transport::noise::KeyPair;
+use picket_transport::{Event, Limits};
+use socket2::{Domain, Socket, Type};
+
+use crate::fixture::*;
+
+fn connect_from(source: SocketAddr, node: &Node) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&source.into()).unwrap();
+    socket.connect(&node.address.into()).unwrap();
+    socket.into()
+}
+
+#[test]
+fn a_slow_reader_is_reported_and_not_read_from_until_it_catches_up() {
+    let node = Node::with(1, Limits { peer_queue_bytes: 1 << 20, ..Limits::default() });
+    let (mut slow, conn) = node.connect_kept();
+    let (mut other, other_conn) = node.connect_kept();
+    node.send_bulk(&slow, conn, 200);
+    assert_eq!(node.next(), Event::BackedUp { conn, peer: slow.id, backed_up: true });
+
+    slow.send(&NOTE).unwrap();
+    other.send(&NOTE).unwrap();
+    node.expect_note(&other, other_conn);
+    node.send(&other, other_conn, 0, &NOTE);
+    assert_eq!(other.receive().unwrap(), NOTE);
+    node.expect_nothing();
+
+    (0..200).for_each(|_| assert_eq!(slow.receive().unwrap().len(), 60_000));
+    let events = [node.next(), node.next()];
+    assert!(events.contains(&Event::BackedUp { conn, peer: slow.id, backed_up: false }));
+    assert!(events.contains(&Event::Message { conn, peer: slow.id, bytes: NOTE.to_vec() }));
+}
+
+#[test]
+fn a_quiet_peer_waits_for_one_turn_of_a_flooding_one() {
+    let node = Node::with(1, Limits::default());
+    let (mut flooder, _) = node.connect_kept();
+    let (mut quiet, _) = node.connect_kept();
+    node.post(&quiet.id, Box::new(|_, read| *read = false));
+    node.on(&quiet.id, |_| ());
+    (0..48).for_each(|_| flooder.send(&[0x81; 1024]).unwrap());
+    quiet.send(&NOTE).unwrap();
+    node.expect_nothing();
+    node.post(&quiet.id, Box::new(|_, read| *read = true));
+    let is_quiets = |event| matches!(event, Event::Message { peer, .. } if peer == quiet.id);
+    assert!(node.events.iter().position(is_quiets).unwrap() <= 16);
+}
+
+#[test]
+fn asking_for_a_flood_of_pongs_ends_the_connection() {
+    let node = Node::start();
+    let (mut peer, conn) = node.connect_kept();
+    let pings: Vec<u8> = (0..100).flat_map(|_| peer.frame(&[0, 18, 0xff, 0, 0, 0])).collect();
+    peer.stream.write_all(&pings).unwrap();
+    node.expect_disconnected(&peer, conn, true);
+}
+
+#[test]
+fn strangers_cannot_crowd_out_a_kept_peer_or_another_source() {
+    let node = Node::with(1, Limits { strangers: 3, ..Limits::default() });
+    let source = SocketAddr::from((loopback(), 0));
+    let call = |source| Peer::initiate(connect_from(source, &node), node.id, &KeyPair::random());
+    let crowd: Vec<_> = (0..3).map(|_| (call(source).greet(), node.expect_connected())).collect();
+
+    expect_end(&call(source).greet().stream);
+    let _kept = node.connect_kept();
+    let _elsewhere = call((loopback(), 0).into()).greet();
+    node.expect_disconnected(&crowd[0].0, crowd[0].1, true);
+    node.expect_connected();
+
+    node.keep(crowd[1].0.id, &[]);
+    let _in_the_freed_place = call(source).greet();
+    node.expect_connected();
+}
+
+#[test]
+fn callers_that_say_nothing_give_way() {
+    let limits = Limits { handshakes: 8, handshake_timeout: PATIENCE, ..Limits::default() };
+    let node = Node::with(1, limits);
+    let source = SocketAddr::from((loopback(), 0));
+    let idle: Vec<_> = (0..20).map(|_| connect_from(source, &node)).collect();
+    node.connect_kept();
+    idle[..13].iter().for_each(expect_end);
+    expect_silence(&idle[19]);
+}
+
+#[test]
+fn an_unfinished_handshake_times_out() {
+    let limits = Limits { handshake_timeout: Duration::from_millis(50), ..Limits::default() };
+    let node = Node::with(1, limits);
+    let mut caller = TcpStream::connect(node.address).unwrap();
+    _ = caller.write_all(&[0; 49]);
+    expect_end(&caller);
+}

@@ -1,0 +1,140 @@
+//! Dialling: order, retries, collisions and scale.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bitcoin::secp256k1::PublicKey;
+use picket_log::{Gate, Time};
+use picket_transport::noise::KeyPair;
+use picket_transport::{Event, Limits};
+
+use crate::fixture::*;
+
+#[test]
+fn a_peer_that_refuses_is_asked_again_until_it_accepts() {
+    let node = Node::start();
+    let (key, (listener, address)) = (KeyPair::random(), listener());
+    node.keep(key.public(), &[address]);
+    // With ordinary backoff, the waits between these attempts would add up to over a minute.
+    let started = Instant::now();
+    (0..20).for_each(|_| drop(Peer::accept(&listener, &key)));
+    let _peer = Peer::accept(&listener, &key).greet();
+    node.expect_connected();
+    assert!(started.elapsed() < PATIENCE);
+}
+
+#[test]
+fn addresses_are_tried_in_turn() {
+    let node = Node::start();
+    let (key, (listener, address)) = (KeyPair::random(), listener());
+    node.keep(key.public(), &[(loopback(), 1).into(), address]);
+    let peer = Peer::accept(&listener, &key).greet();
+    assert_eq!(peer.stream.peer_addr().unwrap().ip(), node.address.ip());
+    assert!(matches!(node.next(), Event::Connected { inbound: false, .. }));
+}
+
+#[test]
+fn a_forgotten_peer_is_not_dialled_again() {
+    let node = Node::start();
+    let (key, (listener, address)) = (KeyPair::random(), listener());
+    let id = key.public();
+    node.keep(id, &[address]);
+    let peer = Peer::accept(&listener, &key).greet();
+    node.expect_connected();
+    node.on(&id, move |endpoint| endpoint.forget(&id));
+    drop(peer);
+    assert!(matches!(node.next(), Event::Disconnected { .. }));
+    node.expect_nothing();
+    listener.set_nonblocking(true).unwrap();
+    assert!(listener.accept().is_err());
+}
+
+#[test]
+fn peers_are_dialled_in_order_and_mute_ones_hold_nobody_up() {
+    let mut node = Node::with(1, Limits { handshake_timeout: PATIENCE, ..Limits::default() });
+    let (_mute, mute_address) = listener();
+    let (listener, address) = listener();
+    let keys: Vec<_> = (0..20).map(|_| KeyPair::random()).collect();
+    node.keeper.park();
+    (0..200).for_each(|_| node.keep(KeyPair::random().public(), &[mute_address]));
+    keys.iter().for_each(|key| node.keep(key.public(), &[address]));
+    node.keeper.open_until(Time::NEVER);
+    // Answering under the wrong key fails, so this also checks the order.
+    let _peers: Vec<_> = keys
+        .iter()
+        .map(|key| (Peer::accept(&listener, key).greet(), node.expect_connected()))
+        .collect();
+}
+
+#[test]
+fn two_nodes_that_dial_each_other_settle_on_one_connection() {
+    for _ in 0..10 {
+        let mut nodes = [Node::start(), Node::start()];
+        nodes.iter_mut().for_each(|node| node.keeper.park());
+        nodes[0].keep(nodes[1].id, &[nodes[1].address]);
+        nodes[1].keep(nodes[0].id, &[nodes[0].address]);
+        nodes.iter_mut().for_each(|node| node.keeper.open_until(Time::NEVER));
+
+        let mut connected = [false; 2];
+        wait_until("both are connected and quiet", || {
+            std::thread::sleep(QUIET);
+            let mut quiet = true;
+            for (node, connected) in nodes.iter().zip(&mut connected) {
+                for event in node.events.try_iter() {
+                    assert_eq!(matches!(event, Event::Connected { .. }), !*connected, "{event:?}");
+                    (*connected, quiet) = (!*connected, false);
+                }
+            }
+            quiet && connected == [true; 2]
+        });
+    }
+}
+
+/// Prints how long a fresh node takes to connect `PEERS` peers, and the memory that they take.
+#[test]
+#[ignore = "a measurement"]
+fn reconnect_time() {
+    let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let (count, workers) = (setting("PEERS", 3260), setting("WORKERS", 8));
+    let peers = answering_peers(count);
+    let node = Node::open(options(workers, Limits::default()), workers, Gate::detached().1, None);
+    std::thread::sleep(Duration::from_millis(setting("STANDBY_MS", 1500) as u64));
+
+    let (started, resident) = (Instant::now(), resident_kb());
+    for &(peer, address) in &peers {
+        node.post(&peer, Box::new(move |endpoint, _| endpoint.keep_connected(peer, vec![address])));
+    }
+    let times: Vec<_> =
+        (0..count).map(|_| (node.expect_connected(), started.elapsed()).1).collect();
+    let [first, median, last] = [0, count / 2, count - 1].map(|index| times[index]);
+    let bytes_each = (resident_kb() - resident) * 1024 / count;
+    println!("first {first:?}, half {median:?}, all {last:?}; {bytes_each} bytes a peer");
+}
+
+fn resident_kb() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmRSS")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+/// Peers that answer one dial each, and keep only the socket.
+fn answering_peers(count: usize) -> Vec<(PublicKey, SocketAddr)> {
+    let (work, queue) = crossbeam_channel::unbounded();
+    let peer = |_| {
+        let key = KeyPair::random();
+        let (listener, address) = listener();
+        let id = key.public();
+        work.send((listener, key)).unwrap();
+        (id, address)
+    };
+    let peers = (0..count).map(peer).collect();
+    for _ in 0..64 {
+        let queue = queue.clone();
+        std::thread::spawn(move || {
+            for (listener, key) in queue {
+                std::mem::forget(Peer::accept(&listener, &key).greet());
+            }
+        });
+    }
+    peers
+}
