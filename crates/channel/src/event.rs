@@ -6,7 +6,6 @@ use bitcoin::ScriptBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::curve::Signature;
-use crate::htlc::Settlement;
 use crate::onion::SharedSecret;
 use crate::{
     Closure, CommitmentNumber, Feerate, Height, HtlcId, Msat, Outcome, PaymentHash, Point, Route,
@@ -53,8 +52,8 @@ pub enum Event {
     Settled {
         /// The incoming HTLC.
         id: HtlcId,
-        /// What the peer will be sent.
-        settlement: Settlement,
+        /// Its outcome. A failure is wrapped for the payer when it is sent.
+        outcome: Outcome,
     },
     /// The funding output is deep enough, so we send `channel_ready`.
     FundingConfirmed(ShortChannelId),

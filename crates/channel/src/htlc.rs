@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
 use crate::onion::SharedSecret;
@@ -87,15 +88,6 @@ pub struct RetiredHtlc {
     pub last: CommitmentNumber,
 }
 
-/// The message that removes an incoming HTLC.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Settlement {
-    /// `update_fulfill_htlc`.
-    Fulfill(Preimage),
-    /// `update_fail_htlc`, with the failure that it wraps for the payer.
-    Fail(Failure),
-}
-
 /// Where an incoming HTLC stands. We revoke as soon as the peer signs, so we have one commitment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum IncomingStage {
@@ -144,11 +136,11 @@ pub struct IncomingHtlc {
     pub(crate) fate: Fate,
 }
 
-/// An incoming HTLC has a route until it has a settlement, which frees the onion.
+/// An incoming HTLC has a route until it has an outcome, which frees the onion.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Fate {
     Open(Route),
-    Settled(Settlement),
+    Settled(Outcome),
 }
 
 impl IncomingHtlc {
@@ -173,7 +165,7 @@ impl IncomingHtlc {
     /// Its preimage, if it was settled with one.
     pub fn preimage(&self) -> Option<Preimage> {
         match self.fate {
-            Fate::Settled(Settlement::Fulfill(preimage)) => Some(preimage),
+            Fate::Settled(Outcome::Fulfilled(preimage)) => Some(preimage),
             _ => None,
         }
     }
@@ -217,3 +209,27 @@ impl OutgoingHtlc {
         self.stage == OutgoingStage::Signed && self.onion.is_none()
     }
 }
+
+macro_rules! retired {
+    ($htlc:ty, $direction:expr) => {
+        impl $htlc {
+            /// Its record for the peer's commitments up to `last`, if it has an output there.
+            pub(crate) fn retired(
+                &self,
+                last: CommitmentNumber,
+                dust_limit: Amount,
+            ) -> Option<RetiredHtlc> {
+                (self.first <= last && self.amount.floor() >= dust_limit).then(|| RetiredHtlc {
+                    direction: $direction,
+                    hash160: self.hash.hash160(),
+                    expiry: self.expiry,
+                    first: self.first,
+                    last,
+                })
+            }
+        }
+    };
+}
+
+retired!(IncomingHtlc, Direction::Incoming);
+retired!(OutgoingHtlc, Direction::Outgoing);

@@ -1,4 +1,3 @@
-#![allow(unused)]
 //! The Lightning channel protocol for anchor channels: BOLT 2, 3 and 4, with no I/O and no clock.
 //!
 //! A [`Channel`] has a durable part, which only [`Channel::apply`] changes, and a volatile part

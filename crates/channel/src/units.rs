@@ -48,6 +48,11 @@ impl Msat {
         Amount::from_sat(self.0 / 1000)
     }
 
+    /// Adds to a running total, which a peer could otherwise overflow by paying back and forth.
+    pub const fn accumulate(&mut self, amount: Msat) {
+        self.0 = self.0.saturating_add(amount.0);
+    }
+
     /// The difference, or zero if `other` is larger.
     pub const fn saturating_sub(self, other: Msat) -> Msat {
         Msat(self.0.saturating_sub(other.0))

@@ -1,6 +1,14 @@
 //! A funded channel: its state, and what can be read from it.
 
-mod pending;
+mod apply;
+mod closing;
+mod enforce;
+mod funding;
+mod receive;
+mod reestablish;
+mod send;
+mod signatures;
+mod view;
 
 use bitcoin::secp256k1::PublicKey;
 use bitcoin::{Amount, ScriptBuf, Transaction};
@@ -13,6 +21,9 @@ use crate::{
     AddHtlc, AnnouncementProof, ChannelId, ChannelKey, CommitmentNumber, Feerate, HtlcId,
     IncomingHtlc, Msat, NewHtlc, NodeId, Outcome, OutgoingHtlc, Point, ShortChannelId, Terms,
 };
+
+pub(crate) use closing::is_close_script;
+pub(crate) use signatures::{sign_commitment, verify_commitment};
 
 /// One funded channel. Its serialized form is its durable state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,7 +79,7 @@ struct Remote {
 #[derive(Clone, Debug, Default)]
 struct Session {
     link: Link,
-    /// The peer's updates since its last signature.
+    /// The peer's updates since its last signature, in order of id.
     adds: Vec<AddHtlc>,
     removals: Vec<(HtlcId, Outcome)>,
     feerate: Option<Feerate>,

@@ -9,6 +9,7 @@ mod scripts;
 
 use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
+use bitcoin::secp256k1::PublicKey;
 use bitcoin::secp256k1::ecdsa::Signature;
 use bitcoin::sighash::SighashCache;
 use bitcoin::transaction::Version;
@@ -20,7 +21,10 @@ use bitcoin::{
 pub use keys::{CommitmentKeys, HtlcKeys, htlc_secret};
 pub use scripts::{anchor_script, funding_script, htlc_script, to_local_script, to_remote_script};
 
-use crate::{CommitmentNumber, Direction, Feerate, Height, HtlcId, Msat, PaymentHash, Side, Terms};
+use crate::{
+    ChannelSecrets, CommitmentNumber, Direction, Feerate, Height, HtlcId, Msat, PaymentHash, Side,
+    Terms,
+};
 
 /// The value of each of a commitment's two anchor outputs.
 pub const ANCHOR: Amount = Amount::from_sat(330);
@@ -110,6 +114,12 @@ impl Contents {
         }
     }
 
+    /// The number and the value of the HTLCs that `side` offered.
+    pub fn offered_by(&self, side: Side) -> (usize, Msat) {
+        let offered = self.htlcs.iter().filter(|htlc| htlc.is_offered_by(side));
+        offered.fold((0, Msat::ZERO), |(count, value), htlc| (count + 1, value + htlc.amount))
+    }
+
     /// The HTLCs that are large enough for an output. Their transactions pay no fee of their own,
     /// so the fee rate plays no part.
     pub fn untrimmed(&self, terms: &Terms) -> impl Iterator<Item = &Htlc> {
@@ -130,6 +140,23 @@ impl Contents {
 }
 
 impl Commitment {
+    /// Builds the transaction with the keys that it needs, given its per-commitment point.
+    pub fn derive(
+        terms: &Terms,
+        secrets: &ChannelSecrets,
+        contents: &Contents,
+        point: PublicKey,
+    ) -> Commitment {
+        let with_htlcs = contents.untrimmed(terms).next().is_some();
+        let keys = match contents.owner {
+            Side::Local => {
+                CommitmentKeys::local(terms, secrets, contents.number, point, with_htlcs)
+            }
+            Side::Remote => CommitmentKeys::remote(terms, secrets, point, with_htlcs),
+        };
+        Commitment::build(terms, contents, keys)
+    }
+
     /// Builds the transaction. `keys` must have HTLC keys if any HTLC has an output.
     pub fn build(terms: &Terms, contents: &Contents, keys: CommitmentKeys) -> Commitment {
         let (owner, other) = (contents.owner, contents.owner.other());

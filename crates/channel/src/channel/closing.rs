@@ -1,0 +1,208 @@
+//! Closing by agreement: `shutdown`, then `closing_signed` once no HTLC is left.
+
+use std::ops::RangeInclusive;
+
+use bitcoin::secp256k1::ecdsa::Signature;
+use bitcoin::{Amount, Script, Transaction, WitnessVersion};
+use lightning::ln::chan_utils::build_closing_transaction;
+use lightning::ln::msgs::{ClosingSigned, ClosingSignedFeeRange, Shutdown};
+
+use super::{Channel, Closure};
+use crate::commitment::{funding_digest, with_signatures};
+use crate::effects::require;
+use crate::message::encode;
+use crate::{Effects, Env, Event, Feerate, Msat, Side, Violation, curve};
+
+/// The witness of a spend of the funding output, with signatures of the largest size.
+const WITNESS_WEIGHT: u64 = 224;
+
+/// Whether BOLT 2 lets a `shutdown` name this script.
+pub(crate) fn is_close_script(script: &Script) -> bool {
+    match script.witness_version() {
+        Some(WitnessVersion::V0) => script.is_p2wpkh() || script.is_p2wsh(),
+        version => version.is_some(),
+    }
+}
+
+impl Channel {
+    /// Starts a cooperative close, connected or not. The channel takes no more HTLCs, and closes
+    /// when those that it has are settled. Does nothing if that has begun.
+    pub fn shutdown(&mut self, env: &Env, effects: &mut Effects) {
+        if self.shutdown.is_none() && !self.is_closed() && !self.stopped {
+            self.emit(Event::Shutdown(env.close_script.into()), effects);
+            self.send_shutdown(effects);
+        }
+    }
+
+    pub(super) fn send_shutdown(&self, effects: &mut Effects) {
+        if let Some(scriptpubkey) = self.shutdown.clone().filter(|_| self.is_reestablished()) {
+            effects.messages.push(encode(&Shutdown { channel_id: self.id().into(), scriptpubkey }));
+        }
+    }
+
+    pub(super) fn on_shutdown(
+        &mut self,
+        env: &Env,
+        Shutdown { scriptpubkey: script, .. }: Shutdown,
+        effects: &mut Effects,
+    ) -> Result<(), Violation> {
+        if !is_close_script(&script) {
+            return Err(Violation::Warn("the script in `shutdown` is not a segwit script".into()));
+        }
+        let promised = self.peer_shutdown.as_ref().or(self.terms.remote.upfront_script.as_ref());
+        if promised.is_some_and(|promised| *promised != script) {
+            return Err(Violation::Warn("the script in `shutdown` differs from before".into()));
+        }
+        if self.peer_shutdown.is_none() {
+            self.emit(Event::PeerShutdown(script), effects);
+        }
+        self.session.peer_shutdown = true;
+        self.shutdown(env, effects);
+        Ok(())
+    }
+
+    /// Whether both sides have shut down on this connection and nothing is left to settle.
+    fn is_drained(&self) -> bool {
+        self.session.peer_shutdown
+            && self.incoming.is_empty()
+            && self.outgoing.is_empty()
+            && self.session.adds.is_empty()
+            && self.session.feerate.is_none()
+            && self.local.feerate == self.remote.feerate
+            && !self.awaits_revocation()
+    }
+
+    pub(super) fn propose_close(&mut self, env: &Env, effects: &mut Effects) {
+        let our_turn = self.terms.funder == Side::Local && self.session.closing_fee.is_none();
+        if our_turn && self.is_drained() && !self.stopped {
+            let fee = self.closing_cost(env.feerate.max(Feerate::FLOOR));
+            self.send_closing_signed(env, fee, &self.closing_transaction(fee), effects);
+        }
+    }
+
+    pub(super) fn on_closing_signed(
+        &mut self,
+        env: &Env,
+        signed: &ClosingSigned,
+        effects: &mut Effects,
+    ) -> Result<(), Violation> {
+        if !self.is_drained() {
+            return Err(Violation::Warn("`closing_signed` came before the channel drained".into()));
+        }
+        let fee = Amount::from_sat(signed.fee_satoshis);
+        require!(fee <= self.share(self.terms.funder), "the funder cannot pay that closing fee");
+        let Some(transaction) = self.signed_variant(fee, &signed.signature) else {
+            return Err(Violation::Fail("the signature in `closing_signed` is invalid".into()));
+        };
+
+        let (acceptable, last) = (self.closing_fees(env), self.session.closing_fee);
+        if acceptable.contains(&fee) || last == Some(fee) {
+            let ours = if last == Some(fee) {
+                self.sign_closing(env, &transaction)
+            } else {
+                self.send_closing_signed(env, fee, &transaction, effects)
+            };
+            let complete = with_signatures(&self.terms, transaction, ours, signed.signature);
+            self.close(Closure::Cooperative(complete), effects);
+            return Ok(());
+        }
+        let counter = fee.clamp(*acceptable.start(), *acceptable.end());
+        let suits_peer = signed.fee_range.as_ref().is_none_or(|range| {
+            (range.min_fee_satoshis..=range.max_fee_satoshis).contains(&counter.to_sat())
+        });
+        if !suits_peer || last == Some(counter) {
+            let (min, max) = (acceptable.start().to_sat(), acceptable.end().to_sat());
+            return Err(Violation::Warn(format!("the closing fee must be {min} to {max} sat")));
+        }
+        self.send_closing_signed(env, counter, &self.closing_transaction(counter), effects);
+        Ok(())
+    }
+
+    fn share(&self, side: Side) -> Amount {
+        match side {
+            Side::Local => self.balance.floor(),
+            Side::Remote => (Msat::from(self.terms.capacity) - self.balance).floor(),
+        }
+    }
+
+    /// The closing fee at `feerate`, as far as the funder can pay it.
+    fn closing_cost(&self, feerate: Feerate) -> Amount {
+        let weight = self.closing_transaction(Amount::ZERO).weight().to_wu() + WITNESS_WEIGHT;
+        feerate.fee(weight).min(self.share(self.terms.funder))
+    }
+
+    /// Anything that relays if the peer pays, and up to twice our estimate if we do.
+    fn closing_fees(&self, env: &Env) -> RangeInclusive<Amount> {
+        let most = match self.terms.funder {
+            Side::Local => {
+                self.closing_cost(Feerate(env.feerate.max(Feerate::FLOOR).0.saturating_mul(2)))
+            }
+            Side::Remote => self.share(Side::Remote),
+        };
+        self.closing_cost(Feerate::FLOOR)..=most
+    }
+
+    fn closing_payout(&self, side: Side, fee: Amount) -> Amount {
+        self.share(side) - if side == self.terms.funder { fee } else { Amount::ZERO }
+    }
+
+    /// The closing transaction, without an output that is dust to its owner.
+    fn closing_transaction(&self, fee: Amount) -> Transaction {
+        let [local, remote] = [Side::Local, Side::Remote].map(|side| {
+            let payout = self.closing_payout(side, fee);
+            if payout >= self.terms.party(side).dust_limit { payout } else { Amount::ZERO }
+        });
+        self.closing_with(local, remote)
+    }
+
+    fn closing_with(&self, local: Amount, remote: Amount) -> Transaction {
+        let [ours, theirs] = [&self.shutdown, &self.peer_shutdown]
+            .map(|script| script.clone().expect("both sides have sent `shutdown`"));
+        build_closing_transaction(local, remote, ours, theirs, self.terms.funding)
+    }
+
+    /// The variant that the peer signed. It may give up its own output, and implementations differ
+    /// on whose dust limit applies to ours.
+    fn signed_variant(&self, fee: Amount, signature: &Signature) -> Option<Transaction> {
+        let terms = &self.terms;
+        let [local, remote] =
+            [Side::Local, Side::Remote].map(|side| self.closing_payout(side, fee));
+        let least_dust = terms.local.dust_limit.min(terms.remote.dust_limit);
+        let most_dust = terms.local.dust_limit.max(terms.remote.dust_limit);
+        let kept = |payout| (payout >= least_dust).then_some(payout);
+        let locals = kept(local).into_iter().chain((local <= most_dust).then_some(Amount::ZERO));
+        let key = terms.remote.keys.funding.key();
+        locals
+            .flat_map(|local| {
+                let remotes = kept(remote).into_iter().chain([Amount::ZERO]);
+                remotes.map(move |remote| self.closing_with(local, remote))
+            })
+            .filter(|variant| !variant.output.is_empty())
+            .find(|variant| curve::verify(funding_digest(terms, variant), signature, &key))
+    }
+
+    fn sign_closing(&self, env: &Env, transaction: &Transaction) -> Signature {
+        curve::sign(funding_digest(&self.terms, transaction), &env.keys.channel(self.key).funding)
+    }
+
+    fn send_closing_signed(
+        &mut self,
+        env: &Env,
+        fee: Amount,
+        transaction: &Transaction,
+        effects: &mut Effects,
+    ) -> Signature {
+        let (signature, fees) = (self.sign_closing(env, transaction), self.closing_fees(env));
+        self.session.closing_fee = Some(fee);
+        effects.messages.push(encode(&ClosingSigned {
+            channel_id: self.id().into(),
+            fee_satoshis: fee.to_sat(),
+            signature,
+            fee_range: Some(ClosingSignedFeeRange {
+                min_fee_satoshis: fees.start().to_sat(),
+                max_fee_satoshis: fees.end().to_sat(),
+            }),
+        }));
+        signature
+    }
+}

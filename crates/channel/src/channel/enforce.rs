@@ -1,0 +1,85 @@
+//! Ending a channel on chain, and what BOLT 5 needs to read from it.
+
+use bitcoin::secp256k1::SecretKey;
+
+use super::view::View;
+use super::{Channel, Closure, LocalCommitment};
+use crate::commitment::{Commitment, funding_digest, with_signatures};
+use crate::htlc::IncomingStage;
+use crate::{CommitmentNumber, Effects, Event, HtlcId, Keys, Outcome, RetiredHtlc, curve};
+
+impl Channel {
+    /// Closes the channel, so that our commitment is never revoked and may be broadcast once the
+    /// event has committed. Does nothing if the channel is closed or stopped.
+    ///
+    /// The caller knows the reason, and sends the [`error`](crate::error).
+    pub fn force_close(&mut self, effects: &mut Effects) {
+        if !self.stopped {
+            self.close(Closure::Forced, effects);
+        }
+    }
+
+    /// Closes the channel because its funding output was spent. Does nothing if it is closed.
+    pub fn closed_on_chain(&mut self, effects: &mut Effects) {
+        self.close(Closure::OnChain, effects);
+    }
+
+    pub(super) fn close(&mut self, closure: Closure, effects: &mut Effects) {
+        if !self.is_closed() {
+            self.disconnected();
+            self.emit(Event::Closed(closure), effects);
+        }
+    }
+
+    /// Gives an outgoing HTLC of a closed channel the outcome that the chain has made final. Does
+    /// nothing if it is unknown or resolved.
+    pub fn resolve_on_chain(&mut self, id: HtlcId, outcome: Outcome, effects: &mut Effects) {
+        if self.is_closed() && self.outgoing_htlc(id).is_some_and(|htlc| !htlc.resolved) {
+            self.emit(Event::ResolvedOnChain(id, outcome), effects);
+        }
+    }
+
+    /// Our commitment with both signatures. There is none while the channel is open, when it
+    /// could still be revoked, or stopped, when it may have been.
+    pub fn local_commitment(&self, keys: &Keys) -> Option<LocalCommitment> {
+        if !self.is_closed() || self.stopped {
+            return None;
+        }
+        let secrets = keys.channel(self.key);
+        let commitment = self.commitment(&secrets, &self.contents(View::Local));
+        let unsigned = commitment.transaction.clone();
+        let ours = curve::sign(funding_digest(&self.terms, &unsigned), &secrets.funding);
+        let signed = with_signatures(&self.terms, unsigned, ours, self.local.signature.into());
+        let htlc_signatures = self.local.htlc_signatures.iter().map(|&each| each.into()).collect();
+        Some(LocalCommitment { commitment, signed, htlc_signatures })
+    }
+
+    /// The peer's one or two unrevoked commitments, oldest first.
+    pub fn remote_commitments(&self, keys: &Keys) -> Vec<Commitment> {
+        let secrets = keys.channel(self.key);
+        let views =
+            [Some(View::RemoteOldest), self.awaits_revocation().then_some(View::RemoteNewest)];
+        let build = |view| self.commitment(&secrets, &self.contents(view));
+        views.into_iter().flatten().map(build).collect()
+    }
+
+    /// The secret of the peer's commitment `number`, if that is revoked.
+    pub fn revocation_secret(&self, number: CommitmentNumber) -> Option<SecretKey> {
+        self.remote.revocations.get(number)
+    }
+
+    /// The HTLC outputs of revoked commitments that are also in an unrevoked one, and so have had
+    /// no [`Notice::Retired`](crate::Notice::Retired) yet.
+    pub fn unretired_htlcs(&self) -> Vec<RetiredHtlc> {
+        let Some(last) = self.remote.revocations.next().0.checked_sub(1) else {
+            return Vec::new();
+        };
+        let (last, dust_limit) = (CommitmentNumber(last), self.terms.remote.dust_limit);
+        let incoming =
+            self.incoming.iter().filter(|htlc| htlc.stage != IncomingStage::RemovalAcked);
+        let incoming = incoming.filter_map(|htlc| htlc.retired(last, dust_limit));
+        incoming
+            .chain(self.outgoing.iter().filter_map(|htlc| htlc.retired(last, dust_limit)))
+            .collect()
+    }
+}

@@ -1,0 +1,92 @@
+//! From a signed funding transaction to a channel that is ready and announced.
+
+use lightning::ln::msgs::ChannelReady;
+
+use super::{Channel, Counters, Link, Local, Remote, Session};
+use crate::commitment::Contents;
+use crate::curve::Signature;
+use crate::message::encode;
+use crate::revocations::Revocations;
+use crate::{
+    AnnouncementProof, ChannelKey, ChannelSecrets, CommitmentNumber, Effects, Env, Event, Keys,
+    NodeId, Point, ShortChannelId, Terms,
+};
+
+impl Channel {
+    /// A channel at commitment 0, on the connection that opened it.
+    pub(crate) fn funded(
+        keys: &Keys,
+        (key, peer): (ChannelKey, NodeId),
+        terms: Terms,
+        first: &Contents,
+        peer_point: Point,
+        signature: Signature,
+    ) -> Channel {
+        let (number, feerate) = (first.number, first.feerate);
+        Channel {
+            key,
+            peer,
+            terms,
+            alias: keys.alias(key),
+            peer_alias: None,
+            scid: None,
+            announcement: None,
+            balance: first.local,
+            incoming: Vec::new(),
+            outgoing: Vec::new(),
+            local: Local { number, feerate, signature, htlc_signatures: Vec::new() },
+            remote: Remote {
+                revocations: Revocations::default(),
+                point: peer_point,
+                feerate,
+                next_point: None,
+                signed_feerate: None,
+            },
+            revoked_last: false,
+            counters: Counters::default(),
+            shutdown: None,
+            peer_shutdown: None,
+            closure: None,
+            stopped: false,
+            session: Session { link: Link::Up, ..Session::default() },
+        }
+    }
+
+    /// Records that [`Terms::funding_output`] is deep enough at `scid`, and tells the peer.
+    /// Repeating it does nothing, unless a reorganisation has moved the output.
+    pub fn funding_confirmed(&mut self, env: &Env, scid: ShortChannelId, effects: &mut Effects) {
+        if self.scid == Some(scid) || self.is_closed() {
+            return;
+        }
+        let first_time = self.scid.is_none();
+        self.emit(Event::FundingConfirmed(scid), effects);
+        if first_time && self.is_reestablished() {
+            self.send_channel_ready(&env.keys.channel(self.key), effects);
+        }
+    }
+
+    /// Keeps the peer's signatures on the channel's announcement, which the caller has verified.
+    pub fn record_announcement(&mut self, proof: AnnouncementProof, effects: &mut Effects) {
+        if self.announcement.is_none() {
+            self.emit(Event::Announced(Box::new(proof)), effects);
+        }
+    }
+
+    pub(super) fn send_channel_ready(&self, secrets: &ChannelSecrets, effects: &mut Effects) {
+        if self.scid.is_some() {
+            effects.messages.push(encode(&ChannelReady {
+                channel_id: self.id().into(),
+                next_per_commitment_point: self.local_point(secrets, CommitmentNumber(1)),
+                short_channel_id_alias: Some(self.alias.0),
+            }));
+        }
+    }
+
+    pub(super) fn on_channel_ready(&mut self, ready: &ChannelReady, effects: &mut Effects) {
+        if self.remote.next_point.is_none() {
+            let next_point = ready.next_per_commitment_point.into();
+            let alias = ready.short_channel_id_alias.map(ShortChannelId);
+            self.emit(Event::PeerReady { next_point, alias }, effects);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! The peer's updates, signatures and revocations.
+
+use std::mem;
+
+use bitcoin::secp256k1::SecretKey;
+use lightning::ln::msgs;
+
+use super::view::View;
+use super::{Channel, Link, verify_commitment};
+use crate::commitment::{Contents, Htlc, funder_cost};
+use crate::effects::require;
+use crate::failure::BAD_ONION;
+use crate::htlc::OutgoingStage;
+use crate::{
+    AddHtlc, Direction, Effects, Env, Event, Failure, FailureCode, Feerate, HtlcId, Message, Msat,
+    Notice, Outcome, ReceivedHtlc, Route, Side, Violation, curve, onion,
+};
+
+/// Lock times from here up are timestamps.
+const FIRST_TIMESTAMP: u32 = 500_000_000;
+
+impl Channel {
+    /// Takes one message from the peer. Call [`Channel::sign`] after the last of a batch.
+    ///
+    /// On an error nothing has changed and nothing was added to `effects`.
+    pub fn handle(
+        &mut self,
+        env: &Env,
+        message: Message,
+        effects: &mut Effects,
+    ) -> Result<(), Violation> {
+        match message {
+            Message::Warning(_) => Ok(()),
+            Message::Reestablish(reestablish) => self.on_reestablish(env, &reestablish, effects),
+            // A preimage is worth money whatever has become of the channel.
+            Message::RemoveHtlc { id, outcome, .. } if self.is_closed() || self.stopped => {
+                effects.notices.extend(self.preimage_notice(id, &outcome));
+                Ok(())
+            }
+            _ if self.is_closed() || self.stopped => Ok(()),
+            Message::Error(error) => {
+                Err(Violation::Fail(format!("the peer sent an error: {:?}", error.data)))
+            }
+            // LND may send this ahead of `channel_reestablish`.
+            Message::ChannelReady(ready) => {
+                self.on_channel_ready(&ready, effects);
+                Ok(())
+            }
+            _ if self.session.link != Link::Up => {
+                Err(Violation::Warn("a message came before `channel_reestablish`".into()))
+            }
+            Message::Shutdown(shutdown) => self.on_shutdown(env, shutdown, effects),
+            Message::ClosingSigned(signed) => self.on_closing_signed(env, &signed, effects),
+            Message::OpenChannel(_)
+            | Message::AcceptChannel(_)
+            | Message::FundingCreated(_)
+            | Message::FundingSigned(_) => {
+                Err(Violation::Warn("the channel is already funded".into()))
+            }
+            _ if !self.is_ready() => {
+                Err(Violation::Warn("an update came before `channel_ready`".into()))
+            }
+            Message::AddHtlc(add) => self.on_add(add),
+            Message::RemoveHtlc { id, outcome, .. } => self.on_remove(id, outcome, effects),
+            Message::UpdateFee(update) => self.on_fee(Feerate(update.feerate_per_kw)),
+            Message::CommitmentSigned(signed) => self.on_signed(env, &signed, effects),
+            Message::RevokeAndAck(revoke) => self.on_revoke(&revoke, effects),
+        }
+    }
+
+    /// Checks what can be checked alone. The rest waits for the signature, because what the peer
+    /// can afford depends on which of our updates it will have acknowledged by then.
+    fn on_add(&mut self, add: AddHtlc) -> Result<(), Violation> {
+        let (ours, unsigned) = (&self.terms.local, &self.session.adds);
+        let (id, next) = (add.id.0, self.counters.incoming_htlcs + unsigned.len() as u64);
+        require!(id == next, "HTLC {id} was offered where {next} was due");
+        require!(
+            add.amount >= ours.htlc_minimum.max(Msat(1)),
+            "HTLC {id} is for {}, below the minimum",
+            add.amount
+        );
+        require!(add.expiry.0 < FIRST_TIMESTAMP, "the expiry of HTLC {id} is not a block height");
+        require!(
+            unsigned.len() < usize::from(ours.max_accepted_htlcs),
+            "more than {} HTLCs were offered",
+            ours.max_accepted_htlcs
+        );
+        let room = Msat::from(self.terms.capacity) - unsigned.iter().map(|add| add.amount).sum();
+        require!(add.amount <= room, "HTLC {id} exceeds the channel's capacity");
+        self.session.adds.push(add);
+        Ok(())
+    }
+
+    fn preimage_notice(&self, id: HtlcId, outcome: &Outcome) -> Option<Notice> {
+        let (&Outcome::Fulfilled(preimage), htlc) = (outcome, self.outgoing_htlc(id)?) else {
+            return None;
+        };
+        (preimage.hash() == htlc.hash).then_some(Notice::Preimage { source: htlc.source, preimage })
+    }
+
+    fn on_remove(
+        &mut self,
+        id: HtlcId,
+        outcome: Outcome,
+        effects: &mut Effects,
+    ) -> Result<(), Violation> {
+        require!(
+            self.outgoing_htlc(id).is_some_and(|htlc| htlc.stage == OutgoingStage::LockedIn),
+            "HTLC {} was removed, but it is not committed",
+            id.0
+        );
+        let Err(index) = self.session.removal_index(id) else {
+            return Err(Violation::Fail(format!("HTLC {} was removed twice", id.0)));
+        };
+        let notice = self.preimage_notice(id, &outcome);
+        match outcome {
+            Outcome::Fulfilled(_) => {
+                require!(notice.is_some(), "the preimage for HTLC {} is wrong", id.0);
+            }
+            Outcome::Failed(Failure::Malformed { code, .. }) => {
+                require!(code & BAD_ONION != 0, "failure code {code} lacks the BADONION bit");
+            }
+            Outcome::Failed(_) => {}
+        }
+        effects.notices.extend(notice);
+        self.session.removals.insert(index, (id, outcome));
+        Ok(())
+    }
+
+    fn on_fee(&mut self, feerate: Feerate) -> Result<(), Violation> {
+        require!(self.terms.funder == Side::Remote, "only the funder may send `update_fee`");
+        // No other bound is needed: the funder pays, anchors can add to a low fee, and HTLC
+        // transactions carry none, so no rate turns an HTLC into dust.
+        require!(feerate >= Feerate::FLOOR, "a fee rate of {feerate} is too low to relay");
+        self.session.feerate = Some(feerate);
+        Ok(())
+    }
+
+    /// Our next commitment with the peer's unsigned updates, if the peer may make them.
+    fn proposed_contents(&self) -> Result<Contents, Violation> {
+        let (session, ours) = (&self.session, &self.terms.local);
+        let mut contents = self.contents(View::LocalNext);
+        contents.feerate = session.feerate.unwrap_or(contents.feerate);
+        contents.htlcs.retain(|htlc| {
+            let (Direction::Outgoing, Ok(index)) = (htlc.direction, session.removal_index(htlc.id))
+            else {
+                return true;
+            };
+            match session.removals[index].1 {
+                Outcome::Fulfilled(_) => contents.remote += htlc.amount,
+                Outcome::Failed(_) => contents.local += htlc.amount,
+            }
+            false
+        });
+        if session.adds.is_empty() && session.feerate <= Some(self.local.feerate) {
+            return Ok(contents);
+        }
+
+        let added = session.adds.iter().map(|add| add.amount).sum();
+        contents.htlcs.extend(session.adds.iter().map(AddHtlc::htlc));
+        let (count, in_flight) = contents.offered_by(Side::Remote);
+        require!(
+            count <= usize::from(ours.max_accepted_htlcs),
+            "more than {} HTLCs are pending",
+            ours.max_accepted_htlcs
+        );
+        require!(in_flight <= ours.max_in_flight, "more than {} is in flight", ours.max_in_flight);
+        let mut floor = self.terms.remote.reserve;
+        if self.terms.funder == Side::Remote {
+            // Our newest HTLCs may have crossed the peer's updates, so it could not count them.
+            let crossed = |htlc: &Htlc| {
+                let stage = self.outgoing_htlc(htlc.id).map(|htlc| htlc.stage);
+                htlc.direction == Direction::Outgoing && stage == Some(OutgoingStage::Acked)
+            };
+            let outputs = contents.untrimmed(&self.terms).filter(|htlc| !crossed(htlc)).count();
+            floor += funder_cost(contents.feerate, outputs);
+        }
+        require!(
+            contents.remote >= added + floor.into(),
+            "the sender cannot afford its updates, the commitment fee and its reserve"
+        );
+        contents.remote -= added;
+        Ok(contents)
+    }
+
+    fn on_signed(
+        &mut self,
+        env: &Env,
+        signed: &msgs::CommitmentSigned,
+        effects: &mut Effects,
+    ) -> Result<(), Violation> {
+        let secrets = env.keys.channel(self.key);
+        let contents = self.proposed_contents()?;
+        let commitment = self.commitment(&secrets, &contents);
+        verify_commitment(&self.terms, &commitment, &signed.signature, &signed.htlc_signatures)?;
+
+        let adds = mem::take(&mut self.session.adds);
+        let older = &contents.htlcs[..contents.htlcs.len() - adds.len()];
+        let mut dust = self.dust_exposure(older);
+        self.session.feerate = None;
+        let event = Event::Accepted {
+            number: contents.number,
+            feerate: contents.feerate,
+            added: adds.iter().map(|add| self.admit(env, add, &mut dust)).collect(),
+            removed: mem::take(&mut self.session.removals),
+            signature: signed.signature.into(),
+            htlc_signatures: signed.htlc_signatures.iter().map(|&each| each.into()).collect(),
+        };
+        self.emit(event, effects);
+        self.send_revocation(&secrets, effects);
+        Ok(())
+    }
+
+    /// Peels an HTLC's onion, and refuses to forward one that this channel should not hold.
+    fn admit(&self, env: &Env, add: &AddHtlc, dust: &mut Msat) -> ReceivedHtlc {
+        let (mut route, secret) = onion::peel(&env.keys.node_secret(), add, env.height);
+        let is_dust = self.is_dust(add.amount);
+        if is_dust {
+            *dust += add.amount;
+        }
+        let unwanted = self.is_shutting_down() || is_dust && *dust > env.limits.max_dust_exposure;
+        if unwanted && matches!(route, Route::Forward { .. }) {
+            route = Route::Reject(FailureCode::TemporaryChannelFailure.into());
+        }
+        ReceivedHtlc { amount: add.amount, hash: add.hash, expiry: add.expiry, route, secret }
+    }
+
+    fn on_revoke(
+        &mut self,
+        revoke: &msgs::RevokeAndACK,
+        effects: &mut Effects,
+    ) -> Result<(), Violation> {
+        let (number, secret) = (self.remote.revocations.next(), revoke.per_commitment_secret);
+        require!(self.awaits_revocation(), "`revoke_and_ack` came with no signature to answer");
+        let point = SecretKey::from_slice(&secret).map(|key| curve::public_key(&key).into());
+        require!(
+            point == Ok(self.remote.point) && self.remote.revocations.accepts(&secret),
+            "the secret for commitment {number} is wrong"
+        );
+        let next_point = revoke.next_per_commitment_point.into();
+        self.emit(Event::PeerRevoked { number, secret, next_point }, effects);
+        Ok(())
+    }
+}
+
+impl super::Session {
+    fn removal_index(&self, id: HtlcId) -> Result<usize, usize> {
+        self.removals.binary_search_by_key(&id, |(id, _)| *id)
+    }
+}
+
+impl AddHtlc {
+    pub(super) fn htlc(&self) -> Htlc {
+        let AddHtlc { id, amount, hash, expiry, .. } = *self;
+        Htlc { direction: Direction::Incoming, id, amount, hash, expiry }
+    }
+}

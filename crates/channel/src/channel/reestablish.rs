@@ -1,0 +1,133 @@
+//! Connecting again: what each side missed, and whether either has lost data.
+
+use lightning::ln::msgs::ChannelReestablish;
+
+use super::{Channel, Closure, Link, Session};
+use crate::effects::require;
+use crate::message::{encode, error};
+use crate::{ChannelSecrets, CommitmentNumber, Effects, Env, Event, Violation};
+
+/// What the peer's `channel_reestablish` shows that it never received.
+struct Missed {
+    revocation: bool,
+    commitment: bool,
+}
+
+impl Channel {
+    /// Starts a new connection with `channel_reestablish`, which must wait, like any message, for
+    /// the channel's last event to commit.
+    pub fn connected(&mut self, _env: &Env, effects: &mut Effects) {
+        self.disconnected();
+        if self.is_closed() {
+            return;
+        }
+        self.session.link = Link::Reestablishing;
+        let next_revocation = self.remote.revocations.next();
+        let last_revoked = next_revocation.0.checked_sub(1).map(CommitmentNumber);
+        let last_secret = last_revoked.and_then(|number| self.revocation_secret(number));
+        effects.messages.push(encode(&ChannelReestablish {
+            channel_id: self.id().into(),
+            next_local_commitment_number: self.local.number.next().0,
+            next_remote_commitment_number: next_revocation.0,
+            your_last_per_commitment_secret: last_secret.map_or([0; 32], |key| key.secret_bytes()),
+            // Any valid point will do: with anchors, the peer's output does not depend on it.
+            my_current_per_commitment_point: self.terms.local.keys.payment.key(),
+            next_funding: None,
+            my_current_funding_locked: None,
+        }));
+    }
+
+    /// Forgets the peer's unsigned updates, as the peer does.
+    pub fn disconnected(&mut self) {
+        self.session = Session { next_point: self.session.next_point, ..Session::default() };
+    }
+
+    /// Stops the channel after [`Violation::ClaimedBehind`]. It then signs nothing and refuses to
+    /// force-close, until the peer agrees with our state or an operator calls [`Channel::resume`].
+    pub fn stop(&mut self, effects: &mut Effects) {
+        if !self.stopped && !self.is_closed() {
+            self.emit(Event::Stopped(true), effects);
+        }
+    }
+
+    /// Undoes [`Channel::stop`]. If the peer's claim was true, a force close now loses the channel.
+    pub fn resume(&mut self, effects: &mut Effects) {
+        if self.stopped {
+            self.emit(Event::Stopped(false), effects);
+        }
+    }
+
+    pub(super) fn on_reestablish(
+        &mut self,
+        env: &Env,
+        reestablish: &ChannelReestablish,
+        effects: &mut Effects,
+    ) -> Result<(), Violation> {
+        match self.closure() {
+            // An error would make the peer race its commitment against the agreed transaction.
+            Some(Closure::Cooperative(_)) => return Ok(()),
+            Some(_) => {
+                effects.messages.push(error(self.id(), "the channel is closed"));
+                return Ok(());
+            }
+            None if self.session.link != Link::Reestablishing => {
+                return Err(Violation::Warn("`channel_reestablish` came twice".into()));
+            }
+            None => {}
+        }
+        let secrets = env.keys.channel(self.key);
+        let missed = self.compare(&secrets, reestablish)?;
+        self.resume(effects);
+        self.session.link = Link::Up;
+
+        if self.local.number.0 == 0 && reestablish.next_local_commitment_number == 1 {
+            self.send_channel_ready(&secrets, effects);
+        }
+        // A signature covers what was acknowledged before it, so the two must keep their order.
+        if missed.revocation && !self.revoked_last {
+            self.send_revocation(&secrets, effects);
+        }
+        if missed.commitment {
+            self.send_commitment(&secrets, effects);
+        }
+        if missed.revocation && self.revoked_last {
+            self.send_revocation(&secrets, effects);
+        }
+        self.send_shutdown(effects);
+        Ok(())
+    }
+
+    /// Any sign that we are behind is reported first: failing the channel would broadcast.
+    fn compare(
+        &self,
+        secrets: &ChannelSecrets,
+        theirs: &ChannelReestablish,
+    ) -> Result<Missed, Violation> {
+        let (ours, signed) = (self.local.number, self.remote_number());
+        let revocations = theirs.next_remote_commitment_number;
+        let next_signature = theirs.next_local_commitment_number;
+        let revoked = CommitmentNumber(revocations.saturating_sub(1));
+        let proven = revoked <= CommitmentNumber::MAX
+            && theirs.your_last_per_commitment_secret
+                == secrets.commitment_secret(revoked).secret_bytes();
+
+        if revocations > ours.0 && proven {
+            return Err(Violation::ProvenBehind { ours, revoked });
+        }
+        if revocations > ours.0 || next_signature > signed.next().0 {
+            return Err(Violation::ClaimedBehind(format!(
+                "the peer claims {revocations} revocations and {next_signature} signatures, \
+                 without proof, but we know of {ours} and {}",
+                signed.next()
+            )));
+        }
+        require!(proven || revocations == 0, "the last secret in `channel_reestablish` is wrong");
+        let missed =
+            Missed { revocation: revocations < ours.0, commitment: next_signature <= signed.0 };
+        require!(
+            revocations + 1 >= ours.0 && next_signature > self.remote.revocations.next().0,
+            "the peer has lost updates to this channel"
+        );
+        Ok(missed)
+    }
+}

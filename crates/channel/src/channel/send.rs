@@ -1,0 +1,227 @@
+//! Our updates, signatures and revocations.
+//!
+//! Updates leave only together with the signature that covers them, so there is no unsigned
+//! outgoing state, and the first transmission and a retransmission are the same code.
+
+use std::mem;
+use std::sync::Arc;
+
+use lightning::ln::msgs;
+
+use super::view::View;
+use super::{Channel, sign_commitment};
+use crate::commitment::{Contents, Htlc, funder_cost};
+use crate::htlc::{Fate, IncomingStage as In, OutgoingStage as Out};
+use crate::message::{encode, encode_add, encode_fail, encode_fulfill, encode_malformed};
+use crate::{
+    AddHtlc, AddedHtlc, ChannelSecrets, CommitmentNumber, Direction, Effects, Env, Event, Failure,
+    Feerate, HtlcId, IncomingHtlc, Msat, NewHtlc, Onion, Outcome, Refusal, Route, Side,
+};
+
+impl Channel {
+    /// Queues an HTLC for [`Channel::sign`], which must follow before anything else is done to
+    /// the channel.
+    pub fn offer(&mut self, env: &Env, htlc: NewHtlc) -> Result<(), Refusal> {
+        if self.is_closed() || self.is_shutting_down() {
+            return Err(Refusal::Closing);
+        }
+        if !self.can_sign() {
+            return Err(Refusal::Busy);
+        }
+        let (contents, theirs) = (self.planned_contents(), &self.terms.remote);
+        let (count, in_flight) = contents.offered_by(Side::Local);
+        if htlc.amount < theirs.htlc_minimum.max(Msat(1)) {
+            return Err(Refusal::BelowMinimum);
+        }
+        if count >= usize::from(theirs.max_accepted_htlcs) {
+            return Err(Refusal::NoSlot);
+        }
+        if htlc.amount > contents.local || !self.can_afford(&contents, htlc.amount) {
+            return Err(Refusal::Balance);
+        }
+        if in_flight + htlc.amount > theirs.max_in_flight {
+            return Err(Refusal::InFlight);
+        }
+        if self.is_dust(htlc.amount)
+            && self.dust_exposure(&contents.htlcs) + htlc.amount > env.limits.max_dust_exposure
+        {
+            return Err(Refusal::DustExposure);
+        }
+        self.session.offers.push(htlc);
+        Ok(())
+    }
+
+    /// The peer's next commitment at its fullest: with both sides' unsigned HTLCs and the higher
+    /// of the fee rates, and without counting on a removal that is not yet acknowledged.
+    fn planned_contents(&self) -> Contents {
+        let mut contents = self.contents(View::RemoteNext);
+        contents.feerate = contents.feerate.max(self.session.feerate.unwrap_or_default());
+        for htlc in self.session.adds.iter().map(AddHtlc::htlc) {
+            contents.remote = contents.remote.saturating_sub(htlc.amount);
+            contents.htlcs.push(htlc);
+        }
+        for (offer, id) in self.session.offers.iter().zip(self.counters.outgoing_htlcs..) {
+            let (id, NewHtlc { amount, hash, expiry, .. }) = (HtlcId(id), offer.clone());
+            contents.local -= amount;
+            contents.htlcs.push(Htlc { direction: Direction::Outgoing, id, amount, hash, expiry });
+        }
+        contents
+    }
+
+    /// The HTLC outputs of whichever side's commitment has more.
+    fn most_outputs(&self, amounts: impl Iterator<Item = Msat>) -> usize {
+        let dust_limit = self.terms.local.dust_limit.min(self.terms.remote.dust_limit);
+        amounts.filter(|amount| amount.floor() >= dust_limit).count()
+    }
+
+    fn can_afford(&self, contents: &Contents, amount: Msat) -> bool {
+        let (terms, left) = (&self.terms, contents.local - amount);
+        let outputs = self.most_outputs(contents.htlcs.iter().map(|h| h.amount).chain([amount]));
+        if terms.funder == Side::Local {
+            // BOLT 2's buffer: if we could not pay for one more HTLC at twice the rate, a rise in
+            // fees would leave the channel unusable in both directions.
+            let spike = Feerate(contents.feerate.0.saturating_mul(2));
+            left >= (terms.local.reserve + funder_cost(spike, outputs + 1)).into()
+        } else {
+            let funder_floor = terms.remote.reserve + funder_cost(contents.feerate, outputs);
+            left >= terms.local.reserve.into() && contents.remote >= funder_floor.into()
+        }
+    }
+
+    /// Gives a locked-in incoming HTLC its outcome. That is durable at once, whether or not the
+    /// channel is connected or even open, and a later [`Channel::sign`] sends it.
+    ///
+    /// Does nothing and returns false if the HTLC is unknown, not locked in or already settled,
+    /// or if the preimage is not its own.
+    pub fn settle(&mut self, id: HtlcId, outcome: Outcome, effects: &mut Effects) -> bool {
+        let Some(htlc) = self.incoming_htlc(id).filter(|htlc| htlc.is_locked_in()) else {
+            return false;
+        };
+        let outcome = match (outcome, htlc.route()) {
+            (_, None) => return false,
+            (Outcome::Fulfilled(preimage), _) if preimage.hash() != htlc.hash => return false,
+            // Without the onion's secret, no other failure can be sent.
+            (Outcome::Failed(_), Some(Route::Reject(malformed))) if htlc.secret.is_none() => {
+                Outcome::Failed(malformed.clone())
+            }
+            (outcome, _) => outcome,
+        };
+        self.emit(Event::Settled { id, outcome }, effects);
+        true
+    }
+
+    /// Gives an outgoing HTLC back the onion that it lost in a takeover, from its source's
+    /// [`Route`]. Without it a retransmission carries a blank onion, which the peer fails back.
+    pub fn restore_onion(&mut self, id: HtlcId, onion: Arc<Onion>) {
+        if let Some(index) = self.outgoing_index(id).filter(|&at| self.outgoing[at].needs_onion()) {
+            self.outgoing[index].onion = Some(onion);
+        }
+    }
+
+    /// Sends whatever is owed: offers, settlements, a signature for the peer's updates, a new fee
+    /// rate if we are the funder, or the first `closing_signed`. Does nothing if nothing is.
+    pub fn sign(&mut self, env: &Env, effects: &mut Effects) {
+        if self.can_sign() {
+            let feerate = self.next_feerate(env);
+            if feerate != self.remote.feerate || self.owes_signature() {
+                self.sign_next(env, feerate, effects);
+            }
+        }
+        self.propose_close(env, effects);
+    }
+
+    fn owes_signature(&self) -> bool {
+        let unsigned = |htlc: &IncomingHtlc| {
+            htlc.stage == In::Received || htlc.stage == In::LockedIn && htlc.is_settled()
+        };
+        !self.session.offers.is_empty()
+            || self.incoming.iter().any(unsigned)
+            || self.outgoing.iter().any(|htlc| htlc.stage == Out::Removed)
+    }
+
+    /// As funder, follows the estimate up at once, and down when it has halved.
+    fn next_feerate(&self, env: &Env) -> Feerate {
+        if self.terms.funder == Side::Remote {
+            return self.local.feerate;
+        }
+        let (current, target) = (self.remote.feerate, env.feerate.max(Feerate::FLOOR));
+        let near_enough = (current.0 / 2..=current.0).contains(&target.0);
+        if near_enough || self.local.feerate != current || self.is_shutting_down() {
+            return current;
+        }
+        let contents = self.planned_contents();
+        let outputs = self.most_outputs(contents.htlcs.iter().map(|htlc| htlc.amount));
+        let floor = self.terms.local.reserve + funder_cost(target, outputs + 1);
+        if contents.local >= floor.into() { target } else { current }
+    }
+
+    fn sign_next(&mut self, env: &Env, feerate: Feerate, effects: &mut Effects) {
+        let offers = mem::take(&mut self.session.offers);
+        let added = (offers.iter())
+            .map(|&NewHtlc { source, source_amount, amount, hash, expiry, .. }| AddedHtlc {
+                source,
+                source_amount,
+                amount,
+                hash,
+                expiry,
+            })
+            .collect();
+        self.emit(Event::Signed { number: self.remote_number().next(), feerate, added }, effects);
+        for (htlc, offer) in self.outgoing.iter_mut().rev().zip(offers.into_iter().rev()) {
+            htlc.onion = Some(offer.onion);
+        }
+        self.send_commitment(&env.keys.channel(self.key), effects);
+    }
+
+    /// Sends the updates of our last signature, and the signature.
+    pub(super) fn send_commitment(&self, secrets: &ChannelSecrets, effects: &mut Effects) {
+        let (id, messages) = (self.id(), &mut effects.messages);
+        let removed = self.incoming.iter().filter(|htlc| htlc.stage == In::RemovalSigned);
+        messages.extend(removed.map(|htlc| self.removal(htlc)));
+        for htlc in self.outgoing.iter().filter(|htlc| htlc.stage == Out::Signed) {
+            let onion = htlc.onion.as_deref().unwrap_or(&Onion([0; Onion::LENGTH]));
+            messages.push(encode_add(id, htlc, onion));
+        }
+        let contents = self.contents(View::RemoteNewest);
+        if self.terms.funder == Side::Local && contents.feerate != self.remote.feerate {
+            let feerate_per_kw = contents.feerate.0;
+            messages.push(encode(&msgs::UpdateFee { channel_id: id.into(), feerate_per_kw }));
+        }
+        let commitment = self.commitment(secrets, &contents);
+        let (signature, htlc_signatures) = sign_commitment(&self.terms, secrets, &commitment);
+        messages.push(encode(&msgs::CommitmentSigned {
+            channel_id: id.into(),
+            signature,
+            htlc_signatures,
+            funding_txid: None,
+        }));
+    }
+
+    fn removal(&self, htlc: &IncomingHtlc) -> Vec<u8> {
+        match (&htlc.fate, &htlc.secret) {
+            (Fate::Settled(Outcome::Fulfilled(preimage)), _) => {
+                encode_fulfill(self.id(), htlc.id, preimage)
+            }
+            (Fate::Settled(Outcome::Failed(failure)), Some(secret)) => {
+                encode_fail(self.id(), htlc.id, &failure.wrap(secret))
+            }
+            (Fate::Settled(Outcome::Failed(Failure::Malformed { code, onion_hash })), None) => {
+                encode_malformed(self.id(), htlc.id, *code, onion_hash)
+            }
+            _ => unreachable!("`settle` gives an HTLC an outcome that can be sent"),
+        }
+    }
+
+    /// Revokes the commitment before our current one.
+    pub(super) fn send_revocation(&mut self, secrets: &ChannelSecrets, effects: &mut Effects) {
+        let (revoked, next) = (CommitmentNumber(self.local.number.0 - 1), self.local.number.next());
+        let point = self.local_point(secrets, next);
+        self.session.next_point = Some((next, point));
+        effects.messages.push(encode(&msgs::RevokeAndACK {
+            channel_id: self.id().into(),
+            per_commitment_secret: secrets.commitment_secret(revoked).secret_bytes(),
+            next_per_commitment_point: point,
+            release_htlc_message_paths: Vec::new(),
+        }));
+    }
+}
