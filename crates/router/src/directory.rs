@@ -1,0 +1,69 @@
+//! Which shard owns which peer and channel.
+
+use std::collections::HashMap;
+
+use parking_lot::RwLock;
+use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId};
+
+/// The index of a shard and of its worker.
+pub type ShardId = usize;
+
+/// The only thing that shards share. It is rebuilt from the state on each takeover.
+#[derive(Debug)]
+pub struct Directory {
+    shards: usize,
+    entries: RwLock<Entries>,
+}
+
+#[derive(Debug, Default)]
+struct Entries {
+    owners: HashMap<ChannelKey, ShardId>,
+    names: HashMap<ShortChannelId, ChannelKey>,
+}
+
+impl Directory {
+    /// An empty directory for this many shards.
+    pub fn new(shards: usize) -> Self {
+        Self { shards, entries: RwLock::default() }
+    }
+
+    /// How many shards there are.
+    pub fn shards(&self) -> usize {
+        self.shards
+    }
+
+    /// The shard that owns `peer` and all its channels.
+    pub fn shard_of_peer(&self, peer: &NodeId) -> ShardId {
+        usize::from(u16::from_le_bytes([peer.0[1], peer.0[2]])) % self.shards
+    }
+
+    /// The shard that owns a channel.
+    pub fn shard_of_channel(&self, key: ChannelKey) -> Option<ShardId> {
+        self.entries.read().owners.get(&key).copied()
+    }
+
+    /// The channel that payers know by `scid`.
+    pub fn find(&self, scid: ShortChannelId) -> Option<(ShardId, ChannelKey)> {
+        let entries = self.entries.read();
+        let key = *entries.names.get(&scid)?;
+        Some((*entries.owners.get(&key)?, key))
+    }
+
+    pub(crate) fn insert(&self, channel: &Channel) {
+        let mut entries = self.entries.write();
+        entries.owners.insert(channel.key(), self.shard_of_peer(&channel.peer()));
+        entries.names.extend(names(channel).map(|scid| (scid, channel.key())));
+    }
+
+    pub(crate) fn remove(&self, channel: &Channel) {
+        let mut entries = self.entries.write();
+        entries.owners.remove(&channel.key());
+        for scid in names(channel) {
+            entries.names.remove(&scid);
+        }
+    }
+}
+
+fn names(channel: &Channel) -> impl Iterator<Item = ShortChannelId> {
+    channel.scid().filter(|_| !channel.terms().alias_only).into_iter().chain([channel.alias()])
+}

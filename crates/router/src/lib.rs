@@ -1,0 +1,28 @@
+//! Joins channels into a routing node, with no I/O and no clock.
+//!
+//! [`State`] is what the log says: peers and channels. A standby only [applies](State::apply)
+//! records to it. On a takeover [`resume`] splits it by peer into [`Shard`]s, one for each worker.
+//!
+//! A shard works in turns: any number of inputs, then [`Shard::finish_turn`], which logs one atomic
+//! record and only then gives out the turn's [`Output`]. Shards talk by [`Mail`], which is part of
+//! that output, so every prefix of the log is a consistent state and no transaction spans shards.
+
+mod directory;
+mod mail;
+mod output;
+mod policy;
+mod record;
+mod resume;
+mod settings;
+mod shard;
+mod state;
+
+pub use directory::{Directory, ShardId};
+pub use mail::Mail;
+pub use output::{Connection, Output};
+pub use policy::Policy;
+pub use record::{Item, Record, RecordError};
+pub use resume::{Share, resume};
+pub use settings::{Now, Settings, features};
+pub use shard::{Shard, Stats};
+pub use state::{Link, Peer, State};

@@ -1,0 +1,37 @@
+//! What shards tell each other about a payment. Mail is never logged: [`resume`](crate::resume)
+//! works out from the state whatever was still on its way.
+
+use picket_channel::{ChannelKey, Height, NewHtlc, Outcome, ShortChannelId, Source};
+
+use crate::ShardId;
+
+/// A message from one shard to another, or to itself. Deliver it once, in order, to
+/// [`Shard::handle_mail`](crate::Shard::handle_mail).
+#[derive(Clone, Debug)]
+pub struct Mail(pub(crate) Letter);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Letter {
+    /// To the outgoing side, which from now on is the only one that may fail the payment.
+    Forward(ChannelKey, Forward),
+    /// To the incoming side.
+    Settle(Settle),
+    /// To the outgoing side: the outcome that it kept is now logged on the incoming side.
+    Acknowledge(ChannelKey, Source),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Forward {
+    pub(crate) htlc: NewHtlc,
+    pub(crate) source_expiry: Height,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Settle {
+    pub(crate) source: Source,
+    pub(crate) outcome: Outcome,
+    /// The outgoing channel, for the ledger.
+    pub(crate) scid: Option<ShortChannelId>,
+    /// Who keeps this outcome until it is acknowledged.
+    pub(crate) keeper: Option<(ShardId, ChannelKey)>,
+}

@@ -1,0 +1,30 @@
+//! What a turn asks of the world.
+
+use std::net::SocketAddr;
+
+use picket_channel::NodeId;
+use picket_onchain::ToChain;
+
+use crate::{Mail, ShardId};
+
+/// The caller's name for one connection. It must never name a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Connection(pub u64);
+
+/// The results of a turn, whose record is in the log and may not have committed.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// For peers. **Hold each until the shard's latest record has committed**, and drop it if its
+    /// connection ends first.
+    pub messages: Vec<(Connection, Vec<u8>)>,
+    /// Connections to end, after their messages.
+    pub disconnects: Vec<Connection>,
+    /// For shards.
+    pub mail: Vec<(ShardId, Mail)>,
+    /// Peers to stay connected to, most urgent first, or with `None` to stop dialling.
+    pub dials: Vec<(NodeId, Option<Vec<SocketAddr>>)>,
+    /// For the chain service.
+    pub chain: Vec<ToChain>,
+    /// A peer proved that the state is stale: send nothing more, and halt the cluster.
+    pub halt: Option<String>,
+}

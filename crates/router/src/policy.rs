@@ -1,0 +1,84 @@
+//! What the node asks in return for a forward: a fee, and time to claim upstream.
+
+use picket_channel::{FailureCode, Height, Msat, NewHtlc};
+use serde::{Deserialize, Serialize};
+
+/// For this long after a change, payers who have not heard of it may still use the old policy.
+const OLD_POLICY_GRACE_S: u32 = 600;
+
+/// An outgoing HTLC must outlast the tip by more than this, or the next node could only refuse it.
+const MIN_OUTGOING_EXPIRY_BLOCKS: u32 = 3;
+
+/// The terms for forwarding out over one channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// Charged on every forward.
+    pub base_msat: u32,
+    /// Charged in millionths of the amount.
+    pub rate_ppm: u32,
+    /// Blocks by which the incoming HTLC must outlast the outgoing one.
+    pub expiry_delta: u16,
+}
+
+impl Policy {
+    /// The fee for sending `amount` on.
+    pub fn fee(&self, amount: Msat) -> Msat {
+        let proportional = u128::from(amount.0) * u128::from(self.rate_ppm) / 1_000_000;
+        Msat(u64::try_from(proportional + u128::from(self.base_msat)).unwrap_or(u64::MAX))
+    }
+
+    fn check(&self, htlc: &NewHtlc, source_expiry: Height) -> Result<(), FailureCode> {
+        let offered_fee = htlc.source_amount.0.checked_sub(htlc.amount.0);
+        if offered_fee.is_none_or(|fee| Msat(fee) < self.fee(htlc.amount)) {
+            return Err(FailureCode::FeeInsufficient(htlc.source_amount));
+        }
+        if source_expiry < htlc.expiry.plus(self.expiry_delta.into()) {
+            return Err(FailureCode::IncorrectCltvExpiry(htlc.expiry));
+        }
+        Ok(())
+    }
+}
+
+/// A channel's policy and the one before it. `None` stands for the node's default.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Policies {
+    pub(crate) current: Option<Policy>,
+    previous: Option<Policy>,
+    pub(crate) changed_unix_s: u32,
+}
+
+impl Policies {
+    pub(crate) fn replace(&mut self, policy: Policy, unix_s: u32) {
+        self.previous = self.current.replace(policy);
+        self.changed_unix_s = unix_s;
+    }
+
+    pub(crate) fn check(
+        &self,
+        default: Policy,
+        unix_s: u32,
+        htlc: &NewHtlc,
+        source_expiry: Height,
+    ) -> Result<(), FailureCode> {
+        let check = |policy: Option<Policy>| policy.unwrap_or(default).check(htlc, source_expiry);
+        let in_grace = unix_s.abs_diff(self.changed_unix_s) < OLD_POLICY_GRACE_S;
+        check(self.current)
+            .or_else(|code| if in_grace { check(self.previous).or(Err(code)) } else { Err(code) })
+    }
+}
+
+/// Checks a forward's expiries against the chain's tip.
+pub(crate) fn check_expiry(
+    tip: Height,
+    max_blocks: u16,
+    outgoing: Height,
+    incoming: Height,
+) -> Result<(), FailureCode> {
+    if outgoing <= tip.plus(MIN_OUTGOING_EXPIRY_BLOCKS) {
+        Err(FailureCode::ExpiryTooSoon)
+    } else if incoming > tip.plus(max_blocks.into()) {
+        Err(FailureCode::ExpiryTooFar)
+    } else {
+        Ok(())
+    }
+}

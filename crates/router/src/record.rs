@@ -1,0 +1,86 @@
+//! The stored form of a log record: a format version, then items that take effect together.
+
+use picket_channel::{ChannelKey, Event, NodeId, Source};
+use serde::{Deserialize, Serialize};
+
+use crate::{Link, Peer, Policy};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// One change to the node's state. Stored by variant position: add new variants only at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Item {
+    /// A step of a channel's protocol.
+    Channel(ChannelKey, Event),
+    /// The incoming side has logged the outcome that this outgoing channel kept for it.
+    Acknowledged(ChannelKey, Source),
+    /// A new channel, or a checkpoint of one.
+    Link(Box<Link>),
+    /// The operator gave a channel its own policy at this Unix time in seconds.
+    Policy(ChannelKey, Policy, u32),
+    /// The chain has nothing left to decide about this closed channel.
+    Swept(ChannelKey),
+    /// The channel is forgotten.
+    Removed(ChannelKey),
+    /// All that is known of a peer, or `None` once it has no channel.
+    Peer(NodeId, Option<Peer>),
+    /// For the history.
+    History(picket_history::Change),
+    /// For the chain service.
+    Chain(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// For the floating address.
+    Endpoints(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+/// Why a committed record cannot be read.
+#[derive(Debug, thiserror::Error)]
+pub enum RecordError {
+    /// A later release wrote it.
+    #[error("a record has format {0}, and this release reads {FORMAT_VERSION}; upgrade this host")]
+    Version(u8),
+    /// Its items do not parse.
+    #[error("a record does not parse ({0}); if a newer release wrote it, upgrade this host")]
+    Malformed(#[from] postcard::Error),
+}
+
+/// A record being written.
+#[derive(Debug, Default)]
+pub struct Record(Vec<u8>);
+
+impl Record {
+    /// A record of one item.
+    pub fn of(item: &Item) -> Self {
+        let mut record = Self::default();
+        record.push(item);
+        record
+    }
+
+    /// Adds `item`.
+    pub fn push(&mut self, item: &Item) {
+        if self.0.is_empty() {
+            self.0.push(FORMAT_VERSION);
+        }
+        postcard::to_io(item, &mut self.0).expect("writing to memory succeeds");
+    }
+
+    /// What goes into the log. Empty if there is no item.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// The items of a record from the log.
+    pub fn decode(bytes: &[u8]) -> Result<Vec<Item>, RecordError> {
+        let mut rest = match bytes {
+            [] => &[],
+            [FORMAT_VERSION, rest @ ..] => rest,
+            [version, ..] => return Err(RecordError::Version(*version)),
+        };
+        let mut items = Vec::new();
+        while !rest.is_empty() {
+            let (item, after) = postcard::take_from_bytes(rest)?;
+            items.push(item);
+            rest = after;
+        }
+        Ok(items)
+    }
+}

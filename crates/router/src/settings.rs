@@ -1,0 +1,70 @@
+//! What a shard is told about the node, the chain and the time.
+
+use std::time::Duration;
+
+use bitcoin::constants::ChainHash;
+use lightning::types::features::InitFeatures;
+use picket_channel::{Env, Keys, Limits};
+use picket_onchain::View;
+
+use crate::Policy;
+
+/// What stays the same while an instance runs.
+pub struct Settings {
+    /// The node's keys.
+    pub keys: Keys,
+    /// The terms for its channels.
+    pub limits: Limits,
+    /// The chain that it is on.
+    pub chain_hash: ChainHash,
+    /// The policy of channels that have none of their own.
+    pub policy: Policy,
+    /// The furthest ahead, in blocks, that a forwarded HTLC may expire.
+    pub max_expiry: u16,
+    /// The longest that a payment waits for its outgoing channel.
+    pub reconnect_wait: Duration,
+}
+
+impl Settings {
+    pub(crate) fn env<'a>(&'a self, chain: &'a View) -> Env<'a> {
+        Env {
+            keys: &self.keys,
+            limits: &self.limits,
+            chain_hash: self.chain_hash,
+            height: chain.height,
+            feerate: chain.feerates.for_channels(),
+            close_script: &chain.close_script,
+        }
+    }
+}
+
+/// What the node offers in its `init`.
+pub fn features() -> InitFeatures {
+    let mut features = InitFeatures::empty();
+    features.set_data_loss_protect_required();
+    features.set_upfront_shutdown_script_optional();
+    features.set_variable_length_onion_required();
+    features.set_static_remote_key_required();
+    features.set_payment_secret_required();
+    features.set_wumbo_optional();
+    features.set_anchors_zero_fee_htlc_tx_optional();
+    features.set_shutdown_any_segwit_optional();
+    features.set_channel_type_required();
+    features.set_scid_privacy_optional();
+    features
+}
+
+/// The time. Neither clock bears on the safety of funds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    /// For how long this instance's gate has been open. Waits do not run while the node is parked.
+    pub online: Duration,
+    /// The wall clock, for the ledger and for gossip.
+    pub unix_ms: u64,
+}
+
+impl Now {
+    pub(crate) fn unix_s(self) -> u32 {
+        u32::try_from(self.unix_ms / 1000).unwrap_or(u32::MAX)
+    }
+}

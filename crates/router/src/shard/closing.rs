@@ -1,0 +1,105 @@
+//! Closing channels, by choice or for an HTLC's deadline, and hearing what the chain decided.
+
+use picket_channel::{Channel, ChannelKey, Height};
+use picket_onchain::{Finding, ToChain, View};
+
+use super::Shard;
+use crate::Item;
+
+/// Blocks past an outgoing HTLC's expiry that the peer gets to fail it off chain.
+const EXPIRY_GRACE_BLOCKS: u32 = 2;
+
+/// Blocks before an incoming HTLC's expiry at which we go on chain to claim it with its preimage.
+const CLAIM_BUFFER_BLOCKS: u32 = 18;
+
+impl Shard {
+    /// Takes the chain's latest state, and closes channels whose HTLCs cannot wait any longer.
+    pub fn set_chain(&mut self, chain: View) {
+        if chain.is_fresh && !self.chain.is_fresh {
+            self.touched.extend(self.queues.keys());
+        }
+        let tip = chain.height;
+        self.chain = chain;
+        self.busy.retain(|key| self.state.link(*key).is_some_and(|link| link.has_htlcs()));
+        let is_overdue = |key: &&ChannelKey| is_overdue(&self.state.links[key].channel, tip);
+        for key in self.busy.iter().filter(is_overdue).copied().collect::<Vec<_>>() {
+            self.force_close(key, "an HTLC is about to expire");
+        }
+    }
+
+    /// Starts a cooperative close.
+    pub fn close(&mut self, key: ChannelKey) {
+        self.decide(key, |channel, env, effects| channel.shutdown(env, effects));
+    }
+
+    /// Closes a channel for good, has our commitment broadcast, and tells the peer why.
+    pub fn force_close(&mut self, key: ChannelKey, reason: &str) {
+        self.decide(key, |channel, _, effects| {
+            let was_closed = channel.is_closed();
+            channel.force_close(effects);
+            if channel.is_closed() && !was_closed {
+                tracing::warn!(channel = %channel.id(), ?reason, "force-closing a channel");
+                effects.messages.push(picket_channel::error(channel.id(), reason));
+            }
+        });
+    }
+
+    /// Takes in what the chain service has found out about a channel.
+    pub fn handle_finding(&mut self, key: ChannelKey, finding: Finding) {
+        match finding {
+            Finding::Confirmed(scid) => self.funding_confirmed(key, scid),
+            Finding::FundingLost => self.force_close(key, "the funding output is gone"),
+            Finding::Spent => {
+                self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
+                self.enforce(key);
+            }
+            Finding::HtlcResolved(id, outcome) => {
+                self.decide(key, |channel, _, fx| channel.resolve_on_chain(id, outcome, fx));
+            }
+            Finding::Resolved => {
+                self.change(Item::Swept(key));
+                self.remove_if_finished(key);
+            }
+            Finding::Funded(_) => {}
+        }
+    }
+
+    /// Gives the chain service the latest state of the channel, if it is closed.
+    pub(super) fn enforce(&mut self, key: ChannelKey) {
+        let closed = self.channel(key).filter(|channel| channel.is_closed()).cloned();
+        self.output.chain.extend(closed.map(|channel| ToChain::Enforce(Box::new(channel))));
+    }
+
+    /// Forgets a swept channel once no forward depends on it.
+    pub(super) fn remove_if_finished(&mut self, key: ChannelKey) {
+        let Some(link) = self.state.link(key).filter(|link| link.swept) else { return };
+        let channel = &link.channel;
+        if !link.outcomes.is_empty()
+            || channel.incoming().any(|htlc| htlc.is_locked_in() && !htlc.is_settled())
+            || channel.outgoing().any(|htlc| !htlc.is_resolved())
+        {
+            return;
+        }
+        let peer = channel.peer();
+        self.directory.remove(channel);
+        self.openings.unconfirmed.remove(&(peer, key));
+        let contact = self.contacts.get_mut(&peer).expect("a channel's peer has a contact");
+        contact.channels.remove(&channel.id());
+        if contact.channels.is_empty() {
+            if contact.session.is_none() {
+                self.contacts.remove(&peer);
+            }
+            self.change(Item::Peer(peer, None));
+            self.output.dials.push((peer, None));
+        }
+        self.change(Item::Removed(key));
+        self.output.chain.push(ToChain::Forget(key));
+    }
+}
+
+fn is_overdue(channel: &Channel, tip: Height) -> bool {
+    let unclaimed = |expiry: Height| expiry <= tip.plus(CLAIM_BUFFER_BLOCKS);
+    let expired = |expiry: Height| expiry.plus(EXPIRY_GRACE_BLOCKS) <= tip;
+    channel.incoming().any(|htlc| htlc.preimage().is_some() && unclaimed(htlc.expiry))
+        || channel.outgoing().any(|htlc| !htlc.is_resolved() && expired(htlc.expiry))
+}

@@ -1,0 +1,149 @@
+//! Peers coming and going, and how long payments wait for one that is away.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use picket_channel::{ChannelId, ChannelKey, NodeId, Side};
+
+use super::Shard;
+use crate::{Connection, Item, Peer};
+
+/// A peer that hangs up by itself gets this long, because most such breaks are passing ones. A
+/// break that the node caused gets the whole of `Settings::reconnect_wait`.
+const WAIT_AFTER_HANG_UP: Duration = Duration::from_secs(15);
+
+/// What is known in memory of a peer that is connected or has a channel.
+#[derive(Default)]
+pub(super) struct Contact {
+    pub(super) channels: BTreeMap<ChannelId, ChannelKey>,
+    pub(super) session: Option<Session>,
+}
+
+pub(super) struct Session {
+    connection: Connection,
+    address: SocketAddr,
+    inbound: bool,
+    backed_up: bool,
+    /// What a peer with no channel has announced, to be logged if it opens one.
+    pub(super) introduction: Peer,
+}
+
+impl Shard {
+    /// `peer` has finished its handshake and `init`. Any earlier connection must have ended.
+    pub fn handle_connected(
+        &mut self,
+        peer: NodeId,
+        connection: Connection,
+        address: SocketAddr,
+        inbound: bool,
+    ) {
+        let introduction = Peer::default();
+        let session = Session { connection, address, inbound, backed_up: false, introduction };
+        self.contacts.entry(peer).or_default().session = Some(session);
+        self.awaited.remove(&peer);
+        self.update_peer(peer, |known| known.absent = false);
+        for key in self.channels_with(peer) {
+            self.decide(key, |channel, env, effects| channel.connected(env, effects));
+        }
+    }
+
+    /// `peer`'s connection has ended, by this node's doing or not.
+    pub fn handle_disconnected(&mut self, peer: NodeId, by_us: bool) {
+        let Some(contact) = self.contacts.get_mut(&peer) else { return };
+        if contact.session.take().is_none() {
+            return;
+        }
+        self.openings.abandon(peer);
+        if contact.channels.is_empty() {
+            self.contacts.remove(&peer);
+            return;
+        }
+        for key in contact.channels.values() {
+            self.state.links.get_mut(key).expect("contacts list links").channel.disconnected();
+        }
+        let longest = self.settings.reconnect_wait;
+        let wait = if by_us { longest } else { longest.min(WAIT_AFTER_HANG_UP) };
+        self.awaited.insert(peer, self.now.online + wait);
+    }
+
+    /// `peer` has fallen behind in reading, or caught up. It is offered nothing in between.
+    pub fn handle_backed_up(&mut self, peer: NodeId, backed_up: bool) {
+        if let Some(session) = self.session_mut(peer) {
+            session.backed_up = backed_up;
+            self.touched.extend(self.channels_with(peer));
+        }
+    }
+
+    /// Each connected peer, its address, and whether it dialled.
+    pub fn connected_peers(&self) -> impl Iterator<Item = (NodeId, SocketAddr, bool)> {
+        self.contacts.iter().filter_map(|(id, contact)| {
+            contact.session.as_ref().map(|session| (*id, session.address, session.inbound))
+        })
+    }
+
+    /// Has `peer` dialled, and spared the limits on strangers, if real coins tie us to it. A
+    /// channel that the peer says it funded proves nothing until it confirms.
+    pub(crate) fn keep_connected(&mut self, peer: NodeId) {
+        let is_real = |key: &ChannelKey| {
+            self.channel(*key).is_some_and(|channel| {
+                channel.scid().is_some() || channel.terms().funder == Side::Local
+            })
+        };
+        if self.contacts.get(&peer).is_some_and(|contact| contact.channels.values().any(is_real)) {
+            let addresses = self.state.peers.get(&peer).map(|known| known.addresses.clone());
+            self.output.dials.push((peer, Some(addresses.unwrap_or_default())));
+        }
+    }
+
+    pub(super) fn give_up_on_peers(&mut self) {
+        let now = self.now.online;
+        let gone: Vec<_> = self.awaited.extract_if(.., |_, until| *until <= now).collect();
+        for (peer, _) in gone {
+            self.update_peer(peer, |known| known.absent = true);
+        }
+    }
+
+    /// Changes what is logged of `peer`, if it has a channel and the change makes a difference.
+    pub(super) fn update_peer(&mut self, peer: NodeId, update: impl FnOnce(&mut Peer)) {
+        let Some(known) = self.state.peers.get(&peer) else { return };
+        let mut updated = known.clone();
+        update(&mut updated);
+        if updated != *known {
+            self.change(Item::Peer(peer, Some(updated)));
+        }
+    }
+
+    /// Tells `peer` why, and hangs up.
+    pub(super) fn disconnect(&mut self, peer: NodeId, channel: ChannelId, reason: &str) {
+        tracing::warn!(%peer, %channel, reason, "disconnecting a peer");
+        self.send_all(peer, [picket_channel::warning(channel, reason)]);
+        let connection = self.session(peer).map(|session| session.connection);
+        self.output.disconnects.extend(connection);
+        self.handle_disconnected(peer, false);
+    }
+
+    /// Output belongs to the present connection. With none it is dropped: reestablishing repeats it.
+    pub(super) fn send_all(&mut self, peer: NodeId, messages: impl IntoIterator<Item = Vec<u8>>) {
+        if let Some(connection) = self.session(peer).map(|session| session.connection) {
+            self.output.messages.extend(messages.into_iter().map(|bytes| (connection, bytes)));
+        }
+    }
+
+    pub(super) fn is_reading(&self, peer: NodeId) -> bool {
+        self.session(peer).is_some_and(|session| !session.backed_up)
+    }
+
+    pub(super) fn channels_with(&self, peer: NodeId) -> Vec<ChannelKey> {
+        let contact = self.contacts.get(&peer);
+        contact.map(|contact| contact.channels.values().copied().collect()).unwrap_or_default()
+    }
+
+    pub(super) fn session(&self, peer: NodeId) -> Option<&Session> {
+        self.contacts.get(&peer)?.session.as_ref()
+    }
+
+    pub(super) fn session_mut(&mut self, peer: NodeId) -> Option<&mut Session> {
+        self.contacts.get_mut(&peer)?.session.as_mut()
+    }
+}

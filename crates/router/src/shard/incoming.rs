@@ -1,0 +1,111 @@
+//! The incoming side of a forward: hand it over once, and settle it as the outgoing side says.
+
+use std::collections::HashSet;
+
+use picket_channel::{
+    ChannelKey, Failure, FailureCode, HtlcId, NewHtlc, Outcome, Route, ShortChannelId, Source,
+};
+use picket_history::Entry;
+use picket_sabotage::sabotaged;
+
+use super::Shard;
+use crate::mail::{Forward, Letter, Settle};
+
+impl Shard {
+    /// After a takeover: routes what was accepted and never offered on, and repeats the outcomes
+    /// that incoming channels may not have logged.
+    pub(crate) fn resume_payments(&mut self, forwarded: &HashSet<Source>) {
+        let mut accepted = Vec::new();
+        let mut outcomes = Vec::new();
+        for (&key, link) in &self.state.links {
+            let open = link.channel.incoming().filter(|h| h.is_locked_in() && !h.is_settled());
+            accepted.extend(open.map(|htlc| Source { channel: key, htlc: htlc.id }));
+            outcomes.extend(link.outcomes.iter().map(|(s, outcome)| (key, *s, outcome.clone())));
+        }
+        for source in accepted {
+            if !forwarded.contains(&source) || sabotaged("forward_twice") {
+                self.route(source.channel, source.htlc);
+            }
+        }
+        for (key, source, outcome) in outcomes {
+            self.report_outcome(key, source, outcome);
+        }
+    }
+
+    /// Acts on the onion of an HTLC that is locked in and has not been handed over.
+    pub(super) fn route(&mut self, key: ChannelKey, id: HtlcId) {
+        let source = Source { channel: key, htlc: id };
+        match self.destination(source) {
+            Ok((shard, letter)) => self.post(shard, letter),
+            Err(failure) => {
+                let outcome = Outcome::Failed(failure);
+                self.settle(Settle { source, outcome, scid: None, keeper: None });
+            }
+        }
+    }
+
+    fn destination(&self, source: Source) -> Result<(crate::ShardId, Letter), Failure> {
+        let channel = self.channel(source.channel).expect("a locked-in HTLC has a channel");
+        let incoming = channel.incoming_htlc(source.htlc).expect("a locked-in HTLC is listed");
+        match incoming.route().expect("an HTLC is routed before it is settled") {
+            Route::Reject(failure) => Err(failure.clone()),
+            Route::Forward { .. } if channel.is_closed() => {
+                Err(FailureCode::PermanentChannelFailure.into())
+            }
+            Route::Forward { scid, amount, expiry, onion } => {
+                let (shard, key) =
+                    self.directory.find(*scid).ok_or(FailureCode::UnknownNextPeer)?;
+                let htlc = NewHtlc {
+                    source,
+                    source_amount: incoming.amount,
+                    amount: *amount,
+                    hash: incoming.hash,
+                    expiry: *expiry,
+                    onion: onion.clone(),
+                };
+                Ok((shard, Letter::Forward(key, Forward { htlc, source_expiry: incoming.expiry })))
+            }
+        }
+    }
+
+    /// Gives an incoming HTLC its outcome, unless it has one. Either way the outcome is then in
+    /// the log ahead of the acknowledgement.
+    pub(super) fn settle(&mut self, settle: Settle) {
+        let Settle { source, outcome, scid, keeper } = settle;
+        let key = source.channel;
+        let line = self.ledger_line(source, scid);
+        let settled =
+            self.decide(key, |channel, _, fx| channel.settle(source.htlc, outcome.clone(), fx));
+        match outcome {
+            _ if settled != Some(true) => {}
+            Outcome::Fulfilled(_) => {
+                self.stats.settled += 1;
+                self.remember(Entry::Forward(line.expect("only a forward is fulfilled")));
+                self.enforce(key);
+            }
+            Outcome::Failed(Failure::Local(_)) => self.stats.failed_here += 1,
+            Outcome::Failed(_) => self.stats.failed_downstream += 1,
+        }
+        self.remove_if_finished(key);
+        if let Some((shard, outgoing)) = keeper {
+            self.post(shard, Letter::Acknowledge(outgoing, source));
+        }
+    }
+
+    fn ledger_line(
+        &self,
+        source: Source,
+        outgoing: Option<ShortChannelId>,
+    ) -> Option<picket_history::Forward> {
+        let channel = self.channel(source.channel)?;
+        let incoming = channel.incoming_htlc(source.htlc)?;
+        let Route::Forward { amount, .. } = incoming.route()? else { return None };
+        Some(picket_history::Forward {
+            unix_ms: self.now.unix_ms,
+            incoming_scid: channel.scid()?.0,
+            outgoing_scid: outgoing?.0,
+            amount_msat: amount.0,
+            fee_msat: incoming.amount.saturating_sub(*amount).0,
+        })
+    }
+}

@@ -1,0 +1,63 @@
+//! Takes each message from a peer to its channel, and answers a bad one as the BOLTs ask.
+
+use picket_channel::{ChannelId, ChannelKey, DecodeError, Message, NodeId, Violation};
+
+use super::Shard;
+
+impl Shard {
+    /// Takes in one message from a connected peer, with its two-byte type.
+    pub fn handle_message(&mut self, peer: NodeId, bytes: &[u8]) {
+        if self.session(peer).is_none() {
+            // We have hung up, and this was already on its way.
+            return;
+        }
+        let handled = match picket_channel::decode(bytes) {
+            Ok(message) => return self.dispatch(peer, message),
+            Err(DecodeError::OtherType(kind)) => self.handle_gossip(peer, kind, &bytes[2..]),
+            Err(error) => Err(error),
+        };
+        match handled {
+            Ok(()) => {}
+            Err(DecodeError::OtherType(kind)) if kind % 2 == 1 => {}
+            Err(error) => self.disconnect(peer, ChannelId::ALL, &error.to_string()),
+        }
+    }
+
+    fn dispatch(&mut self, peer: NodeId, message: Message) {
+        let id = message.channel_id();
+        let key = self.contacts[&peer].channels.get(&id).copied();
+        match (message, key) {
+            (Message::Warning(warning), _) => {
+                tracing::debug!(%peer, channel = %id, text = ?warning.data, "a peer warned");
+            }
+            (error @ Message::Error(_), _) if id == ChannelId::ALL => {
+                self.openings.abandon(peer);
+                for key in self.channels_with(peer) {
+                    self.deliver(peer, key, error.clone());
+                }
+            }
+            // Its id is a temporary one, so it must not reach a channel that happens to share it.
+            (Message::OpenChannel(open), _) => self.accept_channel(peer, id, &open),
+            (message, Some(key)) => self.deliver(peer, key, message),
+            (message, None) => self.continue_opening(peer, id, message),
+        }
+    }
+
+    fn deliver(&mut self, peer: NodeId, key: ChannelKey, message: Message) {
+        let id = message.channel_id();
+        let is_reestablish = matches!(message, Message::Reestablish(_));
+        match self.decide(key, |channel, env, effects| channel.handle(env, message, effects)) {
+            Some(Ok(())) if is_reestablish => self.channel_reestablished(key),
+            None | Some(Ok(())) => {}
+            Some(Err(Violation::Warn(reason))) => self.disconnect(peer, id, &reason),
+            Some(Err(Violation::Fail(reason))) => self.force_close(key, &reason),
+            Some(Err(Violation::ClaimedBehind(reason))) => {
+                tracing::error!(%peer, channel = %id, reason, "stopped a channel");
+                self.decide(key, |channel, _, effects| channel.stop(effects));
+            }
+            Some(Err(proof @ Violation::ProvenBehind { .. })) => {
+                self.output.halt = Some(format!("on channel {id}, {proof}"));
+            }
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! One worker's peers and channels, and the turn in which they change.
+
+mod checkpoint;
+mod closing;
+mod connections;
+mod gossip;
+mod incoming;
+mod messages;
+mod opening;
+mod outgoing;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use picket_channel::{Channel, ChannelKey, Effects, Env, NodeId, Notice};
+use picket_history::{Change, Entry};
+use picket_onchain::{ToChain, View};
+use rand_chacha::ChaCha20Rng;
+
+use self::checkpoint::Checkpoint;
+use self::connections::Contact;
+use self::opening::Openings;
+use self::outgoing::Queue;
+use crate::mail::Letter;
+use crate::{Directory, Item, Mail, Now, Output, Record, Settings, ShardId, State};
+
+/// How often waits are checked against their deadlines.
+const TICK: Duration = Duration::from_secs(1);
+
+/// One worker's share of the node.
+pub struct Shard {
+    id: ShardId,
+    settings: Arc<Settings>,
+    directory: Arc<Directory>,
+    chain: View,
+    now: Now,
+    next_tick: Duration,
+    rng: ChaCha20Rng,
+    state: State,
+    contacts: BTreeMap<NodeId, Contact>,
+    /// Disconnected peers that payments still wait for, and until when.
+    awaited: BTreeMap<NodeId, Duration>,
+    openings: Openings,
+    /// Forwards that wait for their outgoing channel.
+    queues: BTreeMap<ChannelKey, Queue>,
+    /// Channels that may have something to sign when the turn ends.
+    touched: BTreeSet<ChannelKey>,
+    /// At least every channel with an HTLC, so that a block need not visit the idle ones.
+    busy: BTreeSet<ChannelKey>,
+    checkpoint: Checkpoint,
+    stats: Stats,
+    record: Record,
+    history: Vec<Entry>,
+    output: Output,
+}
+
+/// A shard's totals since the takeover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Forwards offered to the next peer.
+    pub offered: u64,
+    /// The time that those spent waiting for their outgoing channel.
+    pub waited: Duration,
+    /// Incoming HTLCs that were paid.
+    pub settled: u64,
+    /// Incoming HTLCs that a later node failed.
+    pub failed_downstream: u64,
+    /// Incoming HTLCs that this node failed.
+    pub failed_here: u64,
+}
+
+impl Shard {
+    pub(crate) fn new(
+        id: ShardId,
+        state: State,
+        settings: Arc<Settings>,
+        directory: Arc<Directory>,
+        chain: View,
+        rng: ChaCha20Rng,
+    ) -> Self {
+        let present = state.peers.iter().filter(|(_, peer)| !peer.absent);
+        let awaited = present.map(|(id, _)| (*id, settings.reconnect_wait)).collect();
+        let keys: Vec<ChannelKey> = state.links.keys().copied().collect();
+        let mut shard = Self {
+            id,
+            settings,
+            directory,
+            chain,
+            now: Now::default(),
+            next_tick: TICK,
+            rng,
+            state,
+            contacts: BTreeMap::new(),
+            awaited,
+            openings: Openings::default(),
+            queues: BTreeMap::new(),
+            touched: BTreeSet::new(),
+            busy: BTreeSet::new(),
+            checkpoint: Checkpoint::default(),
+            stats: Stats::default(),
+            record: Record::default(),
+            history: Vec::new(),
+            output: Output::default(),
+        };
+        keys.into_iter().for_each(|key| shard.adopt(key));
+        shard
+    }
+
+    /// This shard's peers and channels, with changes that may not have committed.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// The node's settings.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// Totals since the takeover.
+    pub fn stats(&self) -> Stats {
+        self.stats
+    }
+
+    /// Sets the time. Call it before each turn, and about once a second at least.
+    pub fn advance(&mut self, now: Now) {
+        self.now = now;
+        if now.online >= self.next_tick {
+            self.next_tick = now.online + TICK;
+            self.give_up_on_peers();
+            self.give_up_on_forwards();
+        }
+    }
+
+    /// Takes in what another shard sent.
+    pub fn handle_mail(&mut self, mail: Mail) {
+        match mail.0 {
+            Letter::Forward(key, forward) => self.enqueue(key, forward),
+            Letter::Settle(settle) => self.settle(settle),
+            Letter::Acknowledge(key, source) => {
+                self.change(Item::Acknowledged(key, source));
+                self.remove_if_finished(key);
+            }
+        }
+    }
+
+    /// Signs what the turn's inputs left owing, gives `append` the turn's record and the history
+    /// entries within it (unless there is no record), and returns what follows from that record.
+    pub fn finish_turn(&mut self, append: impl FnOnce(&[u8], Vec<Entry>)) -> Output {
+        while let Some(key) = self.touched.pop_first() {
+            self.offer_and_sign(key);
+            self.touched.remove(&key);
+        }
+        let record = mem::take(&mut self.record);
+        if !record.bytes().is_empty() {
+            append(record.bytes(), mem::take(&mut self.history));
+        }
+        mem::take(&mut self.output)
+    }
+
+    /// Indexes a channel that is in the state, and tells the chain service of it.
+    fn adopt(&mut self, key: ChannelKey) {
+        let link = &self.state.links[&key];
+        let channel = &link.channel;
+        self.contacts.entry(channel.peer()).or_default().channels.insert(channel.id(), key);
+        if link.has_htlcs() {
+            self.busy.insert(key);
+        }
+        if channel.scid().is_none() {
+            self.openings.unconfirmed.insert((channel.peer(), key));
+        }
+        self.output.chain.extend(ToChain::introduce(channel));
+    }
+
+    /// Lets a channel decide something, and carries out the effects. `None` if it is not here.
+    fn decide<T>(
+        &mut self,
+        key: ChannelKey,
+        decision: impl FnOnce(&mut Channel, &Env, &mut Effects) -> T,
+    ) -> Option<T> {
+        let link = self.state.links.get_mut(&key)?;
+        let mut effects = Effects::default();
+        let result = decision(&mut link.channel, &self.settings.env(&self.chain), &mut effects);
+        effects.notices.iter().for_each(|notice| link.note(notice));
+        if link.has_htlcs() {
+            self.busy.insert(key);
+        }
+        self.touched.insert(key);
+        let peer = link.channel.peer();
+        for event in effects.events {
+            self.record.push(&Item::Channel(key, event));
+        }
+        self.send_all(peer, effects.messages);
+        effects.notices.into_iter().for_each(|notice| self.react(key, notice));
+        Some(result)
+    }
+
+    fn react(&mut self, key: ChannelKey, notice: Notice) {
+        match notice {
+            Notice::Ready => self.channel_ready(key),
+            Notice::LockedIn(id) => self.route(key, id),
+            Notice::Preimage { source, preimage } => self.report_preimage(key, source, preimage),
+            Notice::Resolved { source, outcome, .. } => self.report_outcome(key, source, outcome),
+            Notice::Retired(htlc) => {
+                let htlc = postcard::to_stdvec(&htlc).expect("writing to memory succeeds");
+                self.remember(Entry::RetiredHtlc { channel: key.0, htlc });
+            }
+            Notice::CooperativeClose(_) | Notice::ForceClosed => self.enforce(key),
+            Notice::Settled(_) | Notice::Removed(_) => {}
+        }
+    }
+
+    /// Logs and applies a change that is not a channel's own event.
+    fn change(&mut self, item: Item) {
+        self.record.push(&item);
+        self.state.apply(item);
+    }
+
+    fn remember(&mut self, entry: Entry) {
+        self.record.push(&Item::History(Change::Add(entry.clone())));
+        self.history.push(entry);
+    }
+
+    fn post(&mut self, to: ShardId, letter: Letter) {
+        self.output.mail.push((to, Mail(letter)));
+    }
+
+    fn channel(&self, key: ChannelKey) -> Option<&Channel> {
+        self.state.link(key).map(|link| &link.channel)
+    }
+}

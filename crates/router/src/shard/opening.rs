@@ -1,0 +1,127 @@
+//! Channels on their way to being funded, and the limits on how many there may be.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lightning::ln::msgs::OpenChannel;
+use picket_channel::{
+    Channel, ChannelId, ChannelKey, Effects, Message, NodeId, Opening, Progress, ShortChannelId,
+    Violation,
+};
+use rand::Rng;
+
+use super::Shard;
+use crate::{Item, Link};
+
+/// Channels that are opening or unconfirmed cost their peers nothing, so they are limited.
+const MAX_UNFUNDED_PER_PEER: usize = 128;
+const MAX_UNFUNDED: usize = 16_384;
+
+#[derive(Default)]
+pub(super) struct Openings {
+    /// Not yet signed, and so forgotten with the connection.
+    negotiating: BTreeMap<NodeId, BTreeMap<ChannelId, Opening>>,
+    negotiating_count: usize,
+    pub(super) unconfirmed: BTreeSet<(NodeId, ChannelKey)>,
+}
+
+impl Openings {
+    pub(super) fn abandon(&mut self, peer: NodeId) {
+        self.negotiating_count -= self.negotiating.remove(&peer).map_or(0, |all| all.len());
+    }
+
+    fn insert(&mut self, peer: NodeId, opening: Opening) {
+        let replaced = self.negotiating.entry(peer).or_default().insert(opening.id(), opening);
+        self.negotiating_count += usize::from(replaced.is_none());
+    }
+
+    fn take(&mut self, peer: NodeId, id: ChannelId) -> Option<Opening> {
+        let opening = self.negotiating.get_mut(&peer)?.remove(&id)?;
+        self.negotiating_count -= 1;
+        Some(opening)
+    }
+
+    fn has_room(&self, peer: NodeId, shards: usize) -> bool {
+        let unconfirmed = self.unconfirmed.range((peer, ChannelKey(0))..=(peer, ChannelKey(!0)));
+        let of_peer = unconfirmed.count() + self.negotiating.get(&peer).map_or(0, BTreeMap::len);
+        of_peer < MAX_UNFUNDED_PER_PEER
+            && self.negotiating_count + self.unconfirmed.len() < MAX_UNFUNDED / shards
+    }
+}
+
+impl Shard {
+    /// The funding output is deep enough, at `scid`, with the agreed script and value.
+    pub(super) fn funding_confirmed(&mut self, key: ChannelKey, scid: ShortChannelId) {
+        self.decide(key, |channel, env, effects| channel.funding_confirmed(env, scid, effects));
+        let Some(link) = self.state.link(key) else { return };
+        let peer = link.channel.peer();
+        self.directory.insert(&link.channel);
+        self.openings.unconfirmed.remove(&(peer, key));
+        self.keep_connected(peer);
+    }
+
+    pub(super) fn accept_channel(&mut self, peer: NodeId, id: ChannelId, open: &OpenChannel) {
+        if self.contacts[&peer].channels.contains_key(&id) {
+            return self.disconnect(peer, id, "that temporary id names an open channel");
+        }
+        if !self.chain.is_fresh {
+            return self.refuse_opening(peer, id, "not in step with the chain; try again later");
+        }
+        if !self.openings.has_room(peer, self.directory.shards()) {
+            return self.refuse_opening(peer, id, "too many channels are waiting for funding");
+        }
+        let (key, mut effects) = (ChannelKey(self.rng.random()), Effects::default());
+        match Opening::accept(&self.settings.env(&self.chain), key, peer, open, &mut effects) {
+            Ok(opening) => {
+                self.openings.insert(peer, opening);
+                self.send_all(peer, effects.messages);
+            }
+            Err(violation) => self.refuse_opening(peer, id, &violation.to_string()),
+        }
+    }
+
+    /// Takes a message that names no funded channel of this peer.
+    pub(super) fn continue_opening(&mut self, peer: NodeId, id: ChannelId, message: Message) {
+        let opening = self.openings.take(peer, id);
+        if matches!(message, Message::Error(_)) {
+            return;
+        }
+        let Some(mut opening) = opening else {
+            // Not an `error`: if our store has gone back in time, the channel may be a real one.
+            return self.send_all(peer, [picket_channel::warning(id, "unknown channel")]);
+        };
+        let mut effects = Effects::default();
+        let progress = opening.handle(&self.settings.env(&self.chain), message, &mut effects);
+        match progress.and_then(|progress| self.advance_opening(peer, progress)) {
+            Ok(()) => self.send_all(peer, effects.messages),
+            Err(violation) => self.refuse_opening(peer, id, &violation.to_string()),
+        }
+    }
+
+    fn advance_opening(&mut self, peer: NodeId, progress: Progress) -> Result<(), Violation> {
+        match progress {
+            Progress::Funded(channel) => self.add_channel(peer, *channel),
+            Progress::NeedsFunding(_) => Err(Violation::Fail("we proposed no channel".into())),
+        }
+    }
+
+    fn add_channel(&mut self, peer: NodeId, channel: Channel) -> Result<(), Violation> {
+        if self.contacts[&peer].channels.contains_key(&channel.id()) {
+            return Err(Violation::Fail("that output already funds a channel".into()));
+        }
+        if !self.state.peers.contains_key(&peer) {
+            let introduction = self.session(peer).map(|session| session.introduction.clone());
+            self.change(Item::Peer(peer, introduction));
+        }
+        let key = channel.key();
+        self.directory.insert(&channel);
+        self.change(Item::Link(Box::new(Link::new(channel))));
+        self.adopt(key);
+        self.keep_connected(peer);
+        Ok(())
+    }
+
+    fn refuse_opening(&mut self, peer: NodeId, id: ChannelId, reason: &str) {
+        tracing::debug!(%peer, reason, "refused a channel");
+        self.send_all(peer, [picket_channel::error(id, reason)]);
+    }
+}

@@ -1,0 +1,152 @@
+//! The outgoing side of a forward: wait for the channel, offer once, and report how it ended.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use picket_channel::{ChannelKey, FailureCode, Outcome, Preimage, Source};
+
+use super::Shard;
+use crate::mail::{Forward, Letter, Settle};
+use crate::policy::check_expiry;
+use crate::{Item, Link, Policy};
+
+/// Twice what a channel can have pending. More could never be offered in time.
+const MAX_WAITING: usize = 2 * 483;
+
+/// A peer that has been away for long gets just the time to finish a handshake that it has begun.
+const WAIT_FOR_ABSENT_PEER: Duration = Duration::from_secs(3);
+
+/// Forwards that have not been offered, each with the time at which it came.
+pub(super) type Queue = VecDeque<(Duration, Forward)>;
+
+impl Shard {
+    /// Gives a channel its own policy. False if there is no such channel here.
+    pub fn set_policy(&mut self, key: ChannelKey, policy: Policy) -> bool {
+        let Some(link) = self.state.link(key) else { return false };
+        // Gossip takes only the update with the later timestamp.
+        let unix_s = self.now.unix_s().max(link.policies.changed_unix_s + 1);
+        self.change(Item::Policy(key, policy, unix_s));
+        self.policy_changed(key);
+        true
+    }
+
+    /// How many forwards wait for their outgoing channel.
+    pub fn waiting_forwards(&self) -> usize {
+        self.queues.values().map(Queue::len).sum()
+    }
+
+    pub(super) fn enqueue(&mut self, key: ChannelKey, forward: Forward) {
+        let admitted = match self.state.link(key) {
+            None => Err(FailureCode::UnknownNextPeer),
+            Some(_) if self.queues.get(&key).is_some_and(|queue| queue.len() >= MAX_WAITING) => {
+                Err(FailureCode::TemporaryChannelFailure)
+            }
+            Some(link) => self.check_usable(link).and_then(|()| {
+                let (default, unix_s) = (self.settings.policy, self.now.unix_s());
+                link.policies.check(default, unix_s, &forward.htlc, forward.source_expiry)
+            }),
+        };
+        match admitted {
+            Ok(()) => {
+                self.queues.entry(key).or_default().push_back((self.now.online, forward));
+                self.touched.insert(key);
+            }
+            Err(code) => self.refuse(forward.htlc.source, code),
+        }
+    }
+
+    /// Whether a forward may hope to leave over this channel.
+    fn check_usable(&self, link: &Link) -> Result<(), FailureCode> {
+        let channel = &link.channel;
+        if channel.is_closed() {
+            Err(FailureCode::PermanentChannelFailure)
+        } else if channel.scid().is_none() {
+            Err(FailureCode::UnknownNextPeer)
+        } else if channel.is_shutting_down() || channel.is_stopped() {
+            Err(FailureCode::ChannelDisabled)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Puts the waiting forwards and all else that the channel owes under one signature.
+    pub(super) fn offer_and_sign(&mut self, key: ChannelKey) {
+        let Some(channel) = self.channel(key) else { return };
+        let is_open = channel.can_sign() && self.chain.is_fresh && self.is_reading(channel.peer());
+        let queue = if is_open { self.queues.remove(&key) } else { None };
+        let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
+        let mut stats = self.stats;
+        let mut refused = Vec::new();
+        self.decide(key, |channel, env, effects| {
+            for (since, Forward { htlc, source_expiry }) in queue.into_iter().flatten() {
+                let (source, amount) = (htlc.source, htlc.amount);
+                match check_expiry(env.height, max_expiry, htlc.expiry, source_expiry)
+                    .and_then(|()| channel.offer(env, htlc).map_err(|why| why.code(amount)))
+                {
+                    Ok(()) => {
+                        stats.offered += 1;
+                        stats.waited += now - since;
+                    }
+                    Err(code) => refused.push((source, code)),
+                }
+            }
+            channel.sign(env, effects);
+        });
+        (self.stats.offered, self.stats.waited) = (stats.offered, stats.waited);
+        refused.into_iter().for_each(|(source, code)| self.refuse(source, code));
+    }
+
+    /// Fails the waiting forwards that have run out of time or of hope.
+    pub(super) fn give_up_on_forwards(&mut self) {
+        for (key, mut queue) in std::mem::take(&mut self.queues) {
+            let link = self.state.link(key);
+            let usable = link.map_or(Err(FailureCode::UnknownNextPeer), |l| self.check_usable(l));
+            let peer = link.and_then(|link| self.state.peers.get(&link.channel.peer()));
+            let (patience, code) = match peer {
+                Some(peer) if peer.absent => (WAIT_FOR_ABSENT_PEER, FailureCode::ChannelDisabled),
+                _ => (self.settings.reconnect_wait, FailureCode::TemporaryChannelFailure),
+            };
+            queue.retain(|(since, Forward { htlc, source_expiry })| {
+                let verdict = usable.and_then(|()| {
+                    if self.now.online - *since >= patience {
+                        return Err(code);
+                    }
+                    // A stale tip makes every expiry look further off than it is.
+                    let limit =
+                        if self.chain.is_fresh { self.settings.max_expiry } else { u16::MAX };
+                    check_expiry(self.chain.height, limit, htlc.expiry, *source_expiry)
+                });
+                verdict.map_err(|code| self.refuse(htlc.source, code)).is_ok()
+            });
+            if !queue.is_empty() {
+                self.queues.insert(key, queue);
+            }
+        }
+    }
+
+    /// Fails a forward that was never signed. Nothing is logged: a successor would try it afresh.
+    fn refuse(&mut self, source: Source, code: FailureCode) {
+        tracing::debug!(?source, ?code, "refused a forward");
+        let outcome = Outcome::Failed(code.into());
+        self.tell_source(Settle { source, outcome, scid: None, keeper: None });
+    }
+
+    /// A preimage is money whether or not the peer goes on to sign, so it goes upstream at once.
+    pub(super) fn report_preimage(&mut self, key: ChannelKey, source: Source, preimage: Preimage) {
+        let scid = self.channel(key).and_then(|channel| channel.scid());
+        let outcome = Outcome::Fulfilled(preimage);
+        self.tell_source(Settle { source, outcome, scid, keeper: None });
+    }
+
+    /// Reports an outcome that the link keeps.
+    pub(super) fn report_outcome(&mut self, key: ChannelKey, source: Source, outcome: Outcome) {
+        let scid = self.channel(key).and_then(|channel| channel.scid());
+        self.tell_source(Settle { source, outcome, scid, keeper: Some((self.id, key)) });
+    }
+
+    fn tell_source(&mut self, settle: Settle) {
+        // If the incoming channel is gone, any shard can find that out and acknowledge.
+        let shard = self.directory.shard_of_channel(settle.source.channel).unwrap_or(self.id);
+        self.post(shard, Letter::Settle(settle));
+    }
+}

@@ -1,0 +1,111 @@
+//! The durable state, and the one `apply` that builds it on the active, a standby and a cold start.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use picket_channel::{Channel, ChannelKey, NodeId, Notice, Outcome, Source};
+use serde::{Deserialize, Serialize};
+
+use crate::policy::Policies;
+use crate::{Item, Policy};
+
+/// A node with which we have a channel.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    /// Where to dial it.
+    pub addresses: Vec<SocketAddr>,
+    /// The name that it gave itself. Untrusted text.
+    pub alias: String,
+    /// The timestamp of the `node_announcement` that those came from.
+    pub announced_at: u32,
+    /// It disconnected and did not come back in time, so payments no longer wait for it.
+    pub absent: bool,
+}
+
+/// A channel, and what forwarding adds to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Link {
+    /// The channel.
+    pub channel: Channel,
+    pub(crate) policies: Policies,
+    /// How forwards on this channel ended, kept until their incoming channels have logged it.
+    /// Without this a successor would find an incoming HTLC with no outgoing one, and pay again.
+    pub(crate) outcomes: BTreeMap<Source, Outcome>,
+    pub(crate) swept: bool,
+}
+
+impl Link {
+    pub(crate) fn new(channel: Channel) -> Self {
+        Self { channel, policies: Policies::default(), outcomes: BTreeMap::new(), swept: false }
+    }
+
+    /// The channel's own policy, if the operator has set one.
+    pub fn policy(&self) -> Option<Policy> {
+        self.policies.current
+    }
+
+    /// Keeps what must outlive the channel's own memory of it.
+    pub(crate) fn note(&mut self, notice: &Notice) {
+        if let Notice::Resolved { source, outcome, .. } = notice {
+            self.outcomes.insert(*source, outcome.clone());
+        }
+    }
+
+    pub(crate) fn has_htlcs(&self) -> bool {
+        self.channel.incoming().len() + self.channel.outgoing().len() > 0
+    }
+}
+
+/// Peers and channels: all of them on a standby, and one worker's share in a shard.
+#[derive(Debug, Default)]
+pub struct State {
+    pub(crate) peers: BTreeMap<NodeId, Peer>,
+    pub(crate) links: BTreeMap<ChannelKey, Box<Link>>,
+}
+
+impl State {
+    /// Applies one item. Those meant for other parts of the node are ignored. So are a channel's
+    /// changes before its image, because a trimmed log starts at some point before each image.
+    pub fn apply(&mut self, item: Item) {
+        match item {
+            Item::Channel(key, event) => self.change(key, |link| {
+                let mut notices = Vec::new();
+                link.channel.apply(&event, &mut notices);
+                notices.iter().for_each(|notice| link.note(notice));
+            }),
+            Item::Acknowledged(key, source) => {
+                self.change(key, |link| drop(link.outcomes.remove(&source)));
+            }
+            Item::Link(link) => drop(self.links.insert(link.channel.key(), link)),
+            Item::Policy(key, policy, unix_s) => {
+                self.change(key, |link| link.policies.replace(policy, unix_s));
+            }
+            Item::Swept(key) => self.change(key, |link| link.swept = true),
+            Item::Removed(key) => drop(self.links.remove(&key)),
+            Item::Peer(id, Some(peer)) => drop(self.peers.insert(id, peer)),
+            Item::Peer(id, None) => drop(self.peers.remove(&id)),
+            Item::History(_) | Item::Chain(_) | Item::Endpoints(_) => {}
+        }
+    }
+
+    fn change(&mut self, key: ChannelKey, change: impl FnOnce(&mut Link)) {
+        if let Some(link) = self.links.get_mut(&key) {
+            change(link);
+        }
+    }
+
+    /// One channel.
+    pub fn link(&self, key: ChannelKey) -> Option<&Link> {
+        self.links.get(&key).map(Box::as_ref)
+    }
+
+    /// Every channel, closed ones too until the chain has settled them.
+    pub fn links(&self) -> impl ExactSizeIterator<Item = &Link> {
+        self.links.values().map(Box::as_ref)
+    }
+
+    /// Every peer with a channel.
+    pub fn peers(&self) -> &BTreeMap<NodeId, Peer> {
+        &self.peers
+    }
+}
