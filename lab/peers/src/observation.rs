@@ -60,6 +60,8 @@ pub enum Event {
 /// The steps of a payment, in order. The payer and the receiver report theirs independently.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
+    /// The payer took it up, connected or not.
+    Started,
     /// The payer sent `update_add_htlc`, for the first time.
     Offered {
         /// Its id on the incoming channel.

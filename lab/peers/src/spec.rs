@@ -51,7 +51,7 @@ impl Options {
             addressing,
             seed: 0,
             threads: std::thread::available_parallelism().map_or(1, usize::from),
-            feerate_per_kw: 1_000,
+            feerate_per_kw: 253,
             patience: Duration::from_secs(60),
         }
     }

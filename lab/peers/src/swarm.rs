@@ -1,84 +1,321 @@
 //! The caller's handle on the peers.
-#![allow(unused_variables)]
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::mpsc::Receiver;
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
+use lightning::chain::BestBlock;
+use mio::{Poll, Waker};
+use picket_simchain::Client;
 
-use crate::*;
+use crate::chain::{self, Follower};
+use crate::peer::Peer;
+use crate::shard::{self, Command, Shard};
+use crate::shared::Shared;
+use crate::{
+    Audit, ChannelIndex, ChannelInfo, ChannelReport, ChannelSpec, Cheat, CheatReport, Error,
+    Message, Observation, Options, Payment, PaymentId, PeerIndex, PeerSpec, Presence, Script,
+};
+
+pub(crate) const POLL_PERIOD: Duration = Duration::from_millis(10);
+const THREAD_DIED: &str = "a thread of peers has panicked";
+
+#[derive(Clone)]
+struct Mailbox {
+    commands: Sender<Command>,
+    waker: Arc<Waker>,
+}
+
+impl Mailbox {
+    /// Has the shard run `act`. The receiver gets the result, or is cut off if the shard is gone.
+    fn ask<T: Send + 'static>(
+        &self,
+        act: impl FnOnce(&mut Shard) -> T + Send + 'static,
+    ) -> Receiver<T> {
+        let (reply, result) = mpsc::sync_channel(1);
+        self.tell(move |shard| drop(reply.send(act(shard))));
+        result
+    }
+
+    fn tell(&self, act: impl FnOnce(&mut Shard) + Send + 'static) {
+        let _ = self.commands.send(Box::new(act));
+        let _ = self.waker.wake();
+    }
+}
 
 /// The running peers. Every method may be called from any thread. Dropping it stops them.
-pub struct Swarm {}
+///
+/// Methods panic when given a peer or channel that the swarm does not have.
+pub struct Swarm {
+    pub(crate) shared: Arc<Shared>,
+    chain: Client,
+    shards: Vec<Mailbox>,
+    threads: Vec<JoinHandle<()>>,
+    /// The follower runs until this is dropped.
+    _following: Sender<()>,
+}
 
 impl Swarm {
-    /// Starts the peers, which all dial the node.
+    /// Starts the peers. The first 3,000 dial the node now, and the others once they have a channel
+    /// to open or are set online.
     pub fn start(
-        options: Options,
+        mut options: Options,
         peers: Vec<PeerSpec>,
-        chain: picket_simchain::Client,
+        chain: Client,
     ) -> Result<(Self, Receiver<Observation>), Error> {
-        todo!()
+        let tip = chain.tip().map_err(chain_error)?;
+        let threads = options.threads.min(peers.len()).max(1);
+        options.threads = threads;
+        let (observations, observed) = mpsc::channel();
+        let (broadcasts, packages) = mpsc::channel();
+        let (following, swarm_dropped) = mpsc::channel();
+        let shared = Arc::new(Shared {
+            options,
+            identities: peers.iter().map(|_| Default::default()).collect(),
+            channels: Default::default(),
+            payments: Default::default(),
+            holds_end: Default::default(),
+            open_sockets: Default::default(),
+            observations,
+            broadcasts,
+        });
+        let mut swarm =
+            Self { shared, chain, shards: Vec::new(), threads: Vec::new(), _following: following };
+
+        let (started, starts) = mpsc::channel();
+        for first in 0..threads {
+            let specs = peers.iter().enumerate().skip(first).step_by(threads);
+            let specs = specs.map(|(index, spec)| (PeerIndex(index), spec.clone())).collect();
+            let (poll, (commands, inbox)) = (Poll::new()?, mpsc::channel());
+            let waker = Arc::new(Waker::new(poll.registry(), shard::WAKER)?);
+            swarm.shards.push(Mailbox { commands, waker });
+            let (shared, started) = (swarm.shared.clone(), started.clone());
+            let run =
+                move || match Shard::new(poll, shared, specs, BestBlock::new(tip.hash, tip.height))
+                {
+                    Ok(shard) => {
+                        let _ = started.send(Ok(()));
+                        shard.run(&inbox);
+                    }
+                    Err(error) => drop(started.send(Err(error))),
+                };
+            swarm.threads.push(thread::Builder::new().name(format!("peers-{first}")).spawn(run)?);
+        }
+        starts.iter().take(threads).collect::<Result<(), _>>()?;
+
+        let client = swarm.chain.clone();
+        thread::Builder::new()
+            .name("peers-broadcast".into())
+            .spawn(move || chain::broadcast(&client, &packages))?;
+        let (mut follower, shards) =
+            (Follower { client: swarm.chain.clone(), known: tip.hash }, swarm.shards.clone());
+        thread::Builder::new().name("peers-follow".into()).spawn(move || {
+            while swarm_dropped.recv_timeout(POLL_PERIOD) == Err(RecvTimeoutError::Timeout) {
+                let Some(advance) = follower.poll().map(Arc::new) else { continue };
+                for (shard, advance) in shards.iter().zip(std::iter::repeat(advance)) {
+                    shard.tell(move |shard| shard.advance(&advance));
+                }
+            }
+        })?;
+        Ok((swarm, observed))
     }
-    /// Opens channels, and waits until all can carry payments. Blocks must be coming.
-    pub fn open_channels(
+
+    fn shard_of(&self, peer: PeerIndex) -> &Mailbox {
+        assert!(peer.0 < self.shared.identities.len(), "the swarm has no peer {}", peer.0);
+        &self.shards[peer.0 % self.shards.len()]
+    }
+
+    /// Commands to one peer run in the order given.
+    pub(crate) fn tell(&self, peer: PeerIndex, act: impl FnOnce(&mut Peer) + Send + 'static) {
+        self.shard_of(peer).tell(move |shard| shard.with(peer, act));
+    }
+
+    fn ask<T: Send + 'static>(
         &self,
-        channels: &[ChannelSpec],
-        timeout: Duration,
-    ) -> Result<Vec<ChannelInfo>, Error> {
-        todo!()
+        channel: ChannelIndex,
+        act: impl FnOnce(&mut Peer) -> Result<T, String> + Send + 'static,
+    ) -> Result<T, Error> {
+        let peer = self.shared.peer_of(channel);
+        let result = self.shard_of(peer).ask(move |shard| shard.with(peer, act));
+        result.recv().expect(THREAD_DIED).map_err(|reason| Error::Channel { channel, reason })
     }
+
+    fn ask_shards<T: Send + 'static>(
+        &self,
+        act: impl FnOnce(&mut Shard) -> T + Clone + Send + 'static,
+    ) -> Vec<T> {
+        let results: Vec<_> = self.shards.iter().map(|shard| shard.ask(act.clone())).collect();
+        results.iter().map(|result| result.recv().expect(THREAD_DIED)).collect()
+    }
+
+    /// Starts to open a channel, and returns at once. The peer tries again whenever it is refused.
+    pub fn begin_opening(&self, spec: ChannelSpec) -> ChannelIndex {
+        let index = self.shared.add_channel(spec.peer);
+        self.tell(spec.peer, move |peer| peer.want_channel(index, spec));
+        index
+    }
+
     /// A channel's names and terms, once it has been ready.
     pub fn channel(&self, channel: ChannelIndex) -> Option<ChannelInfo> {
-        todo!()
+        self.shared.channel(channel)
     }
+
     /// A peer's node id and, if it is dialable, its address.
     pub fn identity(&self, peer: PeerIndex) -> (PublicKey, Option<SocketAddr>) {
-        todo!()
+        let identity = self.shared.identity(peer);
+        (identity.node_id, identity.address)
     }
+
     /// Starts a payment and returns at once.
     pub fn pay(&self, payment: Payment) {
-        todo!()
+        let (now, hash) = (Instant::now(), payment.id.hash());
+        let earlier = self.shared.payments.lock().insert(hash, payment);
+        assert!(earlier.is_none(), "payment id {} was used before", payment.id.0);
+        self.tell(self.shared.peer_of(payment.from), move |peer| peer.pay(payment, now));
     }
+
     /// Ends one payment's hold now, or cancels it if it has not begun.
     pub fn release(&self, payment: PaymentId) {
-        todo!()
+        let hash = payment.hash();
+        let to = self.shared.payments.lock().get_mut(&hash).map(|payment| {
+            payment.hold = Duration::ZERO;
+            payment.to
+        });
+        let receiver = self.shared.peer_of(to.expect("only a payment that was made is released"));
+        self.tell(receiver, move |peer| peer.answer(hash));
     }
+
     /// Ends all holds, running or still to come, at moments spread over the next `spread`.
     pub fn release_holds(&self, spread: Duration) {
-        todo!()
+        let now = Instant::now();
+        *self.shared.holds_end.lock() = Some(now + spread);
+        for shard in &self.shards {
+            shard.tell(move |shard| {
+                shard.peers.values_mut().for_each(|peer| peer.release_holds(now, spread))
+            });
+        }
     }
+
     /// Takes a peer offline or brings it back. A cheater stays away.
     pub fn set_presence(&self, peer: PeerIndex, presence: Presence) {
-        todo!()
+        self.tell(peer, move |peer| peer.set_presence(presence));
     }
+
+    /// Has a peer close its connection. It redials after its usual wait.
+    pub fn disconnect(&self, peer: PeerIndex) {
+        self.tell(peer, Peer::disconnect);
+    }
+
     /// Limits how fast a peer reads from the node, or lifts the limit.
     pub fn set_read_limit(&self, peer: PeerIndex, bytes_per_s: Option<u64>) {
-        todo!()
+        self.tell(peer, move |peer| peer.set_read_limit(bytes_per_s));
     }
-    /// Broadcasts a revoked commitment.
+
+    /// Changes a peer's fee estimate, for its claims on chain too. On the channels that it funded,
+    /// LDK sends `update_fee` if the rate rose, or fell to under half.
+    pub fn set_feerate(&self, peer: PeerIndex, feerate_per_kw: u32) {
+        self.tell(peer, move |peer| peer.set_feerate(feerate_per_kw));
+    }
+
+    /// Puts each of a peer's messages to `script` from now on, or to none. It is in force on return.
+    pub fn set_script(&self, peer: PeerIndex, script: Option<Script>) {
+        let set =
+            self.shard_of(peer).ask(move |shard| shard.with(peer, |peer| peer.script = script));
+        set.recv().expect(THREAD_DIED);
+    }
+
+    /// Lets the messages go that a script withheld. Those behind them are put to the script.
+    pub fn resume(&self, peer: PeerIndex) {
+        self.tell(peer, Peer::resume);
+    }
+
+    /// Sends any message on a peer's current connection, if it has one. LDK knows nothing of it.
+    pub fn send(&self, peer: PeerIndex, message: Message) {
+        self.tell(peer, move |peer| peer.transmit(message));
+    }
+
+    /// Broadcasts a revoked commitment. With a second stage, the cheater also mines two blocks, so
+    /// that no penalty comes between.
     pub fn cheat(&self, cheat: Cheat) -> Result<CheatReport, Error> {
-        todo!()
+        let plot = self.ask(cheat.channel, move |peer| peer.cheat(cheat))?;
+        if cheat.second_stage {
+            self.chain.mine_with(vec![plot.commitment]).map_err(chain_error)?;
+            self.chain.mine_with(plot.next_block).map_err(chain_error)?;
+        } else {
+            let verdicts = self.chain.broadcast(vec![plot.commitment]).map_err(chain_error)?;
+            verdicts.into_iter().collect::<Result<(), _>>().map_err(chain_error)?;
+        }
+        Ok(plot.report)
     }
+
     /// Has the peer broadcast its latest commitment.
     pub fn force_close(&self, channel: ChannelIndex) -> Result<(), Error> {
-        todo!()
+        self.ask(channel, move |peer| peer.close(channel, true))
     }
+
     /// Has the peer start a cooperative close.
     pub fn close(&self, channel: ChannelIndex) -> Result<(), Error> {
-        todo!()
+        self.ask(channel, move |peer| peer.close(channel, false))
     }
+
     /// Every channel as its peer sees it now, in the order of its index.
     pub fn channels(&self) -> Vec<ChannelReport> {
-        todo!()
+        let reports = self
+            .ask_shards(|shard| shard.peers.values().flat_map(Peer::reports).collect::<Vec<_>>());
+        let mut reports = reports.concat();
+        reports.sort_by_key(|report| report.index);
+        reports
     }
+
     /// Judges everything that the peers and the chain have seen of the node.
     pub fn audit(&self) -> Result<Audit, Error> {
-        todo!()
+        let mut spends = HashMap::<_, Vec<_>>::new();
+        for broadcast in self.chain.broadcasts().map_err(chain_error)? {
+            if let [input] = &broadcast.tx.input[..] {
+                spends.entry(input.previous_output).or_default().push(broadcast.tx.compute_txid());
+            }
+        }
+        let spends = Arc::new(spends);
+        let statements = self.ask_shards(move |shard| {
+            shard.peers.values().flat_map(|peer| peer.statements(&spends)).collect::<Vec<_>>()
+        });
+        let mut audit = Audit::default();
+        for statement in statements.into_iter().flatten() {
+            audit.channels.push(statement.report);
+            audit.signatures_checked += statement.signatures_checked;
+            audit.conflicting_signatures.extend(statement.conflicting_signatures);
+            audit.invalid_signatures.extend(statement.invalid_signatures);
+            audit.revoked_broadcasts.extend(statement.revoked_broadcasts);
+        }
+        audit.channels.sort_by_key(|report| report.index);
+        Ok(audit)
     }
+
     /// CPU time that the peers' threads have used.
     pub fn cpu_time(&self) -> Duration {
-        todo!()
+        self.ask_shards(|_| thread_cpu_time()).into_iter().sum()
     }
+}
+
+impl Drop for Swarm {
+    fn drop(&mut self) {
+        self.shards.iter().for_each(|shard| shard.tell(|shard| shard.stopped = true));
+        // A thread that panicked has said so already.
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+fn chain_error(error: impl std::fmt::Display) -> Error {
+    Error::Chain(format!("{error:#}"))
+}
+
+fn thread_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the pointer is to a local that outlives the call.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

@@ -1,0 +1,396 @@
+//! Dialling, accepting, replacing and losing connections.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use lightning::ln::msgs::{BaseMessageHandler, Init, Ping, RoutingMessageHandler};
+use socket2::Socket;
+
+use super::messages::{Revocation, Withheld};
+use super::{Peer, Timer};
+use crate::net::{self, Delay, Heard, Link, Session};
+use crate::witness::Numbering;
+use crate::{ChannelIndex, ConnectionId, Disconnect, Event, Presence, SecondConnection, shard};
+
+/// Above this many sockets, a connection that the peer has left is closed instead of listened to.
+const CROWDED: usize = 16_500;
+/// Above this many, dials wait. A process may have 20,000 open files.
+const FULL: usize = 18_500;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A peer that still has channels to open redials at least this soon.
+const SET_UP_REDIAL: Duration = Duration::from_millis(250);
+/// A peer pings after this fraction of its silence timeout, and so notices a silence between 0.8
+/// and 1 timeouts after it began.
+const PINGS_PER_TIMEOUT: u32 = 5;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// Before the node's `init`.
+    Opening,
+    Current,
+    /// The peer no longer uses it. What arrives is recorded.
+    Left,
+    /// Open only so that the node sees no close.
+    Vanished,
+}
+
+pub(super) struct Connection {
+    link: Link<Revocation>,
+    /// None until TCP has connected.
+    pub session: Option<Session>,
+    state: State,
+    pub host: IpAddr,
+    dialed: bool,
+    last_heard: Instant,
+    timer: Option<Instant>,
+    pub numbering: HashMap<ChannelIndex, Numbering>,
+    pub withheld: Withheld,
+    /// Whether the session may have output, and the revocations in it.
+    pub unsent: Option<Vec<Revocation>>,
+}
+
+impl Peer {
+    fn delay(&self) -> Delay {
+        Delay { round_trip: self.spec.round_trip, jitter: self.spec.jitter }
+    }
+
+    pub(super) fn connection_id(&self, serial: u32) -> ConnectionId {
+        ConnectionId((self.index.0 as u64) << 32 | u64::from(serial))
+    }
+
+    pub(super) fn current_mut(&mut self) -> Option<&mut Connection> {
+        self.connections.get_mut(&self.current?)
+    }
+
+    fn serials(&self, wanted: impl Fn(&Connection) -> bool) -> Vec<u32> {
+        self.connections.iter().filter(|(_, c)| wanted(c)).map(|(serial, _)| *serial).collect()
+    }
+
+    fn session(&self, dialed: bool) -> Session {
+        let gossip = self.ldk.gossip.clone().map(|gossip| gossip as Arc<dyn RoutingMessageHandler>);
+        let features = self.ldk.manager.init_features();
+        Session::new(self.ldk.keys.clone(), features, gossip, dialed.then(|| self.node_id()))
+    }
+
+    /// The real connect stands for the SYN's arrival, half a round trip after the dial.
+    pub(super) fn plan_dial(&mut self, wait: Duration) {
+        self.dials_planned += 1;
+        let at = Instant::now() + wait + self.delay().inbound();
+        self.set_timer(at, Timer::Dial(self.dials_planned));
+    }
+
+    fn plan_redial(&mut self) {
+        let wait = (self.spec.redial)(&mut self.rng);
+        self.plan_dial(if self.is_setting_up() { wait.min(SET_UP_REDIAL) } else { wait });
+    }
+
+    /// Tries each of the node's addresses that is not being tried already.
+    pub(super) fn dial(&mut self) {
+        if !self.online || self.current.is_some() {
+            return;
+        }
+        if self.shared().open_sockets.load(Relaxed) > FULL {
+            return self.plan_dial(Duration::from_millis(20));
+        }
+        for serial in
+            self.serials(|c| c.session.is_none() && c.last_heard.elapsed() > CONNECT_TIMEOUT)
+        {
+            self.discard(serial);
+        }
+        for address in self.shared().options.node_addresses.clone() {
+            let trying =
+                |c: &Connection| c.dialed && c.state == State::Opening && c.host == address.ip();
+            if !self.connections.values().any(trying) {
+                match net::dial(self.address, address) {
+                    Ok(socket) => self.add(socket, address.ip(), None, Instant::now()),
+                    Err(error) => tracing::debug!(%error, %address, "a peer could not dial"),
+                }
+            }
+        }
+        self.plan_redial();
+    }
+
+    pub fn accepted(&mut self, socket: Socket, host: IpAddr) {
+        if self.online && self.spec.dialable {
+            // The node's first bytes could have left only a round trip after its SYN.
+            let delay = self.delay();
+            let first_delivery = Instant::now() + delay.round_trip + delay.outbound(&mut self.rng);
+            self.add(socket, host, Some(self.session(false)), first_delivery);
+        }
+    }
+
+    fn add(
+        &mut self,
+        socket: Socket,
+        host: IpAddr,
+        session: Option<Session>,
+        first_delivery: Instant,
+    ) {
+        self.connections_made += 1;
+        let serial = self.connections_made;
+        if let Err(error) = self.context.register(&socket, self.index, serial) {
+            return tracing::warn!(%error, "a peer dropped a connection that it could not poll");
+        }
+        self.shared().open_sockets.fetch_add(1, Relaxed);
+        let mut link = Link::new(socket, self.delay().inbound(), first_delivery);
+        link.set_read_limit(self.read_limit);
+        let now = Instant::now();
+        let connection = Connection {
+            link,
+            dialed: session.is_none(),
+            session,
+            state: State::Opening,
+            host,
+            last_heard: now,
+            timer: None,
+            numbering: HashMap::new(),
+            withheld: Withheld::default(),
+            unsent: None,
+        };
+        self.connections.insert(serial, connection);
+        self.set_timer(now + self.ping_interval().min(HANDSHAKE_TIMEOUT), Timer::Silence(serial));
+    }
+
+    pub fn socket_ready(&mut self, serial: u32) {
+        while let Some(Ok((socket, host))) =
+            self.listener.as_ref().filter(|_| serial == 0).map(shard::accept)
+        {
+            self.accepted(socket, host);
+        }
+        let Some(connection) = self.connections.get(&serial) else { return };
+        let now = Instant::now();
+        if connection.session.is_none() {
+            if connection.link.socket.peer_addr().is_err() {
+                return self.discard(serial);
+            }
+            let mut session = self.session(true);
+            let due = now + self.delay().inbound() + self.delay().outbound(&mut self.rng);
+            let connection = self.connections.get_mut(&serial).expect("found above");
+            connection.link.send(due, session.take_output(), Vec::new());
+            connection.session = Some(session);
+        }
+        self.connections.get_mut(&serial).expect("found above").link.read(now);
+        self.serve(serial, now);
+    }
+
+    pub(super) fn link_due(&mut self, serial: u32) {
+        let now = Instant::now();
+        if let Some(connection) = self.connections.get_mut(&serial) {
+            connection.timer.take_if(|at| *at <= now);
+            self.serve(serial, now);
+        }
+    }
+
+    /// Writes and delivers what is due.
+    fn serve(&mut self, serial: u32, now: Instant) {
+        let written = self.connections.get_mut(&serial).map(|c| c.link.write(now));
+        for (revocation, at) in written.unwrap_or_default() {
+            self.revocation_written(revocation, at);
+        }
+        while let Some(chunk) =
+            self.connections.get_mut(&serial).and_then(|c| c.link.next_chunk(now))
+        {
+            if chunk.bytes.is_empty() {
+                if self.current == Some(serial) {
+                    self.leave(Disconnect::ByNode);
+                }
+                return self.discard(serial);
+            }
+            self.receive(serial, &chunk.bytes, chunk.arrived);
+        }
+    }
+
+    fn receive(&mut self, serial: u32, bytes: &[u8], arrived: Instant) {
+        let Some(connection) = self.connections.get_mut(&serial) else { return };
+        let Some(session) = &mut connection.session else { return };
+        let heard = session.receive(bytes);
+        connection.last_heard = Instant::now();
+        connection.unsent.get_or_insert_default();
+        if !heard.iter().any(|heard| matches!(heard, Heard::Message(_))) {
+            self.record(serial, None, arrived);
+        }
+        for heard in heard {
+            let opening = self.connections[&serial].state == State::Opening;
+            match heard {
+                Heard::Authenticated(key) if key != self.node_id() => self.hang_up(serial),
+                Heard::Authenticated(_) | Heard::Init(_) if opening && self.refuses() => {
+                    self.observe(Event::Refused { host: self.connections[&serial].host });
+                    self.hang_up(serial);
+                }
+                Heard::Init(init) if opening => self.adopt(serial, &init),
+                Heard::Authenticated(_) | Heard::Init(_) => {}
+                Heard::Message(message) => self.heard(serial, message, arrived),
+                Heard::Broken => self.hang_up(serial),
+            }
+        }
+    }
+
+    fn refuses(&self) -> bool {
+        self.current.is_some_and(|current| match self.spec.second_connection {
+            SecondConnection::Replace => false,
+            SecondConnection::Refuse => true,
+            SecondConnection::RefuseIfItDialed => self.connections[&current].dialed,
+        })
+    }
+
+    fn adopt(&mut self, serial: u32, init: &Init) {
+        let Connection { host, dialed, .. } = self.connections[&serial];
+        if let Some(old) = self.leave(Disconnect::Replaced) {
+            // A close tells one instance which of its two connections lives. Another host gets
+            // none, so that a superseded instance is not warned off sending.
+            if self.shared().open_sockets.load(Relaxed) > CROWDED {
+                self.discard(old);
+            } else if self.connections[&old].host == host {
+                self.hang_up(old);
+            }
+        }
+        self.connections.get_mut(&serial).expect("it is being read").state = State::Current;
+        self.current = Some(serial);
+        for other in
+            self.serials(|c| c.state == State::Vanished || c.state == State::Opening && c.dialed)
+        {
+            self.discard(other);
+        }
+        self.observe(Event::Connected { connection: self.connection_id(serial), host, dialed });
+
+        let node_id = self.node_id();
+        if self.stir().manager.peer_connected(node_id, init, !dialed).is_err() {
+            return self.hang_up(serial);
+        }
+        if self.channels.values().all(|channel| !channel.is_ready) {
+            self.announce();
+        }
+        self.open_next();
+        // Its `channel_reestablish` must be out before any more is read, to number what follows.
+        self.catch_up();
+    }
+
+    /// Stops using the current connection, and returns it.
+    fn leave(&mut self, cause: Disconnect) -> Option<u32> {
+        self.flush();
+        let serial = self.current.take()?;
+        self.connections.get_mut(&serial).expect("the current one exists").state = State::Left;
+        self.observe(Event::Disconnected { connection: self.connection_id(serial), cause });
+        // What LDK has queued for this connection must be seen as offered before it is dropped.
+        for output in self.ldk.manager.get_and_clear_pending_msg_events() {
+            self.say(output.into());
+        }
+        let node_id = self.node_id();
+        self.stir().manager.peer_disconnected(node_id);
+        self.channels.values_mut().for_each(|channel| channel.disconnected());
+        self.plan_redial();
+        Some(serial)
+    }
+
+    /// Closes the peer's side of a connection, after what it has already sent.
+    pub(super) fn hang_up(&mut self, serial: u32) {
+        if self.current == Some(serial) {
+            self.leave(Disconnect::ByPeer);
+        }
+        let due = Instant::now() + self.delay().outbound(&mut self.rng);
+        if let Some(connection) = self.connections.get_mut(&serial) {
+            connection.state = State::Left;
+            connection.link.close(due);
+        }
+    }
+
+    /// Closes a socket that is not the current one, and records what was still on its way.
+    fn discard(&mut self, serial: u32) {
+        let Some(connection) = self.connections.get_mut(&serial) else { return };
+        connection.state = State::Left;
+        for chunk in connection.link.drain().into_iter().filter(|chunk| !chunk.bytes.is_empty()) {
+            self.receive(serial, &chunk.bytes, chunk.arrived);
+        }
+        self.connections.remove(&serial);
+        self.shared().open_sockets.fetch_sub(1, Relaxed);
+    }
+
+    fn ping_interval(&self) -> Duration {
+        self.spec.silence_timeout / PINGS_PER_TIMEOUT
+    }
+
+    pub(super) fn check_silence(&mut self, serial: u32) {
+        let Some(&Connection { state, last_heard, .. }) = self.connections.get(&serial) else {
+            return;
+        };
+        let timeout = match state {
+            State::Vanished => return,
+            State::Opening => HANDSHAKE_TIMEOUT,
+            State::Current | State::Left => self.spec.silence_timeout,
+        };
+        let now = Instant::now();
+        if now >= last_heard + timeout {
+            if state == State::Current {
+                self.leave(Disconnect::Silence);
+            }
+            return self.discard(serial);
+        }
+        let mut next = last_heard + self.ping_interval();
+        if now >= next {
+            next = now + self.ping_interval();
+            if state == State::Current {
+                self.transmit(Ping { ponglen: 0, byteslen: 0 }.into());
+            }
+        }
+        self.set_timer(next.min(last_heard + timeout), Timer::Silence(serial));
+    }
+
+    /// Puts each session's output on its link, and sets the links' timers.
+    pub(super) fn flush(&mut self) {
+        let delay = self.delay();
+        for (&serial, connection) in &mut self.connections {
+            if let (Some(marks), Some(session)) =
+                (connection.unsent.take(), &mut connection.session)
+            {
+                let bytes = session.take_output();
+                if matches!(connection.state, State::Opening | State::Current) {
+                    connection.link.send(
+                        Instant::now() + delay.outbound(&mut self.rng),
+                        bytes,
+                        marks,
+                    );
+                }
+            }
+            if let Some(due) = connection.link.next_due()
+                && connection.timer.is_none_or(|set| due < set)
+            {
+                connection.timer = Some(due);
+                self.context.set_timer(due, self.index, Timer::Link(serial));
+            }
+        }
+    }
+
+    pub fn set_presence(&mut self, presence: Presence) {
+        self.online = presence == Presence::Online && !self.has_cheated;
+        if self.online {
+            return self.plan_dial(Duration::ZERO);
+        }
+        for serial in self.serials(|connection| connection.state == State::Opening) {
+            self.discard(serial);
+        }
+        let Some(serial) = self.leave(Disconnect::Departure) else { return };
+        if presence != Presence::Vanished {
+            return self.hang_up(serial);
+        }
+        let connection = self.connections.get_mut(&serial).expect("it was current");
+        connection.state = State::Vanished;
+        for chunk in connection.link.vanish().into_iter().filter(|chunk| !chunk.bytes.is_empty()) {
+            self.receive(serial, &chunk.bytes, chunk.arrived);
+        }
+    }
+
+    pub fn disconnect(&mut self) {
+        if let Some(serial) = self.current {
+            self.hang_up(serial);
+        }
+    }
+
+    pub fn set_read_limit(&mut self, bytes_per_s: Option<u64>) {
+        self.read_limit = bytes_per_s;
+        self.connections.values_mut().for_each(|c| c.link.set_read_limit(bytes_per_s));
+    }
+}

@@ -1,0 +1,187 @@
+//! One thread, and the peers that live on it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr};
+use std::os::fd::AsRawFd;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use bitcoin::block::Header;
+use lightning::chain::BestBlock;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token};
+use socket2::Socket;
+
+use crate::chain::Advance;
+use crate::ldk::Watch;
+use crate::peer::{Peer, Timer};
+use crate::shared::Shared;
+use crate::{Addressing, PeerIndex, PeerSpec, net};
+
+pub(crate) const WAKER: Token = Token(usize::MAX);
+const WILDCARD_LISTENER: Token = Token(usize::MAX - 1);
+
+pub(crate) type Command = Box<dyn FnOnce(&mut Shard) + Send>;
+
+/// What a shard offers to its peers.
+pub(crate) struct Context {
+    pub shared: Arc<Shared>,
+    pub watches: RefCell<HashMap<Watch, PeerIndex>>,
+    /// The newest block since the swarm started, and its height.
+    pub tip: Cell<Option<(Header, u32)>>,
+    registry: Registry,
+    timers: RefCell<BTreeMap<(Instant, u64), (PeerIndex, Timer)>>,
+    timers_set: Cell<u64>,
+}
+
+impl Context {
+    pub fn set_timer(&self, at: Instant, peer: PeerIndex, timer: Timer) {
+        let order = self.timers_set.replace(self.timers_set.get() + 1);
+        self.timers.borrow_mut().insert((at, order), (peer, timer));
+    }
+
+    /// A peer numbers its connections from 1. Its own listener is 0.
+    pub fn register(&self, socket: &Socket, peer: PeerIndex, serial: u32) -> io::Result<()> {
+        let token = Token(peer.0 << 32 | serial as usize);
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut SourceFd(&socket.as_raw_fd()), token, interest)
+    }
+
+    fn next_timer(&self, now: Instant) -> Option<(PeerIndex, Timer)> {
+        let mut timers = self.timers.borrow_mut();
+        timers.first_entry().filter(|entry| entry.key().0 <= now).map(|entry| entry.remove())
+    }
+}
+
+pub(crate) struct Shard {
+    poll: Poll,
+    context: Rc<Context>,
+    wildcard: Option<Socket>,
+    pub peers: BTreeMap<PeerIndex, Peer>,
+    pub stopped: bool,
+}
+
+impl Shard {
+    pub fn new(
+        poll: Poll,
+        shared: Arc<Shared>,
+        specs: Vec<(PeerIndex, PeerSpec)>,
+        tip: BestBlock,
+    ) -> io::Result<Self> {
+        let context = Rc::new(Context {
+            shared,
+            watches: RefCell::default(),
+            tip: Cell::new(None),
+            registry: poll.registry().try_clone()?,
+            timers: RefCell::default(),
+            timers_set: Cell::new(0),
+        });
+        let (wildcard, port) = match context.shared.options.addressing {
+            Addressing::AddressEach { .. } => {
+                let (socket, port) = net::listen(Ipv4Addr::UNSPECIFIED)?;
+                let source = &mut SourceFd(&socket.as_raw_fd());
+                poll.registry().register(source, WILDCARD_LISTENER, Interest::READABLE)?;
+                (Some(socket), Some(port))
+            }
+            Addressing::PortEach { .. } => (None, None),
+        };
+        let peer = |(index, spec)| Ok((index, Peer::new(context.clone(), index, spec, port, tip)?));
+        let peers = specs.into_iter().map(peer).collect::<io::Result<_>>()?;
+        Ok(Self { poll, context, wildcard, peers, stopped: false })
+    }
+
+    pub fn run(mut self, commands: &Receiver<Command>) {
+        let mut events = Events::with_capacity(1_024);
+        while !self.stopped {
+            self.sleep();
+            if self.poll.poll(&mut events, Some(Duration::ZERO)).is_err() {
+                continue;
+            }
+            for event in &events {
+                match event.token() {
+                    WAKER => commands.try_iter().for_each(|command| command(&mut self)),
+                    WILDCARD_LISTENER => self.accept(),
+                    Token(token) => {
+                        self.with(PeerIndex(token >> 32), |peer| peer.socket_ready(token as u32))
+                    }
+                }
+            }
+            let now = Instant::now();
+            while let Some((peer, timer)) = self.context.next_timer(now) {
+                self.with(peer, |peer| peer.timer_fired(timer));
+            }
+        }
+    }
+
+    /// Waits for a socket, a command or a timer. `epoll_wait` would round up to a millisecond.
+    fn sleep(&self) {
+        let next = self.context.timers.borrow().first_key_value().map(|((at, _), _)| *at);
+        let wait = next.map_or(Duration::from_secs(60), |at| at.duration_since(Instant::now()));
+        let timeout =
+            libc::timespec { tv_sec: wait.as_secs() as _, tv_nsec: wait.subsec_nanos().into() };
+        let mut epoll =
+            libc::pollfd { fd: self.poll.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+        // SAFETY: both pointers are to locals that outlive the call, and one descriptor is given.
+        unsafe { libc::ppoll(&mut epoll, 1, &timeout, std::ptr::null()) };
+    }
+
+    /// Acts on a peer, and then lets it do all that follows.
+    pub fn with<T>(&mut self, peer: PeerIndex, act: impl FnOnce(&mut Peer) -> T) -> T {
+        let peer = self.peers.get_mut(&peer).expect("a shard is asked only about its own peers");
+        let result = act(peer);
+        peer.catch_up();
+        result
+    }
+
+    fn accept(&mut self) {
+        let Addressing::AddressEach { first } = self.context.shared.options.addressing else {
+            return;
+        };
+        while let Some(Ok((socket, from))) = self.wildcard.as_ref().map(accept) {
+            let local = socket.local_addr().ok().and_then(|local| local.as_socket_ipv4());
+            let index = local.map(|local| local.ip().to_bits().wrapping_sub(first.to_bits()));
+            let peer = index.map(|index| PeerIndex(index as usize));
+            if let Some(peer) = peer.filter(|peer| self.peers.contains_key(peer)) {
+                self.with(peer, |peer| peer.accepted(socket, from));
+            }
+        }
+    }
+
+    /// Shows each transaction only to the peers that watch for it, and the tip to those that need it.
+    pub fn advance(&mut self, advance: &Advance) {
+        if let Some(fork) = advance.fork {
+            self.peers.values_mut().for_each(|peer| peer.reorganize(fork));
+        }
+        for block in &advance.blocks {
+            self.context.tip.set(Some((block.header, block.height)));
+            for (position, (txid, tx)) in block.transactions.iter().enumerate() {
+                let spends = tx.input.iter().map(|input| Watch::Spend(input.previous_output));
+                let watches = self.context.watches.borrow();
+                let watchers = spends
+                    .chain([Watch::Transaction(*txid)])
+                    .filter_map(|watch| watches.get(&watch));
+                let mut watchers: Vec<PeerIndex> = watchers.copied().collect();
+                drop(watches);
+                watchers.sort();
+                watchers.dedup();
+                for peer in watchers {
+                    self.with(peer, |peer| peer.confirm(block, position));
+                }
+            }
+            for peer in self.peers.values_mut().filter(|peer| peer.wants_block(block.height)) {
+                peer.show_tip();
+                peer.catch_up();
+            }
+        }
+    }
+}
+
+/// The next connection that waits at a listener, and where it is from.
+pub(crate) fn accept(listener: &Socket) -> io::Result<(Socket, IpAddr)> {
+    let (socket, from) = listener.accept4(libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC)?;
+    Ok((socket, from.as_socket().ok_or(io::ErrorKind::InvalidData)?.ip()))
+}
