@@ -1,5 +1,20 @@
 //! BOLT 5 for anchor channels, with no I/O and no clock.
+//!
+//! There is no state machine here. A closed channel never changes but for gaining preimages, and
+//! its [`Trail`] is what the chain has confirmed. [`Enforcer::plan`] works out from those two alone
+//! what to claim now and which HTLCs are decided. A takeover or a reorganisation therefore needs no
+//! recovery: it plans again.
 
+mod bid;
+mod claim;
+pub mod deadlines;
+mod enforcer;
+mod layout;
 mod link;
+mod trail;
 
+pub use bid::Bid;
+pub use claim::{Claim, Input, Parent};
+pub use enforcer::{Enforcer, Plan};
 pub use link::{CloseKind, Feerates, Finding, Progress, ToChain, View, Watch};
+pub use trail::{Spend, Trail};

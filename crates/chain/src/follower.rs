@@ -1,0 +1,76 @@
+//! Chooses among the chain sources, and judges whether the node's view of the chain can be trusted.
+
+use std::cmp::Reverse;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bitcoin::{Block, Transaction};
+use picket_channel::Height;
+use picket_log::{Held, Position};
+
+use crate::source::{Reading, Source};
+
+/// How long the view stays trusted after it was last known to be near the tip. It rides out a
+/// dropped connection, and is a small part of one block, let alone of an expiry gap.
+const GRACE: Duration = Duration::from_secs(10);
+/// A view this few blocks behind the best known header counts as near the tip.
+const NEAR: u32 = 2;
+/// A view further behind than this gets no grace.
+const FAR: u32 = 12;
+
+pub(crate) struct Follower {
+    sources: Vec<Source>,
+    fresh_until: Option<Instant>,
+}
+
+impl Follower {
+    pub fn new(sources: Vec<Source>) -> Follower {
+        Follower { sources, fresh_until: None }
+    }
+
+    /// The sources that answer, the longest chain first, then in the configured order.
+    fn ranked(&self) -> Vec<(&Source, Reading)> {
+        let answering = self.sources.iter().filter_map(|source| Some((source, source.reading()?)));
+        let mut ranked: Vec<_> = answering.collect();
+        ranked.sort_by_key(|(_, reading)| Reverse(reading.info.blocks));
+        ranked
+    }
+
+    pub fn best(&self) -> Option<Reading> {
+        self.ranked().into_iter().next().map(|(_, reading)| reading)
+    }
+
+    /// The block at `height`, from the best source that has it.
+    pub fn block_at(&self, height: Height) -> Result<Block> {
+        let mut outcome = None.context("no chain source answers");
+        for (source, _) in
+            self.ranked().iter().filter(|(_, reading)| reading.info.blocks >= height.0)
+        {
+            outcome = outcome.or_else(|_| source.rpc.block(source.rpc.block_hash(height)?));
+        }
+        outcome
+    }
+
+    /// Whether a view at `tip` may be relied on for new forwards.
+    pub fn is_fresh(&mut self, tip: Height) -> bool {
+        let readings: Vec<_> = self.sources.iter().filter_map(Source::reading).collect();
+        let known = readings.iter().map(|reading| reading.info.headers).fold(tip.0, u32::max);
+        let is_near = |height: u32| known - height.min(known) <= NEAR;
+        let witnesses =
+            readings.iter().filter(|reading| reading.is_synced && is_near(reading.info.blocks));
+        if is_near(tip.0) {
+            self.fresh_until =
+                witnesses.map(|reading| reading.at + GRACE).max().max(self.fresh_until);
+        } else if known - tip.0 > FAR {
+            self.fresh_until = None;
+        }
+        self.fresh_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// Sends `package` to every source, once the log has committed up to `position`.
+    pub fn broadcast(&self, package: &[Transaction], position: Position) {
+        for source in &self.sources {
+            source.broadcast(Held::new(position, package.to_vec()));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The funding outputs of all channels, and what each channel's shard has been told about its own.
+
+use std::collections::{BTreeSet, HashMap};
+
+use bitcoin::{Transaction, Txid};
+use picket_channel::{ChannelKey, Height, ShortChannelId};
+use picket_onchain::deadlines::{FUNDING, is_buried};
+use picket_onchain::{Finding, Watch};
+
+use crate::State;
+
+struct Funding {
+    /// Its `scid` is what the shard knows or has been told.
+    watch: Watch,
+    /// The tip at which this instance began to wait for it to confirm.
+    missing_since: Option<Height>,
+    is_lost: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Fundings {
+    all: HashMap<ChannelKey, Funding>,
+    /// A peer may name any transaction, also another channel's, so one id can have several.
+    by_txid: HashMap<Txid, Vec<ChannelKey>>,
+    /// Those that a new block can bring news of. The rest cost a block nothing.
+    unsettled: BTreeSet<ChannelKey>,
+}
+
+impl Fundings {
+    pub fn watch(&mut self, watch: Watch) {
+        let key = watch.key;
+        if !self.contains(key) {
+            self.by_txid.entry(watch.outpoint.txid).or_default().push(key);
+            self.all.insert(key, Funding { watch, missing_since: None, is_lost: false });
+            self.unsettled.insert(key);
+        }
+    }
+
+    pub fn forget(&mut self, key: ChannelKey) {
+        let Some(Funding { watch, .. }) = self.all.remove(&key) else { return };
+        self.unsettled.remove(&key);
+        let mut others = self.by_txid.remove(&watch.outpoint.txid).unwrap_or_default();
+        others.retain(|other| *other != key);
+        if !others.is_empty() {
+            self.by_txid.insert(watch.outpoint.txid, others);
+        }
+    }
+
+    pub fn contains(&self, key: ChannelKey) -> bool {
+        self.all.contains_key(&key)
+    }
+
+    /// The channels that name an output of the transaction `txid`.
+    pub fn naming(&self, txid: &Txid) -> impl Iterator<Item = &Watch> {
+        self.by_txid.get(txid).into_iter().flatten().map(|key| &self.all[key].watch)
+    }
+
+    /// The channels that `tx` funds with the very script and amount that was agreed.
+    pub fn funded_by(&self, tx: &Transaction, txid: &Txid) -> impl Iterator<Item = &Watch> {
+        self.naming(txid)
+            .filter(|watch| tx.output.get(watch.outpoint.vout as usize) == Some(&watch.output))
+    }
+
+    /// Looks again at a funding output that a reorganisation took out of the chain.
+    pub fn unsettle(&mut self, key: ChannelKey) {
+        self.unsettled.extend(self.contains(key).then_some(key));
+    }
+
+    /// Whether the output has failed to confirm for so long that the channel can be dropped.
+    pub fn is_abandoned(&self, key: ChannelKey, height: Height) -> bool {
+        self.all.get(&key).is_some_and(|funding| funding.is_overdue(height))
+    }
+
+    /// What the shards have not been told yet.
+    pub fn review(&mut self, state: &State, height: Height) -> Vec<(ChannelKey, Finding)> {
+        let ours = state.live_attempts().filter(|(_, attempt)| attempt.bid.is_none());
+        let ours: BTreeSet<_> = ours.map(|(_, attempt)| attempt.key).collect();
+        let mut findings = Vec::new();
+        self.unsettled.retain(|key| {
+            let funding = self.all.get_mut(key).expect("only watched channels are unsettled");
+            let found = state.fundings.get(key).copied();
+            // Our own funding transaction stays valid, and may yet confirm however late.
+            let is_missing = found.is_none() && !ours.contains(key);
+            funding.missing_since = is_missing.then(|| funding.missing_since.unwrap_or(height));
+            findings.extend(funding.review(found, height).map(|finding| (*key, finding)));
+            found.is_none() || funding.watch.scid.is_none()
+        });
+        findings
+    }
+}
+
+impl Funding {
+    fn is_overdue(&self, height: Height) -> bool {
+        self.missing_since.is_some_and(|since| since.plus(FUNDING) <= height)
+    }
+
+    fn review(&mut self, found: Option<ShortChannelId>, height: Height) -> Option<Finding> {
+        let has_moved = self.watch.scid.is_some() && self.watch.scid != found;
+        if has_moved || self.is_overdue(height) {
+            return (!std::mem::replace(&mut self.is_lost, true)).then_some(Finding::FundingLost);
+        }
+        let scid = found.filter(|scid| is_buried(scid.block(), self.watch.depth, height))?;
+        self.watch.scid.replace(scid).is_none().then_some(Finding::Confirmed(scid))
+    }
+}

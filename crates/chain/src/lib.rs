@@ -1,0 +1,22 @@
+//! Follows the Bitcoin chain, keeps the wallet, and gets claims confirmed.
+//!
+//! [`State`] is what the log holds, and every instance keeps a copy. The active also runs the
+//! [`Service`], on a thread of its own. It reads blocks from bitcoind, logs the little in each that
+//! concerns the node, and then works out afresh what the shards should know and what to broadcast.
+//! Every byte that it sends passes the gate, and a broadcast also waits for the log to commit.
+
+mod bidder;
+mod closes;
+mod follower;
+mod fundings;
+mod node;
+mod scan;
+mod service;
+mod source;
+mod state;
+mod wallet;
+
+pub use node::{Handle, Node};
+pub use service::{Options, Service};
+pub use source::probe;
+pub use state::{Balance, Close, State};

@@ -1,0 +1,105 @@
+//! The service's two ties to the rest of the node.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+
+use anyhow::{Context, Result};
+use bitcoin::Address;
+use parking_lot::{Mutex, MutexGuard};
+use picket_channel::{ChannelKey, RetiredHtlc};
+use picket_log::Position;
+use picket_onchain::{Finding, ToChain, View};
+
+use crate::State;
+use crate::state::Record;
+
+/// What the service needs from the node. Only [`Node::retired_htlcs`] may block.
+pub trait Node: Send + Sync {
+    /// Appends one record to the log. Every replica must pass it to [`State::apply`].
+    fn append(&self, record: &[u8]);
+    /// Asks the log to commit now, and returns the position of its last record, whoever wrote it.
+    fn flush(&self) -> Position;
+    /// Tells every shard.
+    fn show(&self, view: View);
+    /// Tells the shard that owns the channel, in the order of these calls.
+    fn report(&self, key: ChannelKey, finding: Finding);
+    /// Every retired HTLC of these closed channels. After an error it is asked again.
+    fn retired_htlcs(&self, keys: &[ChannelKey]) -> Result<HashMap<ChannelKey, Vec<RetiredHtlc>>>;
+}
+
+pub(crate) enum Command {
+    Shard(ToChain),
+    NewAddress(Sender<Address>),
+    /// A source has a new tip.
+    Wake,
+    Stop,
+}
+
+/// The active's state, and the one way to change it.
+#[derive(Clone)]
+pub(crate) struct Journal {
+    state: Arc<Mutex<State>>,
+    pub node: Arc<dyn Node>,
+}
+
+impl Journal {
+    pub fn new(state: State, node: Arc<dyn Node>) -> Journal {
+        Journal { state: Arc::new(Mutex::new(state)), node }
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    pub fn record(&self, record: Record) {
+        let mut state = self.state();
+        self.node.append(&record.encode());
+        state.change(record);
+    }
+}
+
+/// Reaches a running service from other threads.
+#[derive(Clone)]
+pub struct Handle {
+    pub(crate) commands: Sender<Command>,
+    pub(crate) journal: Journal,
+}
+
+impl Handle {
+    /// Passes on a shard's message.
+    pub fn send(&self, message: ToChain) {
+        self.command(Command::Shard(message));
+    }
+
+    /// Appends an image of the state to the log, and returns its size in bytes.
+    pub fn checkpoint(&self) -> u64 {
+        let state = self.journal.state();
+        let image = Record::Image(Box::new(state.clone())).encode();
+        self.journal.node.append(&image);
+        image.len() as u64
+    }
+
+    /// Reads the state, which may be ahead of what the log has committed.
+    pub fn with_state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
+        read(&self.journal.state())
+    }
+
+    /// A wallet address that has not been given out before. Wait for the log to commit before
+    /// showing it, so that a successor watches it too.
+    pub fn new_address(&self) -> Result<Address> {
+        let (reply, address) = mpsc::channel();
+        self.command(Command::NewAddress(reply));
+        address.recv().context("the node has not reached a chain source yet; check `[[chain]]`")
+    }
+
+    /// Ends [`Service::run`](crate::Service::run).
+    pub fn stop(&self) {
+        self.command(Command::Stop);
+    }
+
+    fn command(&self, command: Command) {
+        // This fails only once the service has stopped, when the process is ending.
+        self.commands.send(command).ok();
+    }
+}

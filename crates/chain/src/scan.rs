@@ -1,0 +1,115 @@
+//! Picks out of a block what concerns the node, with a few hash lookups for each input and output.
+
+use std::collections::{HashMap, HashSet};
+
+use bitcoin::{Amount, Block, OutPoint, Txid};
+use picket_channel::{ChannelKey, Height, ShortChannelId};
+use picket_onchain::{Spend, Trail};
+
+use crate::State;
+use crate::fundings::Fundings;
+use crate::state::{Digest, Sighting};
+use crate::wallet::Wallet;
+
+/// How far an output is from the funding output.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Closing,
+    Second,
+}
+
+/// The outputs of closing transactions, and of the HTLC transactions that spend them.
+#[derive(Default)]
+pub(crate) struct Scanner {
+    outputs: HashMap<OutPoint, (ChannelKey, Stage)>,
+}
+
+impl Scanner {
+    pub fn new(state: &State) -> Scanner {
+        let mut outputs = HashMap::new();
+        for (&key, trail) in &state.trails {
+            outputs.extend(trail.outputs().map(|(outpoint, _)| (outpoint, (key, Stage::Closing))));
+            outputs.extend(
+                trail.second_stage().map(|(outpoint, ..)| (outpoint, (key, Stage::Second))),
+            );
+        }
+        Scanner { outputs }
+    }
+
+    pub fn forget(&mut self, trail: &Trail) {
+        let second = trail.second_stage().map(|(outpoint, ..)| outpoint);
+        for outpoint in trail.outputs().map(|(outpoint, _)| outpoint).chain(second) {
+            self.outputs.remove(&outpoint);
+        }
+    }
+
+    pub fn scan(
+        &mut self,
+        block: &Block,
+        height: Height,
+        state: &State,
+        fundings: &Fundings,
+        wallet: &Wallet,
+    ) -> Digest {
+        let mut sightings = Vec::new();
+        let (mut funded, mut wallet_txids, mut wallet_txs) =
+            (HashSet::new(), HashSet::new(), Vec::new());
+        let mut spenders = HashMap::new();
+        // A coinbase can neither fund a channel nor pay a fee for a hundred blocks.
+        for (tx, position) in block.txdata.iter().zip(0..).skip(1) {
+            let txid = tx.compute_txid();
+            for watch in fundings.funded_by(tx, &txid) {
+                let scid = ShortChannelId::new(height, position, watch.outpoint.vout as u16);
+                sightings.push((watch.key, Sighting::Funded(scid)));
+                funded.insert(watch.key);
+            }
+            let mut touches_wallet = wallet.is_touched_by(tx);
+            for (index, input) in tx.input.iter().enumerate() {
+                let spent = input.previous_output;
+                spenders.insert(spent, txid);
+                touches_wallet |= wallet_txids.contains(&spent.txid);
+                let is_funded = |key| state.fundings.contains_key(&key) || funded.contains(&key);
+                let closed = fundings
+                    .naming(&spent.txid)
+                    .find(|watch| watch.outpoint == spent && is_funded(watch.key));
+                if let Some(watch) = closed {
+                    let outputs = (0..tx.output.len() as u32).map(|vout| OutPoint::new(txid, vout));
+                    self.outputs
+                        .extend(outputs.map(|outpoint| (outpoint, (watch.key, Stage::Closing))));
+                    sightings.push((watch.key, Sighting::Closed(tx.clone())));
+                } else if let Some((key, stage)) = self.outputs.remove(&spent) {
+                    let spend =
+                        Spend::new(tx, txid, index, height, wallet.received(tx) > Amount::ZERO);
+                    if let (Stage::Closing, Some((paired, _))) = (stage, &spend.paired) {
+                        self.outputs.entry(*paired).or_insert((key, Stage::Second));
+                    }
+                    sightings.push((key, Sighting::Spent(spent, spend)));
+                }
+            }
+            if touches_wallet {
+                wallet_txids.insert(txid);
+                wallet_txs.push(tx.clone());
+            }
+        }
+        let wallet =
+            (!wallet_txs.is_empty()).then_some(Block { header: block.header, txdata: wallet_txs });
+        Digest {
+            height,
+            hash: block.block_hash(),
+            sightings,
+            wallet,
+            ended: ended(state, &spenders),
+        }
+    }
+}
+
+/// The attempts that a block with these spends confirms or makes invalid.
+fn ended(state: &State, spenders: &HashMap<OutPoint, Txid>) -> Vec<Txid> {
+    let attempts = state.live_attempts().filter(|(_, attempt)| {
+        let lost_parent = matches!(&attempt.package[..], [parent, _] if spenders
+            .get(&parent.input[0].previous_output)
+            .is_some_and(|spender| *spender != parent.compute_txid()));
+        lost_parent || attempt.inputs().any(|outpoint| spenders.contains_key(&outpoint))
+    });
+    attempts.map(|(txid, _)| *txid).collect()
+}

@@ -1,0 +1,167 @@
+//! The chain sources. Each has a thread that polls it and sends it every broadcast, so one that
+//! hangs delays no other.
+
+mod rpc;
+mod socket;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use bitcoin::{Network, Transaction};
+use parking_lot::Mutex;
+use picket_config::ChainEndpoint;
+use picket_log::{Gate, GateState, Held};
+use picket_onchain::Feerates;
+use tracing::{debug, info, warn};
+
+pub(crate) use self::rpc::{ChainInfo, Rpc};
+
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+const FEE_PERIOD: Duration = Duration::from_secs(1);
+/// A source whose newest block is older than this has probably lost the network.
+const MAX_TIP_AGE: Duration = Duration::from_secs(3 * 3600);
+/// Packages that may wait for one source. Whatever is dropped is sent again at the next block.
+const MAX_QUEUED: usize = 10_000;
+
+/// Whether this host reaches a chain source. It makes one read-only call to each until one
+/// answers, so a standby may use it. The error is the last source's.
+pub fn probe(endpoints: &[ChainEndpoint], network: Network) -> Result<()> {
+    let mut outcome = None.context("no `[[chain]]` is configured");
+    for endpoint in endpoints {
+        outcome = outcome.or_else(|_| Rpc::probe(endpoint.clone(), network).map(drop));
+    }
+    outcome
+}
+
+/// What a source said when it was last asked.
+#[derive(Clone)]
+pub(crate) struct Reading {
+    pub at: Instant,
+    pub info: ChainInfo,
+    pub feerates: Feerates,
+    /// It does not believe that it is cut off or still loading the chain.
+    pub is_synced: bool,
+}
+
+type Package = Held<Vec<Transaction>>;
+
+pub(crate) struct Source {
+    pub rpc: Rpc,
+    shared: Arc<Shared>,
+    thread: Thread,
+}
+
+#[derive(Default)]
+struct Shared {
+    reading: Mutex<Option<Reading>>,
+    queue: Mutex<VecDeque<Package>>,
+}
+
+impl Source {
+    /// Starts the source's thread, which calls `changed` on a new tip and ends once this is dropped.
+    pub fn start(
+        endpoint: ChainEndpoint,
+        network: Network,
+        gate: Gate,
+        changed: impl Fn() + Send + 'static,
+    ) -> Source {
+        let (rpc, shared) = (Rpc::gated(endpoint, gate.clone()), Arc::<Shared>::default());
+        let poller = Poller { rpc: rpc.clone(), network, gate, shared: shared.clone() };
+        let thread = thread::Builder::new().name("chain-source".into());
+        let thread = thread.spawn(move || poller.run(changed)).expect("a thread can be started");
+        Source { rpc, shared, thread: thread.thread().clone() }
+    }
+
+    /// The latest answer, or none if the latest call failed.
+    pub fn reading(&self) -> Option<Reading> {
+        self.shared.reading.lock().clone()
+    }
+
+    pub fn broadcast(&self, package: Package) {
+        let mut queue = self.shared.queue.lock();
+        if queue.len() == MAX_QUEUED {
+            queue.pop_front();
+        }
+        queue.push_back(package);
+        self.thread.unpark();
+    }
+}
+
+struct Poller {
+    rpc: Rpc,
+    network: Network,
+    gate: Gate,
+    shared: Arc<Shared>,
+}
+
+impl Poller {
+    fn run(self, changed: impl Fn()) {
+        let this = thread::current();
+        let subscription = self.gate.subscribe(Arc::new(move || this.unpark()));
+        let (mut fees, mut failing) = (None, false);
+        while Arc::strong_count(&self.shared) > 1 {
+            let next_poll = Instant::now() + POLL_PERIOD;
+            if self.gate.state() == GateState::Open {
+                let reading = self.read(&mut fees);
+                match &reading {
+                    Err(error) if !failing => warn!("a chain source is unreachable: {error:#}"),
+                    Ok(_) if failing => info!(url = self.rpc.url(), "a chain source is back"),
+                    _ => {}
+                }
+                failing = reading.is_err();
+                self.publish(reading.ok(), &changed);
+            }
+            while let Some(left) = next_poll.checked_duration_since(Instant::now()) {
+                let package = if failing { None } else { self.shared.queue.lock().pop_front() };
+                match package.map(|held| self.gate.release(held)) {
+                    Some(Ok(package)) => {
+                        // Refusals are routine: it may be mined already, or have lost a race.
+                        if let Err(error) = self.rpc.broadcast(package) {
+                            debug!("a broadcast was refused: {error:#}");
+                        }
+                        continue;
+                    }
+                    Some(Err(held)) => {
+                        subscription.wake_at(held.position());
+                        self.shared.queue.lock().push_front(held);
+                    }
+                    None => {}
+                }
+                thread::park_timeout(left);
+            }
+        }
+    }
+
+    fn publish(&self, reading: Option<Reading>, changed: impl Fn()) {
+        let info = reading.as_ref().map(|reading| reading.info.clone());
+        let previous = std::mem::replace(&mut *self.shared.reading.lock(), reading);
+        if previous.map(|reading| reading.info) != info {
+            changed();
+        }
+    }
+
+    fn read(&self, fees: &mut Option<(Instant, Feerates)>) -> Result<Reading> {
+        let at = Instant::now();
+        let info = self.rpc.chain_info(self.network)?;
+        let moved = self.shared.reading.lock().as_ref().is_none_or(|last| last.info != info);
+        let feerates = match *fees {
+            Some((read_at, feerates)) if !moved && at < read_at + FEE_PERIOD => feerates,
+            _ => fees.insert((at, self.feerates()?)).1,
+        };
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let is_recent = now.saturating_sub(Duration::from_secs(info.time)) < MAX_TIP_AGE;
+        // A private chain may stand still for days.
+        let is_synced = self.network == Network::Regtest || is_recent && !info.initialblockdownload;
+        Ok(Reading { at, info, feerates, is_synced })
+    }
+
+    fn feerates(&self) -> Result<Feerates> {
+        let floor = self.rpc.relay_floor()?.max(Feerates::LEAST);
+        let within =
+            |blocks| anyhow::Ok(self.rpc.estimate(blocks)?.map_or(floor, |rate| rate.max(floor)));
+        Ok(Feerates { floor, normal: within(12)?, urgent: within(2)? })
+    }
+}

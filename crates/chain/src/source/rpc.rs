@@ -1,0 +1,149 @@
+//! The calls that Picket makes to bitcoind. They need Bitcoin Core 28 or later, and no index.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
+use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
+use bitcoin::{Block, BlockHash, FeeRate, Network, Transaction};
+use picket_channel::Height;
+use picket_config::ChainEndpoint;
+use picket_log::{Gate, Released};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use ureq::Agent;
+use ureq::http::StatusCode;
+use ureq::unversioned::resolver::DefaultResolver;
+
+use super::socket::GatedConnector;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The largest block in hex, with room to spare.
+const MAX_REPLY_BYTES: u64 = 10 << 20;
+
+/// The answer to `getblockchaininfo`.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub(crate) struct ChainInfo {
+    chain: String,
+    pub blocks: u32,
+    pub headers: u32,
+    pub bestblockhash: BlockHash,
+    pub initialblockdownload: bool,
+    /// The tip's time, in Unix seconds.
+    pub time: u64,
+}
+
+/// One bitcoind.
+#[derive(Clone)]
+pub(crate) struct Rpc {
+    agent: Agent,
+    endpoint: ChainEndpoint,
+}
+
+impl Rpc {
+    /// The active's client.
+    pub fn gated(endpoint: ChainEndpoint, gate: Gate) -> Rpc {
+        let agent = Agent::with_parts(config(), GatedConnector(gate), DefaultResolver::default());
+        Rpc { agent, endpoint }
+    }
+
+    /// Asks for the tip, which is all that an instance without an epoch may do.
+    pub fn probe(endpoint: ChainEndpoint, network: Network) -> Result<ChainInfo> {
+        Rpc { agent: config().into(), endpoint }.chain_info(network)
+    }
+
+    pub fn url(&self) -> &str {
+        self.endpoint.url.as_str()
+    }
+
+    fn call<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T> {
+        self.exchange(method, params).with_context(|| format!("{method} at {}", self.url()))
+    }
+
+    fn exchange<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T> {
+        let mut request = self.agent.post(self.url()).content_type("application/json");
+        // Read on each call, because bitcoind writes a new cookie file when it restarts.
+        if let Some(credentials) = self.endpoint.credentials()? {
+            let encoded = BASE64_STANDARD.encode(credentials.expose());
+            request = request.header("Authorization", format!("Basic {encoded}"));
+        }
+        let call = json!({ "jsonrpc": "2.0", "id": 0, "method": method, "params": params });
+        let mut response = request.send(call.to_string())?;
+        let status = response.status();
+        ensure!(
+            status != StatusCode::UNAUTHORIZED,
+            "bitcoind refused the credentials; check `chain.credentials_file`"
+        );
+        let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
+        let mut reply: Value = serde_json::from_slice(&body)
+            .map_err(|_| anyhow!("the answer, with status {status}, is not JSON-RPC"))?;
+        if let Some(error) = reply.get("error").filter(|error| !error.is_null()) {
+            bail!("error {}: {}", error["code"], error["message"]);
+        }
+        let result = reply.get_mut("result").context("the answer holds no result")?;
+        Ok(serde_json::from_value(result.take())?)
+    }
+
+    pub fn chain_info(&self, network: Network) -> Result<ChainInfo> {
+        let info: ChainInfo = self.call("getblockchaininfo", json!([]))?;
+        ensure!(
+            info.chain == network.to_core_arg(),
+            "{} follows {:?}, but `network` is {network}",
+            self.url(),
+            info.chain
+        );
+        Ok(info)
+    }
+
+    pub fn block_hash(&self, height: Height) -> Result<BlockHash> {
+        self.call("getblockhash", json!([height.0]))
+    }
+
+    pub fn block(&self, hash: BlockHash) -> Result<Block> {
+        let block: Block = deserialize_hex(&self.call::<String>("getblock", json!([hash, 0]))?)?;
+        let intact = block.block_hash() == hash && block.check_merkle_root();
+        ensure!(intact, "{} sent a damaged block for {hash}", self.url());
+        Ok(block)
+    }
+
+    /// The least that the mempool accepts.
+    pub fn relay_floor(&self) -> Result<FeeRate> {
+        let info: Value = self.call("getmempoolinfo", json!([]))?;
+        fee_rate(&info["mempoolminfee"]).context("getmempoolinfo gave no mempoolminfee")
+    }
+
+    /// The rate that should confirm within `blocks`, if bitcoind has seen enough to tell.
+    pub fn estimate(&self, blocks: u16) -> Result<Option<FeeRate>> {
+        Ok(fee_rate(&self.call::<Value>("estimatesmartfee", json!([blocks]))?["feerate"]))
+    }
+
+    /// Broadcasts one transaction, or a parent and the child that pays for it.
+    pub fn broadcast(&self, package: Released<Vec<Transaction>>) -> Result<()> {
+        let package: Vec<_> = package.into_inner().iter().map(serialize_hex).collect();
+        // The 0 lifts bitcoind's cap on the fee rate, which a claim near its deadline may pass.
+        if let [only] = &package[..] {
+            return self.call::<Value>("sendrawtransaction", json!([only, 0])).map(drop);
+        }
+        let reply: Value = self.call("submitpackage", json!([package, 0]))?;
+        ensure!(reply["package_msg"] == "success", "submitpackage at {}: {reply}", self.url());
+        Ok(())
+    }
+}
+
+fn config() -> ureq::config::Config {
+    Agent::config_builder()
+        .proxy(None)
+        .max_redirects(0)
+        .http_status_as_error(false)
+        .timeout_connect(Some(CONNECT_TIMEOUT))
+        .timeout_global(Some(CALL_TIMEOUT))
+        .build()
+}
+
+/// Reads a rate in BTC per 1,000 virtual bytes.
+fn fee_rate(value: &Value) -> Option<FeeRate> {
+    let sat_per_kvb = bitcoin::Amount::from_btc(value.as_f64()?).ok()?.to_sat();
+    Some(FeeRate::from_sat_per_kwu(sat_per_kvb.div_ceil(4).min(u32::MAX.into())))
+}

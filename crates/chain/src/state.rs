@@ -1,0 +1,232 @@
+//! What the log holds about the chain: confirmed facts, and the transactions that we have out.
+//!
+//! Records are stored by variant position: add variants and fields only at the end.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bitcoin::{Amount, Block, BlockHash, OutPoint, Transaction, Txid};
+use picket_channel::{ChannelKey, Height, NodeId, ShortChannelId, Side};
+use picket_onchain::deadlines::{FINAL, is_buried};
+use picket_onchain::{Bid, Feerates, Progress, Spend, Trail};
+use serde::{Deserialize, Serialize};
+
+/// The deepest reorganisation that can be followed.
+pub(crate) const REORG_WINDOW: usize = 288;
+
+/// The durable state of the chain service.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    /// The newest blocks examined, the tip last. Empty until the first image.
+    pub(crate) recent: VecDeque<(Height, BlockHash)>,
+    pub(crate) fundings: BTreeMap<ChannelKey, ShortChannelId>,
+    pub(crate) trails: BTreeMap<ChannelKey, Trail>,
+    /// Closing transactions that a reorganisation took out of the chain.
+    pub(crate) displaced: BTreeMap<ChannelKey, Transaction>,
+    pub(crate) closes: BTreeMap<ChannelKey, Close>,
+    /// By the id of each one's last transaction. The live ones are the wallet's coin reservations.
+    pub(crate) attempts: BTreeMap<Txid, Attempt>,
+    /// The blocks that touch the wallet, with only those transactions.
+    pub(crate) wallet: Vec<(Height, Block)>,
+    /// The index of the last address given out.
+    pub(crate) revealed: Option<u32>,
+    pub(crate) balance: Balance,
+    /// Kept so that a successor does not change its channels' fee rates before it has an estimate.
+    pub(crate) market: Feerates,
+}
+
+/// The wallet's money.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Balance {
+    /// In confirmed coins that are free to spend.
+    pub confirmed: Amount,
+    /// In confirmed coins that an unconfirmed transaction of ours spends.
+    pub reserved: Amount,
+    /// What our unconfirmed transactions pay the wallet. Deposits count only once they confirm.
+    pub unconfirmed: Amount,
+    /// Claims that cannot be made or raised for want of a free coin. Anything above 0 is an alert.
+    pub starved_claims: u32,
+}
+
+/// A channel that is closing or has closed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Close {
+    /// The node at the other end.
+    pub peer: NodeId,
+    /// The funding output.
+    pub funding: OutPoint,
+    /// Its place in the chain, if it confirmed.
+    pub scid: Option<ShortChannelId>,
+    /// Its value.
+    pub capacity: Amount,
+    /// Who opened the channel.
+    pub funder: Side,
+    /// Our balance when it closed.
+    pub balance: Amount,
+    /// The closing transaction and its block, once it has confirmed.
+    pub confirmed: Option<(Txid, Height)>,
+    /// Where the money is.
+    pub progress: Progress,
+    /// Whether nothing is left to claim or to watch.
+    pub is_resolved: bool,
+}
+
+/// A signed transaction of ours, which is broadcast at every block until it ends.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub key: ChannelKey,
+    /// The transaction, after its unconfirmed parent if it has one.
+    pub package: Vec<Transaction>,
+    /// What the transaction itself pays.
+    pub fee: Amount,
+    /// None for a funding transaction, which is never replaced.
+    pub bid: Option<Bid>,
+    /// The block that confirmed it or a rival.
+    pub ended: Option<Height>,
+}
+
+impl Attempt {
+    pub fn tx(&self) -> &Transaction {
+        self.package.last().expect("a package is never empty")
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = OutPoint> {
+        self.tx().input.iter().map(|input| input.previous_output)
+    }
+}
+
+/// What one block shows about one channel.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Sighting {
+    Funded(ShortChannelId),
+    Closed(Transaction),
+    Spent(OutPoint, Spend),
+}
+
+/// All that matters in one block.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Digest {
+    pub height: Height,
+    pub hash: BlockHash,
+    pub sightings: Vec<(ChannelKey, Sighting)>,
+    pub wallet: Option<Block>,
+    pub ended: Vec<Txid>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record {
+    Image(Box<State>),
+    Connected(Digest),
+    /// The tip left the best chain.
+    Disconnected,
+    Attempted {
+        attempt: Attempt,
+        replaces: Vec<Txid>,
+    },
+    Progressed(ChannelKey, Close),
+    Forgot(ChannelKey),
+    Revealed(u32),
+    Balance(Balance),
+    Market(Feerates),
+}
+
+impl Record {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a record is plain data")
+    }
+}
+
+impl State {
+    /// Applies one record that the service gave to [`Node::append`](crate::Node::append).
+    pub fn apply(&mut self, record: &[u8]) -> Result<(), postcard::Error> {
+        self.change(postcard::from_bytes(record)?);
+        Ok(())
+    }
+
+    /// The newest block examined, if the node has ever reached the chain.
+    pub fn tip(&self) -> Option<(Height, BlockHash)> {
+        self.recent.back().copied()
+    }
+
+    /// The wallet's money.
+    pub fn balance(&self) -> Balance {
+        self.balance
+    }
+
+    /// Every channel that is closing or has closed.
+    pub fn closes(&self) -> &BTreeMap<ChannelKey, Close> {
+        &self.closes
+    }
+
+    pub(crate) fn live_attempts(&self) -> impl Iterator<Item = (&Txid, &Attempt)> {
+        self.attempts.iter().filter(|(_, attempt)| attempt.ended.is_none())
+    }
+
+    pub(crate) fn change(&mut self, record: Record) {
+        match record {
+            Record::Image(image) => *self = *image,
+            // A load that starts at a checkpoint meets these before the image that includes them.
+            _ if self.recent.is_empty() => {}
+            Record::Connected(digest) => self.connect(digest),
+            Record::Disconnected => self.disconnect(),
+            Record::Attempted { attempt, replaces } => {
+                replaces.iter().for_each(|txid| drop(self.attempts.remove(txid)));
+                self.attempts.insert(attempt.tx().compute_txid(), attempt);
+            }
+            Record::Progressed(key, close) => drop(self.closes.insert(key, close)),
+            Record::Forgot(key) => {
+                self.fundings.remove(&key);
+                self.trails.remove(&key);
+                self.displaced.remove(&key);
+                self.attempts.retain(|_, attempt| attempt.key != key);
+            }
+            Record::Revealed(index) => self.revealed = Some(index),
+            Record::Balance(balance) => self.balance = balance,
+            Record::Market(market) => self.market = market,
+        }
+    }
+
+    fn connect(&mut self, Digest { height, hash, sightings, wallet, ended }: Digest) {
+        if self.recent.len() > REORG_WINDOW {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((height, hash));
+        for (key, sighting) in sightings {
+            match sighting {
+                Sighting::Funded(scid) => drop(self.fundings.insert(key, scid)),
+                Sighting::Closed(tx) => {
+                    self.displaced.remove(&key);
+                    self.trails.insert(key, Trail::new(tx, height));
+                }
+                Sighting::Spent(outpoint, spend) => {
+                    let trail = self.trails.get_mut(&key).expect("a close precedes its spends");
+                    trail.spends.insert(outpoint, spend);
+                }
+            }
+        }
+        self.wallet.extend(wallet.map(|block| (height, block)));
+        for txid in ended {
+            self.attempts.entry(txid).and_modify(|attempt| attempt.ended = Some(height));
+        }
+        self.attempts
+            .retain(|_, attempt| attempt.ended.is_none_or(|at| !is_buried(at, FINAL + 1, height)));
+    }
+
+    fn disconnect(&mut self) {
+        let (height, _) = self.recent.pop_back().expect("only a connected block is disconnected");
+        self.fundings.retain(|_, scid| scid.block() < height);
+        self.wallet.pop_if(|(mined, _)| *mined == height);
+        for (key, trail) in self.trails.extract_if(.., |_, trail| trail.height == height) {
+            // Another closing transaction may confirm, and then no block would ever end these.
+            self.attempts.retain(|_, attempt| {
+                attempt.key != key || attempt.bid.is_none() || attempt.package.len() > 1
+            });
+            self.displaced.insert(key, trail.tx);
+        }
+        for trail in self.trails.values_mut() {
+            trail.spends.retain(|_, spend| spend.height < height);
+        }
+        for attempt in self.attempts.values_mut() {
+            attempt.ended.take_if(|ended| *ended == height);
+        }
+    }
+}

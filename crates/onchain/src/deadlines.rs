@@ -1,0 +1,52 @@
+//! How many blocks each step of enforcing an HTLC may take.
+//!
+//! The steps must fit in the gap between a forward's outgoing and incoming expiry. With the
+//! outgoing expiry at 0, and the peer claiming at the last moment:
+//!
+//! | block | step |
+//! |---|---|
+//! | 2 | we broadcast our commitment |
+//! | 10 | it has confirmed |
+//! | 18 | the timeout has confirmed, or the peer's claim has shown the preimage |
+//! | 24 | a timeout is final, and we fail the incoming HTLC |
+//! | gap − 16 | with the preimage, we close the incoming channel if its peer does not answer |
+
+use picket_channel::{Channel, Height};
+
+/// Blocks past an outgoing HTLC's expiry in which the peer may still remove it by message.
+pub const GRACE: u32 = 2;
+/// Blocks allowed for one transaction to confirm.
+pub const CONFIRM: u32 = 8;
+/// Confirmations after which a reorganisation is not expected, so an HTLC may be failed upstream.
+pub const FINAL: u32 = 6;
+/// Confirmations after which BOLT 5 calls an output irrevocably resolved.
+pub const FORGET: u32 = 100;
+/// Blocks after which a channel whose funding has not confirmed is given up, as in BOLT 2.
+pub const FUNDING: u32 = 2016;
+
+/// Whether, at `height`, only the chain can still settle one of the channel's HTLCs in time.
+pub fn must_close(channel: &Channel, height: Height) -> bool {
+    let unanswered = channel.outgoing().filter(|htlc| !htlc.is_resolved());
+    let unpaid = channel.incoming().filter(|htlc| htlc.preimage().is_some());
+    unanswered.into_iter().any(|htlc| htlc.expiry.plus(GRACE) <= height)
+        || unpaid.into_iter().any(|htlc| htlc.expiry <= height.plus(2 * CONFIRM))
+}
+
+/// When our commitment should have confirmed, if any HTLC waits for it.
+pub(crate) fn for_commitment(channel: &Channel) -> Option<Height> {
+    let unanswered = channel.outgoing().filter(|htlc| !htlc.is_resolved());
+    let unpaid = channel.incoming().filter(|htlc| htlc.preimage().is_some());
+    (unanswered.map(|htlc| htlc.expiry.plus(GRACE + CONFIRM)))
+        .chain(unpaid.map(|htlc| Height(htlc.expiry.0.saturating_sub(CONFIRM))))
+        .min()
+}
+
+/// When the timeout of an outgoing HTLC should have confirmed.
+pub(crate) fn for_timeout(expiry: Height) -> Height {
+    expiry.plus(GRACE + 2 * CONFIRM)
+}
+
+/// Whether a transaction in block `mined` has `depth` confirmations when the tip is `height`.
+pub fn is_buried(mined: Height, depth: u32, height: Height) -> bool {
+    mined.plus(depth) <= height.plus(1)
+}

@@ -1,0 +1,189 @@
+//! Decides, for one closed channel, what to claim and which of its HTLCs the chain has settled.
+
+mod rights;
+
+use std::collections::HashMap;
+
+use bitcoin::absolute::LockTime;
+use bitcoin::{Amount, OutPoint, Script, Sequence, Transaction};
+use picket_channel::commitment::{ANCHOR, anchor_script};
+use picket_channel::{
+    Channel, Direction, Failure, FailureCode, Height, HtlcId, Keys, LocalCommitment, Outcome,
+    OutgoingHtlc, RetiredHtlc,
+};
+
+use crate::deadlines::{self, FINAL, FORGET, is_buried};
+use crate::layout::Layout;
+use crate::{Claim, CloseKind, Input, Parent, Progress, Trail};
+
+/// What to do about a closed channel at one height.
+pub struct Plan {
+    /// What can be spent in the next block.
+    pub claims: Vec<Claim>,
+    /// The outgoing HTLCs that the chain has decided and the channel does not know about.
+    pub outcomes: Vec<(HtlcId, Outcome)>,
+    /// Where the money is.
+    pub progress: Progress,
+    /// Whether nothing is left to claim, and no reorganisation can change that.
+    pub is_resolved: bool,
+}
+
+/// A closed channel, with the keys derived for its closing transaction. It holds nothing durable.
+pub struct Enforcer {
+    channel: Channel,
+    keys: Keys,
+    retired: Option<Vec<RetiredHtlc>>,
+    layout: Option<Layout>,
+    commitment: Option<LocalCommitment>,
+}
+
+impl Enforcer {
+    /// Takes a channel that is closed.
+    pub fn new(channel: Channel, keys: Keys) -> Enforcer {
+        Enforcer { channel, keys, retired: None, layout: None, commitment: None }
+    }
+
+    /// The channel.
+    pub fn channel(&self) -> &Channel {
+        &self.channel
+    }
+
+    /// Takes a later copy of the channel, which may know more preimages.
+    pub fn update(&mut self, channel: Channel) {
+        self.channel = channel;
+    }
+
+    /// Whether the last plan was for a revoked commitment with HTLC outputs that only history
+    /// can explain. The plan takes all else meanwhile.
+    pub fn needs_history(&self) -> bool {
+        self.retired.is_none() && self.layout.as_ref().is_some_and(|layout| layout.has_unexplained)
+    }
+
+    /// Takes every retired HTLC of the channel.
+    pub fn learn_history(&mut self, retired: Vec<RetiredHtlc>) {
+        (self.retired, self.layout) = (Some(retired), None);
+    }
+
+    /// Our commitment, and the claim on its anchor that can pay for it. The channel must have been
+    /// force-closed, and the log must commit that before either is broadcast.
+    pub fn force_close(&mut self) -> (Parent, Option<Claim>) {
+        let (channel, terms) = (&self.channel, self.channel.terms());
+        let ours = self.commitment.get_or_insert_with(|| {
+            channel.local_commitment(&self.keys).expect("the channel is closed")
+        });
+        let paid_out: Amount = ours.signed.output.iter().map(|output| output.value).sum();
+        let parent = Parent { tx: ours.signed.clone(), fee: terms.capacity - paid_out };
+        let script = anchor_script(&terms.local.keys.funding);
+        let claim = position(&parent.tx, &script).map(|vout| {
+            let deadline = deadlines::for_commitment(channel);
+            let balances = channel.balances();
+            let anchor = Input {
+                outpoint: OutPoint::new(ours.commitment.txid, vout),
+                value: ANCHOR,
+                sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
+                key: self.keys.channel(channel.key()).funding,
+                before: Vec::new(),
+                after: None,
+                script,
+            };
+            Claim {
+                inputs: vec![anchor],
+                outputs: Vec::new(),
+                lock_time: LockTime::ZERO,
+                deadline,
+                // A delay can lose the HTLCs, but only locks up the balance.
+                stake: if deadline.is_some() { balances.pending } else { balances.local }.floor(),
+                holds_up_a_forward: channel.outgoing().any(|htlc| !htlc.is_resolved()),
+                parent: Some(parent.clone()),
+            }
+        });
+        (parent, claim)
+    }
+
+    /// What to do, given all that the chain has confirmed up to `height`.
+    pub fn plan(&mut self, trail: &Trail, height: Height) -> Plan {
+        self.layout.take_if(|layout| layout.txid != trail.txid);
+        let retired = self.retired.as_deref().unwrap_or_default();
+        let layout = &*self
+            .layout
+            .get_or_insert_with(|| Layout::recognise(&self.channel, &self.keys, trail, retired));
+        let rights = rights::of(&self.channel, &self.keys, layout, trail);
+
+        let mut progress = Progress { kind: Some(layout.kind), ..Progress::default() };
+        let mut last_event = trail.height;
+        for right in &rights {
+            match trail.spends.get(&right.input.outpoint) {
+                Some(spend) => {
+                    last_event = last_event.max(spend.height);
+                    if spend.pays_us && right.paired.is_none() {
+                        progress.recovered += right.input.value;
+                    }
+                }
+                None => {
+                    progress.limbo += right.input.value;
+                    progress.matures = progress.matures.max(Some(right.from));
+                }
+            }
+        }
+
+        let preimages = trail.spends.values().filter_map(|spend| spend.preimage);
+        let preimages: HashMap<_, _> =
+            preimages.map(|preimage| (preimage.hash(), preimage)).collect();
+        let unresolved = || self.channel.outgoing().filter(|htlc| !htlc.is_resolved());
+        let outcomes: Vec<_> = unresolved()
+            .filter_map(|htlc| match preimages.get(&htlc.hash) {
+                Some(preimage) => Some((htlc.id, Outcome::Fulfilled(*preimage))),
+                None => has_failed(htlc, layout, trail, height).then(|| (htlc.id, failed())),
+            })
+            .collect();
+
+        let may_learn_preimage = (self.channel.incoming())
+            .any(|htlc| htlc.is_locked_in() && !htlc.is_settled() && height <= htlc.expiry);
+        let is_resolved = progress.limbo == Amount::ZERO
+            && outcomes.len() == unresolved().count()
+            && !may_learn_preimage
+            && !(layout.has_unexplained && self.retired.is_none())
+            && is_buried(last_event, FORGET, height);
+        Plan { claims: rights::batch(rights, trail, height), outcomes, progress, is_resolved }
+    }
+
+    /// The plan for a channel whose funding output is given up as never to confirm.
+    pub fn abandon(&self) -> Plan {
+        Plan {
+            claims: Vec::new(),
+            outcomes: self.channel.outgoing().map(|htlc| (htlc.id, failed())).collect(),
+            progress: Progress { kind: Some(CloseKind::NeverFunded), ..Progress::default() },
+            is_resolved: true,
+        }
+    }
+}
+
+fn failed() -> Outcome {
+    Outcome::Failed(Failure::Local(FailureCode::PermanentChannelFailure))
+}
+
+/// Whether the peer can no longer be paid for `htlc`: the commitment is final, and so is the spend
+/// of each output that could be this HTLC's. A dust HTLC, or one that missed the commitment, has none.
+fn has_failed(htlc: &OutgoingHtlc, layout: &Layout, trail: &Trail, height: Height) -> bool {
+    let wanted = (Direction::Outgoing, htlc.hash.hash160(), htlc.expiry);
+    let mut outputs = (layout.htlcs.iter())
+        .filter(|output| (output.direction, output.hash160, output.expiry) == wanted);
+    let is_final = |mined| is_buried(mined, FINAL, height);
+    // Any output of an unknown commitment could be the HTLC's, so give the peer all its time.
+    let may_be_hidden =
+        layout.kind == CloseKind::Unknown && !is_final(deadlines::for_timeout(htlc.expiry));
+    is_final(trail.height)
+        && !may_be_hidden
+        && outputs.all(|output| {
+            trail.spends.get(&output.outpoint).is_some_and(|spend| is_final(spend.height))
+        })
+}
+
+/// The index of the output of `tx` that has this witness script.
+fn position(tx: &Transaction, script: &Script) -> Option<u32> {
+    let script_pubkey = script.to_p2wsh();
+    tx.output
+        .iter()
+        .position(|output| output.script_pubkey == script_pubkey)
+        .map(|vout| vout as u32)
+}

@@ -1,0 +1,203 @@
+//! The outputs of a closed channel that we may spend, and which of them share a transaction.
+
+use std::collections::{BTreeMap, HashMap};
+
+use bitcoin::absolute::LockTime;
+use bitcoin::{EcdsaSighashType, OutPoint, Sequence, TxOut, ecdsa};
+use picket_channel::commitment::to_remote_script;
+use picket_channel::{Channel, Direction, Height, Keys, Preimage};
+
+use super::position;
+use crate::layout::{HtlcOutput, Layout, Path};
+use crate::{Claim, CloseKind, Input, Trail, deadlines};
+
+/// Our right to spend one output.
+pub(super) struct Right {
+    pub input: Input,
+    /// The output that the peer's signature demands beside the input.
+    pub paired: Option<TxOut>,
+    /// The first tip at which the next block may hold the spend.
+    pub from: Height,
+    class: Class,
+    deadline: Option<Height>,
+    holds_up_a_forward: bool,
+}
+
+/// Only outputs of one class are spent together. A peer who wins the race for one output voids the
+/// whole transaction, and so could hold the others up for a block at a time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    /// Nobody else can spend it.
+    Sweep,
+    /// The peer can spend it only after its delay.
+    Penalty,
+    /// The peer can spend it only into an output of the class above.
+    HtlcPenalty,
+    /// The peer can spend it from this expiry on.
+    Success(Height),
+    /// The peer can spend it at any time, if it has the preimage.
+    Timeout(Height),
+}
+
+impl Class {
+    fn batch_size(self) -> usize {
+        match self {
+            // So few that the peer runs out of outputs to race before the deadline.
+            Class::Timeout(_) => deadlines::CONFIRM as usize / 2,
+            _ => 200,
+        }
+    }
+}
+
+/// Every output that is ours to take, spent or not.
+pub(super) fn of(channel: &Channel, keys: &Keys, layout: &Layout, trail: &Trail) -> Vec<Right> {
+    let preimages =
+        channel.incoming().filter_map(|htlc| Some((htlc.hash.hash160(), htlc.preimage()?)));
+    let preimages: HashMap<_, _> = preimages.collect();
+    let htlcs = layout
+        .htlcs
+        .iter()
+        .filter_map(|htlc| on_htlc(htlc, preimages.get(&htlc.hash160), channel, layout, trail));
+    on_balance(channel, keys, trail)
+        .into_iter()
+        .chain(on_delayed(channel, layout, trail))
+        .chain(htlcs)
+        .collect()
+}
+
+fn sweep(input: Input, from: Height) -> Right {
+    Right {
+        input,
+        paired: None,
+        from,
+        class: Class::Sweep,
+        deadline: None,
+        holds_up_a_forward: false,
+    }
+}
+
+/// Our balance on any commitment of the peer's. Its key never changes, so even one that we have no
+/// record of gives it up.
+fn on_balance(channel: &Channel, keys: &Keys, trail: &Trail) -> Option<Right> {
+    let script = to_remote_script(&channel.terms().local.keys.payment);
+    let vout = position(&trail.tx, &script)?;
+    let input = Input {
+        outpoint: OutPoint::new(trail.txid, vout),
+        value: trail.tx.output[vout as usize].value,
+        sequence: Sequence::from_height(1),
+        key: keys.channel(channel.key()).payment,
+        before: Vec::new(),
+        after: None,
+        script,
+    };
+    Some(sweep(input, trail.height))
+}
+
+/// The owner's balance and second-stage outputs: ours after the delay, or the cheat's before it.
+fn on_delayed(channel: &Channel, layout: &Layout, trail: &Trail) -> Vec<Right> {
+    let (Some(delayed), terms) = (&layout.delayed, channel.terms()) else { return Vec::new() };
+    let outputs = trail.outputs().map(|(outpoint, output)| (outpoint, output, trail.height));
+    (outputs.chain(trail.second_stage()))
+        .filter(|(_, output, _)| output.script_pubkey == delayed.script_pubkey)
+        .map(|(outpoint, output, mined)| {
+            let input = |sequence, branch: &[u8]| Input {
+                outpoint,
+                value: output.value,
+                sequence,
+                key: delayed.key,
+                before: Vec::new(),
+                after: Some(branch.to_vec()),
+                script: delayed.script.clone(),
+            };
+            if layout.kind == CloseKind::Breach {
+                let deadline = Some(mined.plus(u32::from(terms.remote.delay) / 2));
+                let input = input(Sequence::ENABLE_RBF_NO_LOCKTIME, &[1]);
+                Right { class: Class::Penalty, deadline, ..sweep(input, mined) }
+            } else {
+                let delay = terms.local.delay;
+                sweep(
+                    input(Sequence::from_height(delay), &[]),
+                    mined.plus(delay.saturating_sub(1).into()),
+                )
+            }
+        })
+        .collect()
+}
+
+fn on_htlc(
+    htlc: &HtlcOutput,
+    preimage: Option<&Preimage>,
+    channel: &Channel,
+    layout: &Layout,
+    trail: &Trail,
+) -> Option<Right> {
+    let is_outgoing = htlc.direction == Direction::Outgoing;
+    let timeout_deadline = deadlines::for_timeout(htlc.expiry);
+    let (class, from, deadline, after) = match htlc.path {
+        Path::Penalty(_, public) => {
+            let by = trail.height.plus(u32::from(channel.terms().remote.delay) / 2);
+            let is_pending = is_outgoing
+                && channel.outgoing().any(|own| !own.is_resolved() && own.expiry == htlc.expiry);
+            let by = if is_pending { by.min(timeout_deadline) } else { by };
+            (Class::HtlcPenalty, trail.height, by, public.serialize().to_vec())
+        }
+        _ if is_outgoing => {
+            (Class::Timeout(htlc.expiry), htlc.expiry, timeout_deadline, Vec::new())
+        }
+        _ => (Class::Success(htlc.expiry), trail.height, htlc.expiry, preimage?.0.to_vec()),
+    };
+    let (key, before, paired) = match htlc.path {
+        Path::Direct(key) | Path::Penalty(key, _) => (key, Vec::new(), None),
+        Path::SecondStage(key, signature) => {
+            let sighash_type = EcdsaSighashType::SinglePlusAnyoneCanPay;
+            let theirs = ecdsa::Signature { signature, sighash_type }.to_vec();
+            let script_pubkey = layout.delayed.as_ref()?.script_pubkey.clone();
+            (key, vec![Vec::new(), theirs], Some(TxOut { value: htlc.value, script_pubkey }))
+        }
+    };
+    let input = Input {
+        outpoint: htlc.outpoint,
+        value: htlc.value,
+        sequence: Sequence::from_height(1),
+        key,
+        before,
+        after: Some(after),
+        script: htlc.script.clone(),
+    };
+    Some(Right {
+        input,
+        paired,
+        from,
+        class,
+        deadline: Some(deadline),
+        holds_up_a_forward: is_outgoing,
+    })
+}
+
+/// The claims that the next block could hold.
+pub(super) fn batch(rights: Vec<Right>, trail: &Trail, height: Height) -> Vec<Claim> {
+    let mut classes = BTreeMap::<_, Vec<_>>::new();
+    for right in rights.iter().filter(|right| right.from <= height) {
+        classes.entry(right.class).or_default().push(right);
+    }
+    // Spent outputs keep their places, so that losing one does not reshuffle the other batches.
+    let batches = classes.iter().flat_map(|(class, rights)| rights.chunks(class.batch_size()));
+    let is_unspent = |right: &&Right| !trail.spends.contains_key(&right.input.outpoint);
+    batches.filter_map(|batch| claim(batch.iter().copied().filter(is_unspent).collect())).collect()
+}
+
+fn claim(rights: Vec<&Right>) -> Option<Claim> {
+    let lock_time = match rights.first()?.class {
+        Class::Timeout(expiry) => LockTime::from_consensus(expiry.0),
+        _ => LockTime::ZERO,
+    };
+    Some(Claim {
+        inputs: rights.iter().map(|right| right.input.clone()).collect(),
+        outputs: rights.iter().filter_map(|right| right.paired.clone()).collect(),
+        lock_time,
+        deadline: rights.iter().filter_map(|right| right.deadline).min(),
+        stake: rights.iter().map(|right| right.input.value).sum(),
+        holds_up_a_forward: rights.iter().any(|right| right.holds_up_a_forward),
+        parent: None,
+    })
+}

@@ -1,0 +1,162 @@
+//! Recognises a confirmed closing transaction, and says what each of its outputs is.
+
+use std::collections::HashMap;
+
+use bitcoin::secp256k1::ecdsa::Signature;
+use bitcoin::secp256k1::{PublicKey, Secp256k1, SecretKey};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Txid};
+use lightning::ln::chan_utils::{derive_private_key, derive_private_revocation_key};
+use picket_channel::commitment::{
+    Commitment, CommitmentKeys, anchor_script, htlc_script, htlc_secret, to_local_script,
+    to_remote_script,
+};
+use picket_channel::{
+    Channel, ChannelSecrets, CommitmentNumber, Direction, Height, Keys, RetiredHtlc, curve,
+};
+
+use crate::{CloseKind, Trail};
+
+/// An HTLC's output on a confirmed commitment.
+pub(crate) struct HtlcOutput {
+    pub outpoint: OutPoint,
+    pub value: Amount,
+    pub script: ScriptBuf,
+    pub direction: Direction,
+    pub hash160: [u8; 20],
+    pub expiry: Height,
+    pub path: Path,
+}
+
+/// The branch of an HTLC's script that is open to us.
+#[derive(Clone, Copy)]
+pub(crate) enum Path {
+    /// On our commitment: an HTLC transaction, with this signature from the peer.
+    SecondStage(SecretKey, Signature),
+    /// On the peer's unrevoked commitment: our signature, with the preimage or after the expiry.
+    Direct(SecretKey),
+    /// On a revoked commitment.
+    Penalty(SecretKey, PublicKey),
+}
+
+/// The script of the owner's balance and of its second-stage outputs, if we can spend it.
+pub(crate) struct Delayed {
+    pub script: ScriptBuf,
+    pub script_pubkey: ScriptBuf,
+    pub key: SecretKey,
+}
+
+pub(crate) struct Layout {
+    pub txid: Txid,
+    pub kind: CloseKind,
+    pub delayed: Option<Delayed>,
+    pub htlcs: Vec<HtlcOutput>,
+    /// Whether a revoked commitment has outputs that no HTLC given accounts for.
+    pub has_unexplained: bool,
+}
+
+impl Layout {
+    pub fn recognise(
+        channel: &Channel,
+        keys: &Keys,
+        trail: &Trail,
+        retired: &[RetiredHtlc],
+    ) -> Layout {
+        let (terms, secrets) = (channel.terms(), keys.channel(channel.key()));
+        let bare = |kind| Layout {
+            txid: trail.txid,
+            kind,
+            delayed: None,
+            htlcs: Vec::new(),
+            has_unexplained: false,
+        };
+        let Some(number) = terms.commitment_number(&trail.tx) else {
+            return bare(CloseKind::Cooperative);
+        };
+        let htlc_key =
+            |commitment: &Commitment| htlc_secret(terms, &secrets, &commitment.keys.point.into());
+        let is_confirmed = |commitment: &Commitment| commitment.txid == trail.txid;
+
+        if let Some(ours) =
+            channel.local_commitment(keys).filter(|ours| is_confirmed(&ours.commitment))
+        {
+            let (commitment, key) = (&ours.commitment, htlc_key(&ours.commitment));
+            let paths = ours.htlc_signatures.iter().map(|theirs| Path::SecondStage(key, *theirs));
+            let point = &commitment.keys.point;
+            let key = derive_private_key(&Secp256k1::new(), point, &secrets.delayed_payment_base);
+            let delayed = Some(Delayed::new(commitment.to_local_script.clone(), key));
+            Layout { delayed, htlcs: known_htlcs(commitment, paths), ..bare(CloseKind::LocalForce) }
+        } else if let Some(secret) = channel.revocation_secret(number) {
+            Layout::revoked(channel, &secrets, trail, (number, secret), retired)
+        } else if let Some(theirs) = channel.remote_commitments(keys).into_iter().find(is_confirmed)
+        {
+            let paths = std::iter::repeat(Path::Direct(htlc_key(&theirs)));
+            Layout { htlcs: known_htlcs(&theirs, paths), ..bare(CloseKind::RemoteForce) }
+        } else {
+            bare(CloseKind::Unknown)
+        }
+    }
+
+    /// Nothing is kept of a revoked commitment, so its outputs are found by their scripts.
+    fn revoked(
+        channel: &Channel,
+        secrets: &ChannelSecrets,
+        trail: &Trail,
+        (number, secret): (CommitmentNumber, SecretKey),
+        retired: &[RetiredHtlc],
+    ) -> Layout {
+        let terms = channel.terms();
+        let keys = CommitmentKeys::remote(terms, secrets, curve::public_key(&secret), true);
+        let key =
+            derive_private_revocation_key(&Secp256k1::new(), &secret, &secrets.revocation_base);
+        let delayed = Delayed::new(to_local_script(&keys, terms.remote.delay), key);
+
+        let unretired = channel.unretired_htlcs();
+        let candidates: HashMap<_, _> = (retired.iter().chain(&unretired))
+            .filter(|htlc| (htlc.first..=htlc.last).contains(&number))
+            .map(|htlc| {
+                let offered = htlc.direction == Direction::Incoming;
+                let script = htlc_script(&keys, offered, &htlc.hash160, htlc.expiry);
+                (script.to_p2wsh(), (script, htlc))
+            })
+            .collect();
+        let htlcs = trail.outputs().filter_map(|(outpoint, output)| {
+            let (script, htlc) = candidates.get(&output.script_pubkey)?;
+            let RetiredHtlc { direction, hash160, expiry, .. } = **htlc;
+            let (value, script) = (output.value, script.clone());
+            let path = Path::Penalty(key, keys.revocation);
+            Some(HtlcOutput { outpoint, value, script, direction, hash160, expiry, path })
+        });
+
+        let others = [
+            delayed.script_pubkey.clone(),
+            to_remote_script(&terms.local.keys.payment).to_p2wsh(),
+            anchor_script(&terms.local.keys.funding).to_p2wsh(),
+            anchor_script(&terms.remote.keys.funding).to_p2wsh(),
+        ];
+        let mut scripts = trail.tx.output.iter().map(|output| &output.script_pubkey);
+        let has_unexplained =
+            scripts.any(|script| !others.contains(script) && !candidates.contains_key(script));
+        let (txid, kind) = (trail.txid, CloseKind::Breach);
+        Layout { txid, kind, delayed: Some(delayed), htlcs: htlcs.collect(), has_unexplained }
+    }
+}
+
+impl Delayed {
+    fn new(script: ScriptBuf, key: SecretKey) -> Delayed {
+        Delayed { script_pubkey: script.to_p2wsh(), script, key }
+    }
+}
+
+fn known_htlcs(commitment: &Commitment, paths: impl Iterator<Item = Path>) -> Vec<HtlcOutput> {
+    (commitment.htlcs.iter().zip(paths))
+        .map(|(output, path)| HtlcOutput {
+            outpoint: OutPoint::new(commitment.txid, output.vout),
+            value: output.htlc.amount.floor(),
+            script: output.script.clone(),
+            direction: output.htlc.direction,
+            hash160: output.htlc.hash.hash160(),
+            expiry: output.htlc.expiry,
+            path,
+        })
+        .collect()
+}
