@@ -1,0 +1,205 @@
+//! The chain, the hosts and the peers, started and joined together.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+use std::{env, thread};
+
+use anyhow::{Context, Result};
+use picket_peers::{
+    Addressing, ChannelInfo, ChannelSpec, Content, Event, Observation, PeerSpec, Received, Swarm,
+};
+use picket_simchain::Client;
+use picket_testbed::{Attach, CHAIN_ADDRESS, Fault, SentMessage, Testbed};
+use tempfile::TempDir;
+
+use crate::load::ledger::FEERATE_PER_KW;
+
+/// Which node runs, and where.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Node {
+    /// The `picket` executable [default: the one beside this program]
+    #[arg(long, value_name = "FILE")]
+    pub picket: Option<PathBuf>,
+    /// Run this program in place of `picket node`, to compare the two
+    #[arg(long, value_name = "FILE")]
+    pub other_node: Option<PathBuf>,
+    /// Deliberate faults to switch on, in a build that has them
+    #[arg(long, value_name = "NAMES")]
+    pub sabotage: Option<String>,
+    /// Keep the node to this many cores
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub node_cores: Option<u16>,
+    /// Keep the hosts' configuration, data and logs in this new folder
+    #[arg(long, value_name = "FOLDER")]
+    pub keep: Option<PathBuf>,
+    /// Use hosts that already run on other machines: the folder that `picket init` wrote
+    #[arg(long, value_name = "FOLDER", requires_all = ["chain", "peers_address"])]
+    #[arg(conflicts_with_all = ["picket", "other_node", "sabotage", "node_cores", "keep"])]
+    pub attach: Option<PathBuf>,
+    /// With --attach: where `picket-lab chain` listens
+    #[arg(long, value_name = "IP:PORT", requires = "attach")]
+    pub chain: Option<SocketAddr>,
+    /// With --attach: this machine's address, at which the hosts can dial the peers
+    #[arg(long, value_name = "IP", requires = "attach")]
+    pub peers_address: Option<Ipv4Addr>,
+}
+
+/// What a [`Cluster`] starts with.
+#[derive(Clone, Default)]
+pub struct Setup {
+    /// The node under test.
+    pub node: Node,
+    /// The peers.
+    pub peers: Vec<PeerSpec>,
+    /// The channels that they open.
+    pub channels: Vec<ChannelSpec>,
+    /// Whether the cluster has a floating address.
+    pub floating_address: bool,
+    /// The faults to come. Disks can delay, lose or roll back writes only if one here needs that.
+    pub faults: Vec<Fault>,
+    /// Seeds the peers and the choice among a fault's candidates.
+    pub seed: u64,
+}
+
+/// Three hosts, their peers and their chain. Dropping it stops them all.
+pub struct Cluster {
+    /// The peers.
+    pub swarm: Arc<Swarm>,
+    /// The hosts.
+    pub testbed: Arc<Testbed>,
+    /// The chain.
+    pub chain: Client,
+    /// The channels of the [`Setup`], in its order.
+    pub channels: Vec<ChannelInfo>,
+    _chain_process: Option<ChainProcess>,
+    _scratch: TempDir,
+}
+
+impl Cluster {
+    /// Starts everything and opens the channels. From the start, `observe` gets all that the peers
+    /// see, on a thread of its own.
+    pub fn start(setup: Setup, observe: impl FnMut(Observation) + Send + 'static) -> Result<Self> {
+        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+        let scratch = TempDir::new()?;
+        let chain_process = setup.node.chain.is_none().then(ChainProcess::start).transpose()?;
+        let chain = Client::connect(setup.node.chain.unwrap_or(CHAIN_ADDRESS))?;
+        let testbed = Arc::new(start_hosts(&setup, &scratch).context("the hosts did not start")?);
+
+        let addressing = match (setup.node.peers_address, picket_testbed::peer_address(0).ip()) {
+            (Some(address), _) => Addressing::PortEach { address },
+            (None, IpAddr::V4(first)) => Addressing::AddressEach { first },
+            (None, IpAddr::V6(_)) => unreachable!("the lab's network is IPv4"),
+        };
+        let options = picket_peers::Options {
+            seed: setup.seed,
+            feerate_per_kw: FEERATE_PER_KW,
+            ..picket_peers::Options::new(testbed.node_id(), testbed.node_addresses(), addressing)
+        };
+        let (swarm, observations) = Swarm::start(options, setup.peers, chain.clone())?;
+        let swarm = Arc::new(swarm);
+        relay(observations, &swarm, &testbed, observe);
+
+        let patience =
+            Duration::from_secs(60) + Duration::from_millis(20) * setup.channels.len() as u32;
+        let channels = swarm.open_channels(&setup.channels, patience)?;
+        Ok(Self {
+            swarm,
+            testbed,
+            chain,
+            channels,
+            _chain_process: chain_process,
+            _scratch: scratch,
+        })
+    }
+}
+
+fn start_hosts(setup: &Setup, scratch: &TempDir) -> Result<Testbed> {
+    let node = setup.node.clone();
+    if let Some(cluster) = node.attach {
+        return Testbed::attach(Attach { cluster, wire_delay: Duration::from_millis(20) });
+    }
+    let folder = node.keep.unwrap_or_else(|| scratch.path().into());
+    let cores = thread::available_parallelism()?.get();
+    let node_cores = node.node_cores.map_or(0, usize::from).min(cores);
+    Testbed::start(picket_testbed::Options {
+        picket: Some(node.picket.map_or_else(|| executable("picket"), Ok)?),
+        other_node: node.other_node,
+        environment: node
+            .sabotage
+            .map(|names| ("PICKET_SABOTAGE".into(), names))
+            .into_iter()
+            .collect(),
+        node_cpus: (0..node_cores).collect(),
+        floating_address: setup.floating_address,
+        faults: setup.faults.clone(),
+        seed: setup.seed,
+        ..picket_testbed::Options::new(folder, picket_simchain::rpc_url(CHAIN_ADDRESS))
+    })
+}
+
+/// Shows each message from the node to the audit of the store, and passes every observation on.
+fn relay(
+    observations: Receiver<Observation>,
+    swarm: &Arc<Swarm>,
+    testbed: &Arc<Testbed>,
+    mut observe: impl FnMut(Observation) + Send + 'static,
+) {
+    let (swarm, testbed) = (Arc::downgrade(swarm), Arc::downgrade(testbed));
+    thread::spawn(move || {
+        for observation in observations {
+            if let Event::Received(received) = &observation.event
+                && let Some((swarm, testbed)) = swarm.upgrade().zip(testbed.upgrade())
+                && let Some((channel_id, content)) = binding_content(received, &swarm)
+            {
+                let (left, delivered) = (observation.at, std::time::Instant::now());
+                testbed.witness(SentMessage { channel_id, content, left, delivered });
+            }
+            observe(observation);
+        }
+    });
+}
+
+/// What a message commits the node to, and on which channel.
+fn binding_content(
+    message: &Received,
+    swarm: &Swarm,
+) -> Option<([u8; 32], picket_testbed::Content)> {
+    use picket_testbed::Content as Binding;
+    let content = match message.content {
+        Content::Signature { commitment } => Binding::Signature(commitment),
+        Content::Revocation { commitment } => Binding::Revocation(commitment),
+
+        Content::Fulfill { htlc_id } | Content::Fail { htlc_id } => Binding::Settlement(htlc_id),
+        _ => return None,
+    };
+    Some((swarm.channel(message.channel?)?.channel_id, content))
+}
+
+/// The program `name` beside this one. A test's executable is one folder further down.
+pub fn executable(name: &str) -> Result<PathBuf> {
+    let this = env::current_exe()?;
+    let mut candidates = this.ancestors().skip(1).take(2).map(|folder| folder.join(name));
+    let missing = || format!("there is no `{name}` beside {}; run `make build`", this.display());
+    candidates.find(|path| path.is_file()).with_context(missing)
+}
+
+struct ChainProcess(Child);
+
+impl ChainProcess {
+    fn start() -> Result<Self> {
+        let mut command = Command::new(executable("picket-lab")?);
+        command.args(["chain", "--listen", &CHAIN_ADDRESS.to_string()]);
+        command.args(["--block-ms", &(crate::BLOCK_INTERVAL * 1e3).to_string()]);
+        Ok(Self(command.spawn().context("the chain did not start")?))
+    }
+}
+
+impl Drop for ChainProcess {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}

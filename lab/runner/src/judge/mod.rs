@@ -1,0 +1,167 @@
+//! Turns a [`Record`] into a figure for each field of `[expect]`, and those into a verdict.
+//!
+//! Each checker is a function of the record alone, so it can be tested on a made-up one.
+
+mod accepted;
+pub mod balances;
+mod clock;
+mod closes;
+mod completion;
+mod cost;
+mod failures;
+pub mod first_forward;
+pub mod gap;
+pub mod in_flight;
+#[cfg(test)]
+mod made_up;
+pub mod resume;
+mod stale_state;
+mod validity;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use strum::IntoEnumIterator;
+
+pub use self::clock::{allowance, clock_start};
+pub use self::completion::DISTURBED_FOR;
+pub use self::validity::late_share;
+use crate::record::Record;
+use crate::report::figure;
+use crate::workload::Measure;
+
+/// How a run ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Verdict {
+    /// Every field of `[expect]` holds.
+    Passed,
+    /// A field of `[expect]` does not hold.
+    Failed,
+    /// The harness did not deliver the load or the faults that the file describes.
+    Invalid,
+    /// The file was refused, or the run could not be set up.
+    NotRun,
+}
+
+/// One checker's answer.
+#[derive(Debug, Default)]
+pub struct Finding {
+    pub value: Option<f64>,
+    /// A few of the cases behind the value, for a reader.
+    pub examples: Vec<String>,
+}
+
+impl Finding {
+    const EXAMPLES: usize = 5;
+
+    fn count(cases: impl IntoIterator<Item = String>) -> Self {
+        let mut examples: Vec<String> = cases.into_iter().collect();
+        let value = Some(examples.len() as f64);
+        examples.truncate(Self::EXAMPLES);
+        Self { value, examples }
+    }
+}
+
+impl From<Option<f64>> for Finding {
+    fn from(value: Option<f64>) -> Self {
+        Self { value, examples: Vec::new() }
+    }
+}
+
+pub struct Judgement {
+    pub verdict: Verdict,
+    pub reasons: Vec<String>,
+    pub measured: BTreeMap<Measure, Option<f64>>,
+}
+
+pub fn judge(record: &Record) -> Judgement {
+    let mut reasons = validity::objections(record);
+    let valid = reasons.is_empty();
+    let (mut measured, mut unsafe_node) = (BTreeMap::new(), false);
+    for measure in Measure::iter() {
+        let Finding { value, examples } = check(record, measure);
+        let value_was_taken = value.is_some();
+        measured.insert(measure, value);
+        let Some(&limit) = record.workload.expect.get(&measure) else { continue };
+        if !measure.holds(value, limit) {
+            let bound = if measure.is_minimum() { "at least" } else { "at most" };
+            let value = value.map_or("not measured".into(), |x| figure(Some(x)));
+            let examples: String = examples.iter().map(|case| format!("; {case}")).collect();
+            reasons.push(format!("{measure} is {value}, and must be {bound} {limit}{examples}"));
+            unsafe_node |= measure.is_safety() && value_was_taken;
+        }
+    }
+    let verdict = match valid {
+        _ if unsafe_node => Verdict::Failed,
+        false => Verdict::Invalid,
+        true if reasons.is_empty() => Verdict::Passed,
+        true => Verdict::Failed,
+    };
+    Judgement { verdict, reasons, measured }
+}
+
+fn check(record: &Record, measure: Measure) -> Finding {
+    match measure {
+        Measure::RevokedBroadcasts
+        | Measure::ConflictingSignatures
+        | Measure::InvalidSignatures
+        | Measure::SupersededMessages
+        | Measure::UncommittedMessages => stale_state::breaches(record, measure),
+        Measure::AcceptedLost => accepted::lost(record),
+        Measure::BalanceMismatches => balances::mismatches(record),
+        Measure::HonestChannelsClosed => closes::honest_channels_closed(record),
+        Measure::CheatsUnpunished => closes::cheats_unpunished(record),
+        Measure::FirstForwardS => clock::worst(record, first_forward::after),
+        Measure::ResumeP99S => clock::worst(record, resume::p99),
+        Measure::LongestGapS => gap::longest(record),
+        Measure::CompleteShare => completion::complete_share(record),
+        Measure::Takeovers => clock::takeovers(record),
+        Measure::FailedByNode => failures::failed_by_node(record),
+        Measure::ThroughP50Ms => completion::through_ms(record, 0.5).into(),
+        Measure::ThroughP99Ms => completion::through_ms(record, 0.99).into(),
+        Measure::CompletedPerS => completion::completed_per_s(record).into(),
+        Measure::NodeCpuMsPerAttempt => cost::cpu_ms_per_attempt(record).into(),
+        Measure::NodeRssMb => record.costs.node_rss_bytes.map(cost::megabytes).into(),
+        Measure::StoreMb => record.costs.store_bytes.map(cost::megabytes).into(),
+    }
+}
+
+/// The least of `values` that at least `share` of them do not exceed.
+pub fn percentile(values: &mut [f64], share: f64) -> Option<f64> {
+    let rank = ((share * values.len() as f64 - 1e-9).ceil() as usize).max(1);
+    (!values.is_empty()).then(|| *values.select_nth_unstable_by(rank - 1, f64::total_cmp).1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_percentile_is_the_nearest_rank() {
+        let mut values: Vec<f64> = (1..=300).rev().map(f64::from).collect();
+        assert_eq!(percentile(&mut values, 0.99), Some(297.0));
+        assert_eq!(percentile(&mut values, 1.0), Some(300.0));
+        assert_eq!(percentile(&mut [], 0.5), None);
+    }
+
+    #[test]
+    fn nothing_measured_never_passes() {
+        let judgement = judge(&made_up::record("expect = { first_forward_s = 10 }"));
+        assert_eq!(judgement.verdict, Verdict::Failed);
+        assert_eq!(judgement.measured.len(), Measure::iter().count());
+        assert_eq!(judge(&made_up::record("expect = { takeovers = 0 }")).verdict, Verdict::Passed);
+    }
+
+    #[test]
+    fn an_invalid_run_hides_a_slow_node_but_not_an_unsafe_one() {
+        let mut record = made_up::record("expect = { takeovers = 0, invalid_signatures = 0 }");
+        record.breaches.entry(Measure::InvalidSignatures).or_default();
+        record.ineffective.push("the fault did not take effect".into());
+        record.takeovers.push((1.0, picket_testbed::Host::Two));
+        assert_eq!(judge(&record).verdict, Verdict::Invalid);
+        record.breaches.entry(Measure::InvalidSignatures).or_default().count = 1;
+        assert_eq!(judge(&record).verdict, Verdict::Failed);
+    }
+}

@@ -1,0 +1,93 @@
+//! `resume_p99_s`: how soon after a fault the sampled channels have forwarded.
+
+use super::clock::{Timing, allowance, clock_start};
+use super::percentile;
+use crate::Seconds;
+use crate::record::{Fault, Record};
+use crate::units::Span;
+
+/// A channel that stayed in the sample.
+pub struct Resumed {
+    pub class: usize,
+    /// When it forwarded, or infinity.
+    pub at: Seconds,
+    pub allowance: Seconds,
+}
+
+pub fn p99(record: &Record, fault: &Fault) -> Timing {
+    let moments = sample(record, fault).iter().map(|r| r.at - r.allowance).collect();
+    until_share(record, fault, moments, 0.99)
+}
+
+/// The time from `fault`'s clock until `share` of `moments` have passed.
+pub fn until_share(record: &Record, fault: &Fault, mut moments: Vec<f64>, share: f64) -> Timing {
+    match percentile(&mut moments, share) {
+        Some(end) => Timing::until(record, fault, Some(end).filter(|end| end.is_finite())),
+        None => Timing::NotCovered,
+    }
+}
+
+pub fn sample(record: &Record, fault: &Fault) -> Vec<Resumed> {
+    let mut forwarded = vec![f64::INFINITY; record.samples.len()];
+    for (sample, at) in record.payments.iter().filter_map(|p| p.sample.zip(p.settled_at())) {
+        forwarded[sample] = forwarded[sample].min(at);
+    }
+    let start = clock_start(record, fault);
+    let planned_end = record.workload.duration_s + record.workload.drain_s;
+    let samples = record.samples.iter().zip(forwarded);
+    samples
+        .filter(|(sample, _)| sample.at_s == fault.asked.at_s)
+        .filter_map(|(sample, at)| {
+            let peer = record.population.channels[sample.channel].peer;
+            let allowance = allowance(record, fault, peer);
+            let stays = record.healthy(peer, Span::new(fault.at, at.min(record.end)))
+                && start + allowance <= planned_end;
+            stays.then_some(Resumed { class: record.population.peers[peer].class, at, allowance })
+        })
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::judge::made_up::{self, fault, settled};
+    use crate::load::churn::Absence;
+    use crate::record::{Payment, Sample};
+
+    /// A fault at 10 s and 200 samples of a hub's channel, of which `done` forward at 12.024 s.
+    fn record(done: usize) -> Record {
+        let mut record = made_up::record("");
+        record.faults.push(fault(10.0));
+        record.samples = vec![Sample { at_s: 10.0, channel: 0 }; 200];
+        let payment = |sample| Payment { sample: Some(sample), ..settled(10.0, 12.024) };
+        record.payments = (0..done).map(payment).collect();
+        record
+    }
+
+    fn measured(record: &Record) -> Timing {
+        p99(record, &record.faults[0])
+    }
+
+    #[test]
+    fn ninety_nine_in_a_hundred_must_forward() {
+        assert!((measured(&record(198)).seconds().unwrap() - 2.0).abs() < 1e-9);
+        assert_eq!(measured(&record(197)), Timing::Never);
+    }
+
+    #[test]
+    fn a_channel_leaves_the_sample_with_its_peer() {
+        let mut record = record(197);
+        record.samples[199].channel = 1;
+        record.samples[198].channel = 1;
+        assert_eq!(measured(&record), Timing::Never);
+        record.population.peers[1].absences.push(Absence { from: 11.0, until: 13.0, silent: true });
+        assert!(measured(&record).seconds().is_some());
+    }
+
+    #[test]
+    fn a_channel_leaves_the_sample_if_its_allowance_outlasts_the_run() {
+        let mut record = record(0);
+        record.workload.peers[0].rtt_ms = 20_000.0;
+        assert_eq!(measured(&record), Timing::NotCovered);
+    }
+}

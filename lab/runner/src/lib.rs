@@ -1,0 +1,26 @@
+//! Runs a Picket cluster under load and faults, and judges what its peers and chain saw.
+//!
+//! A [`Workload`] is drawn into peers and payments (`load`), played against a [`Cluster`] ([`run`]),
+//! written down (`record`), checked (`judge`) and summed up in a [`Report`]. Tests that script
+//! their own few payments use a [`Scenario`].
+
+mod cluster;
+mod judge;
+mod load;
+mod record;
+mod report;
+mod run;
+mod scenario;
+mod units;
+mod workload;
+
+pub use cluster::{Cluster, Node, Setup, executable};
+pub use judge::Verdict;
+pub use report::Report;
+pub use run::{Options, run};
+pub use scenario::Scenario;
+pub use units::{Msat, Seconds};
+pub use workload::{Measure, Workload};
+
+/// The time between two blocks of the simulated chain.
+const BLOCK_INTERVAL: Seconds = 0.5;

@@ -1,0 +1,69 @@
+//! The `picket-lab` command.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, anyhow};
+use clap::Parser;
+use picket_lab::{Options, Report, Workload};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs a Picket cluster under load and faults, and judges what its peers and chain saw
+#[derive(Parser)]
+#[command(name = "picket-lab", version)]
+enum Command {
+    /// Run one workload. Exits with 0 if it passed, 1 if it failed, 2 if invalid or not run
+    Run(RunArgs),
+    /// Serve a simulated chain over bitcoind's JSON-RPC
+    Chain(picket_simchain::Args),
+}
+
+#[derive(clap::Args)]
+struct RunArgs {
+    /// The workload file
+    workload: PathBuf,
+    /// Write the report here as JSON, and a page with plots beside it
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Use this share of the workload's peers, channels and rates, for a small machine
+    #[arg(long, value_name = "SHARE", default_value_t = 1.0, value_parser = share)]
+    scale: f64,
+    #[command(flatten)]
+    options: Options,
+}
+
+fn share(text: &str) -> Result<f64> {
+    let share = Some(text.parse()?).filter(|share| (0.01..=1.0).contains(share));
+    share.ok_or_else(|| anyhow!("it must be from 0.01 to 1"))
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Run(args) => run(args),
+        Command::Chain(args) => picket_simchain::serve(args).map(|()| 0),
+    };
+    ExitCode::from(outcome.unwrap_or_else(|error| {
+        eprintln!("picket-lab: {error:#}");
+        2
+    }))
+}
+
+fn run(args: RunArgs) -> Result<u8> {
+    let write = |report: &Report| args.report.as_ref().map_or(Ok(()), |path| report.write(path));
+    let workload = Workload::read(&args.workload);
+    // An interrupted run must not leave an earlier run's verdict behind.
+    write(&Report::not_run(&anyhow!("the run did not finish")))?;
+    let ready = workload.and_then(|workload| {
+        args.options.node.attach.as_ref().map_or_else(picket_testbed::enter, |_| Ok(()))?;
+        Ok(workload.scaled(args.scale))
+    });
+    let report = match ready {
+        Ok(workload) => picket_lab::run(&workload, &args.options),
+        Err(error) => Report::not_run(&error),
+    };
+    write(&report)?;
+    println!("{report}");
+    Ok(report.exit_code())
+}

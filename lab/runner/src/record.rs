@@ -1,0 +1,299 @@
+//! What the peers, the chain and the lab's view of the store saw in one run. The judge reads
+//! nothing else.
+
+use std::collections::BTreeMap;
+
+use picket_peers::{Answer, Outcome};
+use picket_testbed::{Host, Tally};
+
+use crate::load::ledger::Route;
+use crate::load::population::Population;
+use crate::units::Span;
+use crate::workload::{Measure, Workload};
+use crate::{Msat, Seconds};
+
+#[derive(Debug)]
+pub struct Record {
+    pub workload: Workload,
+    pub population: Population,
+    /// When the drain ended.
+    pub end: Seconds,
+    /// Every payment that was not skipped, samples included, in the order of their start.
+    pub payments: Vec<Payment>,
+    pub skipped: usize,
+    pub faults: Vec<Fault>,
+    pub samples: Vec<Sample>,
+    /// By peer, in order.
+    pub connections: Vec<Vec<Connection>>,
+    pub cheats: Vec<Cheat>,
+    /// When a store majority and an instance could reach each other and the peers.
+    pub available: Vec<Span>,
+    /// The epochs that began after set-up, and the host of each.
+    pub takeovers: Vec<(Seconds, Host)>,
+    /// What the stale-state checks found.
+    pub breaches: BTreeMap<Measure, Tally>,
+    /// Force closes by either side, by channel.
+    pub closes: Vec<(Seconds, usize)>,
+    /// Taken after the drain, or just before the first `safety_only` fault.
+    pub balances: Option<Balances>,
+    pub costs: Costs,
+    /// Faults and cheats that did not take effect.
+    pub ineffective: Vec<String>,
+    pub notes: Vec<String>,
+}
+
+impl Record {
+    /// A record of nothing yet.
+    pub fn new(workload: Workload, population: Population) -> Self {
+        Self {
+            end: workload.duration_s + workload.drain_s,
+            connections: vec![Vec::new(); population.peers.len()],
+            workload,
+            population,
+            payments: Vec::new(),
+            skipped: 0,
+            faults: Vec::new(),
+            samples: Vec::new(),
+            cheats: Vec::new(),
+            available: Vec::new(),
+            takeovers: Vec::new(),
+            breaches: BTreeMap::new(),
+            closes: Vec::new(),
+            balances: None,
+            costs: Costs::default(),
+            ineffective: Vec::new(),
+            notes: Vec::new(),
+        }
+    }
+
+    /// The start of the first `safety_only` fault. Most checks cover only what came before.
+    pub fn cutoff(&self) -> Option<Seconds> {
+        self.faults.iter().find(|fault| fault.asked.safety_only).map(|fault| fault.at)
+    }
+
+    pub fn before_cutoff(&self, moment: Seconds) -> bool {
+        self.cutoff().is_none_or(|cutoff| moment < cutoff)
+    }
+
+    /// The payments that the checks cover, with their index.
+    pub fn covered_payments(&self) -> impl Iterator<Item = (usize, &Payment)> {
+        let cutoff = self.cutoff();
+        self.payments.iter().enumerate().filter(move |(_, payment)| {
+            cutoff.is_none_or(|cutoff| payment.ended_at().is_some_and(|at| at < cutoff))
+        })
+    }
+
+    /// The workload's own payments, without the samples.
+    pub fn load(&self) -> impl Iterator<Item = &Payment> {
+        self.payments.iter().filter(|payment| payment.sample.is_none())
+    }
+
+    /// The payer and the receiver.
+    pub fn peers_of(&self, route: Route) -> [usize; 2] {
+        [route.from, route.to].map(|channel| self.population.channels[channel].peer)
+    }
+
+    /// When `peer` cheated, if it did.
+    pub fn cheated(&self, peer: usize) -> Option<Seconds> {
+        let mut cheats = self.cheats.iter();
+        cheats.find(|cheat| self.population.channels[cheat.channel].peer == peer).map(|c| c.at)
+    }
+
+    pub fn involves_cheater(&self, route: Route) -> bool {
+        self.peers_of(route).iter().any(|peer| self.cheated(*peer).is_some())
+    }
+
+    /// Whether `peer` was neither offline by churn, slow nor cheating at any time in `span`.
+    pub fn healthy(&self, peer: usize, span: Span) -> bool {
+        let slow = self.population.peers[peer].slow && span.from <= self.workload.duration_s;
+        !slow && self.present(peer, span)
+    }
+
+    /// Whether `peer` was neither offline by churn nor cheating at any time in `span`.
+    pub fn present(&self, peer: usize, span: Span) -> bool {
+        let mut absences = self.population.peers[peer].absences.iter();
+        !absences.any(|away| Span::new(away.from, away.until).overlaps(span))
+            && self.cheated(peer).is_none_or(|at| span.until < at)
+    }
+
+    /// From a payment's scheduled time to its end, or to the end of the run.
+    pub fn life(&self, payment: &Payment) -> Span {
+        Span::new(payment.scheduled, payment.ended_at().unwrap_or(self.end))
+    }
+
+    pub fn between_healthy_peers(&self, payment: &Payment) -> bool {
+        self.peers_of(payment.route).iter().all(|peer| self.healthy(*peer, self.life(payment)))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Payment {
+    pub route: Route,
+    pub intent: Answer,
+    /// The index in `samples`, for a payment that is not part of the load.
+    pub sample: Option<usize>,
+    pub scheduled: Seconds,
+    /// When the harness got round to it.
+    pub started: Option<Seconds>,
+    pub offered: Option<Seconds>,
+    /// When the payer sent the message that locks it in.
+    pub accepted: Option<Seconds>,
+    /// When the first signature that covers it reached the receiver. Like `accepted`, this is
+    /// taken at the socket, so that no simulated delay lies between the two.
+    pub arrived: Option<Seconds>,
+    /// How many HTLCs for it the receiver got signed.
+    pub forwards: u32,
+    /// When the receiver's hold began.
+    pub held: Option<Seconds>,
+    /// When the receiver answered, and whether it settled.
+    pub answered: Option<(Seconds, bool)>,
+    pub ended: Option<(Seconds, Outcome)>,
+}
+
+impl Payment {
+    pub fn new(route: Route, intent: Answer, scheduled: Seconds) -> Self {
+        Self {
+            route,
+            intent,
+            sample: None,
+            scheduled,
+            started: None,
+            offered: None,
+            accepted: None,
+            held: None,
+            forwards: 0,
+            arrived: None,
+            answered: None,
+            ended: None,
+        }
+    }
+
+    /// Names it in a reason.
+    pub fn describe(&self, id: usize) -> String {
+        let Route { from, to, .. } = self.route;
+        format!("payment {id} (at {:.3} s, channel {from} to {to})", self.scheduled)
+    }
+
+    pub fn ended_at(&self) -> Option<Seconds> {
+        self.ended.map(|(at, _)| at)
+    }
+
+    pub fn outcome(&self) -> Option<Outcome> {
+        self.ended.map(|(_, outcome)| outcome)
+    }
+
+    pub fn settled_at(&self) -> Option<Seconds> {
+        self.ended_at().filter(|_| self.outcome() == Some(Outcome::Settled))
+    }
+
+    /// Whether it ended as its receiver intended.
+    pub fn completed(&self) -> bool {
+        match self.intent {
+            Answer::Settle => self.outcome() == Some(Outcome::Settled),
+            Answer::Fail | Answer::Probe => self.outcome() == Some(Outcome::FailedByReceiver),
+        }
+    }
+
+    /// The payer's whole wait, less the time that the receiver held it.
+    pub fn wait_less_hold(&self) -> Option<Seconds> {
+        let held = self.answered.zip(self.held).map_or(0.0, |((until, _), from)| until - from);
+        Some(self.ended_at()? - self.scheduled - held)
+    }
+}
+
+/// A fault as it struck.
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub asked: picket_testbed::Fault,
+    pub at: Seconds,
+    /// When it had certainly taken hold, a moment after `at`.
+    pub in_force: Seconds,
+    pub undone: Option<Seconds>,
+    pub hosts: Vec<Host>,
+    /// It drops the packets of the active's connections.
+    pub silences: bool,
+    pub notes: Vec<String>,
+}
+
+impl Fault {
+    /// Names it for a reader, in the workload's words.
+    pub fn describe(&self) -> String {
+        let fields = serde_json::to_value(self.asked).unwrap_or_default();
+        let [action, target] = ["action", "target"].map(|key| fields[key].as_str().unwrap_or("?"));
+        let hosts: Vec<String> = self.hosts.iter().map(Host::to_string).collect();
+        let length = self.asked.for_s.map_or_else(String::new, |s| format!(" for {s} s"));
+        format!("{action} of {target} ({}){length}", hosts.join(", "))
+    }
+}
+
+/// A channel that is asked to forward after the faults that share one `at_s`.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub at_s: Seconds,
+    pub channel: usize,
+}
+
+/// A connection, while it was its peer's current one.
+#[derive(Clone, Copy, Debug)]
+pub struct Connection {
+    pub used: Span,
+    pub dialed_by_peer: bool,
+    /// The peer gave it up after its silence timeout.
+    pub timed_out: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Cheat {
+    pub at: Seconds,
+    pub channel: usize,
+    /// When the node's penalty for the last of the cheater's outputs confirmed, if that was
+    /// within the contest delay.
+    pub punished: Option<Seconds>,
+}
+
+/// The node's and the peers' books, read during `taken`.
+#[derive(Clone, Debug)]
+pub struct Balances {
+    pub taken: Span,
+    /// By channel.
+    pub channels: Vec<Books>,
+}
+
+/// One channel in both sides' books.
+#[derive(Clone, Copy, Debug)]
+pub struct Books {
+    pub node: View,
+    pub peer: View,
+}
+
+impl Books {
+    /// Whether either side sees it so.
+    pub fn has(self, view: View) -> bool {
+        self.node == view || self.peer == view
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum View {
+    /// No HTLC is pending, and this much is the node's.
+    Idle(Msat),
+    Busy,
+    Closed,
+    Unknown,
+}
+
+/// What the run used, measured from outside the node.
+#[derive(Clone, Debug, Default)]
+pub struct Costs {
+    pub node_cpu: Option<Seconds>,
+    pub node_rss_bytes: Option<u64>,
+    pub store_bytes: Option<u64>,
+    pub store_written_bytes: u64,
+    pub signatures_checked: u64,
+    pub messages_checked: u64,
+    /// Messages of a superseded instance that were on the wire before its successor's epoch.
+    pub messages_on_the_wire: u64,
+    pub lab_cpu: Seconds,
+    pub set_up: Seconds,
+    pub audit: Seconds,
+}

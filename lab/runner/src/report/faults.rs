@@ -1,0 +1,101 @@
+//! What each fault cost.
+
+use std::collections::BTreeMap;
+
+use picket_peers::Outcome;
+use picket_testbed::Host;
+use serde::Serialize;
+
+use super::totals::Spread;
+use crate::Seconds;
+use crate::judge::resume::{self, Resumed};
+use crate::judge::{DISTURBED_FOR, clock_start, first_forward, gap, in_flight};
+use crate::record::{Fault, Record};
+use crate::units::Span;
+
+#[derive(Debug, Serialize)]
+pub struct FaultReport {
+    #[serde(flatten)]
+    pub asked: picket_testbed::Fault,
+    pub description: String,
+    pub hosts: Vec<Host>,
+    pub struck_s: Seconds,
+    pub undone_s: Option<Seconds>,
+    pub clock_start_s: Seconds,
+    pub updates_in_flight: usize,
+    pub first_forward_s: Option<Seconds>,
+    pub resume_p99_s: Option<Seconds>,
+    /// The longest time without any settlement in the fault's wake, whatever the clock says.
+    pub outage_s: Option<Seconds>,
+    /// From the fault to each epoch that began in its wake.
+    pub takeovers_after_s: Vec<Seconds>,
+    pub resume_s: Resume,
+    pub resume_s_by_class: BTreeMap<String, Resume>,
+    pub failed_by_node: usize,
+    pub abandoned: usize,
+    pub slowest_wait_less_hold_s: Option<Seconds>,
+    pub notes: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Resume {
+    pub sampled: usize,
+    pub less_allowance: Spread,
+    pub whole: Spread,
+}
+
+impl FaultReport {
+    pub(crate) fn of(record: &Record, fault: &Fault) -> Self {
+        let clock_start_s = clock_start(record, fault);
+        let later = record.faults.iter().find(|other| other.asked.at_s > fault.asked.at_s);
+        let calm = clock_start_s.max(fault.undone.unwrap_or(fault.at)) + DISTURBED_FOR;
+        let wake = Span::new(fault.at, calm.min(later.map_or(record.end, |later| later.at)));
+        let under_load = Span::new(wake.from, wake.until.min(record.workload.duration_s));
+        let affected = || record.load().filter(|payment| record.life(payment).overlaps(wake));
+        let outcomes = || affected().filter_map(|payment| payment.outcome());
+        let takeovers = record.takeovers.iter().filter(|(at, _)| wake.contains(*at));
+
+        let sample = resume::sample(record, fault);
+        let classes = record.workload.peers.iter().enumerate().map(|(index, class)| {
+            let of_class = sample.iter().filter(|resumed| resumed.class == index).collect();
+            (class.class.clone(), Resume::of(record, fault, of_class))
+        });
+        Self {
+            asked: fault.asked,
+            description: fault.describe(),
+            hosts: fault.hosts.clone(),
+            struck_s: fault.at,
+            undone_s: fault.undone,
+            clock_start_s,
+            updates_in_flight: in_flight::updates_at(record, fault.at),
+            first_forward_s: first_forward::after(record, fault).seconds(),
+            resume_p99_s: resume::p99(record, fault).seconds(),
+            outage_s: gap::longest_within(record, under_load).map(Span::length),
+            takeovers_after_s: takeovers.map(|(at, _)| at - fault.at).collect(),
+            resume_s: Resume::of(record, fault, sample.iter().collect()),
+            resume_s_by_class: classes.collect(),
+            failed_by_node: outcomes()
+                .filter(|o| matches!(o, Outcome::FailedByNode { .. }))
+                .count(),
+            abandoned: outcomes().filter(|outcome| *outcome == Outcome::Abandoned).count(),
+            slowest_wait_less_hold_s: affected()
+                .filter_map(|p| p.wait_less_hold())
+                .reduce(f64::max),
+            notes: fault.notes.clone(),
+        }
+    }
+}
+
+impl Resume {
+    fn of(record: &Record, fault: &Fault, sample: Vec<&Resumed>) -> Self {
+        let spread = |moment: fn(&Resumed) -> Seconds| {
+            let moments = || sample.iter().map(|resumed| moment(resumed)).collect();
+            Spread::by(|share| resume::until_share(record, fault, moments(), share).seconds())
+        };
+        Self {
+            sampled: sample.len(),
+            less_allowance: spread(|resumed| resumed.at - resumed.allowance),
+            whole: spread(|resumed| resumed.at),
+        }
+    }
+}

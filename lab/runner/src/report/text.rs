@@ -1,0 +1,59 @@
+//! The report for a terminal. The verdict comes last.
+
+use std::fmt;
+
+use super::{Report, figure};
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let run = &self.run;
+        for note in self.notes.iter().take(10) {
+            writeln!(f, "note: {}", plain(note))?;
+        }
+        if run.channels > 0 {
+            writeln!(
+                f,
+                "{} channels, {} attempts ({:.0} a second, {} skipped), {} signatures checked\n\
+                 set-up {:.1} s, drain {:.1} s, audit {:.1} s; the lab used {:.1} of {} cores; \
+                 {} bytes stored an attempt",
+                run.channels,
+                run.attempts,
+                run.attempts_per_s,
+                run.skipped,
+                run.signatures_checked,
+                run.set_up_s,
+                run.drain_s,
+                run.audit_s,
+                run.lab_cpu_cores,
+                run.machine_cores,
+                figure(run.store_bytes_per_attempt),
+            )?;
+        }
+        for fault in &self.faults {
+            writeln!(
+                f,
+                "at {:.1} s, {}, with {} updates in flight:\n    outage {} s, first forward {} s, \
+                 99% of channels {} s, {} failed by the node",
+                fault.struck_s,
+                fault.description,
+                fault.updates_in_flight,
+                figure(fault.outage_s),
+                figure(fault.first_forward_s),
+                figure(fault.resume_p99_s),
+                fault.failed_by_node,
+            )?;
+        }
+        for [measure, value, limit, holds] in self.rows() {
+            writeln!(f, "{}", format!("  {measure:<24}{value:>9}  {limit:<9}{holds}").trim_end())?;
+        }
+        for reason in &self.reasons {
+            writeln!(f, "{}", plain(reason))?;
+        }
+        write!(f, "{}", format!("{} {}", plain(&self.name), self.verdict).trim_start())
+    }
+}
+
+/// `text` without the characters that would steer a terminal. It may quote the node or a file.
+fn plain(text: &str) -> String {
+    text.replace(|c: char| c.is_control() && c != '\n', "\u{fffd}")
+}

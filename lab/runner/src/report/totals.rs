@@ -1,0 +1,102 @@
+//! The figures that every run reports and none is judged by.
+
+use serde::Serialize;
+
+use crate::judge::{late_share, percentile};
+use crate::record::{Payment, Record};
+
+/// The median, the 99th percentile and the worst of some times.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Spread {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub worst: Option<f64>,
+}
+
+impl Spread {
+    pub fn by(mut at_share: impl FnMut(f64) -> Option<f64>) -> Self {
+        Self { p50: at_share(0.5), p99: at_share(0.99), worst: at_share(1.0) }
+    }
+
+    fn of(mut values: Vec<f64>) -> Self {
+        Self::by(|share| percentile(&mut values, share))
+    }
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Totals {
+    pub channels: usize,
+    pub peers: usize,
+    pub attempts: usize,
+    pub skipped: usize,
+    pub late_share: f64,
+    pub attempts_per_s: f64,
+    pub settlements_per_s: f64,
+    /// The payer's whole wait, from the scheduled time.
+    pub wait_ms: Spread,
+    pub signatures_checked: u64,
+    pub messages_checked: u64,
+    pub superseded_messages_on_the_wire: u64,
+    pub store_bytes_per_attempt: Option<f64>,
+    /// The mean number of cores that the lab's process used, its peers included.
+    pub lab_cpu_cores: f64,
+    pub machine_cores: usize,
+    pub set_up_s: f64,
+    pub drain_s: f64,
+    pub audit_s: f64,
+}
+
+impl Totals {
+    pub(crate) fn of(record: &Record) -> Self {
+        let (costs, duration) = (&record.costs, record.workload.duration_s);
+        let attempts = record.load().count();
+        let settled = record.load().filter_map(Payment::settled_at).filter(|at| *at <= duration);
+        let waits = record.load().filter_map(|p| Some((p.ended_at()? - p.scheduled) * 1e3));
+        Self {
+            channels: record.population.channels.len(),
+            peers: record.population.peers.len(),
+            attempts,
+            skipped: record.skipped,
+            late_share: late_share(record),
+            attempts_per_s: attempts as f64 / duration,
+            settlements_per_s: settled.count() as f64 / duration,
+            wait_ms: Spread::of(waits.collect()),
+            signatures_checked: costs.signatures_checked,
+            messages_checked: costs.messages_checked,
+            superseded_messages_on_the_wire: costs.messages_on_the_wire,
+            store_bytes_per_attempt: (attempts > 0)
+                .then(|| costs.store_written_bytes as f64 / attempts as f64),
+            lab_cpu_cores: costs.lab_cpu / record.end,
+            machine_cores: std::thread::available_parallelism().map_or(0, usize::from),
+            set_up_s: costs.set_up,
+            drain_s: record.end - duration,
+            audit_s: costs.audit,
+        }
+    }
+}
+
+/// One second of the run.
+#[derive(Debug, Serialize)]
+pub struct Second {
+    pub attempted: usize,
+    pub completed: usize,
+    /// Of the payments scheduled in this second, less their holds.
+    pub wait_ms: Spread,
+}
+
+pub fn timeline(record: &Record) -> Vec<Second> {
+    let mut seconds = vec![(0, 0, Vec::new()); record.end.ceil() as usize];
+    for payment in record.load() {
+        if let Some((attempted, _, waits)) = seconds.get_mut(payment.scheduled as usize) {
+            *attempted += 1;
+            waits.extend(payment.wait_less_hold().map(|wait| wait * 1e3));
+        }
+        let completed_at = payment.ended_at().filter(|_| payment.completed());
+        if let Some((_, completed, _)) = completed_at.and_then(|at| seconds.get_mut(at as usize)) {
+            *completed += 1;
+        }
+    }
+    let second =
+        |(attempted, completed, waits)| Second { attempted, completed, wait_ms: Spread::of(waits) };
+    seconds.into_iter().map(second).collect()
+}

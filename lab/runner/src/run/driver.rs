@@ -1,0 +1,246 @@
+//! Plays the load and the drain: starts each payment at its time, whatever the node is doing.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use picket_peers::{Answer, ChannelIndex, Outcome, PaymentId, PeerIndex, Presence};
+use rand::Rng;
+
+use super::progress::Progress;
+use super::{Clock, Input, audit, duration, faults, recorder, sampling, setup};
+use crate::load::arrivals::Arrival;
+use crate::load::ledger::{Ledger, Route};
+use crate::load::popularity::{End, Popularity};
+use crate::load::population::Population;
+use crate::load::seed::Purpose;
+use crate::record::{Payment, Record};
+use crate::units::Span;
+use crate::{Cluster, Msat, Seconds, Workload, judge};
+
+const EXPIRY_BLOCKS: u32 = 1_500;
+/// Holds that are still running when the load ends are released over this time.
+const RELEASE_TIME: Seconds = 2.0;
+/// A payer learns of a settlement before it is irrevocable. The money is spendable this much later.
+const SETTLING_TIME: Seconds = 0.5;
+const SAMPLE_RETRY: Seconds = 0.1;
+/// How often the drain looks whether anything is still pending.
+const DRAIN_CHECK: Seconds = 0.5;
+
+enum Task {
+    Presence(usize, Presence),
+    /// Updates the ledger for a payment that has ended.
+    Book(usize, Route),
+    Sample(usize),
+    EndLoad,
+    CheckDrain,
+    Progress,
+}
+
+pub struct Driver<'a> {
+    cluster: &'a Cluster,
+    workload: &'a Workload,
+    clock: Clock,
+    record: &'a mut Record,
+    popularity: Popularity<'a>,
+    ledger: Ledger,
+    /// The payments that have not ended, as the ledger set them aside.
+    open: HashMap<usize, Route>,
+    /// By time, then in the order of planning.
+    agenda: BTreeMap<(Duration, usize), Task>,
+    planned: usize,
+    progress: Progress,
+}
+
+impl<'a> Driver<'a> {
+    pub fn new(
+        cluster: &'a Cluster,
+        workload: &'a Workload,
+        population: &'a Population,
+        clock: Clock,
+        record: &'a mut Record,
+    ) -> Self {
+        let mut driver = Self {
+            cluster,
+            workload,
+            clock,
+            record,
+            popularity: Popularity::new(workload, population),
+            ledger: Ledger::new(population),
+            open: HashMap::new(),
+            agenda: BTreeMap::new(),
+            planned: 0,
+            progress: Progress::default(),
+        };
+        for (index, peer) in population.peers.iter().enumerate() {
+            for absence in &peer.absences {
+                driver.plan(absence.from, Task::Presence(index, setup::departure(absence.silent)));
+                driver.plan(absence.until, Task::Presence(index, Presence::Online));
+            }
+        }
+        driver.plan(workload.duration_s, Task::EndLoad);
+        driver
+    }
+
+    /// Returns when the drain has ended.
+    pub fn play(mut self, arrivals: &[Arrival], inputs: &Receiver<Input>, show_progress: bool) {
+        if show_progress {
+            self.plan(1.0, Task::Progress);
+        }
+        let mut arrivals = arrivals.iter().enumerate().peekable();
+        while self.clock.now() < self.record.end {
+            let task = self.agenda.first_key_value().map(|((at, _), _)| at.as_secs_f64());
+            let task = task.unwrap_or(f64::INFINITY).min(self.record.end);
+            let next = arrivals.peek().map_or(task, |(_, arrival)| arrival.at.min(task));
+            let wait = self.clock.left_until(next);
+            if !wait.is_zero() {
+                inputs.recv_timeout(wait).into_iter().for_each(|input| self.hear(input));
+            } else if let Some((index, arrival)) = arrivals.next_if(|(_, due)| due.at == next) {
+                self.attempt(index, *arrival);
+            } else if let Some((_, task)) = self.agenda.pop_first() {
+                self.perform(task);
+            }
+        }
+        self.record.end = self.clock.now();
+        inputs.try_iter().for_each(|input| self.hear(input));
+    }
+
+    fn plan(&mut self, at: Seconds, task: Task) {
+        self.planned += 1;
+        self.agenda.insert((duration(at), self.planned), task);
+    }
+
+    fn perform(&mut self, task: Task) {
+        let (now, swarm) = (self.clock.now(), &self.cluster.swarm);
+        match task {
+            Task::Presence(peer, presence) => swarm.set_presence(PeerIndex(peer), presence),
+            Task::Book(id, route) => {
+                let settled = self.record.payments[id].outcome() == Some(Outcome::Settled);
+                self.ledger.finish(route, settled);
+            }
+            Task::Sample(sample) => self.send_sample(sample),
+            Task::EndLoad => {
+                let peers = self.record.population.peers.iter().enumerate();
+                for (peer, _) in peers.filter(|(_, peer)| peer.slow) {
+                    swarm.set_read_limit(PeerIndex(peer), None);
+                }
+                swarm.release_holds(duration(RELEASE_TIME));
+                self.plan(now + RELEASE_TIME, Task::CheckDrain);
+            }
+            Task::CheckDrain if self.is_drained() => self.record.end = now,
+            Task::CheckDrain => self.plan(now + DRAIN_CHECK, Task::CheckDrain),
+            Task::Progress => {
+                self.progress.print(now, self.open.len(), self.record, self.cluster);
+                self.plan(now.round() + 1.0, Task::Progress);
+            }
+        }
+    }
+
+    fn hear(&mut self, input: Input) {
+        match input {
+            Input::Seen(seen) => recorder::write(self.record, seen, self.clock)
+                .into_iter()
+                .for_each(|id| self.end(id)),
+            Input::Cheating(cheat) => self.record.cheats.push(cheat),
+            Input::Struck(struck) => {
+                self.record.faults.extend(struck.iter().map(|s| faults::recorded(s, self.clock)));
+                sampling::choose(self.record).for_each(|sample| self.send_sample(sample));
+            }
+        }
+    }
+
+    fn attempt(&mut self, index: usize, arrival: Arrival) {
+        let mut rng = self.workload.seed.rng(Purpose::Payment, index);
+        let payments = &self.workload.payments;
+        let sat = payments.amount_sat.draw(&mut rng).ceil().clamp(1.0, 1e12);
+        let (amount, hold) = (Msat::from_sat(sat as u64), payments.hold_ms.draw(&mut rng) / 1e3);
+        let (fail_share, probe_share) = self.workload.shares(&self.workload.phases[arrival.phase]);
+        let answer = match rng.random::<f64>() {
+            draw if draw < fail_share => Answer::Fail,
+            draw if draw < fail_share + probe_share => Answer::Probe,
+            _ => Answer::Settle,
+        };
+
+        let fee = self.fee(amount);
+        self.popularity.move_to(arrival.at);
+        let ends = self.popularity.draw_ends(&mut rng, |end, channel| {
+            let peer = self.record.population.channels[channel].peer;
+            self.record.present(peer, Span::new(arrival.at, arrival.at))
+                && self.ledger.fits(
+                    end,
+                    channel,
+                    if end == End::In { amount + fee } else { amount },
+                )
+        });
+        match ends {
+            Some([from, to]) => {
+                self.pay(Payment::new(Route { from, to, amount, fee }, answer, arrival.at), hold)
+            }
+            None => self.record.skipped += 1,
+        }
+    }
+
+    fn send_sample(&mut self, sample: usize) {
+        let now = self.clock.now();
+        // A payment that starts as the drain ends would be judged lost.
+        if now + RELEASE_TIME > self.record.end || !sampling::is_wanted(self.record, sample, now) {
+            return;
+        }
+        let fee = self.fee(sampling::AMOUNT);
+        let mut rng = self.workload.seed.rng(Purpose::Sample, self.planned + sample);
+        match sampling::route(self.record, &self.ledger, sample, fee, now, &mut rng) {
+            Some(route) => {
+                let payment = Payment::new(route, Answer::Settle, now);
+                self.pay(Payment { sample: Some(sample), ..payment }, 0.0);
+            }
+            None => self.plan(now + SAMPLE_RETRY, Task::Sample(sample)),
+        }
+    }
+
+    /// The node has one policy for all channels.
+    fn fee(&self, amount: Msat) -> Msat {
+        Msat(self.cluster.channels[0].policy.fee_msat(amount.0))
+    }
+
+    fn pay(&mut self, payment: Payment, hold: Seconds) {
+        let (id, route) = (self.record.payments.len(), payment.route);
+        let (from, to) = (ChannelIndex(route.from), ChannelIndex(route.to));
+        self.cluster.swarm.pay(picket_peers::Payment {
+            answer: payment.intent,
+            hold: duration(hold),
+            expiry_blocks: EXPIRY_BLOCKS,
+            ..picket_peers::Payment::new(PaymentId(id as u64), from, to, route.amount.0)
+        });
+        self.ledger.begin(route);
+        self.open.insert(id, route);
+        self.record.payments.push(payment);
+    }
+
+    fn end(&mut self, id: usize) {
+        let (now, route) = (self.clock.now(), self.open.remove(&id).expect("payments end once"));
+        let payment = &self.record.payments[id];
+        self.progress.count(payment);
+        if payment.settled_at().is_some() {
+            return self.plan(now + SETTLING_TIME, Task::Book(id, route));
+        }
+        if let Some(sample) = payment.sample {
+            self.plan(now + SAMPLE_RETRY, Task::Sample(sample));
+        }
+        self.ledger.finish(route, false);
+    }
+
+    /// Whether nothing is pending, but for what waits on a cheater. After data loss the whole drain
+    /// is watched for a broadcast.
+    fn is_drained(&mut self) -> bool {
+        let record = &mut *self.record;
+        let waiting = record.cutoff().is_some()
+            || self.open.values().any(|route| !record.involves_cheater(*route))
+            || self.agenda.values().any(|task| matches!(task, Task::Sample(_)))
+            || record.cheats.iter().any(|cheat| cheat.punished.is_none());
+        if waiting {
+            return false;
+        }
+        record.balances = audit::read_books(self.cluster, self.clock).ok();
+        judge::balances::at_rest(record)
+    }
+}

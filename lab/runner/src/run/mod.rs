@@ -1,0 +1,116 @@
+//! One run of a workload: set-up, load, drain and audit.
+
+mod audit;
+mod cheats;
+mod driver;
+mod faults;
+mod progress;
+mod recorder;
+mod sampling;
+mod setup;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use cpu_time::ProcessTime;
+use picket_peers::{Event, Observation};
+use picket_testbed::Struck;
+
+use self::driver::Driver;
+use crate::load::arrivals;
+use crate::load::population::Population;
+use crate::record::{Cheat, Record};
+use crate::{Cluster, Node, Report, Seconds, Workload};
+
+/// How to run a workload.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Options {
+    /// The node under test.
+    #[command(flatten)]
+    pub node: Node,
+    /// Print the rate and the faults every second
+    #[arg(long)]
+    pub progress: bool,
+}
+
+/// Runs `workload` and judges it. Unless it attaches to other machines, the caller must be inside
+/// [`picket_testbed::enter`] or [`picket_testbed::isolated`].
+pub fn run(workload: &Workload, options: &Options) -> Report {
+    let recorded = catch_unwind(AssertUnwindSafe(|| record(workload, options)));
+    match recorded.unwrap_or_else(|_| Err(anyhow!("the lab panicked; see its standard error"))) {
+        Ok(record) => Report::of(&record),
+        Err(error) => Report::not_run(&error),
+    }
+}
+
+/// What the driver hears while it plays the load.
+enum Input {
+    Seen(Observation),
+    /// The faults of one moment have struck.
+    Struck(Vec<Struck>),
+    /// A peer is about to cheat.
+    Cheating(Cheat),
+}
+
+/// Converts between instants and seconds from the start of the load.
+#[derive(Clone, Copy)]
+struct Clock(Instant);
+
+impl Clock {
+    fn seconds(self, instant: Instant) -> Seconds {
+        (instant - self.0).as_secs_f64() - (self.0 - instant).as_secs_f64()
+    }
+
+    fn now(self) -> Seconds {
+        self.seconds(Instant::now())
+    }
+
+    fn left_until(self, moment: Seconds) -> Duration {
+        duration(moment - self.now())
+    }
+
+    fn sleep_until(self, moment: Seconds) {
+        thread::sleep(self.left_until(moment));
+    }
+}
+
+/// `seconds`, kept between none and a year so that it can be added to an instant.
+fn duration(seconds: Seconds) -> Duration {
+    Duration::from_secs_f64(seconds.clamp(0.0, 365.0 * 86_400.0))
+}
+
+fn record(workload: &Workload, options: &Options) -> Result<Record> {
+    let began = Instant::now();
+    let population = Population::draw(workload);
+    let arrivals = arrivals::schedule(workload);
+    let (inputs, heard) = mpsc::channel();
+    let observations = inputs.clone();
+    let setup = setup::describe(workload, &population, options.node.clone());
+    let cluster = Cluster::start(setup, move |seen| {
+        if !matches!(seen.event, Event::Received(_)) {
+            observations.send(Input::Seen(seen)).ok();
+        }
+    })?;
+    setup::take_places(&cluster, workload, &population)?;
+
+    let mut record = Record::new(workload.clone(), population.clone());
+    record.costs.set_up = began.elapsed().as_secs_f64();
+    let (clock, lab_cpu) = (Clock(Instant::now() + Duration::from_millis(100)), ProcessTime::now());
+    let (cluster, population) = (&cluster, &population);
+    let (readings, refused_cheats) = thread::scope(|scope| {
+        let faults = scope.spawn(|| faults::strike(cluster, workload, clock, &inputs));
+        let cheats =
+            scope.spawn(|| cheats::broadcast(cluster, workload, population, clock, &inputs));
+        let driver = Driver::new(cluster, workload, population, clock, &mut record);
+        driver.play(&arrivals, &heard, options.progress);
+        (faults.join().expect("faults strike"), cheats.join().expect("peers cheat"))
+    });
+    record.ineffective.extend(refused_cheats);
+    record.costs.lab_cpu = lab_cpu.elapsed().as_secs_f64();
+    audit::complete(&mut record, cluster, readings, clock)?;
+    record.costs.audit = clock.now() - record.end;
+    Ok(record)
+}

@@ -1,0 +1,74 @@
+//! Brings a workload's population to the state in which the load starts.
+
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use picket_peers::{ChannelSpec, PeerIndex, PeerSpec, Presence};
+use rand::seq::IndexedRandom;
+
+use super::duration;
+use crate::load::population::{Peer, Population};
+use crate::workload::SecondConnection;
+use crate::{Cluster, Node, Setup, Workload};
+
+pub fn describe(workload: &Workload, population: &Population, node: Node) -> Setup {
+    let channels = population.channels.iter().map(|channel| ChannelSpec {
+        peer: PeerIndex(channel.peer),
+        capacity_sat: channel.capacity.sat(),
+        push_msat: channel.pushed.0,
+        announced: population.peers[channel.peer].dialable,
+    });
+    Setup {
+        node,
+        peers: population.peers.iter().enumerate().map(|(i, p)| spec(workload, i, p)).collect(),
+        channels: channels.collect(),
+        floating_address: workload.floating_address,
+        faults: workload.faults.clone(),
+        seed: workload.seed.0 as u64,
+    }
+}
+
+fn spec(workload: &Workload, index: usize, peer: &Peer) -> PeerSpec {
+    let class = &workload.peers[peer.class];
+    let redials = peer.redials.clone();
+    PeerSpec {
+        alias: format!("{}-{index}", class.class),
+        round_trip: duration(class.rtt_ms / 1e3),
+        jitter: duration(class.jitter_ms / 1e3),
+        dialable: peer.dialable,
+        redial: Arc::new(move |rng| duration(*redials.choose(rng).expect("redials were drawn"))),
+        silence_timeout: duration(class.silence_timeout_s),
+        second_connection: match class.second_connection {
+            SecondConnection::Replace => picket_peers::SecondConnection::Replace,
+            SecondConnection::Refuse => picket_peers::SecondConnection::Refuse,
+            SecondConnection::RefuseIfItDialed => picket_peers::SecondConnection::RefuseIfItDialed,
+        },
+        keeps_revoked_states: workload.cheats.iter().any(|cheats| cheats.class == class.class),
+        ..PeerSpec::default()
+    }
+}
+
+/// Waits until every channel is live, then sends away the peers that start offline and slows the
+/// slow ones.
+pub fn take_places(cluster: &Cluster, workload: &Workload, population: &Population) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !cluster.swarm.channels().iter().all(|channel| channel.live) {
+        ensure!(Instant::now() < deadline, "some channels were not live a minute after opening");
+        sleep(Duration::from_millis(100));
+    }
+    for (index, peer) in population.peers.iter().enumerate() {
+        if let Some(absence) = peer.absences.first().filter(|absence| absence.from <= 0.0) {
+            cluster.swarm.set_presence(PeerIndex(index), departure(absence.silent));
+        }
+        if let Some(slow) = workload.peers[peer.class].slow_read.as_ref().filter(|_| peer.slow) {
+            cluster.swarm.set_read_limit(PeerIndex(index), Some(slow.bytes_per_s as u64));
+        }
+    }
+    Ok(())
+}
+
+pub fn departure(silent: bool) -> Presence {
+    if silent { Presence::Vanished } else { Presence::Offline }
+}

@@ -1,0 +1,207 @@
+//! A small cluster for tests that script their own payments and faults.
+//!
+//! ```no_run
+//! picket_testbed::isolated(|| {
+//!     let scenario = picket_lab::Scenario::with_peers(2);
+//!     let payment = scenario.hold(0, 1, 10_000);
+//!     scenario.take_over();
+//!     scenario.swarm.release(payment);
+//!     assert_eq!(scenario.outcome(payment), picket_peers::Outcome::Settled);
+//!     scenario.assert_safe();
+//! });
+//! ```
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use picket_peers::{
+    ChannelIndex, ChannelSpec, ClosureKind, Event, Observation, Outcome, Payment, PaymentId,
+    PeerIndex, PeerSpec, Step,
+};
+use picket_testbed::{Action, EpochSeen, Fault, Target};
+
+use crate::{Cluster, Msat, Setup};
+
+/// A [`Cluster`] that remembers all that its peers saw. Its methods panic, as a test's should.
+pub struct Scenario {
+    cluster: Cluster,
+    history: Arc<(Mutex<Vec<Observation>>, Condvar)>,
+    next_payment: AtomicU64,
+}
+
+impl Setup {
+    /// `peers` peers with no delay that can cheat. Peer `i` has channel `i`, of 10,000,000 sat,
+    /// half of it the node's.
+    pub fn with_peers(peers: usize) -> Self {
+        let peer = |index| PeerSpec {
+            alias: format!("peer-{index}"),
+            keeps_revoked_states: true,
+            ..PeerSpec::default()
+        };
+        let channel = |index| ChannelSpec {
+            peer: PeerIndex(index),
+            capacity_sat: 10_000_000,
+            push_msat: Msat::from_sat(5_000_000).0,
+            announced: true,
+        };
+        let (peers, channels) = (0..peers).map(|index| (peer(index), channel(index))).unzip();
+        Self { peers, channels, ..Self::default() }
+    }
+}
+
+impl Scenario {
+    /// How long any wait lasts before the test fails. It is long, for busy machines.
+    pub const PATIENCE: Duration = Duration::from_secs(60);
+
+    /// Starts [`Setup::with_peers`].
+    pub fn with_peers(peers: usize) -> Self {
+        Self::start(Setup::with_peers(peers))
+    }
+
+    /// Starts a cluster and opens its channels. Call it inside [`picket_testbed::isolated`].
+    pub fn start(setup: Setup) -> Self {
+        let history = Arc::new((Mutex::new(Vec::new()), Condvar::new()));
+        let written = Arc::clone(&history);
+        let cluster = Cluster::start(setup, move |observation| {
+            written.0.lock().push(observation);
+            written.1.notify_all();
+        });
+        Self { cluster: cluster.expect("the cluster starts"), history, next_payment: 0.into() }
+    }
+
+    /// A new payment between two channels, to adjust and give to the swarm.
+    pub fn payment(&self, from: usize, to: usize, amount_sat: u64) -> Payment {
+        let id = PaymentId(self.next_payment.fetch_add(1, Ordering::Relaxed));
+        Payment::new(id, ChannelIndex(from), ChannelIndex(to), Msat::from_sat(amount_sat).0)
+    }
+
+    /// Starts a payment and returns at once.
+    pub fn send(&self, payment: Payment) -> PaymentId {
+        self.swarm.pay(payment);
+        payment.id
+    }
+
+    /// Makes a payment, which must settle.
+    #[track_caller]
+    pub fn pay(&self, from: usize, to: usize, amount_sat: u64) {
+        assert_eq!(self.outcome(self.send(self.payment(from, to, amount_sat))), Outcome::Settled);
+    }
+
+    /// Starts a payment, and returns once its receiver holds it. The swarm's `release` settles it.
+    #[track_caller]
+    pub fn hold(&self, from: usize, to: usize, amount_sat: u64) -> PaymentId {
+        let id = self.send(Payment { hold: Duration::MAX, ..self.payment(from, to, amount_sat) });
+        self.wait_for_step(id, Step::Held);
+        id
+    }
+
+    /// Waits for a payment to take `step`.
+    #[track_caller]
+    pub fn wait_for_step(&self, payment: PaymentId, step: Step) {
+        let what = format!("{step:?} of {payment:?}");
+        let event = Event::Payment(payment, step);
+        self.wait_for(&what, |seen| (seen.event == event).then_some(()));
+    }
+
+    /// Waits for a payment to end at its payer.
+    #[track_caller]
+    pub fn outcome(&self, payment: PaymentId) -> Outcome {
+        self.wait_for(&format!("the end of {payment:?}"), |seen| match seen.event {
+            Event::Payment(id, Step::Ended(outcome)) if id == payment => Some(outcome),
+            _ => None,
+        })
+    }
+
+    /// The first answer of `find` to an observation, past or future.
+    #[track_caller]
+    pub fn wait_for<T>(&self, what: &str, mut find: impl FnMut(&Observation) -> Option<T>) -> T {
+        let deadline = Instant::now() + Self::PATIENCE;
+        let (mut history, mut read) = (self.history.0.lock(), 0);
+        loop {
+            if let Some(found) = history[read..].iter().find_map(&mut find) {
+                return found;
+            }
+            read = history.len();
+            let timed_out = self.history.1.wait_until(&mut history, deadline).timed_out();
+            assert!(!timed_out, "waited in vain for {what}");
+        }
+    }
+
+    /// Asks `check` until it has an answer.
+    #[track_caller]
+    pub fn eventually<T>(&self, what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+        let deadline = Instant::now() + Self::PATIENCE;
+        loop {
+            if let Some(answer) = check() {
+                return answer;
+            }
+            assert!(Instant::now() < deadline, "waited in vain for {what}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// Everything that the peers have seen so far.
+    pub fn history(&self) -> Vec<Observation> {
+        self.history.0.lock().clone()
+    }
+
+    /// Kills the active instance for a second, and waits for its successor.
+    #[track_caller]
+    pub fn take_over(&self) -> EpochSeen {
+        self.take_over_by(Fault::new(Target::Active, Action::Kill, 1.0))
+    }
+
+    /// Injects `fault`, and waits for the next epoch.
+    #[track_caller]
+    pub fn take_over_by(&self, fault: Fault) -> EpochSeen {
+        let epoch = self.testbed.epochs().last().expect("an instance is active").epoch;
+        assert_eq!(self.testbed.inject(&[fault])[0].no_effect, None);
+        self.testbed.wait_for_epoch_after(epoch, Self::PATIENCE).expect("a standby takes over")
+    }
+
+    /// Checks that no stale state acted: the five stale-state checks of a workload.
+    #[track_caller]
+    pub fn assert_nothing_stale(&self) {
+        let peers = self.swarm.audit().expect("the peers can be audited");
+        assert_eq!(peers.revoked_broadcasts, []);
+        assert_eq!(peers.conflicting_signatures, []);
+        assert_eq!(peers.invalid_signatures, []);
+        let hosts = self.testbed.audit();
+        assert!(hosts.blind_spots.is_empty(), "{hosts:?}");
+        assert_eq!((hosts.superseded.count, hosts.uncommitted.count), (0, 0), "{hosts:?}");
+    }
+
+    /// Checks that no stale state acted, that no channel was force-closed but by script, and that
+    /// every open channel comes to rest with node and peer agreeing on its balance.
+    #[track_caller]
+    pub fn assert_safe(&self) {
+        self.eventually("node and peers to agree on idle channels", || {
+            let committed = self.testbed.committed_channels().ok()?;
+            let agreed = self.swarm.channels().iter().all(|report| {
+                if let Some(closure) = &report.closure {
+                    let forced = matches!(closure.kind, ClosureKind::ByNode | ClosureKind::ByPeer);
+                    assert!(!forced, "{:?} was closed: {closure:?}", report.index);
+                    return true;
+                }
+                let Some(info) = self.swarm.channel(report.index) else { return true };
+                let ours = committed.iter().find(|channel| channel.channel_id == info.channel_id);
+                ours.is_some_and(|ours| {
+                    ours.pending_htlcs == 0 && report.peer_balance_msat == Some(ours.peer_msat)
+                })
+            });
+            agreed.then_some(())
+        });
+        self.assert_nothing_stale();
+    }
+}
+
+impl Deref for Scenario {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
