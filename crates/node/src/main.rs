@@ -1,5 +1,17 @@
 //! The `picket` command.
 
+mod active;
+mod chain;
+mod checkpoints;
+mod history;
+mod hosts;
+mod instance;
+mod journal;
+mod parent;
+mod replica;
+mod worker;
+mod workers;
+
 use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
 
@@ -16,6 +28,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     Init(picket_config::init::Args),
     Store(picket_store::Args),
+    Node(parent::Args),
+    #[command(hide = true)]
+    Instance(instance::Args),
 }
 
 fn main() -> ExitCode {
@@ -24,6 +39,8 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Init(args) => picket_config::init::run(args),
         Command::Store(args) => picket_store::run(args),
+        Command::Node(args) => parent::run(args),
+        Command::Instance(args) => instance::run(args),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

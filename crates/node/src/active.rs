@@ -1,0 +1,94 @@
+//! Becoming the active: a standby's state is split among workers, and the services start.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bitcoin::constants::ChainHash;
+use picket_channel::{Keys, Limits};
+use picket_config::{Config, Service};
+use picket_log::Log;
+use picket_router::{Directory, Policy, Settings};
+use picket_transport::Prepared;
+
+use crate::chain::Ties;
+use crate::instance::Instance;
+use crate::journal::Journal;
+use crate::replica::Replica;
+use crate::worker::Worker;
+use crate::workers::Workers;
+
+/// What an instance has once it holds an epoch.
+#[derive(Clone)]
+pub struct Active {
+    pub journal: Journal,
+    pub workers: Workers,
+    pub chain: picket_chain::Handle,
+}
+
+/// All that a takeover needs and that can be made without an epoch.
+pub struct Standing {
+    settings: Arc<Settings>,
+    directory: Arc<Directory>,
+    endpoints: Vec<Prepared>,
+    chain: picket_chain::Options,
+}
+
+impl Standing {
+    pub fn prepare(config: &Config) -> Result<Self> {
+        let settings = Arc::new(Settings {
+            keys: Keys::from_seed(config.seed()?.expose()),
+            limits: Limits::default(),
+            chain_hash: ChainHash::using_genesis_block_const(config.network.name().parse()?),
+            policy: Policy {
+                base_msat: config.fees.base_msat,
+                rate_ppm: config.fees.rate_ppm,
+                expiry_delta: config.fees.expiry_delta,
+            },
+            max_expiry: config.fees.max_expiry,
+            reconnect_wait: config.node.reconnect_wait(),
+        });
+        let directory = Arc::new(Directory::new(config.node.workers()));
+        let owners = directory.clone();
+        let options = picket_transport::Options {
+            node_secret: settings.keys.node_secret(),
+            listen: config.listen(Service::Peers),
+            features: picket_router::features(),
+            chain_hash: settings.chain_hash,
+            limits: picket_transport::Limits::default(),
+            shard_of: Arc::new(move |peer| owners.shard_of_peer(&(*peer).into())),
+        };
+        let endpoints = picket_transport::endpoints(options, directory.shards())?;
+        Ok(Self { settings, directory, endpoints, chain: crate::chain::options(config)? })
+    }
+
+    /// Starts forwarding from `replica`, which holds every record committed before `log`'s epoch.
+    pub fn take_over(self, instance: &Arc<Instance>, replica: Replica, log: Log) -> Result<()> {
+        let Self { settings, directory, endpoints, chain } = self;
+        let journal = Journal::new(log, instance.history.clone());
+        let shares = picket_router::resume(replica.router, &directory, &mut rand::rng());
+        let (workers, inboxes) = Workers::new(directory, endpoints.iter().map(Prepared::waker));
+        let history = instance.history.clone();
+        let ties = Arc::new(Ties { journal: journal.clone(), workers: workers.clone(), history });
+        let mut service =
+            picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);
+        let view = service.last_view();
+        let active = Active { journal, workers, chain: service.handle() };
+
+        for ((share, endpoint), inbox) in shares.into_iter().zip(endpoints).zip(inboxes) {
+            let endpoint = endpoint.open(active.journal.log.gate(), None);
+            let endpoint = endpoint.context("cannot listen for peers")?;
+            let (settings, view, active) = (settings.clone(), view.clone(), active.clone());
+            instance.spawn("worker", move |_| {
+                Worker::new(share.start(settings, view), endpoint, inbox, active).run();
+            });
+        }
+        let active = instance.active.get_or_init(|| active).clone();
+        instance.spawn("chain", move |instance| {
+            // The service must know every channel before it looks at a block.
+            instance.runtime.block_on(active.workers.ask_each(|_| ()));
+            service.run();
+        });
+        instance.spawn("checkpoints", crate::checkpoints::keep);
+        Ok(())
+    }
+}

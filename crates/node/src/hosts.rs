@@ -1,0 +1,97 @@
+//! What instances ask each other, over mutual TLS: their marks, and segments of history.
+
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::extract::{Path, State};
+use axum::routing::get;
+use axum::{Json, Router};
+use picket_config::{Config, Service};
+use picket_history::Tip;
+use picket_log::Report;
+use picket_mesh::{Client, StatusCode};
+use tokio::runtime::Handle;
+
+use crate::instance::Instance;
+
+const SMALL_ANSWER: Duration = Duration::from_secs(1);
+const LARGE_ANSWER: Duration = Duration::from_secs(5);
+
+/// The other two hosts' instances.
+#[derive(Clone)]
+pub struct Hosts {
+    others: [Host; 2],
+    runtime: Handle,
+}
+
+#[derive(Clone)]
+struct Host {
+    client: Client,
+    address: SocketAddr,
+}
+
+impl Hosts {
+    pub fn new(config: &Config, runtime: Handle) -> Result<Self> {
+        let client = Client::new(&config.tls()?);
+        let host =
+            |id| Host { client: client.clone(), address: config.address(id, Service::NodeMesh) };
+        Ok(Self { others: config.host.others().map(host), runtime })
+    }
+
+    pub fn for_log(&self) -> Vec<Arc<dyn picket_log::OtherHost>> {
+        self.others.iter().map(|host| Arc::new(host.clone()) as _).collect()
+    }
+
+    /// How much history each holds on its disk, if it answers.
+    pub fn history_held(&self) -> [Option<Tip>; 2] {
+        self.others.each_ref().map(|host| {
+            let answer = host.client.get_json(host.address, "/history", SMALL_ANSWER);
+            self.runtime.block_on(answer).ok()
+        })
+    }
+}
+
+impl picket_log::OtherHost for Host {
+    fn report(&self) -> Pin<Box<dyn Future<Output = Option<Report>> + Send>> {
+        let Host { client, address } = self.clone();
+        Box::pin(async move { client.get_json(address, "/report", SMALL_ANSWER).await.ok() })
+    }
+}
+
+impl picket_history::OtherHosts for Hosts {
+    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = Vec<u8>> + '_> {
+        let path = format!("/history/{number}");
+        // Asking both at once keeps a silent host from costing time.
+        let mut answers = tokio::task::JoinSet::new();
+        for Host { client, address } in self.others.clone() {
+            let path = path.clone();
+            let ask = async move { client.get(address, &path, LARGE_ANSWER).await };
+            answers.spawn_on(ask, &self.runtime);
+        }
+        let answers = std::iter::from_fn(move || self.runtime.block_on(answers.join_next()));
+        Box::new(answers.flatten().flatten().map(Vec::from))
+    }
+}
+
+/// Starts answering the other hosts.
+pub fn serve(instance: &Arc<Instance>) -> Result<()> {
+    type Shared = State<Arc<Instance>>;
+    let routes = Router::new()
+        .route("/report", get(async |State(node): Shared| Json(node.member.report())))
+        .route("/history", get(async |State(node): Shared| Json(node.history.archive.held())))
+        .route(
+            "/history/{number}",
+            get(async |State(node): Shared, Path(number)| {
+                let file = tokio::task::block_in_place(|| node.history.archive.file(number));
+                file.map_err(|error| (StatusCode::NOT_FOUND, error.to_string()))
+            }),
+        )
+        .with_state(instance.clone());
+    let config = &instance.config;
+    let _context = instance.runtime.enter();
+    tokio::spawn(picket_mesh::serve(config.listen(Service::NodeMesh), &config.tls()?, routes)?);
+    Ok(())
+}

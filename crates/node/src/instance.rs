@@ -1,0 +1,142 @@
+//! `picket instance`: one process's life. It follows the log, may win one epoch, and then exits.
+
+use std::sync::{Arc, OnceLock};
+use std::{fs, panic, thread};
+
+use anyhow::{Context, Result};
+use picket_config::{Config, ConfigArg};
+use picket_log::{Cause, HolderId, Member, StoreOptions, Timings};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tokio::runtime::{self, Runtime};
+
+use crate::active::{Active, Standing};
+use crate::history::Historian;
+use crate::hosts::Hosts;
+use crate::replica::Replica;
+
+/// The exit status that tells the parent that starting again cannot help.
+pub const EXIT_UNFIT: u8 = 78;
+
+/// One process of the node. `picket node` starts it
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    config: ConfigArg,
+    /// The name of this process in the lease, never used before
+    #[arg(long)]
+    holder: HolderId,
+}
+
+/// What an instance has in any role.
+pub struct Instance {
+    pub config: Config,
+    pub member: picket_log::Handle,
+    pub hosts: Hosts,
+    pub history: Arc<Historian>,
+    /// Set when this process has won its epoch.
+    pub active: OnceLock<Active>,
+    /// For requests between hosts and from operators. No payment waits on it.
+    pub runtime: Runtime,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    // A thread that has panicked leaves state that nobody can vouch for. A standby takes over.
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        report(info);
+        exit(101);
+    }));
+    match live(args) {
+        Ok(()) => exit(0),
+        Err(error) => {
+            eprintln!("picket: {error:#}");
+            exit(if is_lasting(&error) { EXIT_UNFIT } else { 1 })
+        }
+    }
+}
+
+fn live(args: Args) -> Result<()> {
+    let signals = Signals::new([SIGINT, SIGTERM])?;
+    let config = args.config.load()?;
+    let folder = config.node_dir();
+    fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let hosts = Hosts::new(&config, runtime.handle().clone())?;
+    let standing = Standing::prepare(&config)?;
+    let member = Member::start(picket_log::Options {
+        store: store_options(&config)?,
+        host: config.host.to_string(),
+        holder: args.holder,
+        mark_path: folder.join("mark"),
+        timings: Timings {
+            offline_after: config.lease.offline_after(),
+            ..Timings::with_lease(config.lease.length())
+        },
+        others: hosts.for_log(),
+    })?;
+    let history = Arc::new(Historian::new(folder.join("history"), hosts.clone()));
+    let (handle, active) = (member.handle(), OnceLock::new());
+    let instance = Arc::new(Instance { config, member: handle, hosts, history, active, runtime });
+
+    crate::hosts::serve(&instance)?;
+    instance.spawn("history", crate::history::keep);
+    instance.spawn("signals", |instance| stop_on_signal(instance, signals));
+
+    let mut replica = Replica::new(instance.history.clone());
+    let log = member.follow(&mut replica)?;
+    tracing::info!(epoch = %log.epoch(), "took over");
+    standing.take_over(&instance, replica, log.clone())?;
+    let ended = log.wait_ended();
+    tracing::info!(%ended, "the epoch is over");
+    Ok(())
+}
+
+impl Instance {
+    /// Runs `job` on a thread of its own for the rest of the process's life.
+    pub fn spawn(self: &Arc<Self>, name: &str, job: impl FnOnce(&Arc<Self>) + Send + 'static) {
+        let instance = self.clone();
+        let thread = thread::Builder::new().name(name.into());
+        thread.spawn(move || job(&instance)).expect("the system can start a thread");
+    }
+}
+
+/// How this host reaches the log.
+pub fn store_options(config: &Config) -> Result<StoreOptions> {
+    let mut endpoints = config.etcd_endpoints();
+    endpoints.rotate_left(config.host.index());
+    let tls = config.tls()?;
+    Ok(StoreOptions {
+        endpoints,
+        tls: Some(picket_log::Tls {
+            ca: tls.ca_pem.into(),
+            certificate: tls.certificate_pem.into(),
+            key: tls.key_pem.expose().clone().into(),
+        }),
+        cluster: config.cluster.id.clone(),
+        key: config.seed()?.log_key(),
+    })
+}
+
+/// An active instance hands over first, and waits only so long for a store that does not answer.
+fn stop_on_signal(instance: &Instance, mut signals: Signals) {
+    signals.forever().next();
+    if let Some(active) = instance.active.get() {
+        active.journal.log.hand_over(Cause::Shutdown, None);
+        thread::sleep(instance.config.lease.offline_after());
+    }
+    exit(0);
+}
+
+fn is_lasting(error: &anyhow::Error) -> bool {
+    use picket_log::Error::{Options, OtherCluster, Unreadable, WrongSeed};
+    matches!(
+        error.downcast_ref(),
+        Some(Options(_) | OtherCluster { .. } | WrongSeed | Unreadable(_))
+    )
+}
+
+/// Ends the process at once, with nothing flushed or dropped: the kernel resets its sockets.
+fn exit(status: u8) -> ! {
+    signal_hook::low_level::exit(status.into())
+}

@@ -1,0 +1,77 @@
+//! The active's way into the log. It keeps the history in memory in the log's own order, so that
+//! this host seals the same segments as the standbys do.
+
+use std::sync::Arc;
+
+use picket_history::{Change, Entry, History};
+use picket_log::{Held, Log, Position};
+use picket_router::{Item, Record};
+use tokio::sync::Notify;
+
+use crate::history::Historian;
+
+#[derive(Clone)]
+pub struct Journal {
+    pub log: Log,
+    history: Arc<Historian>,
+}
+
+impl Journal {
+    pub fn new(log: Log, history: Arc<Historian>) -> Self {
+        let journal = Self { log, history };
+        if journal.history.state.lock().is_none() {
+            journal.checkpoint_history();
+        }
+        journal
+    }
+
+    /// Appends a shard's record, which holds `entries` among its items.
+    pub fn append_turn(&self, record: &[u8], entries: Vec<Entry>) -> Position {
+        if entries.is_empty() {
+            return self.log.append(record);
+        }
+        let mut history = self.history.state.lock();
+        entries.into_iter().for_each(|entry| History::apply(&mut history, Change::Add(entry)));
+        self.log.append(record)
+    }
+
+    /// Appends one item that its caller has applied.
+    pub fn append(&self, item: &Item) -> Position {
+        self.log.append(Record::of(item).bytes())
+    }
+
+    /// Lets the log forget the history's segments up to `number`.
+    pub fn history_saved(&self, number: u64) {
+        let mut history = self.history.state.lock();
+        self.append(&Item::History(Change::Saved(number)));
+        History::apply(&mut history, Change::Saved(number));
+    }
+
+    /// Appends an image of the history, and returns its size.
+    pub fn checkpoint_history(&self) -> usize {
+        let mut history = self.history.state.lock();
+        let image = Change::Image(history.get_or_insert_default().clone());
+        let record = Record::of(&Item::History(image));
+        self.log.append(record.bytes());
+        record.bytes().len()
+    }
+
+    /// Gives back `answer`, which was read from memory, once a later write has committed and the
+    /// gate is open. That proves it committed, and the latest. It waits while the node is parked.
+    pub async fn confirm<T>(&self, answer: T) -> T {
+        let position = self.log.append(&[]);
+        self.log.hurry();
+        let (gate, woken) = (self.log.gate(), Arc::new(Notify::new()));
+        let wake = woken.clone();
+        let subscription = gate.subscribe(Arc::new(move || wake.notify_one()));
+        subscription.wake_at(position);
+        let mut held = Held::new(position, answer);
+        loop {
+            match gate.release(held) {
+                Ok(released) => return released.into_inner(),
+                Err(still_held) => held = still_held,
+            }
+            woken.notified().await;
+        }
+    }
+}

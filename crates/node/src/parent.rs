@@ -1,0 +1,82 @@
+//! `picket node`: a small parent that keeps one instance running and speaks for it when it dies.
+//!
+//! An instance never outlives its epoch, because its memory then holds uncommitted state. So the
+//! parent starts a fresh one each time, which joins as a standby.
+
+use std::os::unix::process::CommandExt;
+use std::process::{Command, ExitStatus};
+use std::time::Duration;
+use std::{env, thread};
+
+use anyhow::{Context, Result, bail};
+use nix::sys::prctl::set_pdeathsig;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use picket_config::{Config, ConfigArg};
+use picket_log::{HolderId, Releaser};
+use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::instance::{EXIT_UNFIT, store_options};
+
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// Run this host's instance: a hot standby that takes over when its turn comes
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    config: ConfigArg,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let config = args.config.load()?;
+    let releaser = Releaser::connect(&store_options(&config)?)?;
+    let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM])?;
+    loop {
+        let holder = HolderId::random();
+        let (status, stopping) = supervise(&config, holder, &mut signals)?;
+        // The child is reaped, so its sockets are reset and it can send nothing more.
+        match releaser.release_dead(holder) {
+            Ok(released) => tracing::info!(%status, released, "the instance ended"),
+            Err(error) => {
+                tracing::warn!(%status, %error, "the instance ended; its lease will expire")
+            }
+        }
+        if status.code() == Some(EXIT_UNFIT.into()) {
+            bail!("the instance cannot run on this host, for the reason above");
+        }
+        if stopping {
+            return Ok(());
+        }
+        thread::sleep(RESTART_DELAY);
+        if signals.pending().any(|signal| signal != SIGCHLD) {
+            return Ok(());
+        }
+    }
+}
+
+/// Runs one instance to its end. Also says whether the parent was asked to stop.
+fn supervise(
+    config: &Config,
+    holder: HolderId,
+    signals: &mut Signals,
+) -> Result<(ExitStatus, bool)> {
+    // The name that we were started by, so that an upgrade of the file takes effect.
+    let mut command = Command::new(env::args_os().next().context("the program has no name")?);
+    command.arg("instance").arg("--config").arg(&config.path);
+    command.args(["--holder", &holder.to_string()]);
+    // SAFETY: `prctl` is one system call, which is safe between `fork` and `exec`.
+    unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
+    let mut child = command.spawn().context("cannot start the instance")?;
+    let pid = Pid::from_raw(child.id().try_into()?);
+    let mut stopping = false;
+    loop {
+        if let Some(status) = child.try_wait()? {
+            return Ok((status, stopping));
+        }
+        if signals.wait().any(|signal| signal != SIGCHLD) {
+            stopping = true;
+            kill(pid, Signal::SIGTERM)?;
+        }
+    }
+}

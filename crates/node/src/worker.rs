@@ -1,0 +1,119 @@
+//! A worker thread: it gives one shard its sockets, its mail, the time and the log.
+
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant, SystemTime};
+
+use picket_log::{Gate, GateState, Held, Position};
+use picket_router::{Connection, Now, Output, Shard};
+use picket_transport::{ConnId, Endpoint, Event};
+use slotmap::{Key, KeyData};
+
+use crate::active::Active;
+use crate::workers::Task;
+
+/// The longest sleep with nothing to do, and the shorter one while reading is held back.
+const IDLE: Duration = Duration::from_millis(500);
+const HELD_BACK: Duration = Duration::from_millis(2);
+
+pub struct Worker {
+    shard: Shard,
+    endpoint: Endpoint,
+    inbox: Receiver<Task>,
+    active: Active,
+    gate: Gate,
+    /// This shard's latest record. All that the shard says follows from records up to it.
+    logged: Position,
+    online: Duration,
+    last_turn: Instant,
+}
+
+impl Worker {
+    pub fn new(shard: Shard, endpoint: Endpoint, inbox: Receiver<Task>, active: Active) -> Self {
+        let gate = active.journal.log.gate();
+        let (logged, online, last_turn) = (Position::default(), Duration::ZERO, Instant::now());
+        Self { shard, endpoint, inbox, active, gate, logged, online, last_turn }
+    }
+
+    pub fn run(mut self) -> ! {
+        let mut events = Vec::new();
+        let mut replies = Vec::new();
+        loop {
+            self.advance_time();
+            events.drain(..).for_each(|event| self.handle_event(event));
+            while let Ok(task) = self.inbox.try_recv() {
+                match task {
+                    Task::Mail(mail) => {
+                        self.active.workers.note_delivered(mail.len());
+                        mail.into_iter().for_each(|mail| self.shard.handle_mail(mail));
+                    }
+                    Task::Job(job) => replies.push(job(&mut self.shard)),
+                }
+            }
+            let output = self.shard.finish_turn(|record, history| {
+                self.logged = self.active.journal.append_turn(record, history);
+            });
+            self.carry_out(output);
+            replies.drain(..).for_each(|reply| reply());
+
+            let read =
+                !self.active.journal.log.is_congested() && !self.active.workers.are_backed_up();
+            self.endpoint.poll(if read { IDLE } else { HELD_BACK }, read, &mut events);
+        }
+    }
+
+    fn advance_time(&mut self) {
+        let previous = std::mem::replace(&mut self.last_turn, Instant::now());
+        if self.gate.state() == GateState::Open {
+            self.online += self.last_turn - previous;
+        }
+        let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.shard.advance(Now { online: self.online, unix_ms: unix.as_millis() as u64 });
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let shard = &mut self.shard;
+        match event {
+            Event::Connected { conn, peer, address, inbound, .. } => {
+                let connection = Connection(conn.data().as_ffi());
+                shard.handle_connected(peer.into(), connection, address, inbound);
+            }
+            Event::Message { peer, bytes, .. } => shard.handle_message(peer.into(), &bytes),
+            Event::BackedUp { peer, backed_up, .. } => {
+                shard.handle_backed_up(peer.into(), backed_up)
+            }
+            Event::Disconnected { peer, by_us, .. } => {
+                shard.handle_disconnected(peer.into(), by_us)
+            }
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        let log = &self.active.journal.log;
+        if let Some(reason) = output.halt {
+            tracing::error!(reason, "halting the cluster");
+            log.halt(&reason);
+            return;
+        }
+        if !output.messages.is_empty() && self.logged > self.gate.committed() {
+            log.hurry();
+        }
+        self.active.workers.post(output.mail);
+        output.chain.into_iter().for_each(|request| self.active.chain.send(request));
+        for (connection, message) in output.messages {
+            self.endpoint.send(conn_id(connection), Held::new(self.logged, message));
+        }
+        for connection in output.disconnects {
+            self.endpoint.close(conn_id(connection));
+        }
+        for (peer, addresses) in output.dials {
+            match addresses {
+                Some(addresses) => self.endpoint.keep_connected(peer.key(), addresses),
+                None => self.endpoint.forget(&peer.key()),
+            }
+        }
+    }
+}
+
+fn conn_id(connection: Connection) -> ConnId {
+    KeyData::from_ffi(connection.0).into()
+}

@@ -1,0 +1,110 @@
+//! How other threads reach the shards.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use picket_router::{Directory, Mail, Shard, ShardId};
+use picket_transport::Waker;
+use tokio::sync::oneshot;
+
+/// With this much mail undelivered, no worker reads from its peers. That bounds the inboxes.
+const MAX_UNDELIVERED_MAIL: usize = 16_384;
+
+/// Runs on a worker, within a turn. What it returns runs once that turn's record is in the log.
+pub type Job = Box<dyn FnOnce(&mut Shard) -> Box<dyn FnOnce()> + Send>;
+
+pub enum Task {
+    Mail(Vec<Mail>),
+    Job(Job),
+}
+
+#[derive(Clone)]
+pub struct Workers {
+    pub directory: Arc<Directory>,
+    inboxes: Arc<[(Sender<Task>, Arc<Waker>)]>,
+    undelivered: Arc<AtomicUsize>,
+}
+
+impl Workers {
+    /// Also returns each worker's end of its inbox.
+    pub fn new(
+        directory: Arc<Directory>,
+        wakers: impl Iterator<Item = Arc<Waker>>,
+    ) -> (Self, Vec<Receiver<Task>>) {
+        let open = |waker| {
+            let (sender, receiver) = channel();
+            ((sender, waker), receiver)
+        };
+        let (inboxes, receivers): (Vec<_>, _) = wakers.map(open).unzip();
+        (Self { directory, inboxes: inboxes.into(), undelivered: Arc::default() }, receivers)
+    }
+
+    /// Runs `job` on a shard, and does not wait.
+    pub fn tell(&self, shard: ShardId, job: impl FnOnce(&mut Shard) + Send + 'static) {
+        let job = move |shard: &mut Shard| {
+            job(shard);
+            Box::new(|| ()) as Box<dyn FnOnce()>
+        };
+        self.send(shard, Task::Job(Box::new(job)));
+    }
+
+    /// Starts `job` on a shard now. The answer comes when its changes are in the log, perhaps
+    /// uncommitted: pass it through [`Journal::confirm`](crate::journal::Journal::confirm) before
+    /// it leaves the node.
+    pub fn ask<T: Send + 'static, J: FnOnce(&mut Shard) -> T + Send + 'static>(
+        &self,
+        shard: ShardId,
+        job: J,
+    ) -> impl Future<Output = T> + use<T, J> {
+        let (reply, answer) = oneshot::channel();
+        let job = move |shard: &mut Shard| {
+            let result = job(shard);
+            Box::new(move || drop(reply.send(result))) as Box<dyn FnOnce()>
+        };
+        self.send(shard, Task::Job(Box::new(job)));
+        async { answer.await.expect("workers run until the process ends") }
+    }
+
+    /// [`ask`](Self::ask)s every shard, side by side.
+    pub async fn ask_each<T: Send + 'static>(
+        &self,
+        job: impl Fn(&mut Shard) -> T + Clone + Send + 'static,
+    ) -> Vec<T> {
+        let asked: Vec<_> = self.shards().map(|shard| self.ask(shard, job.clone())).collect();
+        let mut answers = Vec::new();
+        for answer in asked {
+            answers.push(answer.await);
+        }
+        answers
+    }
+
+    pub fn shards(&self) -> std::ops::Range<ShardId> {
+        0..self.inboxes.len()
+    }
+
+    /// Delivers a turn's mail, with one wake-up for each shard that it names.
+    pub fn post(&self, mut mail: Vec<(ShardId, Mail)>) {
+        self.undelivered.fetch_add(mail.len(), Relaxed);
+        mail.sort_by_key(|(shard, _)| *shard);
+        while let Some(&(shard, _)) = mail.last() {
+            let first = mail.partition_point(|(other, _)| *other < shard);
+            self.send(shard, Task::Mail(mail.drain(first..).map(|(_, mail)| mail).collect()));
+        }
+    }
+
+    pub fn note_delivered(&self, count: usize) {
+        self.undelivered.fetch_sub(count, Relaxed);
+    }
+
+    pub fn are_backed_up(&self) -> bool {
+        self.undelivered.load(Relaxed) > MAX_UNDELIVERED_MAIL
+    }
+
+    fn send(&self, shard: ShardId, task: Task) {
+        let (inbox, waker) = &self.inboxes[shard];
+        inbox.send(task).expect("workers run until the process ends");
+        waker.wake().expect("a worker can be woken");
+    }
+}
