@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 macro_rules! counter {
     ($(#[$doc:meta])* $name:ident) => {
@@ -38,7 +38,7 @@ counter! {
 /// Names one start of one process. Two instances with one host name still differ in this.
 ///
 /// It also selects the key that seals the holder's batches, so it must never be used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct HolderId(pub [u8; 8]);
 
 impl HolderId {
@@ -59,5 +59,23 @@ impl FromStr for HolderId {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         u64::from_str_radix(text, 16).map(|id| Self(id.to_be_bytes()))
+    }
+}
+
+/// As in the head where people read it, and as eight bytes elsewhere.
+impl Serialize for HolderId {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        if output.is_human_readable() { output.collect_str(self) } else { self.0.serialize(output) }
+    }
+}
+
+impl<'de> Deserialize<'de> for HolderId {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let bytes = if input.is_human_readable() {
+            hex::deserialize(input)
+        } else {
+            <_>::deserialize(input)
+        };
+        bytes.map(Self)
     }
 }

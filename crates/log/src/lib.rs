@@ -1,24 +1,58 @@
 //! A fenced, encrypted log over etcd, with a lease, hot standbys and a gate for output.
-#![allow(dead_code)]
+//!
+//! Several processes follow one log of opaque records, and at most one of them writes it. The
+//! crate knows nothing of what the records mean.
+//!
+//! ```no_run
+//! # use picket_log::*;
+//! # fn run(options: Options, state: &mut dyn Replica) -> Result<(), Error> {
+//! let log = Member::start(options)?.follow(state)?; // A standby until it wins an epoch.
+//! let reply = Held::new(log.append(b"paid"), b"receipt".to_vec());
+//! log.hurry();
+//! // Later, when the gate's subscription has woken this thread:
+//! let gate = log.gate();
+//! if let (Ok(reply), Some(_pass)) = (gate.release(reply), gate.enter()) {
+//!     // One non-blocking send.
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! | Rule | File |
+//! |---|---|
+//! | Every write compares the head | `protocol/fence.rs` |
+//! | An unanswered write is sent again, unchanged | `protocol/hedge.rs` |
+//! | A read or a watch is a hint | `protocol/tail.rs` |
+//! | A standby resumes only from the latest state | `protocol/standby.rs` |
+//! | The holder's deadline, and a standby's wait | `protocol/lease.rs`, `protocol/silence.rs` |
+//! | A stall is not a takeover | `protocol/probes.rs` |
+//! | A store that forgot is refused | `protocol/marks.rs` |
+//! | Nothing leaves before its commit | `gate/held.rs` |
+//! | A superseded instance is silent | `gate/keeper.rs`, `gate/kernel.rs`, `gate/sockets.rs` |
 
-mod api;
 mod error;
+mod etcd;
 mod format;
 mod gate;
 mod ids;
+mod log;
 mod options;
+pub mod protocol;
 mod status;
 mod time;
 
-pub use api::*;
 pub use error::{BoxError, Error};
+pub use etcd::{Handle, Member, Observer, Releaser, Replica, clear_halts};
+pub use format::halt::Halt;
 pub use format::head::{Head, Release};
-pub use format::takeover::{Cause, Takeover};
+pub use format::keys;
+pub use format::takeover::{Cause, Takeover, Takeovers};
 pub use gate::{
     Callback, Gate, GateState, Gatekeeper, Held, Kernel, KernelTimer, Pass, Registration, Released,
     Subscription,
 };
 pub use ids::{Epoch, HolderId, Position, Sequence};
+pub use log::{Checkpoint, Log};
 pub use options::{Options, OtherHost, StoreOptions, Timings, Tls};
+pub use protocol::{Mark, Observed};
 pub use status::{Counters, Ended, Offline, Report, Role, Status};
 pub use time::Time;

@@ -85,7 +85,10 @@ impl Head {
         };
         // No real count comes near the limit, and below it no sum can overflow.
         let counts = [head.epoch.0, head.sequence.0, head.start.0, head.renewed_ms];
-        (counts.iter().all(|&count| count < 1 << 60) && head.to_string() == text).then_some(head)
+        (head.start.0 > 0
+            && counts.iter().all(|&count| count < 1 << 47)
+            && head.to_string() == text)
+            .then_some(head)
     }
 }
 

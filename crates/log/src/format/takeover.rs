@@ -1,5 +1,8 @@
 //! The record that each epoch leaves in the store.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, HolderId, Sequence};
@@ -45,4 +48,9 @@ pub struct Takeover {
     /// The time from the old holder's last renewal to the takeover, if the new holder saw that
     /// renewal. Reconnecting to peers comes on top.
     pub outage_ms: Option<u64>,
+    /// See [`Log::memory_survived`](crate::Log::memory_survived).
+    pub memory_survived: bool,
 }
+
+/// The takeovers that the store keeps, by epoch.
+pub type Takeovers = Arc<BTreeMap<Epoch, Takeover>>;

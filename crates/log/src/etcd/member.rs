@@ -1,0 +1,242 @@
+//! One process's life in the cluster: a standby on the caller's thread, then a holder on its own.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+
+use super::client::{Connection, connect};
+use super::driver::Driver;
+use super::mark_file::MarkFile;
+use super::upkeep;
+use crate::format::head::is_host_name;
+use crate::protocol::{BATCH_BYTES, Config, Holder, Remembered, Standby};
+use crate::{
+    BoxError, Ended, Error, Gatekeeper, KernelTimer, Log, Observed, Options, Report, Status,
+    Takeover, Takeovers, Time,
+};
+
+const SAVE_MARK_EVERY: Duration = Duration::from_millis(250);
+
+/// The application's state, built from committed records.
+pub trait Replica {
+    /// Forgets everything. The records that follow begin at a checkpoint's mark, or at the
+    /// beginning of the log.
+    fn reset(&mut self);
+
+    /// Applies the next committed record. An error ends [`Member::follow`].
+    fn apply(&mut self, record: &[u8]) -> Result<(), BoxError>;
+}
+
+/// One process's place in the cluster. Use it outside any Tokio runtime.
+pub struct Member {
+    standby: Standby,
+    driver: Driver,
+    connections: Vec<Connection>,
+    handle: Handle,
+    runtime: Runtime,
+}
+
+/// A view of a member for other threads.
+#[derive(Clone)]
+pub struct Handle(Arc<Shared>);
+
+struct Shared {
+    view: Mutex<View>,
+    eligible: AtomicBool,
+    mark_file: Mutex<MarkFile>,
+}
+
+struct View {
+    status: Status,
+    report: Report,
+    takeovers: Takeovers,
+}
+
+impl Member {
+    /// Checks the options and reads the mark file. It does not wait for the store.
+    pub fn start(options: Options) -> Result<Self, Error> {
+        options.timings.check()?;
+        if !is_host_name(&options.host) {
+            let host = options.host;
+            return Err(Error::Options(format!(
+                "the host name {host:?} must be 1 to 63 letters, digits, '.', '_', ':' and '-'"
+            )));
+        }
+        let mark_file = MarkFile::open(options.mark_path)?;
+        let (runtime, connections) = connect(&options.store)?;
+        let config = Config {
+            cluster: options.store.cluster,
+            key: options.store.key,
+            host: options.host,
+            holder: options.holder,
+            members: connections.len(),
+            other_hosts: options.others.len(),
+            timings: options.timings,
+            batch_bytes: BATCH_BYTES,
+            unix_ms: || UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        };
+        let standby = Standby::new(config, mark_file.saved().clone());
+        let handle = Handle(Arc::new(Shared {
+            view: Mutex::new(View::of_standby(&standby)),
+            eligible: AtomicBool::new(true),
+            mark_file: Mutex::new(mark_file),
+        }));
+        let driver = runtime.block_on(async { Driver::new(connections.clone(), options.others) });
+        runtime.spawn(upkeep::keep_small(connections.clone(), handle.clone()));
+        runtime.spawn(keep_mark_saved(handle.clone()));
+        Ok(Self { standby, driver, connections, handle, runtime })
+    }
+
+    /// A view for other threads.
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    /// Blocks as a standby, and returns with an epoch won and every committed record applied.
+    ///
+    /// From then on the kernel kills the process if it stops running while its gate is open.
+    pub fn follow(self, replica: &mut dyn Replica) -> Result<Log, Error> {
+        let Self { mut standby, mut driver, connections, handle, runtime } = self;
+        let keeper = Gatekeeper::new(Box::new(KernelTimer::new()?));
+        runtime.block_on(stand_by(&mut standby, &mut driver, &handle, replica))?;
+        driver.stop_watching();
+
+        let wake = driver.wake.clone();
+        let (mut holder, log) =
+            standby.into_holder(Time::now(), keeper, Arc::new(move || wake.notify_one()));
+        handle.publish(View::of_holder(&holder));
+        let thread_log = log.clone();
+        thread::Builder::new().name("log".into()).spawn(move || {
+            let hold = || runtime.block_on(hold(&mut holder, &mut driver, connections, &handle));
+            // A holder that cannot go on must not leave a process that looks alive.
+            let ended =
+                catch_unwind(AssertUnwindSafe(hold)).unwrap_or_else(|_| std::process::abort());
+            drop(holder);
+            if matches!(ended, Ended::Halted(_) | Ended::Forked) {
+                handle.save_mark();
+            }
+            thread_log.set_ended(ended);
+        })?;
+        Ok(log)
+    }
+}
+
+async fn stand_by(
+    standby: &mut Standby,
+    driver: &mut Driver,
+    handle: &Handle,
+    replica: &mut dyn Replica,
+) -> Result<(), Error> {
+    while !standby.has_won() {
+        standby.set_eligible(handle.0.eligible.load(SeqCst));
+        standby.advance(Time::now());
+        while let Some(call) = standby.poll_call() {
+            driver.make(call);
+        }
+        handle.publish(View::of_standby(standby));
+        if let Some((call, answer)) = driver.next().await {
+            standby.handle_answer(Time::now(), call, answer)?;
+        }
+        while let Some(observed) = standby.poll_observed() {
+            match observed {
+                Observed::Reset => replica.reset(),
+                Observed::Record { bytes, .. } => replica.apply(&bytes).map_err(Error::Replica)?,
+                Observed::Head(_) => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn hold(
+    holder: &mut Holder,
+    driver: &mut Driver,
+    connections: Vec<Connection>,
+    handle: &Handle,
+) -> Ended {
+    let leader = Arc::default();
+    tokio::spawn(upkeep::find_leader(connections, Arc::clone(&leader)));
+    loop {
+        if let Some(member) = leader.lock().take() {
+            holder.set_store_leader(member);
+        }
+        holder.set_eligible(handle.0.eligible.load(SeqCst));
+        holder.advance(Time::now());
+        while let Some(call) = holder.poll_call() {
+            driver.make(call);
+        }
+        handle.publish(View::of_holder(holder));
+        if let Some(ended) = holder.ended() {
+            return ended.clone();
+        }
+        if let Some((call, answer)) = driver.next().await {
+            holder.handle_answer(Time::now(), call, answer);
+        }
+    }
+}
+
+async fn keep_mark_saved(handle: Handle) {
+    loop {
+        tokio::time::sleep(SAVE_MARK_EVERY).await;
+        let handle = handle.clone();
+        _ = tokio::task::spawn_blocking(move || handle.save_mark()).await;
+    }
+}
+
+impl View {
+    fn of_standby(standby: &Standby) -> Self {
+        let status = standby.status(Time::now());
+        Self { report: standby.report(&status), status, takeovers: standby.takeovers() }
+    }
+
+    fn of_holder(holder: &Holder) -> Self {
+        Self { status: holder.status(), report: holder.report(), takeovers: holder.takeovers() }
+    }
+}
+
+impl Handle {
+    /// The member's view of the cluster.
+    pub fn status(&self) -> Status {
+        self.0.view.lock().status.clone()
+    }
+
+    /// The latest takeovers, oldest first.
+    pub fn takeovers(&self) -> Vec<Takeover> {
+        let takeovers = self.0.view.lock().takeovers.clone();
+        takeovers.values().cloned().collect()
+    }
+
+    /// What to answer to another host's [`OtherHost::report`](crate::OtherHost::report).
+    pub fn report(&self) -> Report {
+        self.0.view.lock().report.clone()
+    }
+
+    /// Says whether this host could serve, which is assumed at first. An ineligible standby lets
+    /// an eligible one go first, and an ineligible holder hands over to one. When no host is
+    /// eligible, leadership stays put.
+    pub fn set_eligible(&self, eligible: bool) {
+        self.0.eligible.store(eligible, SeqCst);
+    }
+
+    fn publish(&self, view: View) {
+        let offline = view.status.offline.clone();
+        let previous = std::mem::replace(&mut *self.0.view.lock(), view);
+        match offline {
+            offline if offline == previous.status.offline => {}
+            Some(reason) => tracing::error!(%reason, "offline"),
+            None => tracing::info!("the store is usable"),
+        }
+    }
+
+    fn save_mark(&self) {
+        let mut file = self.0.mark_file.lock();
+        let Report { mark, halt, .. } = self.report();
+        file.save(Remembered { mark, halt });
+    }
+}

@@ -1,0 +1,13 @@
+//! Running the protocol against etcd, with real time and a real disk.
+
+mod client;
+mod driver;
+mod mark_file;
+mod member;
+mod observer;
+mod release;
+mod upkeep;
+
+pub use self::member::{Handle, Member, Replica};
+pub use self::observer::Observer;
+pub use self::release::{Releaser, clear_halts};

@@ -1,0 +1,49 @@
+//! The log's keys. They sort so that one range holds all that describes the log, and a longer
+//! one adds the batches.
+
+use std::ops::Range;
+
+use crate::{Epoch, HolderId, Sequence};
+
+/// The cluster's name and a fingerprint of its key.
+pub const CLUSTER: &str = "picket/cluster";
+/// The prefix of the [`Takeover`](crate::Takeover) records.
+pub const EPOCHS: &str = "picket/epoch/";
+/// The prefix of the [`Halt`](crate::Halt) records.
+pub const HALTS: &str = "picket/halt/";
+/// The [`Head`](crate::Head).
+pub const HEAD: &str = "picket/head";
+/// The prefix of the batches.
+pub const BATCHES: &str = "picket/log/";
+/// What a probe writes. Nothing reads it.
+pub const PROBE: &str = "picket/probe";
+
+/// The key of an epoch's takeover record.
+pub fn epoch(epoch: Epoch) -> String {
+    format!("{EPOCHS}{:012}", epoch.0)
+}
+
+/// The key of a holder's halt.
+pub fn halt(by: HolderId) -> String {
+    format!("{HALTS}{by}")
+}
+
+/// The key of a batch.
+pub fn batch(sequence: Sequence) -> String {
+    format!("{BATCHES}{:012x}", sequence.0)
+}
+
+/// The sequence in a batch's key.
+pub fn sequence_of(key: &str) -> Option<Sequence> {
+    u64::from_str_radix(key.strip_prefix(BATCHES)?, 16).ok().map(Sequence)
+}
+
+/// Everything but the batches and the probe.
+pub(crate) fn description() -> Range<String> {
+    CLUSTER.into()..BATCHES.into()
+}
+
+/// Everything but the probe.
+pub fn watched() -> Range<String> {
+    CLUSTER.into()..PROBE.into()
+}

@@ -1,0 +1,157 @@
+//! The application's side of an epoch.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+
+use crate::format::head::is_host_name;
+use crate::protocol::queue::{Leave, Queue};
+use crate::{Callback, Cause, Ended, Epoch, Gate, Position, Release, Takeover};
+
+/// Keeps a halt's record within any store's limit on a request.
+const LONGEST_REASON_BYTES: usize = 2_000;
+
+/// Appends records under one epoch. Clones share the log, and any thread may use one.
+#[derive(Clone)]
+pub struct Log(Arc<Shared>);
+
+struct Shared {
+    epoch: Epoch,
+    memory_survived: bool,
+    gate: Gate,
+    queue: Mutex<Queue>,
+    congested: AtomicBool,
+    congested_from_bytes: usize,
+    wake: Callback,
+    ended: OnceLock<Ended>,
+}
+
+/// The mark at which a checkpoint began. Dropping it abandons the checkpoint.
+#[derive(Debug)]
+pub struct Checkpoint(Position);
+
+impl Log {
+    pub(crate) fn new(
+        won: &Takeover,
+        gate: Gate,
+        congested_from_bytes: usize,
+        wake: Callback,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            epoch: won.epoch,
+            memory_survived: won.memory_survived,
+            gate,
+            queue: Mutex::default(),
+            congested: AtomicBool::new(false),
+            congested_from_bytes,
+            wake,
+            ended: OnceLock::new(),
+        }))
+    }
+
+    pub(crate) fn with_queue<T>(&self, action: impl FnOnce(&mut Queue) -> T) -> T {
+        let mut queue = self.0.queue.lock();
+        let result = action(&mut queue);
+        self.0.congested.store(queue.waiting_bytes() >= self.0.congested_from_bytes, SeqCst);
+        result
+    }
+
+    pub(crate) fn set_ended(&self, ended: Ended) {
+        self.0.ended.get_or_init(|| ended);
+    }
+
+    /// The epoch held.
+    pub fn epoch(&self) -> Epoch {
+        self.0.epoch
+    }
+
+    /// False if no running instance watched the log being written. Then only disks speak for it,
+    /// and all of them may be old. An application that must act on this records it in its first
+    /// append: later holders are told true again once that has committed.
+    pub fn memory_survived(&self) -> bool {
+        self.0.memory_survived
+    }
+
+    /// The gate for this epoch's output.
+    pub fn gate(&self) -> Gate {
+        self.0.gate.clone()
+    }
+
+    /// Adds one record of any size, which a successor gets whole or not at all. It never blocks,
+    /// and the record is sent within about 20 ms. Records commit in the order of their positions.
+    pub fn append(&self, record: &[u8]) -> Position {
+        self.with_queue(|queue| queue.push(record))
+    }
+
+    /// Sends what was appended now, because output waits for it.
+    pub fn hurry(&self) {
+        let is_news = self
+            .with_queue(|queue| queue.has_work() && !std::mem::replace(&mut queue.hurried, true));
+        if is_news {
+            (self.0.wake)();
+        }
+    }
+
+    /// The position of the last append.
+    pub fn tail(&self) -> Position {
+        self.0.queue.lock().tail()
+    }
+
+    /// Whether the store is falling behind. Stop taking in work while it is: nothing else bounds
+    /// the queue. The gate's subscribers are woken when it ends.
+    pub fn is_congested(&self) -> bool {
+        self.0.congested.load(SeqCst)
+    }
+
+    /// Whether the log since its start exceeds 16 MB and four times the last checkpoint's images.
+    pub fn wants_checkpoint(&self) -> bool {
+        self.0.queue.lock().wants_checkpoint()
+    }
+
+    /// Marks a point from which a later load may start. Append an image of everything after it,
+    /// at any pace, and then finish the checkpoint.
+    pub fn begin_checkpoint(&self) -> Checkpoint {
+        Checkpoint(self.with_queue(Queue::mark))
+    }
+
+    /// Says that the records since the mark rebuild the whole state. Once they are committed all
+    /// earlier records are deleted, so whatever has no image by now is lost.
+    pub fn finish_checkpoint(&self, checkpoint: Checkpoint, image_bytes: u64) {
+        self.with_queue(|queue| queue.finish(checkpoint.0, image_bytes));
+    }
+
+    /// Parks, then releases the lease. The host named `to` has the first turn if it is ready.
+    /// Returns at once; see [`wait_ended`](Self::wait_ended).
+    pub fn hand_over(&self, cause: Cause, to: Option<&str>) {
+        assert_ne!(cause, Cause::Halt, "a halt needs its reason: use Log::halt");
+        let release = Release { cause, to: to.filter(|to| is_host_name(to)).map(str::to_owned) };
+        self.leave(Leave { release, halt_reason: None });
+    }
+
+    /// Parks, and stops every host until an operator clears the halt. Returns at once.
+    pub fn halt(&self, reason: &str) {
+        let reason = reason[..reason.floor_char_boundary(LONGEST_REASON_BYTES)].to_owned();
+        let release = Release { cause: Cause::Halt, to: None };
+        self.leave(Leave { release, halt_reason: Some(reason) });
+    }
+
+    /// The first request stands, but a halt outranks a handover.
+    fn leave(&self, leave: Leave) {
+        let mut queue = self.0.queue.lock();
+        let outranks =
+            |earlier: &Leave| earlier.halt_reason.is_none() && leave.halt_reason.is_some();
+        if queue.leave.as_ref().is_none_or(outranks) {
+            queue.leave = Some(leave);
+            drop(queue);
+            (self.0.wake)();
+        }
+    }
+
+    /// Blocks until the epoch is over. The process must then exit: its memory holds state that
+    /// was never committed.
+    pub fn wait_ended(&self) -> Ended {
+        self.0.ended.wait().clone()
+    }
+}

@@ -1,0 +1,59 @@
+//! Every write commits only if the head is exactly the one that its writer knows.
+//!
+//! The head holds the epoch and is never the same twice. So a superseded writer cannot commit,
+//! and of any number of copies of one write at most one does.
+
+use std::ops::Range;
+
+use picket_sabotage::sabotaged;
+
+use super::Pair;
+use crate::{Cause, Head, HolderId, Release, keys};
+
+/// One transaction. There is no way to build one without the fence.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct Txn {
+    /// The head that the store must have, byte for byte, or `None` for an empty store.
+    pub expected_head: Option<Vec<u8>>,
+    /// What it puts, in order.
+    pub puts: Vec<Pair>,
+    /// The keys that it deletes.
+    pub delete: Option<Range<String>>,
+}
+
+impl Txn {
+    /// Puts `puts` if the head is `expected`, and leaves the head as it is.
+    pub(crate) fn fenced(expected: Option<&Head>, puts: Vec<Pair>) -> Self {
+        Self { expected_head: expected.map(|head| head.to_string().into()), puts, delete: None }
+    }
+
+    /// Replaces `expected` by `next`. The head goes last, so that a watcher has the rest by then.
+    pub(crate) fn swap(expected: Option<&Head>, next: &Head, mut puts: Vec<Pair>) -> Self {
+        puts.push((keys::HEAD.into(), next.to_string().into()));
+        Self::fenced(expected, puts)
+    }
+
+    /// Changes nothing that matters. Its commit proves that the store takes writes, and that
+    /// `expected` was the latest head at some time after it was sent.
+    pub(crate) fn probe(expected: Option<&Head>) -> Self {
+        Self::fenced(expected, vec![(keys::PROBE.into(), Vec::new())])
+    }
+
+    /// Releases the lease in `head` if it is that of `dead`, a process that can no longer send.
+    pub fn release_dead(head: &Head, dead: HolderId) -> Option<Self> {
+        let released = Some(Release { cause: Cause::Crash, to: None });
+        (head.holder == dead && head.released.is_none())
+            .then(|| Self::swap(Some(head), &Head { released, ..head.clone() }, Vec::new()))
+    }
+
+    /// Whether the store must compare the head. Only a sabotaged build ever says no.
+    pub fn is_fenced(&self) -> bool {
+        !(sabotaged("no_fence") && self.puts.iter().any(|(key, _)| key.starts_with(keys::BATCHES)))
+    }
+
+    /// The bytes of the keys and values that it puts.
+    pub fn size_bytes(&self) -> usize {
+        self.puts.iter().map(|(key, value)| key.len() + value.len()).sum()
+    }
+}

@@ -1,0 +1,124 @@
+//! A write with no answer has an unknown outcome, so it is sent again and never given up.
+//!
+//! A member can swallow a write for seconds, as when it forwards it to a dead leader. After a
+//! short wait every member gets an identical copy, again and again. The fence lets one copy
+//! commit, and each of the others reads the head and so reports the outcome.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Answer, CallId, Config, Outbox, Request, Txn};
+use crate::{Head, Time};
+
+/// Copies of a larger write would pile up in a stalled store and prolong the stall. Probes go in
+/// their place, and a copy follows only a probe that found the write missing.
+const SMALL_WRITE_BYTES: usize = 8 << 10;
+
+pub(super) enum Outcome {
+    Committed,
+    /// The quorum has this other head, or none that can be read, so no copy can commit any more.
+    Lost(Option<Head>),
+}
+
+/// One replacement of the head, from its first send to its outcome.
+pub(super) struct HedgedWrite {
+    pub next: Head,
+    pub first_sent: Time,
+    /// Whether the store has refused it for lack of space.
+    pub found_full: bool,
+    txn: Arc<Txn>,
+    probe: Option<Arc<Txn>>,
+    first_copy: CallId,
+    last_copy: CallId,
+    copies: BTreeSet<CallId>,
+    probes: BTreeSet<CallId>,
+    members: usize,
+    resend: Duration,
+    next_round: Time,
+}
+
+impl HedgedWrite {
+    /// Sends `txn`, which replaces `previous` by `next`, to `member`.
+    pub fn send(
+        now: Time,
+        (previous, next): (Option<&Head>, Head),
+        txn: Txn,
+        member: usize,
+        config: &Config,
+        outbox: &mut Outbox,
+    ) -> Self {
+        let probe = (txn.size_bytes() > SMALL_WRITE_BYTES).then(|| Arc::new(Txn::probe(previous)));
+        let txn = Arc::new(txn);
+        let first_copy = outbox.send(member, Request::Write(txn.clone()));
+        Self {
+            next,
+            first_sent: now,
+            found_full: false,
+            txn,
+            probe,
+            first_copy,
+            last_copy: first_copy,
+            copies: [first_copy].into(),
+            probes: BTreeSet::new(),
+            members: config.members,
+            resend: config.timings.resend,
+            next_round: now + config.timings.resend,
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.txn.size_bytes()
+    }
+
+    /// Whether `call` was made before this write was first sent.
+    pub fn follows(&self, call: CallId) -> bool {
+        call < self.first_copy
+    }
+
+    pub fn advance(&mut self, now: Time, outbox: &mut Outbox) {
+        if now < self.next_round {
+            return;
+        }
+        self.next_round = now + self.resend;
+        for member in 0..self.members {
+            match &self.probe {
+                Some(probe) => {
+                    self.probes.insert(outbox.send(member, Request::Write(probe.clone())));
+                }
+                None => self.send_copy(member, outbox),
+            }
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        call: CallId,
+        answer: &Answer,
+        outbox: &mut Outbox,
+    ) -> Option<Outcome> {
+        let is_copy = self.copies.remove(&call);
+        if !is_copy && !self.probes.remove(&call) {
+            return None;
+        }
+        match answer {
+            Answer::Committed if is_copy => return Some(Outcome::Committed),
+            Answer::Committed if call > self.last_copy => self.send_copy(call.to, outbox),
+            Answer::Refused { head } => {
+                let head = head.as_deref().and_then(Head::parse);
+                let is_ours = head.as_ref() == Some(&self.next);
+                return Some(if is_ours { Outcome::Committed } else { Outcome::Lost(head) });
+            }
+            Answer::Full => self.found_full = true,
+            // The first member is plainly down, so there is nothing to wait for.
+            Answer::Failed if call == self.first_copy => self.next_round = self.first_sent,
+            _ => {}
+        }
+        None
+    }
+
+    fn send_copy(&mut self, member: usize, outbox: &mut Outbox) {
+        self.last_copy = outbox.send(member, Request::Write(self.txn.clone()));
+        self.copies.insert(self.last_copy);
+    }
+}

@@ -1,0 +1,296 @@
+//! The holder keeps one write in flight. Each commits a batch, renews the lease, or both.
+
+use std::time::Duration;
+
+use super::batcher::Batcher;
+use super::hedge::{HedgedWrite, Outcome};
+use super::lease::{Lease, Term};
+use super::others::Others;
+use super::queue::{Leave, LogSize};
+use super::{Answer, Call, CallId, Config, Description, Outbox, Remembered, Txn};
+use crate::{
+    Callback, Cause, Counters, Ended, GateState, Gatekeeper, Halt, Head, Log, Mark, Offline,
+    Position, Report, Role, Status, Takeovers, Time,
+};
+
+/// How long records that nobody hurries wait for company.
+const LINGER: Duration = Duration::from_millis(15);
+/// How long a holder that is leaving tries to say so. Its lease runs out anyway.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a holder is ineligible, while a standby is ready, before it hands over.
+const INELIGIBLE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What a standby brings along from its swap.
+pub(super) struct Won {
+    pub log: Description,
+    pub size: LogSize,
+    pub began: Time,
+    pub term: Term,
+    pub member: usize,
+}
+
+/// The instance that holds an epoch.
+pub struct Holder {
+    config: Config,
+    outbox: Outbox,
+    others: Others,
+    /// The log as of the last committed write.
+    committed: Description,
+    log: Log,
+    lease: Lease,
+    batcher: Batcher,
+    /// When the swap was first sent.
+    began: Time,
+    last_sent: Time,
+    /// The member that gets the first copy of each write.
+    member: usize,
+    in_flight: Option<InFlight>,
+    eligible: bool,
+    /// Since when this host is ineligible and another is ready.
+    outdone_since: Option<Time>,
+    leaving: Option<(Leave, Time)>,
+    ended: Option<Ended>,
+    counters: Counters,
+}
+
+struct InFlight {
+    write: HedgedWrite,
+    term: Term,
+    position: Position,
+}
+
+impl Holder {
+    pub(super) fn new(
+        now: Time,
+        config: Config,
+        won: Won,
+        (outbox, others): (Outbox, Others),
+        keeper: Gatekeeper,
+        wake: Callback,
+    ) -> (Self, Log) {
+        let takeover = won.log.takeovers.values().last().expect("this epoch has its record");
+        tracing::info!(
+            epoch = takeover.epoch.0,
+            cause = %takeover.cause,
+            outage_ms = takeover.outage_ms,
+            "took over"
+        );
+        let log = Log::new(takeover, keeper.gate(), 8 * config.batch_bytes, wake);
+        log.with_queue(|queue| queue.size = won.size);
+        let mut lease = Lease::new(now, config.timings, keeper);
+        lease.renew(now, won.began, won.term);
+        let holder = Self {
+            batcher: Batcher::new(&config.key, won.size),
+            config,
+            outbox,
+            others,
+            committed: won.log,
+            log: log.clone(),
+            lease,
+            began: won.began,
+            last_sent: won.began,
+            member: won.member,
+            in_flight: None,
+            eligible: true,
+            outdone_since: None,
+            leaving: None,
+            ended: None,
+            counters: Counters::default(),
+        };
+        (holder, log)
+    }
+
+    /// The next call to make.
+    pub fn poll_call(&mut self) -> Option<Call> {
+        self.outbox.pop()
+    }
+
+    /// Why the epoch is over, if it is. The gate is then shut for good.
+    pub fn ended(&self) -> Option<&Ended> {
+        self.ended.as_ref()
+    }
+
+    /// Says whether this host can serve.
+    pub fn set_eligible(&mut self, eligible: bool) {
+        self.eligible = eligible;
+    }
+
+    /// Says which member leads the store. Writes sent to it skip a hop.
+    pub fn set_store_leader(&mut self, member: usize) {
+        self.member = member;
+    }
+
+    fn head(&self) -> &Head {
+        self.committed.head.as_ref().expect("a holder has committed a head")
+    }
+
+    /// Takes in the answer to a call.
+    pub fn handle_answer(&mut self, now: Time, call: CallId, answer: Answer) {
+        self.others.handle(call, &answer, &self.outbox);
+        let Some(in_flight) = &mut self.in_flight else { return };
+        match in_flight.write.handle(call, &answer, &mut self.outbox) {
+            None => {}
+            Some(Outcome::Committed) => {
+                self.member = call.to;
+                self.handle_commit(now);
+            }
+            Some(Outcome::Lost(Some(head))) if head.epoch > self.head().epoch => {
+                self.end(Ended::Superseded(head.epoch));
+            }
+            Some(Outcome::Lost(_)) => self.end(Ended::Forked),
+        }
+    }
+
+    fn handle_commit(&mut self, now: Time) {
+        let InFlight { write, term, position } = self.in_flight.take().expect("one was in flight");
+        self.counters.commits += 1;
+        self.counters.commit_time_us += now.since(write.first_sent).as_micros() as u64;
+        self.counters.written_bytes += write.size_bytes() as u64;
+        self.committed.head = Some(write.next.clone());
+
+        // A host that was out of reach at the takeover may know better than the store.
+        let is_lost = |&(mark, known_after): &(Mark, CallId)| {
+            write.follows(known_after) && !self.committed.contains(mark)
+        };
+        if let Some((mark, _)) = self.others.marks().find(is_lost) {
+            self.log.halt(&Offline::StoreBehind(mark).to_string());
+        }
+        self.take_up_leave(now);
+        if write.next.released.is_some() {
+            self.end(Ended::HandedOver);
+        } else if self.leaving.is_none() {
+            self.lease.renew(now, write.first_sent, term);
+            self.lease.keeper.commit(position);
+        }
+    }
+
+    /// Does what is due.
+    pub fn advance(&mut self, now: Time) {
+        if self.ended.is_some() {
+            return;
+        }
+        self.lease.advance(now);
+        self.heed_others(now);
+        self.take_up_leave(now);
+        if self.leaving.as_ref().is_some_and(|(_, since)| now.since(*since) > LEAVE_PATIENCE) {
+            return self.end(Ended::HandedOver);
+        }
+        match &mut self.in_flight {
+            Some(in_flight) => in_flight.write.advance(now, &mut self.outbox),
+            None => self.write_if_due(now),
+        }
+    }
+
+    fn heed_others(&mut self, now: Time) {
+        self.others.advance(now, Time::default(), &mut self.outbox);
+        if let Some(halt) = self.others.halts().find(|halt| !self.committed.is_cleared(halt.by)) {
+            self.log.halt(&halt.reason);
+        }
+        match self.others.ready().next().filter(|_| !self.eligible) {
+            Some(host)
+                if now.since(*self.outdone_since.get_or_insert(now)) > INELIGIBLE_PATIENCE =>
+            {
+                self.log.hand_over(Cause::Unreachable, Some(host));
+            }
+            Some(_) => {}
+            None => self.outdone_since = None,
+        }
+    }
+
+    /// Parks for good if asked to leave. Only then may a head say that the lease is released.
+    fn take_up_leave(&mut self, now: Time) {
+        if let Some(leave) = self.log.with_queue(|queue| queue.leave.clone()) {
+            self.lease.park(now);
+            self.leaving = Some((leave, self.leaving.as_ref().map_or(now, |(_, since)| *since)));
+        }
+    }
+
+    fn write_if_due(&mut self, now: Time) {
+        let idle = now.since(self.last_sent);
+        let must_write = idle >= self.config.timings.renew || self.leaving.is_some();
+        let limit_bytes = self.config.batch_bytes * if self.lease.is_store_slow() { 4 } else { 1 };
+        let was_congested = self.log.is_congested();
+        let piece = self.log.with_queue(|queue| {
+            let is_due = must_write
+                || idle >= LINGER
+                || queue.hurried
+                || queue.waiting_bytes() >= limit_bytes;
+            (is_due && queue.has_work()).then(|| queue.take(limit_bytes))
+        });
+        if piece.is_none() && !must_write {
+            return;
+        }
+
+        let term = self.lease.next_term(now);
+        let mut next = Head {
+            lease_ms: term.length_ms,
+            renewed_ms: now.since(self.began).as_millis() as u64,
+            released: self.leaving.as_ref().map(|(leave, _)| leave.release.clone()),
+            ..self.head().clone()
+        };
+        let mut puts =
+            Vec::from_iter(piece.as_ref().map(|piece| self.batcher.seal(piece, &mut next)));
+        puts.extend(self.halt().map(|halt| halt.to_pair(false)));
+        let mut txn = Txn::swap(Some(self.head()), &next, puts);
+        txn.delete = self.batcher.trim(self.head().start);
+        let heads = (self.committed.head.as_ref(), next);
+        let write = HedgedWrite::send(now, heads, txn, self.member, &self.config, &mut self.outbox);
+        let position = piece.map(|piece| piece.to).unwrap_or_default();
+        (self.in_flight, self.last_sent) = (Some(InFlight { write, term, position }), now);
+
+        self.log.with_queue(|queue| queue.size = self.batcher.size());
+        if was_congested && !self.log.is_congested() {
+            self.lease.keeper.wake_all();
+        }
+    }
+
+    fn end(&mut self, ended: Ended) {
+        self.lease.keeper.go_offline();
+        self.in_flight = None;
+        self.ended = Some(self.halt().map_or(ended, |halt| Ended::Halted(halt.reason)));
+    }
+
+    fn halt(&self) -> Option<Halt> {
+        let reason = self.leaving.as_ref()?.0.halt_reason.clone()?;
+        Some(Halt { by: self.config.holder, reason })
+    }
+
+    /// What the host's disk should hold.
+    pub fn remembered(&self) -> Remembered {
+        Remembered { mark: Some(self.head().into()), halt: self.halt() }
+    }
+
+    /// The takeovers that the store keeps.
+    pub fn takeovers(&self) -> Takeovers {
+        self.committed.takeovers.clone()
+    }
+
+    /// This instance's view of the cluster.
+    pub fn status(&self) -> Status {
+        let gate = self.lease.state();
+        let is_full = self.in_flight.as_ref().is_some_and(|in_flight| in_flight.write.found_full);
+        let offline = (self.halt().map(|halt| Offline::Halted(halt.reason)))
+            .or(is_full.then_some(Offline::StoreFull))
+            .or((gate == GateState::Offline && self.ended.is_none()).then_some(Offline::NoQuorum));
+        Status {
+            role: match gate {
+                _ if self.ended.is_some() => Role::Ended,
+                GateState::Open => Role::Active,
+                GateState::Parked | GateState::Offline => Role::Parked,
+            },
+            head: Some(self.head().clone()),
+            lag_batches: 0,
+            quorum: gate == GateState::Open || is_full || self.leaving.is_some(),
+            offline,
+            mark: Some(self.head().into()),
+            eligible: self.eligible,
+            counters: Counters { parkings: self.lease.parkings, ..self.counters },
+        }
+    }
+
+    /// What to tell other hosts.
+    pub fn report(&self) -> Report {
+        let Remembered { mark, halt } = self.remembered();
+        Report { host: self.config.host.clone(), mark, halt, ready: false, witness: true }
+    }
+}

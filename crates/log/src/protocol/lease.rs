@@ -1,0 +1,104 @@
+//! The holder's side of the lease: how long it asks for, and when the gate is open.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::{GateState, Gatekeeper, Time, Timings};
+
+/// What one head asks for.
+#[derive(Clone, Copy)]
+pub(super) struct Term {
+    /// The holder's deadline, if that head commits.
+    pub deadline: Time,
+    /// The length in the head. It covers all the time from the first send to the deadline.
+    pub length_ms: u32,
+}
+
+impl Term {
+    pub fn new(first_sent: Time, deadline: Time) -> Self {
+        let length_ms = deadline.since(first_sent).as_nanos().div_ceil(1_000_000);
+        Self { deadline, length_ms: length_ms.try_into().expect("leases last seconds") }
+    }
+}
+
+pub(super) struct Lease {
+    pub keeper: Gatekeeper,
+    pub parkings: u64,
+    timings: Timings,
+    deadline: Time,
+    /// `None` while the gate is open.
+    parked_since: Option<Time>,
+    /// The end and the duration of each recent commit that was too slow for the usual length.
+    slow_commits: VecDeque<(Time, Duration)>,
+}
+
+impl Lease {
+    pub fn new(now: Time, timings: Timings, keeper: Gatekeeper) -> Self {
+        let (deadline, parked_since) = (Time::default(), Some(now));
+        Self { keeper, parkings: 0, timings, deadline, parked_since, slow_commits: VecDeque::new() }
+    }
+
+    pub fn state(&self) -> GateState {
+        self.keeper.gate().state()
+    }
+
+    /// The term for a head that is first sent now. It never ends before the current one, which
+    /// the holder may still be acting on when a standby sees the new head.
+    pub fn next_term(&self, now: Time) -> Term {
+        // One slow commit is a stall that is over. Only a second one shows a slow store.
+        let mut times: Vec<_> = self.slow_commits.iter().map(|&(_, time)| time).collect();
+        times.sort_unstable();
+        let commit_time = times.iter().rev().nth(1).copied().unwrap_or_default();
+        let length =
+            self.length_for(commit_time).clamp(self.timings.lease, self.timings.longest_lease);
+        Term::new(now, self.deadline.max(now + length))
+    }
+
+    /// A term must outlast its own commit and the next, with one more to spare.
+    fn length_for(&self, commit_time: Duration) -> Duration {
+        3 * commit_time + self.timings.park_ahead
+    }
+
+    pub fn is_store_slow(&self) -> bool {
+        !self.slow_commits.is_empty()
+    }
+
+    /// Takes up the term of a head that has committed. A late commit leaves the gate shut.
+    pub fn renew(&mut self, now: Time, first_sent: Time, term: Term) {
+        let commit_time = now.since(first_sent);
+        self.slow_commits.retain(|&(at, _)| now.since(at) < self.timings.longest_lease);
+        if self.length_for(commit_time) > self.timings.lease {
+            self.slow_commits.push_back((now, commit_time));
+        }
+        self.deadline = term.deadline;
+        if !self.is_running_out(now) {
+            if let Some(since) = self.parked_since.take() {
+                tracing::info!(shut_ms = now.since(since).as_millis() as u64, "gate open");
+            }
+            self.keeper.open_until(self.deadline);
+        }
+    }
+
+    /// Parks in time, if no renewal has come.
+    pub fn advance(&mut self, now: Time) {
+        if self.parked_since.is_none() && self.is_running_out(now) {
+            self.park(now);
+            self.parkings += 1;
+            tracing::warn!("parked: the lease could not be renewed in time");
+        } else if self.parked_since.is_some() {
+            self.park(now);
+        }
+    }
+
+    pub fn park(&mut self, now: Time) {
+        if now.since(*self.parked_since.get_or_insert(now)) < self.timings.offline_after {
+            self.keeper.park();
+        } else {
+            self.keeper.go_offline();
+        }
+    }
+
+    fn is_running_out(&self, now: Time) -> bool {
+        now + self.timings.park_ahead >= self.deadline
+    }
+}

@@ -1,0 +1,62 @@
+//! A store that has lost what any host saw committed is refused.
+//!
+//! One holder writes one straight history, so an epoch, its holder and a sequence name a point of
+//! the log. The takeover records say where each epoch ended.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::Description;
+use crate::{Epoch, Halt, Head, HolderId, Sequence};
+
+/// The highest point of the log that a host has seen committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Its holder.
+    pub holder: HolderId,
+    /// The last batch.
+    pub sequence: Sequence,
+}
+
+impl From<&Head> for Mark {
+    fn from(head: &Head) -> Self {
+        Self { epoch: head.epoch, holder: head.holder, sequence: head.sequence }
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "batch {} of epoch {}", self.sequence, self.epoch)
+    }
+}
+
+/// What a host keeps on its own disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remembered {
+    /// Its high-water mark.
+    pub mark: Option<Mark>,
+    /// A halt that it has not seen cleared.
+    pub halt: Option<Halt>,
+}
+
+impl Description {
+    /// Whether the log as described passes through `mark`.
+    pub(super) fn contains(&self, mark: Mark) -> bool {
+        let Some(head) = &self.head else { return false };
+        if mark.epoch >= head.epoch {
+            return (mark.epoch, mark.holder) == (head.epoch, head.holder)
+                && mark.sequence <= head.sequence;
+        }
+        let next = Epoch(mark.epoch.0 + 1);
+        match (self.takeovers.get(&mark.epoch), self.takeovers.get(&next)) {
+            (Some(began), Some(ended)) => {
+                began.holder == mark.holder && mark.sequence <= ended.after
+            }
+            // The mark is older than the oldest takeover that the store keeps.
+            _ => mark.sequence <= head.sequence,
+        }
+    }
+}

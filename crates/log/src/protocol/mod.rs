@@ -1,0 +1,65 @@
+//! The log and the lease as state machines, with no sockets and no clock.
+//!
+//! A [`Standby`] becomes a [`Holder`]. Whoever drives one sends its [`Call`]s, hands it each
+//! [`Answer`], and calls `advance` after every answer, after every wake-up and at least once a
+//! [`TICK`]. The etcd driver does that, and so does the simulation. Calls may be lost, delayed
+//! and reordered.
+
+mod batcher;
+mod calls;
+mod description;
+mod fence;
+mod hedge;
+mod holder;
+mod lease;
+mod marks;
+mod others;
+mod probes;
+pub(crate) mod queue;
+mod reader;
+mod silence;
+mod standby;
+mod tail;
+
+use std::time::Duration;
+
+pub(crate) use self::calls::Outbox;
+pub use self::calls::{Answer, Call, CallId, Pair, Request};
+pub(crate) use self::description::Description;
+pub use self::fence::Txn;
+pub use self::holder::Holder;
+pub use self::marks::{Mark, Remembered};
+pub use self::standby::Standby;
+pub use self::tail::Observed;
+pub(crate) use self::tail::Tail;
+use crate::{HolderId, Timings};
+
+/// The longest that a driver may leave a machine without calling `advance`.
+pub const TICK: Duration = Duration::from_millis(5);
+
+/// The usual size of a full batch. On a slow store it is four times this, which is 1 MiB and
+/// within etcd's stock limit of 1.5 MiB.
+pub const BATCH_BYTES: usize = 256 << 10;
+
+/// The settings of one instance.
+#[derive(Clone)]
+pub struct Config {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The secret that seals batches.
+    pub key: [u8; 32],
+    /// This host's name.
+    pub host: String,
+    /// This process's id.
+    pub holder: HolderId,
+    /// How many members the store has. Member 0 is the nearest.
+    pub members: usize,
+    /// How many other hosts there are.
+    pub other_hosts: usize,
+    /// The lease's timings.
+    pub timings: Timings,
+    /// The usual size of a full batch.
+    pub batch_bytes: usize,
+    /// The wall clock. It dates takeovers and decides nothing.
+    pub unix_ms: fn() -> u64,
+}

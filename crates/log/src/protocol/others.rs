@@ -1,0 +1,97 @@
+//! What the other hosts have seen, and whether they could take over.
+
+use std::time::Duration;
+
+use super::{Answer, CallId, Outbox, Request};
+use crate::{Halt, Mark, Report, Time};
+
+const ASK_EVERY: Duration = Duration::from_millis(250);
+/// How long a takeover waits for a host that answered the last time.
+const PATIENCE: Duration = Duration::from_millis(150);
+
+pub(super) struct Others {
+    hosts: Vec<Host>,
+}
+
+#[derive(Default)]
+struct Host {
+    /// Its last report, kept when it falls silent: what it saw committed stays committed.
+    report: Option<Report>,
+    /// The latest call of ours when that report came.
+    reported_after: CallId,
+    /// Whether it answered the last time, or `None` before the first time.
+    reachable: Option<bool>,
+    asked: Option<Time>,
+    unanswered: Option<CallId>,
+}
+
+impl Others {
+    pub fn new(count: usize) -> Self {
+        Self { hosts: (0..count).map(|_| Host::default()).collect() }
+    }
+
+    /// Asks each host now and then, and at once if it was last asked before `fresh_from`.
+    pub fn advance(&mut self, now: Time, fresh_from: Time, outbox: &mut Outbox) {
+        for (index, host) in self.hosts.iter_mut().enumerate() {
+            let is_idle = host.unanswered.is_none();
+            let is_due = host.asked.is_none_or(|asked| {
+                (is_idle && now.since(asked) >= ASK_EVERY)
+                    || (asked < fresh_from && (is_idle || host.reachable == Some(true)))
+            });
+            if is_due {
+                host.asked = Some(now);
+                host.unanswered = Some(outbox.send(index, Request::Report));
+            }
+        }
+    }
+
+    pub fn handle(&mut self, call: CallId, answer: &Answer, outbox: &Outbox) {
+        let Some(host) = self.hosts.get_mut(call.to) else { return };
+        if host.unanswered.take_if(|unanswered| *unanswered == call).is_none() {
+            return;
+        }
+        host.reachable = Some(matches!(answer, Answer::Report(_)));
+        if let Answer::Report(report) = answer {
+            if host.report.as_ref().is_none_or(|last| last.mark != report.mark) {
+                host.reported_after = outbox.latest();
+            }
+            host.report = Some(report.clone());
+        }
+    }
+
+    /// Whether every reachable host has had its chance to answer a question asked since `time`.
+    pub fn have_answered_since(&self, now: Time, time: Time) -> bool {
+        self.hosts.iter().all(|host| match (host.reachable, host.asked) {
+            (None, _) | (_, None) => false,
+            (Some(false), _) => true,
+            (Some(true), Some(asked)) => {
+                asked >= time && (host.unanswered.is_none() || now.since(asked) >= PATIENCE)
+            }
+        })
+    }
+
+    /// Each host's mark, with our latest call at the time when we learnt it.
+    pub fn marks(&self) -> impl Iterator<Item = (Mark, CallId)> {
+        self.hosts
+            .iter()
+            .filter_map(|host| Some((host.report.as_ref()?.mark?, host.reported_after)))
+    }
+
+    pub fn halts(&self) -> impl Iterator<Item = &Halt> {
+        self.hosts.iter().filter_map(|host| host.report.as_ref()?.halt.as_ref())
+    }
+
+    pub fn include_a_witness(&self) -> bool {
+        self.reachable().any(|report| report.witness)
+    }
+
+    /// The names of the hot, eligible standbys.
+    pub fn ready(&self) -> impl Iterator<Item = &str> {
+        self.reachable().filter(|report| report.ready).map(|report| report.host.as_str())
+    }
+
+    fn reachable(&self) -> impl Iterator<Item = &Report> {
+        let reachable = self.hosts.iter().filter(|host| host.reachable == Some(true));
+        reachable.filter_map(|host| host.report.as_ref())
+    }
+}

@@ -1,0 +1,111 @@
+//! Group commit: records gather in one stream while the batch before them is in flight.
+//!
+//! Each record is its length and its bytes. A batch may end anywhere in the stream, and always
+//! ends at a checkpoint's mark. A [`Position`] is an offset in the stream.
+
+use std::collections::VecDeque;
+
+use bytes::BytesMut;
+
+use crate::{Position, Release};
+
+/// The log grows to this, or to four times the last checkpoint's images, before the next one.
+const SMALLEST_LOG_BYTES: u64 = 16 << 20;
+
+/// What the application has handed over and the holder has not yet taken.
+#[derive(Default)]
+pub(crate) struct Queue {
+    pub hurried: bool,
+    pub leave: Option<Leave>,
+    stream: BytesMut,
+    taken: Position,
+    marks: VecDeque<Position>,
+    finish: Option<Finish>,
+    pub(super) size: LogSize,
+}
+
+/// A request to give the lease up.
+#[derive(Clone)]
+pub(crate) struct Leave {
+    pub release: Release,
+    pub halt_reason: Option<String>,
+}
+
+/// How much a load has to read.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LogSize {
+    pub since_start_bytes: u64,
+    pub image_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Finish {
+    pub mark: Position,
+    pub image_bytes: u64,
+    end: Position,
+}
+
+/// The contents of one batch.
+pub(super) struct Piece {
+    pub from: Position,
+    pub to: Position,
+    pub bytes: BytesMut,
+    pub begins_checkpoint: bool,
+    pub finishes: Option<Finish>,
+}
+
+impl Queue {
+    pub fn push(&mut self, record: &[u8]) -> Position {
+        let mut length = [0; 10];
+        let length =
+            postcard::to_slice(&record.len(), &mut length).expect("10 bytes hold a length");
+        self.stream.extend_from_slice(length);
+        self.stream.extend_from_slice(record);
+        self.tail()
+    }
+
+    pub fn tail(&self) -> Position {
+        Position(self.taken.0 + self.stream.len() as u64)
+    }
+
+    pub fn waiting_bytes(&self) -> usize {
+        self.stream.len()
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.stream.is_empty() || self.finish.is_some()
+    }
+
+    pub fn wants_checkpoint(&self) -> bool {
+        let limit_bytes = SMALLEST_LOG_BYTES.max(self.size.image_bytes.saturating_mul(4));
+        self.finish.is_none() && self.size.since_start_bytes > limit_bytes
+    }
+
+    pub fn mark(&mut self) -> Position {
+        if self.marks.back() != Some(&self.tail()) {
+            self.marks.push_back(self.tail());
+        }
+        self.tail()
+    }
+
+    pub fn finish(&mut self, mark: Position, image_bytes: u64) {
+        self.finish = Some(Finish { mark, image_bytes, end: self.tail() });
+    }
+
+    pub(super) fn take(&mut self, limit_bytes: usize) -> Piece {
+        let from = self.taken;
+        let begins_checkpoint = self.marks.pop_front_if(|mark| *mark == from).is_some();
+        let next_mark = self.marks.front().copied().unwrap_or(self.tail());
+        let to = next_mark.min(Position(from.0 + limit_bytes as u64));
+        let bytes = self.stream.split_to((to.0 - from.0) as usize);
+        self.taken = to;
+        self.hurried &= !self.stream.is_empty();
+        let finishes = self.finish.take_if(|finish| finish.mark <= from && finish.end <= to);
+        Piece { from, to, bytes, begins_checkpoint, finishes }
+    }
+}
+
+/// Splits the first whole record off `stream`, and returns it and the rest.
+pub(super) fn split_record(stream: &[u8]) -> Option<(&[u8], &[u8])> {
+    postcard::take_from_bytes(stream).ok()
+}

@@ -1,0 +1,54 @@
+//! A standby's side of the lease: the time by which the holder is certainly silent.
+//!
+//! A head was sent before it was seen, so its lease ends within its length from then. But an
+//! election in the store can hold a dead holder's last head back for half a second. So heads also
+//! carry the holder's own clock: if this head was sent 2 ms after one that was seen long ago, it
+//! is nearly as old as that one. No two clocks are compared, only their rates.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::{Head, Time, Timings};
+
+/// How much faster than the holder's clock a standby's may run, as one part in this many.
+const DRIFT_ONE_IN: u32 = 100;
+/// How long a sighting counts. It bounds the harm of a hypervisor that hides time from the holder.
+const SIGHTINGS_KEPT: Duration = Duration::from_millis(1_500);
+const SIGHTINGS_APART: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Silence {
+    /// When the newest head was seen.
+    pub seen: Time,
+    /// The newest head was first sent no later than this.
+    pub sent_by: Time,
+    /// Some recent heads of the same holder: when each was seen, and its `renewed_ms`.
+    sightings: VecDeque<(Time, u64)>,
+}
+
+impl Silence {
+    pub fn saw(&mut self, now: Time, previous: Option<&Head>, head: &Head) {
+        let continues = previous.is_some_and(|previous| {
+            (previous.epoch, previous.holder) == (head.epoch, head.holder)
+                && head.is_after(previous)
+        });
+        self.sightings.retain(|&(seen, _)| continues && now.since(seen) < SIGHTINGS_KEPT);
+        let bounds = self.sightings.iter().map(|&(seen, renewed_ms)| {
+            // Both stamps are rounded down.
+            seen + with_drift(Duration::from_millis(head.renewed_ms.saturating_sub(renewed_ms) + 1))
+        });
+        (self.seen, self.sent_by) = (now, bounds.fold(now, Time::min));
+        if self.sightings.back().is_none_or(|&(seen, _)| now.since(seen) >= SIGHTINGS_APART) {
+            self.sightings.push_back((now, head.renewed_ms));
+        }
+    }
+
+    /// When the holder of `head`, the newest, has parked or been killed.
+    pub fn expiry(&self, head: &Head, timings: &Timings) -> Time {
+        self.sent_by + with_drift(head.lease()) + timings.margin
+    }
+}
+
+fn with_drift(span: Duration) -> Duration {
+    span + span / DRIFT_ONE_IN
+}

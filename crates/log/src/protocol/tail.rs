@@ -1,0 +1,272 @@
+//! Following the log by reads and watches, which are hints.
+//!
+//! Any member may answer, however stale, and a watch may drop or repeat events. What they bring
+//! is committed and is checked against the hash chain, but only a write proves it the latest.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::queue::LogSize;
+use super::reader::Reader;
+use super::{Answer, CallId, Description, Outbox, Pair, Request};
+use crate::format::identity::Identity;
+use crate::{Epoch, Error, Head, Sequence, Time, keys};
+
+/// How long one member has to describe the log before the next is asked too.
+const DESCRIBE_PATIENCE: Duration = Duration::from_millis(50);
+/// After this long with no new head, the watched member may have stalled: ask another.
+const QUIET: Duration = Duration::from_millis(300);
+const PAGE_PATIENCE: Duration = Duration::from_millis(500);
+const PAGE_BYTES: u64 = 4 << 20;
+const PAGE_BATCHES: std::ops::RangeInclusive<u64> = 16..=4096;
+/// Batches that a watch brings during a load are kept up to this, and otherwise read later.
+const EARLY_BYTES: usize = 16 << 20;
+const RELOAD_DELAY: Duration = Duration::from_millis(500);
+
+/// What a follower of the log sees, in the log's order.
+#[derive(Clone, Debug)]
+pub enum Observed {
+    /// Forget all records: those that follow begin at a checkpoint's mark.
+    Reset,
+    /// A committed record.
+    Record {
+        /// The epoch that wrote it.
+        epoch: Epoch,
+        /// The batch that completed it.
+        sequence: Sequence,
+        /// Its bytes.
+        bytes: Vec<u8>,
+    },
+    /// A committed head, after the records that it covers.
+    Head(Head),
+}
+
+pub(crate) struct Tail {
+    pub description: Description,
+    pub observed: VecDeque<Observed>,
+    /// Why the last load failed, until one succeeds.
+    pub damage: Option<String>,
+    pub identity: Identity,
+    key: [u8; 32],
+    members: usize,
+    reader: Option<Reader>,
+    /// The last head that the reader was checked against.
+    verified: Option<Head>,
+    unread: BTreeMap<Sequence, Vec<u8>>,
+    unread_bytes: usize,
+    /// The watch. Pages are read from its member too.
+    watch: Option<CallId>,
+    describing: Vec<CallId>,
+    next_member: usize,
+    describe_at: Time,
+    page: Option<(CallId, Time)>,
+    page_batches: u64,
+    page_patience: Duration,
+    /// Pages in a row that lacked the next batch.
+    misses: u32,
+}
+
+impl Tail {
+    pub fn new(cluster: &str, key: &[u8; 32], members: usize) -> Self {
+        Self {
+            description: Description::default(),
+            observed: VecDeque::new(),
+            damage: None,
+            identity: Identity::new(cluster, key),
+            key: *key,
+            members,
+            reader: None,
+            verified: None,
+            unread: BTreeMap::new(),
+            unread_bytes: 0,
+            watch: None,
+            describing: Vec::new(),
+            next_member: 0,
+            describe_at: Time::default(),
+            page: None,
+            page_batches: *PAGE_BATCHES.start(),
+            page_patience: PAGE_PATIENCE,
+            misses: 0,
+        }
+    }
+
+    /// Whether every record up to the described head has been handed out.
+    pub fn is_loaded(&self) -> bool {
+        self.reader.is_some()
+            && self.verified == self.description.head
+            && self.description.is_whole()
+    }
+
+    /// Whether the load has reached a head, if not the newest.
+    pub fn has_loaded(&self) -> bool {
+        self.verified.is_some()
+    }
+
+    /// The last batch read.
+    pub fn sequence(&self) -> Sequence {
+        Sequence(self.reader.as_ref().map_or(0, |reader| reader.next.0.saturating_sub(1)))
+    }
+
+    pub(super) fn size(&self) -> LogSize {
+        self.reader.as_ref().map(Reader::size).unwrap_or_default()
+    }
+
+    /// Turns to `member`, which is known to have a newer head.
+    pub fn catch_up_from(&mut self, now: Time, member: usize) {
+        (self.next_member, self.describe_at) = (member, now);
+    }
+
+    /// Forgets the log, because the store holds another.
+    pub fn start_over(&mut self) {
+        (self.reader, self.verified, self.watch, self.page) = (None, None, None, None);
+        self.description = Description::default();
+        self.describing.clear();
+        self.unread.clear();
+        (self.unread_bytes, self.misses) = (0, 0);
+    }
+
+    pub fn advance(&mut self, now: Time, outbox: &mut Outbox) {
+        if self.page.take_if(|(_, sent)| now.since(*sent) > self.page_patience).is_some() {
+            self.page_patience *= 2;
+            self.watch = None;
+            self.describe_at = now;
+        }
+        if now >= self.describe_at {
+            self.describing.push(outbox.send(self.next_member, Request::Read(keys::description())));
+            self.next_member = (self.next_member + 1) % self.members;
+            self.describe_at = now + DESCRIBE_PATIENCE;
+        }
+        if let (Some(reader), Some(head), Some(watch), None) =
+            (&self.reader, &self.description.head, self.watch, self.page)
+            && reader.next <= head.sequence
+        {
+            let end = Sequence(reader.next.0 + self.page_batches);
+            let read = Request::Read(keys::batch(reader.next)..keys::batch(end));
+            self.page = Some((outbox.send(watch.to, read), now));
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        now: Time,
+        call: CallId,
+        answer: Answer,
+        outbox: &mut Outbox,
+    ) -> Result<(), Error> {
+        let is_watch = self.watch == Some(call);
+        let is_page = self.page.take_if(|(page, _)| *page == call).is_some();
+        let is_description = self.describing.contains(&call);
+        self.describing.retain(|other| *other != call);
+        match answer {
+            Answer::Changed(pairs) if is_watch => self.handle_changes(now, pairs)?,
+            Answer::Read { pairs, .. } if is_page => self.handle_page(now, pairs),
+            Answer::Read { revision, pairs } if is_description => {
+                let follow_it = self.handle_description(now, pairs)?;
+                if follow_it {
+                    let watch = Request::Watch { after_revision: revision };
+                    (self.watch, self.page) = (Some(outbox.send(call.to, watch)), None);
+                    self.read_on(now);
+                }
+            }
+            Answer::Failed if is_watch || is_page => (self.watch, self.describe_at) = (None, now),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns whether to follow the member that answered from here on.
+    fn handle_description(&mut self, now: Time, pairs: Vec<Pair>) -> Result<bool, Error> {
+        let known = self.description.head.clone();
+        for (key, value) in pairs {
+            self.description.learn(&self.identity, &key, &value)?;
+        }
+        self.describe_at = now + QUIET;
+        let start = self.description.head.as_ref().map_or(Sequence(1), |head| head.start);
+        if self.reader.as_ref().is_none_or(|reader| reader.next < start) {
+            (self.reader, self.verified) = (Some(Reader::new(&self.key, start)), None);
+            self.misses = 0;
+            self.observed.push_back(Observed::Reset);
+        }
+        Ok(self.watch.is_none() || self.description.head != known)
+    }
+
+    fn handle_changes(&mut self, now: Time, pairs: Vec<Pair>) -> Result<(), Error> {
+        for (key, value) in pairs {
+            match keys::sequence_of(&key) {
+                Some(_) if self.unread_bytes > EARLY_BYTES => {}
+                Some(sequence) => self.keep(sequence, value),
+                None => {
+                    self.description.learn(&self.identity, &key, &value)?;
+                    self.read_on(now);
+                }
+            }
+            if self.watch.is_none() {
+                return Ok(());
+            }
+        }
+        self.describe_at = if self.description.is_whole() { now + QUIET } else { now };
+        Ok(())
+    }
+
+    fn handle_page(&mut self, now: Time, pairs: Vec<Pair>) {
+        let page_bytes: u64 = pairs.iter().map(|(_, value)| value.len() as u64).sum();
+        let fitting =
+            (pairs.len() as u64 * PAGE_BYTES / page_bytes.max(1)).min(self.page_batches * 4);
+        self.page_batches = fitting.clamp(*PAGE_BATCHES.start(), *PAGE_BATCHES.end());
+        self.page_patience = PAGE_PATIENCE;
+        for (key, value) in pairs {
+            if let Some(sequence) = keys::sequence_of(&key) {
+                self.keep(sequence, value);
+            }
+        }
+        let before = self.sequence();
+        self.read_on(now);
+        if self.reader.is_none() || self.sequence() > before || self.is_loaded() {
+            self.misses = 0;
+            return;
+        }
+        // The batch was trimmed, which a fresh description will show, or this member is stale.
+        self.misses += 1;
+        (self.watch, self.describe_at) = (None, now);
+        if self.misses as usize > 2 * self.members {
+            self.give_up_load(now, format!("batch {} is missing", before.0 + 1));
+        }
+    }
+
+    fn keep(&mut self, sequence: Sequence, value: Vec<u8>) {
+        self.unread_bytes += value.len();
+        self.unread_bytes -= self.unread.insert(sequence, value).map_or(0, |repeat| repeat.len());
+    }
+
+    /// Reads the batches at hand, as far as the head.
+    fn read_on(&mut self, now: Time) {
+        let (Some(reader), Some(head)) = (&mut self.reader, &self.description.head) else { return };
+        while let Some(entry) = self.unread.first_entry()
+            && *entry.key() <= reader.next.min(head.sequence)
+        {
+            let (sequence, value) = entry.remove_entry();
+            self.unread_bytes -= value.len();
+            if sequence == reader.next
+                && let Err(damage) = reader.read(&value, &mut self.observed)
+            {
+                return self.give_up_load(now, damage);
+            }
+        }
+        if reader.next <= head.sequence || self.verified.as_ref() == Some(head) {
+            return;
+        }
+        if !reader.ends_at(head) {
+            return self.give_up_load(now, "the head does not match the batches".into());
+        }
+        self.observed.push_back(Observed::Head(head.clone()));
+        (self.verified, self.damage) = (Some(head.clone()), None);
+    }
+
+    fn give_up_load(&mut self, now: Time, damage: String) {
+        tracing::warn!(damage, "loading the log again, from another member");
+        self.next_member =
+            self.watch.map_or(self.next_member, |watch| (watch.to + 1) % self.members);
+        self.start_over();
+        (self.damage, self.describe_at) = (Some(damage), now + RELOAD_DELAY);
+    }
+}

@@ -1,0 +1,121 @@
+//! What is committed reaches standbys, successors and observers, whole and in order.
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use picket_log::*;
+
+use crate::fixture::{Cluster, commit, wait_until};
+
+#[test]
+fn records_of_any_size_reach_a_hot_standby_a_cold_one_and_an_observer() {
+    let cluster = Cluster::start();
+    let first = cluster.instance(0);
+    let log = first.lead();
+    let hot = cluster.instance(1).wait_hot();
+    let records: Vec<_> = [0, 1, 200, 5 << 20, 70_000, 3]
+        .map(|size| (0..size).map(|at| (at % 251) as u8).collect())
+        .into();
+    records.iter().for_each(|record: &Vec<u8>| _ = log.append(record));
+    wait_until("the hot standby, with nobody hurrying", || hot.records() == records);
+
+    let cold = cluster.instance(2);
+    wait_until("the cold standby", || cold.records() == records);
+    let (sender, observed) = mpsc::channel();
+    let observer = Observer::start(&cluster.store(), move |_, event| {
+        if let Observed::Record { bytes, .. } = event {
+            _ = sender.send(bytes);
+        }
+    })
+    .unwrap();
+    assert!(observed.iter().take(records.len()).eq(records));
+    assert_eq!(observer.read_head(Duration::from_secs(30)).unwrap().unwrap().holder, first.holder);
+}
+
+#[test]
+fn the_head_is_readable_and_the_records_are_not() {
+    let cluster = Cluster::start();
+    let first = cluster.instance(0);
+    commit(&first.lead(), b"a revocation secret");
+    let everything = cluster.etcdctl(&["get", "--prefix", ""]);
+    assert!(
+        everything.contains(&format!("v1 epoch=1 holder=host-0/{} seq=1 from=1", first.holder))
+    );
+    assert!(!everything.contains("revocation"));
+}
+
+#[test]
+fn a_checkpoint_trims_the_log_and_a_cold_start_begins_at_its_mark() {
+    let cluster = Cluster::start();
+    let first = cluster.instance(0);
+    let log = first.lead();
+    while !log.wants_checkpoint() {
+        commit(&log, &[1; 200_000]);
+    }
+    let checkpoint = log.begin_checkpoint();
+    commit(&log, b"image");
+    log.finish_checkpoint(checkpoint, 5);
+    assert!(!log.wants_checkpoint());
+    commit(&log, b"event");
+    wait_until("the trim", || {
+        let batches = cluster.etcdctl(&["get", "--prefix", "--keys-only", keys::BATCHES]);
+        batches.matches(keys::BATCHES).count() <= 3
+    });
+    wait_until("a compaction", || {
+        let status = cluster.etcdctl(&["endpoint", "status", "--write-out=json"]);
+        let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+        status[0]["Status"]["dbSizeInUse"].as_u64().unwrap() < 4 << 20
+    });
+
+    let cold = cluster.instance(1);
+    log.hand_over(Cause::Handover, None);
+    assert!(!cold.lead().wants_checkpoint());
+    assert_eq!(cold.records(), [b"image", b"event"]);
+}
+
+#[test]
+fn a_record_torn_by_a_takeover_is_dropped_whole() {
+    let cluster = Cluster::start();
+    let first = cluster.instance(0);
+    let log = first.lead();
+    let second = cluster.instance(1).wait_hot();
+    commit(&log, b"before");
+    first.relay.answers_flow.send_replace(false);
+    // One write lands unanswered. It is either a renewal or the record's first part.
+    log.append(&vec![9; 20 << 20]);
+    assert!(log.is_congested());
+    log.hand_over(Cause::Handover, None);
+    first.relay.answers_flow.send_replace(true);
+    commit(&second.lead(), b"after");
+    assert!(second.handle.status().head.unwrap().sequence > Sequence(2));
+
+    let third = cluster.instance(2);
+    wait_until("the load", || third.records().last().is_some_and(|last| last == b"after"));
+    assert_eq!(third.records(), [&b"before"[..], b"after"]);
+}
+
+#[test]
+fn a_full_store_stops_work_until_there_is_room() {
+    let mut cluster = Cluster::with_flags(&["--quota-backend-bytes=4000000"]);
+    let first = cluster.instance(0);
+    let log = first.lead();
+    let standby = cluster.instance(1).wait_hot();
+    let mut records = Vec::new();
+    wait_until("a full store", || {
+        if log.gate().committed() == log.tail() {
+            records.push(vec![records.len() as u8; 100_000]);
+            log.append(records.last().unwrap());
+        }
+        first.handle.status().offline == Some(Offline::StoreFull)
+    });
+    standby.wait_offline(|reason| *reason == Offline::StoreFull);
+    wait_until("the gate to shut", || log.gate().state() != GateState::Open);
+
+    cluster.stop_members();
+    cluster.flags.clear();
+    cluster.start_members();
+    cluster.etcdctl(&["alarm", "disarm"]);
+    wait_until("every record, once", || standby.records() == records);
+    wait_until("the gate to open", || log.gate().state() == GateState::Open);
+    assert_eq!(standby.handle.takeovers().len(), 1);
+}
