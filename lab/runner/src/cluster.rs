@@ -123,16 +123,17 @@ fn start_hosts(setup: &Setup, scratch: &TempDir) -> Result<Testbed> {
         return Testbed::attach(Attach { cluster, wire_delay: Duration::from_millis(20) });
     }
     let folder = node.keep.unwrap_or_else(|| scratch.path().into());
+    let picket = node.picket.map_or_else(|| executable("picket"), Ok)?;
+    // `make` unpacks etcd here on a machine that has none.
+    let mut path = env::var("PATH").unwrap_or_default();
+    path += &format!(":{}", executable("picket-lab")?.with_file_name("../tools/bin").display());
+    let sabotage = node.sabotage.map(|names| ("PICKET_SABOTAGE".into(), names));
     let cores = thread::available_parallelism()?.get();
     let node_cores = node.node_cores.map_or(0, usize::from).min(cores);
     Testbed::start(picket_testbed::Options {
-        picket: Some(node.picket.map_or_else(|| executable("picket"), Ok)?),
+        picket: Some(picket),
         other_node: node.other_node,
-        environment: node
-            .sabotage
-            .map(|names| ("PICKET_SABOTAGE".into(), names))
-            .into_iter()
-            .collect(),
+        environment: [("PATH".into(), path)].into_iter().chain(sabotage).collect(),
         node_cpus: (0..node_cores).collect(),
         floating_address: setup.floating_address,
         faults: setup.faults.clone(),
@@ -173,6 +174,7 @@ fn binding_content(
         Content::Signature { commitment } => Binding::Signature(commitment),
         Content::Revocation { commitment } => Binding::Revocation(commitment),
 
+        Content::Add { htlc_id, payment } => Binding::Forward { htlc_id, hash: payment?.hash().0 },
         Content::Fulfill { htlc_id } | Content::Fail { htlc_id } => Binding::Settlement(htlc_id),
         _ => return None,
     };

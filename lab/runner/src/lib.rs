@@ -4,9 +4,12 @@
 //! written down (`record`), checked (`judge`) and summed up in a [`Report`]. Tests that script
 //! their own few payments use a [`Scenario`].
 
+pub mod bench;
 mod cluster;
+mod demo;
 mod judge;
 mod load;
+mod machine;
 mod record;
 mod report;
 mod run;
@@ -15,7 +18,9 @@ mod units;
 mod workload;
 
 pub use cluster::{Cluster, Node, Setup, executable};
+pub use demo::demo;
 pub use judge::Verdict;
+pub use machine::affordable_scale;
 pub use report::Report;
 pub use run::{Options, run};
 pub use scenario::Scenario;

@@ -16,6 +16,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run one workload. Exits with 0 if it passed, 1 if it failed, 2 if invalid or not run
     Run(RunArgs),
+    /// Open 4,000 channels, forward 400 payments a second, kill and freeze the active, and judge
+    Demo {
+        /// Write the report here as JSON, and a page with plots beside it
+        #[arg(long, value_name = "FILE")]
+        report: Option<PathBuf>,
+    },
+    Bench(picket_lab::bench::Args),
+    /// Say at what size the demo and the tests run on this machine
+    Scale,
     /// Serve a simulated chain over bitcoind's JSON-RPC
     Chain(picket_simchain::Args),
 }
@@ -42,12 +51,28 @@ fn share(text: &str) -> Result<f64> {
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Run(args) => run(args),
+        Command::Demo { report } => demo(report),
+        Command::Bench(args) => picket_lab::bench::bench(args).map(|()| 0),
+        Command::Scale => {
+            println!("{}", picket_lab::affordable_scale().1);
+            Ok(0)
+        }
         Command::Chain(args) => picket_simchain::serve(args).map(|()| 0),
     };
     ExitCode::from(outcome.unwrap_or_else(|error| {
         eprintln!("picket-lab: {error:#}");
         2
     }))
+}
+
+fn demo(path: Option<PathBuf>) -> Result<u8> {
+    picket_testbed::enter()?;
+    let report = picket_lab::demo();
+    if let Some(path) = path {
+        report.write(&path)?;
+        println!("\nRate and waits are plotted in {}.", path.with_extension("html").display());
+    }
+    Ok(report.exit_code())
 }
 
 fn run(args: RunArgs) -> Result<u8> {

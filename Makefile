@@ -1,0 +1,42 @@
+# Every target installs what it lacks. None leaves anything running.
+
+SHELL := bash
+.SHELLFLAGS := -eu -o pipefail -c
+.NOTPARALLEL:
+.PHONY: build demo test bench lint tools
+
+TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+BIN := $(TARGET)/release
+export PATH := $(PATH):$(TARGET)/tools/bin:/usr/sbin:/sbin
+
+# The node is built apart from the lab, so that the lab's features of LDK never reach it.
+build: tools
+	cargo build --locked --release -p picket
+	cargo build --locked --release -p picket-lab
+
+demo: build
+	$(BIN)/picket-lab demo --report $(TARGET)/reports/demo.json
+
+# The sabotaged node comes first, so that the shipped one is what stays in $(BIN).
+test: tools
+	scripts/install-tools $(TARGET)/tools test
+	cargo build --locked --release -p picket --features sabotage
+	cp $(BIN)/picket $(BIN)/picket-sabotaged
+	cargo build --locked --release -p picket
+	cargo nextest run --locked --release -p picket --no-tests=pass
+	cargo nextest run --locked --release --workspace --exclude picket
+	$(BIN)/picket-lab scale
+	cargo nextest run --locked --release --workspace --exclude picket --profile full-size
+
+bench: build
+	$(BIN)/picket-lab bench --out $(TARGET)/bench all
+
+# A folder of its own lets this run beside a build.
+lint: tools
+	scripts/install-tools $(TARGET)/tools lint
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
+	shellcheck .ci/run scripts/install-tools
+
+tools:
+	@scripts/install-tools $(TARGET)/tools run

@@ -1,0 +1,21 @@
+//! How much of a full-size workload this machine can carry.
+
+use std::thread::available_parallelism;
+
+/// The cores and open files that the three hosts and 4,000 channels' peers need between them.
+const CORES: f64 = 12.0;
+const OPEN_FILES: f64 = 8_192.0;
+
+/// The share of a 4,000-channel workload to run here, and a sentence that says so.
+pub fn affordable_scale() -> (f64, String) {
+    let cores = available_parallelism().map_or(1, usize::from);
+    let open_files = rlimit::increase_nofile_limit(u64::MAX).unwrap_or(1_024);
+    let share = (cores as f64 / CORES).min(open_files as f64 / OPEN_FILES);
+    let share = ((share * 20.0).floor() / 20.0).clamp(0.05, 1.0);
+    let machine = format!("This machine has {cores} cores and allows {open_files} open files");
+    let sentence = match share < 1.0 {
+        true => format!("{machine}: runs are scaled down to {:.0}% of their size.", share * 100.0),
+        false => format!("{machine}: runs are at full size."),
+    };
+    (share, sentence)
+}
