@@ -30,6 +30,42 @@ pub enum Target {
     Host(Host),
 }
 
+impl Target {
+    /// The services that it covers on each of its hosts.
+    pub(crate) fn services(self) -> &'static [Service] {
+        match self {
+            Self::Active | Self::Standby | Self::Instance(_) => &[Service::Node],
+            Self::ActiveHost | Self::Host(_) => &Service::ALL,
+            _ => &[Service::Store],
+        }
+    }
+
+    pub(crate) fn is_whole_host(self) -> bool {
+        self.services() == Service::ALL
+    }
+}
+
+/// One of the two services on a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Service {
+    /// `picket node` and its instance.
+    Node,
+    /// `picket store` and its etcd member.
+    Store,
+}
+
+impl Service {
+    pub(crate) const ALL: [Service; 2] = [Service::Node, Service::Store];
+
+    /// Its subcommand, and its folder in the host's data directory.
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Node => "node",
+            Self::Store => "store",
+        }
+    }
+}
+
 /// What a partition separates its target from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -52,6 +88,18 @@ pub enum Direction {
     Outbound,
     /// Those that it would receive.
     Inbound,
+}
+
+impl Side {
+    pub(crate) fn includes(self, side: Side) -> bool {
+        self == Self::All || self == side
+    }
+}
+
+impl Direction {
+    pub(crate) fn includes(self, direction: Direction) -> bool {
+        self == Self::Both || self == direction
+    }
 }
 
 /// What happens to the target.
@@ -97,6 +145,16 @@ impl Action {
     pub fn kills(self) -> bool {
         matches!(self, Self::Kill | Self::PowerLoss | Self::WipeDisk | Self::OldDisk { .. })
     }
+
+    /// Whether the target cannot run while it lasts.
+    pub(crate) fn stops(self) -> bool {
+        self.kills() || self == Self::Freeze
+    }
+
+    /// Whether the target comes back without data that it had synced.
+    pub(crate) fn forgets(self) -> bool {
+        matches!(self, Self::WipeDisk | Self::OldDisk { .. })
+    }
 }
 
 /// One `[[faults]]` table.
@@ -120,6 +178,21 @@ impl Fault {
     /// A fault for a test to inject now.
     pub fn new(target: Target, action: Action, for_s: f64) -> Self {
         Self { at_s: 0.0, target, action, for_s: Some(for_s), safety_only: false }
+    }
+
+    /// Whether the target's supervisor dies with it.
+    pub(crate) fn kills_supervisor(&self) -> bool {
+        self.action == Action::PowerLoss || (self.action.kills() && self.target.is_whole_host())
+    }
+
+    /// Which of the target's packets are dropped.
+    pub(crate) fn cut(&self) -> Option<(Side, Direction)> {
+        match self.action {
+            Action::Partition { from, direction } => Some((from, direction)),
+            Action::PowerLoss => Some((Side::All, Direction::Both)),
+            Action::Freeze if self.target.is_whole_host() => Some((Side::All, Direction::Both)),
+            _ => None,
+        }
     }
 }
 
@@ -216,4 +289,39 @@ pub struct Struck {
     pub no_effect: Option<String>,
     /// What it did, for the report.
     pub notes: Vec<String>,
+}
+
+impl Struck {
+    pub(crate) fn new(id: usize, fault: Fault, hosts: Vec<Host>, active: Host) -> Self {
+        let hits_active =
+            hosts.contains(&active) && fault.target.services().contains(&Service::Node);
+        let silences = fault.cut().is_some_and(|(side, _)| side.includes(Side::Peers));
+        Self {
+            id,
+            fault,
+            hosts,
+            at: Instant::now(),
+            onset: Duration::ZERO,
+            ended: None,
+            silences_connections: hits_active && silences,
+            no_effect: None,
+            notes: Vec::new(),
+        }
+    }
+
+    /// Every service that it hits, with its host.
+    pub(crate) fn victims(&self) -> impl Iterator<Item = (Host, Service)> {
+        let services = self.fault.target.services();
+        self.hosts
+            .iter()
+            .flat_map(move |&host| services.iter().map(move |&service| (host, service)))
+    }
+
+    pub(crate) fn hits(&self, host: Host, service: Service) -> bool {
+        self.victims().any(|victim| victim == (host, service))
+    }
+
+    pub(crate) fn is_in_force(&self, at: Instant) -> bool {
+        self.at <= at && self.ended.is_none_or(|ended| at < ended)
+    }
 }

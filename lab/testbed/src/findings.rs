@@ -1,5 +1,6 @@
 //! What the testbed is told by the peers, and what it reports.
 
+use std::fmt;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
@@ -40,7 +41,7 @@ pub struct Usage {
     pub peak_rss_bytes: Option<u64>,
     /// Peak database size of any store member.
     pub peak_store_bytes: u64,
-    /// Bytes of log batches written to the store.
+    /// Bytes of log records written to the store.
     pub log_bytes: u64,
 }
 
@@ -75,6 +76,17 @@ pub enum Content {
     Settlement(u64),
 }
 
+impl fmt::Display for Content {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Signature(number) => write!(f, "the signature for commitment {number}"),
+            Self::Revocation(number) => write!(f, "the revocation of commitment {number}"),
+            Self::Forward { htlc_id, .. } => write!(f, "the offer of HTLC {htlc_id}"),
+            Self::Settlement(htlc_id) => write!(f, "the settlement of HTLC {htlc_id}"),
+        }
+    }
+}
+
 /// A count of violations, with the first few in words.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Tally {
@@ -82,6 +94,17 @@ pub struct Tally {
     pub count: u64,
     /// The first few.
     pub examples: Vec<String>,
+}
+
+impl Tally {
+    const EXAMPLES: usize = 5;
+
+    pub(crate) fn add(&mut self, describe: impl FnOnce() -> String) {
+        self.count += 1;
+        if self.examples.len() < Self::EXAMPLES {
+            self.examples.push(describe());
+        }
+    }
 }
 
 /// The verdict on everything that left the hosts.

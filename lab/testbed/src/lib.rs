@@ -4,18 +4,30 @@
 //! and then [`Testbed::start`]. The hosts run the shipped `picket` with the shipped defaults.
 
 mod address;
+mod availability;
+mod bpf;
+mod disk;
 mod fault;
 mod findings;
+mod hosts;
+mod inference;
+mod injector;
 mod options;
+mod patience;
+mod roles;
 mod sandbox;
 mod testbed;
 mod tool;
+mod view;
 
-pub use address::{CHAIN_ADDRESS, FLOATING_ADDRESS, Host, LAB_ADDRESS, PEER_PORT, peer_address};
-pub use fault::{Action, Direction, Fault, Side, Struck, Target};
+pub use address::{
+    CHAIN_ADDRESS, FLOATING_ADDRESS, LAB_ADDRESS, PEER_PORT, host_address, peer_address,
+};
+pub use fault::{Action, Direction, Fault, Service, Side, Struck, Target};
 pub use findings::{
     Audit, CommittedChannel, Content, EpochSeen, Outage, SentMessage, Tally, Usage,
 };
 pub use options::{Attach, Options};
+pub use picket_config::HostId as Host;
 pub use sandbox::{enter, isolated};
 pub use testbed::Testbed;

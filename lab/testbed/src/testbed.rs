@@ -1,99 +1,272 @@
 //! The cluster under test.
-#![allow(unused_variables)]
 
+use std::fmt::Write;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail, ensure};
 use bitcoin::secp256k1::PublicKey;
+use parking_lot::Mutex;
+use picket_channel::Keys;
+use picket_config::Config;
 
-use crate::*;
+use crate::hosts::{self, Hosts, TEND_EVERY};
+use crate::injector::Injector;
+use crate::patience::{Ticker, wait_until};
+use crate::view::{Origin, View};
+use crate::{
+    Attach, Audit, CommittedChannel, EpochSeen, Fault, Host, Options, Outage, SentMessage, Service,
+    Struck, Usage, inference, sandbox,
+};
 
-/// A running cluster and the lab's view of it. `Sync`. Dropping it leaves nothing running.
-pub struct Testbed;
+/// How long a new cluster may take to have three members and an active instance.
+const START_PATIENCE: Duration = Duration::from_secs(60);
+
+enum Site {
+    Here {
+        _tending: Ticker,
+        injector: Arc<Injector>,
+    },
+    /// With the start of the load, and the faults inferred since.
+    Elsewhere(Mutex<Option<(Instant, Vec<Struck>)>>),
+}
+
+/// A running cluster and the lab's view of it. Dropping it leaves nothing running.
+pub struct Testbed {
+    site: Site,
+    view: Arc<View>,
+    cluster: PathBuf,
+    config: Config,
+    node_id: PublicKey,
+}
 
 impl Testbed {
     /// Sets up three hosts and returns once an instance is active. The chain must be listening.
     pub fn start(options: Options) -> Result<Self> {
-        assert!(crate::sandbox::is_inside());
-        todo!()
+        ensure!(sandbox::is_inside(), "a testbed needs `enter` or `isolated` first");
+        let hosts = Hosts::install(&options)?;
+        let config = Config::load(&hosts::config_path(&options.folder, Host::ALL[0]))?;
+        let origin = Origin::Started(Host::ALL.map(|host| hosts.instance_births(host)));
+        let view = Arc::new(View::start(&config, origin, options.other_node.is_none())?);
+        let injector = Arc::new(Injector::new(hosts, view.clone(), options.seed));
+        let tended = injector.clone();
+        let _tending = Ticker::start("hosts", TEND_EVERY, move || tended.tend())?;
+        Self::ready(Site::Here { _tending, injector }, view, options.folder, config)
     }
+
     /// Watches hosts on other machines, and returns once an instance is active.
     pub fn attach(attach: Attach) -> Result<Self> {
-        todo!()
+        let config = Config::load(&hosts::config_path(&attach.cluster, Host::ALL[0]))?;
+        let view = View::start(&config, Origin::Attached { wire_delay: attach.wire_delay }, true)?;
+        Self::ready(Site::Elsewhere(Mutex::default()), Arc::new(view), attach.cluster, config)
     }
+
+    fn ready(site: Site, view: Arc<View>, cluster: PathBuf, config: Config) -> Result<Self> {
+        let node_id = Keys::from_seed(config.seed()?.expose()).node_id().key();
+        let testbed = Self { site, view, cluster, config, node_id };
+        let is_up = || {
+            let timeline = testbed.view.timeline();
+            let serving = timeline.members.iter().all(|member| member.served.is_some());
+            serving && timeline.store_leader().is_some() && !timeline.epochs.is_empty()
+        };
+        wait_until(START_PATIENCE, || is_up() || !testbed.notes().is_empty());
+        if !is_up() {
+            let why = testbed.notes().pop().unwrap_or(format!("{START_PATIENCE:?} passed"));
+            bail!("the cluster did not start: {why}\n{}", testbed.log_tails(5));
+        }
+        Ok(testbed)
+    }
+
+    fn injector(&self) -> Option<&Arc<Injector>> {
+        match &self.site {
+            Site::Here { injector, .. } => Some(injector),
+            Site::Elsewhere(_) => None,
+        }
+    }
+
+    fn hosts(&self) -> Option<&Hosts> {
+        self.injector().map(|injector| &injector.hosts)
+    }
+
     /// The node's public key.
     pub fn node_id(&self) -> PublicKey {
-        todo!()
+        self.node_id
     }
+
     /// The addresses that peers dial: the floating one, or else every host's.
     pub fn node_addresses(&self) -> Vec<SocketAddr> {
-        todo!()
+        let port = self.config.ports.of(picket_config::Service::Peers);
+        match self.config.cluster.floating_address {
+            Some(floating) => vec![(floating.ip, port).into()],
+            None => Host::ALL.map(|host| (self.config.ip(host), port).into()).into(),
+        }
     }
+
     /// A host's `picket.toml`.
     pub fn config_path(&self, host: Host) -> PathBuf {
-        todo!()
+        hosts::config_path(&self.cluster, host)
     }
+
     /// `picket ARGUMENTS --config FILE` for a host, to run from the lab.
     pub fn command(&self, host: Host, arguments: &[&str]) -> Command {
-        todo!()
+        let mut command = Command::new(self.hosts().map_or(Path::new("picket"), Hosts::picket));
+        command.args(arguments).arg("--config").arg(self.config_path(host));
+        command
     }
+
     /// Says when the load starts, so that disks are remembered as `old_disk` faults need them.
     pub fn begin_load(&self, start: Instant) {
-        todo!()
+        match &self.site {
+            Site::Here { injector, .. } => injector.hosts.begin_load(start),
+            Site::Elsewhere(inferred) => *inferred.lock() = Some((start, Vec::new())),
+        }
     }
+
     /// Resolves the faults' targets together and strikes now. Each is undone after its `for_s`.
+    ///
+    /// # Panics
+    /// On attached hosts, which only their own operator can strike.
     pub fn inject(&self, faults: &[Fault]) -> Vec<Struck> {
-        todo!()
+        self.injector().expect("attached hosts are struck from outside").inject(faults)
     }
+
     /// Undoes a fault early.
     pub fn undo(&self, id: usize) {
-        todo!()
+        self.injector().inspect(|injector| injector.undo(|other| other == id));
     }
+
     /// Undoes every fault that is still in force.
     pub fn end_faults(&self) {
-        todo!()
+        self.injector().inspect(|injector| injector.undo(|_| true));
     }
-    /// Every fault so far, as it stands now.
+
+    /// Every fault so far, as it stands now. On attached hosts, one is inferred from each takeover
+    /// since the load began.
     pub fn faults(&self) -> Vec<Struck> {
-        todo!()
+        match &self.site {
+            Site::Here { injector, .. } => injector.faults(),
+            Site::Elsewhere(inferred) => {
+                inferred.lock().as_mut().map_or(vec![], |(start, faults)| {
+                    inference::extend(faults, &self.view, *start);
+                    faults.clone()
+                })
+            }
+        }
     }
-    /// When the faults left no majority and instance available, in order.
+
+    /// When the faults left no majority and instance available, in order. Attached hosts are
+    /// excused nothing.
     pub fn outages(&self) -> Vec<Outage> {
-        todo!()
+        self.injector().map(|injector| injector.outages()).unwrap_or_default()
     }
+
     /// Every epoch seen, in order.
     pub fn epochs(&self) -> Vec<EpochSeen> {
-        todo!()
+        self.view.timeline().epochs.clone()
     }
+
+    /// The latest epoch seen.
+    pub fn epoch(&self) -> EpochSeen {
+        *self.view.timeline().epochs.last().expect("an instance became active")
+    }
+
     /// The host of the latest epoch's holder.
     pub fn active(&self) -> Host {
-        todo!()
+        self.epoch().host
     }
+
+    /// The host of the store's leader, or of its last one.
+    pub fn store_leader(&self) -> Option<Host> {
+        self.view.timeline().store_leader()
+    }
+
     /// Waits for an epoch later than `epoch`.
     pub fn wait_for_epoch_after(&self, epoch: u64, patience: Duration) -> Result<EpochSeen> {
-        todo!()
+        self.view.wait_for_epoch_after(epoch, patience).with_context(|| {
+            format!("epoch {epoch} did not end within {patience:?}\n{}", self.log_tails(10))
+        })
     }
+
+    /// Waits until every store member serves a linearizable read, as only a caught-up voter does.
+    pub fn wait_for_members(&self, patience: Duration) -> Result<()> {
+        let now = Some(Instant::now());
+        let serve = || self.view.timeline().members.iter().all(|member| member.served >= now);
+        ensure!(
+            wait_until(patience, serve),
+            "a store member does not serve\n{}",
+            self.log_tails(10)
+        );
+        Ok(())
+    }
+
+    /// The process id of a host's instance or etcd, if it is running.
+    pub fn worker(&self, host: Host, service: Service) -> Option<u32> {
+        self.hosts()?.worker(host, service)
+    }
+
+    /// Stops a service with `SIGTERM` and waits for it to end. It starts again a second later, as
+    /// `program` if one is given.
+    pub fn restart(&self, host: Host, service: Service, program: Option<&Path>) -> Result<()> {
+        self.hosts().context("attached hosts are run from outside")?.restart(host, service, program)
+    }
+
+    /// All that a service has printed.
+    pub fn log(&self, host: Host, service: Service) -> String {
+        self.hosts().map(|hosts| hosts.log(host, service)).unwrap_or_default()
+    }
+
+    /// The last lines that each service printed.
+    pub fn log_tails(&self, lines: usize) -> String {
+        let mut tails = String::new();
+        for (host, service) in
+            Host::ALL.into_iter().flat_map(|host| Service::ALL.map(|it| (host, it)))
+        {
+            let log = self.log(host, service);
+            for line in log.lines().skip(log.lines().count().saturating_sub(lines)) {
+                writeln!(tails, "{host} {}: {line}", service.name()).ok();
+            }
+        }
+        tails
+    }
+
     /// What the cluster has used so far.
     pub fn usage(&self) -> Usage {
-        todo!()
+        let instances = self.hosts().map(|hosts| hosts.measure(Some(self.active())));
+        let timeline = self.view.timeline();
+        let (peak_store_bytes, log_bytes) = (timeline.peak_store_bytes, timeline.log_bytes);
+        Usage { peak_store_bytes, log_bytes, ..instances.unwrap_or_default() }
     }
+
     /// Hands a message to the audit. It is cheap; call it as messages are delivered.
     pub fn witness(&self, message: SentMessage) {
-        todo!()
+        self.view.witness(message);
     }
-    /// Judges everything that has left the hosts so far.
+
+    /// Judges everything that has left the hosts so far. Before a `safety_only` fault, call it
+    /// for the last time: afterwards the store's word is worthless.
     pub fn audit(&self) -> Audit {
-        todo!()
+        self.view.audit()
     }
+
     /// The node's channels as committed now.
     pub fn committed_channels(&self) -> Result<Vec<CommittedChannel>> {
-        todo!()
+        self.view.committed_channels()
     }
+
     /// What the report should mention, such as a service that exited by itself.
     pub fn notes(&self) -> Vec<String> {
-        todo!()
+        self.hosts().map(Hosts::notes).unwrap_or_default()
+    }
+}
+
+impl Drop for Testbed {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.log_tails(20));
+        }
+        self.end_faults();
     }
 }

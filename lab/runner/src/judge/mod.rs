@@ -159,7 +159,7 @@ mod tests {
         let mut record = made_up::record("expect = { takeovers = 0, invalid_signatures = 0 }");
         record.breaches.entry(Measure::InvalidSignatures).or_default();
         record.ineffective.push("the fault did not take effect".into());
-        record.takeovers.push((1.0, picket_testbed::Host::Two));
+        record.takeovers.push((1.0, picket_testbed::Host::ALL[1]));
         assert_eq!(judge(&record).verdict, Verdict::Invalid);
         record.breaches.entry(Measure::InvalidSignatures).or_default().count = 1;
         assert_eq!(judge(&record).verdict, Verdict::Failed);

@@ -1,0 +1,199 @@
+//! The three hosts on this machine: their networks, disks and services.
+
+mod births;
+mod clock;
+mod meter;
+mod network;
+mod process;
+mod strike;
+mod unit;
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
+use picket_config::Config;
+
+use self::meter::Meter;
+use self::network::Stack;
+use self::unit::{Launch, Unit};
+use crate::address::{FLOATING_ADDRESS, SUBNET_PREFIX, host_address};
+use crate::disk::Disk;
+use crate::{Host, Options, Service, Usage, tool};
+
+struct Machine {
+    config: Config,
+    stack: RwLock<Stack>,
+    // Before `disk`, so that the processes are gone when it is unmounted.
+    units: Mutex<[Unit; 2]>,
+    disk: Disk,
+}
+
+/// The hosts that the testbed started.
+pub(crate) struct Hosts {
+    machines: Vec<Machine>,
+    picket: PathBuf,
+    meter: Mutex<Meter>,
+    notes: Mutex<Vec<String>>,
+}
+
+impl Hosts {
+    /// Does what the installation guide asks of an operator, up to starting the services.
+    pub(crate) fn install(options: &Options) -> Result<Self> {
+        let picket = options.picket.clone().map_or_else(picket_beside_us, Ok)?;
+        let folder = std::path::absolute(&options.folder)?;
+        let addresses = Host::ALL.map(|host| host_address(host).to_string()).join(",");
+        let mut init = Command::new(&picket);
+        init.arg("init").arg("--out").arg(&folder);
+        init.args(["--hosts", &addresses, "--network", "regtest", "--data-dir", "data"]);
+        init.args(["--chain", &options.chain_url]).arg(match options.floating_address {
+            true => format!("--floating-address={FLOATING_ADDRESS}/{SUBNET_PREFIX}"),
+            false => "--no-floating-address".to_owned(),
+        });
+        tool::run(&mut init, "")?;
+
+        let machines = Host::ALL.iter().map(|&host| {
+            let config = Config::load(&config_path(&folder, host))?;
+            let units = Service::ALL.map(|service| {
+                let other = options.other_node.clone().filter(|_| service == Service::Node);
+                Unit::new(Launch {
+                    service,
+                    supervises: other.is_none(),
+                    program: other.unwrap_or_else(|| picket.clone()),
+                    config: config.path.clone(),
+                    log: config.path.with_file_name(format!("{}.log", service.name())),
+                    environment: options.environment.clone(),
+                    cpus: if service == Service::Node { options.node_cpus.clone() } else { vec![] },
+                })
+            });
+            let disk = Disk::new(&config.data_dir, &options.faults)?;
+            let stack = Stack::plug_in(host)?;
+            let mut found = Command::new(&picket);
+            found.args(["store", "init", "--config"]).arg(&config.path);
+            stack.enter(|| tool::run(&mut found, ""))?;
+            Ok(Machine { config, stack: RwLock::new(stack), units: Mutex::new(units), disk })
+        });
+        let machines = machines.collect::<Result<_>>()?;
+        Ok(Self { machines, picket, meter: Mutex::default(), notes: Mutex::default() })
+    }
+
+    fn machine(&self, host: Host) -> &Machine {
+        &self.machines[host.index()]
+    }
+
+    fn unit(&self, host: Host, service: Service) -> MappedMutexGuard<'_, Unit> {
+        MutexGuard::map(self.machine(host).units.lock(), |units| &mut units[service as usize])
+    }
+
+    /// Starts what should run, and samples what does. Call it several times a second.
+    pub(crate) fn tend(&self, active: Option<Host>) {
+        for host in Host::ALL {
+            Service::ALL.into_iter().for_each(|service| self.tend_unit(host, service));
+            if let Err(error) = self.machine(host).disk.remember_if_due() {
+                self.note(format!("cannot remember the disk of {host}: {error:#}"));
+            }
+        }
+        self.measure(active);
+    }
+
+    fn tend_unit(&self, host: Host, service: Service) {
+        let name = service.name();
+        let stack = self.machine(host).stack.read();
+        let mut unit = self.unit(host, service);
+        match unit.tend(&stack) {
+            Ok(None) => {}
+            Ok(Some(status)) => self.note(format!("`picket {name}` on {host} ended ({status})")),
+            Err(error) => self.note(format!("cannot run `picket {name}` on {host}: {error:#}")),
+        }
+        // A process caught while it starts or ends has no clock to set; the next round retries.
+        unit.set_clocks().ok();
+    }
+
+    fn note(&self, note: String) {
+        let mut notes = self.notes.lock();
+        if !notes.contains(&note) {
+            notes.push(note);
+        }
+    }
+
+    pub(crate) fn notes(&self) -> Vec<String> {
+        self.notes.lock().clone()
+    }
+
+    /// The instances' use of CPU and memory so far.
+    pub(crate) fn measure(&self, active: Option<Host>) -> Usage {
+        let instances = Host::ALL.map(|host| (host, self.unit(host, Service::Node).workers()));
+        let mut meter = self.meter.lock();
+        for (host, pids) in instances {
+            pids.into_iter().for_each(|pid| meter.sample(pid, Some(host) == active));
+        }
+        meter.usage()
+    }
+
+    pub(crate) fn begin_load(&self, start: Instant) {
+        self.machines.iter().for_each(|machine| machine.disk.begin_load(start));
+    }
+
+    /// When each instance on a host started.
+    pub(crate) fn instance_births(&self, host: Host) -> Arc<Mutex<Vec<Instant>>> {
+        self.unit(host, Service::Node).births.clone()
+    }
+
+    pub(crate) fn worker(&self, host: Host, service: Service) -> Option<u32> {
+        self.unit(host, service).workers().first().map(|pid| pid.as_raw() as u32)
+    }
+
+    pub(crate) fn log(&self, host: Host, service: Service) -> String {
+        let path = self.unit(host, service).launch.log.clone();
+        String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned()
+    }
+
+    /// Sends `SIGTERM` and waits for the service to end. It starts again, as `program` if given.
+    pub(crate) fn restart(
+        &self,
+        host: Host,
+        service: Service,
+        program: Option<&Path>,
+    ) -> Result<()> {
+        let mut unit = self.unit(host, service);
+        if let Some(program) = program {
+            unit.launch.program = program.to_owned();
+        }
+        let leader = unit.terminate();
+        drop(unit);
+        let name = service.name();
+        ensure!(leader.is_none_or(process::wait_dead), "`picket {name}` on {host} ignored SIGTERM");
+        Ok(())
+    }
+
+    pub(crate) fn picket(&self) -> &Path {
+        &self.picket
+    }
+}
+
+impl Drop for Hosts {
+    fn drop(&mut self) {
+        self.machines.clear();
+        Host::ALL.into_iter().for_each(|host| _ = Stack::unplug(host));
+    }
+}
+
+/// How often [`Hosts::tend`] should be called.
+pub(crate) const TEND_EVERY: Duration = Duration::from_millis(100);
+
+pub(crate) fn config_path(cluster: &Path, host: Host) -> PathBuf {
+    cluster.join(host.to_string()).join("picket.toml")
+}
+
+/// Cargo puts tests one folder below the programs.
+fn picket_beside_us() -> Result<PathBuf> {
+    let executable = env::current_exe()?;
+    let mut candidates = executable.ancestors().skip(1).take(2).map(|folder| folder.join("picket"));
+    candidates.find(|path| path.is_file()).with_context(|| {
+        format!("there is no `picket` beside {}; `make build` puts it there", executable.display())
+    })
+}

@@ -1,0 +1,167 @@
+//! Each host's network namespace, and silent drops at the switch between them.
+
+use std::fmt::Write;
+use std::fs::File;
+use std::process::{self, Command};
+use std::thread;
+
+use anyhow::{Context, Result};
+use nix::sched::{CloneFlags, setns, unshare};
+use picket_config::{Ports, Service as Listener};
+
+use crate::address::{BRIDGE, LAB_ADDRESS, LAB_MAC, SUBNET_PREFIX, host_address, host_mac};
+use crate::{Direction, Host, Service, Side, Struck, tool};
+
+/// A host's network stack, plugged into the switch at the port that bears the host's name.
+pub(super) struct Stack(File);
+
+impl Stack {
+    /// Neighbours are fixed, so that a silent host never turns into a "no route" error.
+    pub(super) fn plug_in(host: Host) -> Result<Self> {
+        let (address, mac, lab) = (host_address(host), mac(host), process::id());
+        let mut commands = format!(
+            "link set lo up
+             link add eth0 address {mac} type veth peer name {host} netns {lab}
+             address add {address}/{SUBNET_PREFIX} dev eth0
+             link set eth0 up
+             route add default via {LAB_ADDRESS}
+             neighbour replace {LAB_ADDRESS} lladdr {LAB_MAC} dev eth0\n"
+        );
+        for other in host.others() {
+            let (address, mac) = (host_address(other), self::mac(other));
+            writeln!(commands, "neighbour replace {address} lladdr {mac} dev eth0")?;
+        }
+        let namespace = on_own_thread(|| {
+            unshare(CloneFlags::CLONE_NEWNET)?;
+            tool::ip(&commands)?;
+            anyhow::Ok(File::open("/proc/thread-self/ns/net")?)
+        })?;
+        tool::ip(&format!(
+            "link set {host} master {BRIDGE} up
+             neighbour replace {address} lladdr {mac} dev {BRIDGE}\n"
+        ))?;
+        Ok(Self(namespace))
+    }
+
+    /// Cuts a host's stack off for good, with every socket that outlived its process.
+    pub(super) fn unplug(host: Host) -> Result<()> {
+        tool::ip(&format!("link delete {host}\n"))
+    }
+
+    /// Runs `work` on this stack. Sockets and processes that it makes stay there.
+    pub(super) fn enter<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        on_own_thread(|| {
+            setns(&self.0, CloneFlags::CLONE_NEWNET)?;
+            work()
+        })
+    }
+}
+
+fn mac(host: Host) -> String {
+    host_mac(host).map(|byte| format!("{byte:02x}")).join(":")
+}
+
+fn on_own_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    thread::scope(|scope| scope.spawn(work).join().unwrap_or_else(|p| std::panic::resume_unwind(p)))
+}
+
+/// Starts dropping the packets that these faults cut, all in one step.
+pub(super) fn cut(faults: &[Struck], ports: &Ports) -> Result<()> {
+    let tables: String = faults.iter().filter_map(|struck| table(struck, ports)).collect();
+    if !tables.is_empty() {
+        nft(&tables)?;
+    }
+    Ok(())
+}
+
+/// Stops dropping a fault's packets, and returns how many were dropped.
+pub(super) fn heal(struck: &Struck) -> Result<u64> {
+    let listed = nft(&format!("list counter bridge fault{} dropped\n", struck.id));
+    nft(&format!("delete table bridge fault{}\n", struck.id))?;
+    let listed = listed?;
+    let count = listed.split_whitespace().skip_while(|word| *word != "packets").nth(1);
+    Ok(count.context("nft listed no counter")?.parse()?)
+}
+
+fn nft(script: &str) -> Result<String> {
+    tool::run(Command::new("nft").args(["-f", "-"]), script)
+        .context("cannot filter packets, which needs the package nftables")
+}
+
+/// The names of a packet's fields, as seen from the target's host.
+struct Way {
+    direction: Direction,
+    hook: &'static str,
+    switch_port: &'static str,
+    remote: &'static str,
+    local_port: &'static str,
+    remote_port: &'static str,
+}
+
+const WAYS: [Way; 2] = [
+    Way {
+        direction: Direction::Outbound,
+        hook: "prerouting",
+        switch_port: "iifname",
+        remote: "ip daddr",
+        local_port: "tcp sport",
+        remote_port: "tcp dport",
+    },
+    Way {
+        direction: Direction::Inbound,
+        hook: "postrouting",
+        switch_port: "oifname",
+        remote: "ip saddr",
+        local_port: "tcp dport",
+        remote_port: "tcp sport",
+    },
+];
+
+fn table(struck: &Struck, ports: &Ports) -> Option<String> {
+    let (side, direction) = struck.fault.cut()?;
+    let chains = WAYS.iter().filter(|way| direction.includes(way.direction)).map(|way| {
+        let rules: String =
+            struck.hosts.iter().map(|&host| rules(way, host, struck, side, ports)).collect();
+        format!("chain {0} {{ type filter hook {0} priority 0\n{rules}}}\n", way.hook)
+    });
+    let chains: String = chains.collect();
+    Some(format!("table bridge fault{} {{\ncounter dropped {{}}\n{chains}}}\n", struck.id))
+}
+
+/// The two services on a host are told apart by port.
+fn rules(way: &Way, host: Host, struck: &Struck, side: Side, ports: &Ports) -> String {
+    let Way { switch_port, remote, local_port, remote_port, .. } = way;
+    let set = |listeners: &[Listener]| {
+        let ports: Vec<_> = listeners.iter().map(|&kind| ports.of(kind).to_string()).collect();
+        format!("{{ {} }}", ports.join(", "))
+    };
+    let watched = set(&[Listener::EtcdClient, Listener::Api, Listener::Health]);
+    let store_serves = set(&[Listener::EtcdClient, Listener::EtcdPeer, Listener::StoreMesh]);
+    let store_calls = set(&[Listener::EtcdPeer, Listener::StoreMesh]);
+    let services = struck.fault.target.services();
+    let owners = match services {
+        [Service::Node] => {
+            vec![format!("{local_port} != {store_serves} {remote_port} != {store_calls}")]
+        }
+        [Service::Store] => {
+            vec![format!("{local_port} {store_serves}"), format!("{remote_port} {store_calls}")]
+        }
+        _ => vec![String::new()],
+    };
+    let [one, other] = host.others().map(host_address);
+    let far_end = match side {
+        Side::Cluster => format!("{remote} {{ {one}, {other} }}"),
+        Side::Peers => format!("{remote} != {{ {one}, {other} }}"),
+        Side::All => "ether type ip".to_owned(),
+    };
+    let at_host = format!("{switch_port} \"{host}\"");
+    let mut rules = format!("{at_host} {remote} {LAB_ADDRESS} {local_port} {watched} accept\n");
+    for owner in owners {
+        rules += &format!("{at_host} {far_end} {owner} counter name dropped drop\n");
+    }
+    // Only the floating address is found by ARP.
+    if side.includes(Side::Peers) && services.contains(&Service::Node) {
+        rules += &format!("{at_host} ether type arp drop\n");
+    }
+    rules
+}

@@ -1,0 +1,45 @@
+//! What `/proc` says about the hosts' processes.
+
+use std::time::Duration;
+
+use nix::unistd::Pid;
+use procfs::process::{Process, all_processes};
+
+use crate::patience::wait_until;
+
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// The living processes of the session that `leader` started.
+pub(super) fn in_session(leader: Pid) -> Vec<Pid> {
+    let processes = all_processes().into_iter().flatten().flatten();
+    let pids = processes.map(|process| Pid::from_raw(process.pid));
+    pids.filter(|&pid| nix::unistd::getsid(Some(pid)) == Ok(leader) && !is_dead(pid)).collect()
+}
+
+/// Waits until every thread has stopped or ended.
+pub(super) fn wait_stopped(pid: Pid) -> bool {
+    wait_until(PATIENCE, || all_threads_are(pid, "TZX"))
+}
+
+/// Waits until every thread has ended, so that its files and sockets are closed.
+pub(super) fn wait_dead(pid: Pid) -> bool {
+    wait_until(PATIENCE, || is_dead(pid))
+}
+
+fn is_dead(pid: Pid) -> bool {
+    all_threads_are(pid, "ZX")
+}
+
+fn all_threads_are(pid: Pid, states: &str) -> bool {
+    let tasks = Process::new(pid.as_raw()).and_then(|process| process.tasks());
+    let mut stats = tasks.into_iter().flatten().filter_map(|task| task.ok()?.stat().ok());
+    stats.all(|stat| states.contains(stat.state))
+}
+
+/// The CPU time of a process, and its peak resident bytes.
+pub(super) fn usage(pid: Pid) -> Option<(Duration, u64)> {
+    let process = Process::new(pid.as_raw()).ok()?;
+    let stat = process.stat().ok()?;
+    let cpu_ms = (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second();
+    Some((Duration::from_millis(cpu_ms), process.status().ok()?.vmhwm? * 1024))
+}

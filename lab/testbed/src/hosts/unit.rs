@@ -1,0 +1,219 @@
+//! One service on one host, kept running as a service manager would.
+
+use std::collections::HashMap;
+use std::fs::OpenOptions;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+
+use anyhow::{Context, Result};
+use nix::sched::{CpuSet, sched_setaffinity};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use parking_lot::Mutex;
+
+use super::births::Births;
+use super::network::Stack;
+use super::{clock, process};
+use crate::Service;
+
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// How to start a service.
+pub(super) struct Launch {
+    pub(super) service: Service,
+    pub(super) program: PathBuf,
+    pub(super) config: PathBuf,
+    pub(super) log: PathBuf,
+    pub(super) environment: Vec<(String, String)>,
+    pub(super) cpus: Vec<usize>,
+    /// The program does its work in a child, and restarts that itself.
+    pub(super) supervises: bool,
+}
+
+/// What the faults in force ask of a service.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Orders {
+    /// No worker may start.
+    pub(super) barred: bool,
+    /// Nothing at all may start.
+    pub(super) off: bool,
+    pub(super) worker_frozen: bool,
+    pub(super) supervisor_frozen: bool,
+    pub(super) clock_offset_ns: i64,
+}
+
+/// The *worker* is the instance or etcd; the *supervisor* is the `picket` command above it.
+pub(super) struct Unit {
+    pub(super) launch: Launch,
+    /// When each worker started.
+    pub(super) births: Arc<Mutex<Vec<Instant>>>,
+    /// When a worker was last killed at birth.
+    pub(super) last_refusal: Arc<Mutex<Option<Instant>>>,
+    barred: Arc<AtomicBool>,
+    orders: Orders,
+    terminated: bool,
+    leader: Option<Child>,
+    may_start_at: Instant,
+    stopped: Vec<Pid>,
+    clock_offsets: HashMap<Pid, i64>,
+}
+
+impl Unit {
+    pub(super) fn new(launch: Launch) -> Self {
+        Self {
+            launch,
+            births: Arc::default(),
+            last_refusal: Arc::default(),
+            barred: Arc::default(),
+            orders: Orders::default(),
+            terminated: false,
+            leader: None,
+            may_start_at: Instant::now(),
+            stopped: Vec::new(),
+            clock_offsets: HashMap::new(),
+        }
+    }
+
+    fn leader(&self) -> Option<Pid> {
+        self.leader.as_ref().map(|child| Pid::from_raw(child.id() as i32))
+    }
+
+    /// Every living process, the supervisor first.
+    pub(super) fn processes(&self) -> Vec<Pid> {
+        let mut pids = self.leader().map(process::in_session).unwrap_or_default();
+        pids.sort_by_key(|&pid| Some(pid) != self.leader());
+        pids
+    }
+
+    pub(super) fn workers(&self) -> Vec<Pid> {
+        let mut pids = self.processes();
+        pids.retain(|&pid| !self.is_supervisor(pid));
+        pids
+    }
+
+    fn is_supervisor(&self, pid: Pid) -> bool {
+        self.launch.supervises && Some(pid) == self.leader()
+    }
+
+    /// Takes new orders, and stops or wakes processes to match them.
+    pub(super) fn obey(&mut self, orders: Orders) {
+        self.orders = orders;
+        self.barred.store(orders.barred, Ordering::SeqCst);
+        let mut frozen = self.processes();
+        frozen.retain(|&pid| match self.is_supervisor(pid) {
+            true => orders.supervisor_frozen,
+            false => orders.worker_frozen,
+        });
+        signal(&frozen, Signal::SIGSTOP);
+        self.stopped.retain(|pid| !frozen.contains(pid));
+        signal(&self.stopped, Signal::SIGCONT);
+        self.stopped = frozen;
+    }
+
+    /// Gives every process the wall clock that the orders ask for.
+    pub(super) fn set_clocks(&mut self) -> Result<()> {
+        let wanted = self.orders.clock_offset_ns;
+        if wanted == 0 && self.clock_offsets.is_empty() {
+            return Ok(());
+        }
+        let living = self.processes();
+        self.clock_offsets.retain(|pid, offset| *offset != 0 && living.contains(pid));
+        for pid in living {
+            if self.clock_offsets.get(&pid).copied().unwrap_or(0) != wanted {
+                clock::set_offset(pid, wanted, self.stopped.contains(&pid))?;
+                self.clock_offsets.insert(pid, wanted);
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks the service to stop, as an operator would. It starts again by itself.
+    pub(super) fn terminate(&mut self) -> Option<Pid> {
+        self.terminated = true;
+        self.leader().inspect(|&pid| signal(&[pid], Signal::SIGTERM))
+    }
+
+    /// Starts the service if it should be running. Returns the status of an exit that nobody
+    /// ordered.
+    pub(super) fn tend(&mut self, stack: &Stack) -> Result<Option<ExitStatus>> {
+        let held_down = self.orders.off || (self.orders.barred && !self.launch.supervises);
+        if let Some(leader) = &mut self.leader {
+            let Some(status) = leader.try_wait()? else { return Ok(None) };
+            self.stop();
+            if !held_down {
+                self.may_start_at = Instant::now() + RESTART_DELAY;
+                return Ok((!mem::take(&mut self.terminated)).then_some(status));
+            }
+        }
+        if !held_down && !self.orders.supervisor_frozen && Instant::now() >= self.may_start_at {
+            self.may_start_at = Instant::now() + RESTART_DELAY;
+            self.leader = Some(stack.enter(|| self.spawn())?);
+        }
+        Ok(None)
+    }
+
+    /// Must run on a thread of its own, which keeps the CPU set and the filter.
+    fn spawn(&self) -> Result<Child> {
+        let Launch { service, program, config, log, environment, cpus, supervises } = &self.launch;
+        let births = Births::of_this_thread()?;
+        let (barred, born, refused) =
+            (self.barred.clone(), self.births.clone(), self.last_refusal.clone());
+        let (mut leader, supervises) = (None, *supervises);
+        thread::spawn(move || {
+            births.attend(|pid| {
+                if *leader.get_or_insert(pid) == pid && supervises {
+                    return true;
+                }
+                let may_live = !barred.load(Ordering::SeqCst);
+                match may_live {
+                    true => born.lock().push(Instant::now()),
+                    false => *refused.lock() = Some(Instant::now()),
+                }
+                may_live
+            })
+        });
+        if !cpus.is_empty() {
+            let mut set = CpuSet::new();
+            cpus.iter().try_for_each(|&cpu| set.set(cpu))?;
+            sched_setaffinity(Pid::from_raw(0), &set).context("cannot use the given CPUs")?;
+        }
+        let log = OpenOptions::new().create(true).append(true).open(log)?;
+        let child = Command::new("setsid")
+            .arg(program)
+            .args([service.name(), "--config"])
+            .arg(config)
+            .envs(environment.iter().cloned())
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn();
+        child.context("cannot start `setsid`, from the package util-linux")
+    }
+
+    /// Kills everything and waits for it to be gone.
+    pub(super) fn stop(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.kill().ok();
+            leader.wait().ok();
+        }
+        let orphans = self.processes();
+        signal(&orphans, Signal::SIGKILL);
+        orphans.into_iter().for_each(|pid| _ = process::wait_dead(pid));
+        self.leader = None;
+    }
+}
+
+impl Drop for Unit {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// A process that has just died needs no signal.
+pub(super) fn signal(pids: &[Pid], signal: Signal) {
+    pids.iter().for_each(|&pid| _ = kill(pid, signal));
+}

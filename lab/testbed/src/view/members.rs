@@ -1,0 +1,103 @@
+//! Asks each store member, over and over, for the head and for its status.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
+use parking_lot::Mutex;
+use picket_log::{Head, StoreOptions};
+use tokio::runtime::Runtime;
+use tokio::time::{MissedTickBehavior, interval_at, timeout};
+
+use super::timeline::Timeline;
+use crate::Host;
+
+const HEAD_KEY: &str = "picket/head";
+/// The members take turns, so the store is read three times as often.
+const READ_EVERY: Duration = Duration::from_millis(30);
+const STATUS_EVERY: Duration = Duration::from_millis(100);
+/// After this long the connection is dropped, so that TCP's back-off cannot outlast a fault.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Polls until the returned runtime is dropped.
+pub(super) fn poll(store: &StoreOptions, timeline: &Arc<Mutex<Timeline>>) -> Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(1).thread_name("store-view").enable_all().build()?;
+    for (host, endpoint) in Host::ALL.into_iter().zip(&store.endpoints) {
+        let options = store.tls.as_ref().map(|tls| {
+            let authority = TlsOptions::new().ca_certificate(Certificate::from_pem(&tls.ca));
+            ConnectOptions::new()
+                .with_tls(authority.identity(Identity::from_pem(&tls.certificate, &tls.key)))
+        });
+        for question in [Question::Head, Question::Status] {
+            let (endpoint, options, timeline) =
+                (endpoint.clone(), options.clone(), timeline.clone());
+            runtime.spawn(Poller { host, endpoint, options, question, timeline }.run());
+        }
+    }
+    Ok(runtime)
+}
+
+#[derive(Clone, Copy)]
+enum Question {
+    Head,
+    Status,
+}
+
+struct Poller {
+    host: Host,
+    endpoint: String,
+    options: Option<ConnectOptions>,
+    question: Question,
+    timeline: Arc<Mutex<Timeline>>,
+}
+
+impl Poller {
+    async fn run(self) {
+        let period = match self.question {
+            Question::Head => READ_EVERY,
+            Question::Status => STATUS_EVERY,
+        };
+        let first = Instant::now() + period * self.host.index() as u32 / 3;
+        let mut turns = interval_at(first.into(), period);
+        turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut client = None;
+        loop {
+            turns.tick().await;
+            if !matches!(timeout(PATIENCE, self.ask(&mut client)).await, Ok(Ok(()))) {
+                client = None;
+                tokio::time::sleep(STATUS_EVERY).await;
+            }
+        }
+    }
+
+    async fn ask(&self, client: &mut Option<Client>) -> Result<()> {
+        let client = match client {
+            Some(client) => client,
+            None => client.insert(Client::connect([&self.endpoint], self.options.clone()).await?),
+        };
+        match self.question {
+            Question::Head => {
+                let known = self.timeline.lock().latest.clone();
+                let began = Instant::now();
+                let reply = client.get(HEAD_KEY, None).await?;
+                let head = reply.kvs().first().and_then(|entry| Head::parse(entry.value()));
+                self.timeline.lock().read(self.host, began, known.as_ref(), head.as_ref());
+            }
+            Question::Status => {
+                let status = client.status().await?;
+                let id = status.header().map_or(0, |header| header.member_id());
+                let bytes = status.db_size().unsigned_abs();
+                self.timeline.lock().saw_status(
+                    self.host,
+                    id,
+                    status.raft_term(),
+                    status.leader(),
+                    bytes,
+                );
+            }
+        }
+        Ok(())
+    }
+}

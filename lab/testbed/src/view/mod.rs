@@ -1,0 +1,175 @@
+//! The lab's own view of the cluster: the store as it reads it, and the packets that reach it.
+
+mod auditor;
+mod flows;
+mod members;
+mod replica;
+mod superseded;
+mod tap;
+mod timeline;
+mod uncommitted;
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use parking_lot::{Mutex, MutexGuard};
+use picket_config::Config;
+use picket_log::{Observed, Observer, StoreOptions};
+use tokio::runtime::Runtime;
+
+use self::auditor::{Auditor, Evidence};
+use self::flows::Flows;
+use self::replica::Replica;
+use self::tap::Tap;
+pub(crate) use self::timeline::Timeline;
+use crate::patience::{Ticker, wait_until};
+use crate::{Audit, CommittedChannel, EpochSeen, Host, SentMessage};
+
+/// How long the peers have to report a message before it would have been judged.
+const AUDIT_LAG: Duration = Duration::from_secs(1);
+/// How long the audit waits for a store that has no quorum.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Where the hosts are.
+pub(crate) enum Origin {
+    /// On this machine, with the times at which each host's instances started.
+    Started([Arc<Mutex<Vec<Instant>>>; 3]),
+    Attached {
+        wire_delay: Duration,
+    },
+}
+
+/// Reads the tap's ring. It has a thread of its own, so that a busy audit cannot overflow it.
+struct Capture {
+    tap: Tap,
+    flows: Flows,
+    evidence: Sender<Evidence>,
+    /// When each host last sent data to a peer.
+    last_heard: [Option<Instant>; 3],
+}
+
+impl Capture {
+    fn drain(&mut self) {
+        let mut packets = Vec::new();
+        let dropped = self.tap.drain(|packet| packets.extend(self.flows.follow(packet)));
+        for sent in packets.iter().filter(|sent| sent.kind == flows::Kind::PeerData) {
+            self.last_heard[sent.host.index()] = Some(sent.at);
+        }
+        let missed = match dropped {
+            Ok(0) => None,
+            Ok(count) => Some(format!("the capture fell behind and missed {count} packets")),
+            Err(error) => Some(format!("the capture failed: {error}")),
+        };
+        for evidence in missed.map(Evidence::Missed).into_iter().chain([Evidence::Packets(packets)])
+        {
+            self.evidence.send(evidence).ok();
+        }
+    }
+}
+
+pub(crate) struct View {
+    timeline: Arc<Mutex<Timeline>>,
+    capture: Arc<Mutex<Capture>>,
+    auditor: Arc<Mutex<Auditor>>,
+    evidence: Sender<Evidence>,
+    _threads: (Observer, Runtime, [Ticker; 2]),
+}
+
+impl View {
+    /// `is_picket` says that the log's records are Picket's.
+    pub(crate) fn start(config: &Config, origin: Origin, is_picket: bool) -> Result<Self> {
+        let store = store_options(config)?;
+        let timeline = Arc::new(Mutex::new(Timeline::new(Instant::now())));
+        let (log, records) = mpsc::channel();
+        let seen = timeline.clone();
+        let observer = Observer::start(&store, move |at, observed| {
+            match &observed {
+                Observed::Head(head) => seen.lock().saw_head(head, at),
+                Observed::Record { bytes, .. } => seen.lock().log_bytes += bytes.len() as u64,
+                Observed::Reset => {}
+            }
+            log.send(observed).ok();
+        })?;
+        let pollers = members::poll(&store, &timeline)?;
+
+        let (evidence, collected) = mpsc::channel();
+        let (tap, flows) = (Tap::open()?, Flows::new(config));
+        let capture = Capture { tap, flows, evidence: evidence.clone(), last_heard: [None; 3] };
+        let capture = Arc::new(Mutex::new(capture));
+        let replica = Replica::new(records, is_picket);
+        let auditor =
+            Arc::new(Mutex::new(Auditor::new(timeline.clone(), origin, collected, replica)));
+        let (capturing, auditing) = (capture.clone(), auditor.clone());
+        let tickers = [
+            Ticker::start("capture", Duration::from_millis(10), move || capturing.lock().drain())?,
+            Ticker::start("audit", Duration::from_millis(50), move || {
+                auditing.lock().advance(AUDIT_LAG)
+            })?,
+        ];
+        Ok(Self { timeline, capture, auditor, evidence, _threads: (observer, pollers, tickers) })
+    }
+
+    pub(crate) fn timeline(&self) -> MutexGuard<'_, Timeline> {
+        self.timeline.lock()
+    }
+
+    pub(crate) fn wait_for_epoch_after(&self, epoch: u64, patience: Duration) -> Option<EpochSeen> {
+        let next = || self.timeline().epochs.iter().find(|seen| seen.epoch > epoch).copied();
+        wait_until(patience, || next().is_some());
+        next()
+    }
+
+    pub(crate) fn last_heard(&self, host: Host) -> Option<Instant> {
+        self.capture.lock().last_heard[host.index()]
+    }
+
+    pub(crate) fn witness(&self, message: SentMessage) {
+        self.evidence.send(Evidence::Message(message)).ok();
+    }
+
+    /// Brings the audit up to `now`, and says whether the store let it.
+    fn catch_up(&self, now: Instant) -> (MutexGuard<'_, Auditor>, bool) {
+        self.capture.lock().drain();
+        let mut auditor = self.auditor.lock();
+        let caught_up = wait_until(PATIENCE, || {
+            auditor.advance(Duration::ZERO);
+            auditor.judged_until >= Some(now)
+        });
+        (auditor, caught_up)
+    }
+
+    pub(crate) fn audit(&self) -> Audit {
+        let now = Instant::now();
+        let (auditor, _) = self.catch_up(now);
+        let mut audit = auditor.audit.clone();
+        if let count @ 1.. = auditor.unjudged(now) {
+            audit
+                .blind_spots
+                .push(format!("the store could not be read to judge {count} packets and messages"));
+        }
+        audit
+    }
+
+    pub(crate) fn committed_channels(&self) -> Result<Vec<CommittedChannel>> {
+        let (auditor, caught_up) = self.catch_up(Instant::now());
+        ensure!(caught_up, "the store has not served its latest state for {PATIENCE:?}");
+        ensure!(auditor.replica.is_readable(), "the lab cannot read another node's records");
+        Ok(auditor.replica.channels())
+    }
+}
+
+fn store_options(config: &Config) -> Result<StoreOptions> {
+    let tls = config.tls()?;
+    Ok(StoreOptions {
+        endpoints: config.etcd_endpoints(),
+        tls: Some(picket_log::Tls {
+            ca: tls.ca_pem.into(),
+            certificate: tls.certificate_pem.into(),
+            key: tls.key_pem.expose().clone().into(),
+        }),
+        cluster: config.cluster.id.clone(),
+        key: config.seed()?.log_key(),
+    })
+}

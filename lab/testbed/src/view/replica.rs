@@ -1,0 +1,103 @@
+//! The node's state, rebuilt from the committed log and held at a chosen batch.
+
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc::Receiver;
+
+use anyhow::{Result, anyhow};
+use picket_channel::ChannelKey;
+use picket_log::{Observed, Sequence};
+use picket_router::{Item, Record, State};
+
+use super::uncommitted;
+use crate::{CommittedChannel, Content, Tally};
+
+pub(super) struct Replica {
+    log: Receiver<Observed>,
+    next: Option<Observed>,
+    /// `None` for another node's log, which the lab cannot read.
+    state: Option<State>,
+    /// The batch that `state` is at. `None` while it is being loaded.
+    sequence: Option<Sequence>,
+    /// Every channel that the log has held, by id.
+    keys: HashMap<[u8; 32], ChannelKey>,
+}
+
+impl Replica {
+    pub(super) fn new(log: Receiver<Observed>, is_readable: bool) -> Self {
+        let state = is_readable.then(State::default);
+        Self { log, next: None, state, sequence: None, keys: HashMap::new() }
+    }
+
+    pub(super) fn is_readable(&self) -> bool {
+        self.state.is_some()
+    }
+
+    /// Applies what has arrived of the log up to `wanted`, and says whether that was all of it.
+    /// Only a reload goes further. A record that does not follow from the state was written by an
+    /// instance that did not know what was committed, and goes to `unknown`.
+    pub(super) fn advance(&mut self, wanted: Sequence, unknown: &mut Tally) -> bool {
+        while self.sequence.is_none_or(|reached| reached < wanted) {
+            let Some(observed) = self.next.take().or_else(|| self.log.try_recv().ok()) else {
+                return false;
+            };
+            match observed {
+                Observed::Reset => {
+                    self.state = self.state.take().map(|_| State::default());
+                    self.sequence = None;
+                }
+                Observed::Head(head) => self.sequence = Some(head.sequence),
+                Observed::Record { sequence, .. }
+                    if self.sequence.is_some() && sequence > wanted =>
+                {
+                    self.sequence = Some(wanted);
+                    self.next = Some(observed);
+                }
+                Observed::Record { epoch, sequence, bytes } => {
+                    if let Err(error) = self.apply(&bytes) {
+                        unknown.add(|| format!("batch {sequence} of epoch {epoch} does not follow from the log: {error}"));
+                    }
+                }
+            }
+        }
+        true
+    }
+
+    fn apply(&mut self, record: &[u8]) -> Result<()> {
+        let Some(state) = &mut self.state else { return Ok(()) };
+        for item in Record::decode(record)? {
+            if let Item::Link(link) = &item {
+                self.keys.insert(link.channel.id().0, link.channel.key());
+            }
+            uncommitted::check_nothing_forgotten(&item, state)?;
+            catch_unwind(AssertUnwindSafe(|| state.apply(item)))
+                .map_err(|_| anyhow!("applying it panics"))?;
+        }
+        Ok(())
+    }
+
+    /// Whether the log so far accounts for a message. A channel that it once held and has since
+    /// dropped is over, and accounts for anything.
+    pub(super) fn covers(&self, channel_id: [u8; 32], content: Content) -> bool {
+        let (Some(state), Some(&key)) = (&self.state, self.keys.get(&channel_id)) else {
+            return false;
+        };
+        state.link(key).is_none_or(|link| uncommitted::is_covered(content, &link.channel))
+    }
+
+    pub(super) fn channels(&self) -> Vec<CommittedChannel> {
+        let channels = self.state.iter().flat_map(State::links).map(|link| &link.channel);
+        channels
+            .map(|channel| {
+                let balances = channel.balances();
+                CommittedChannel {
+                    channel_id: channel.id().0,
+                    node_msat: balances.local.0,
+                    peer_msat: balances.remote.0,
+                    pending_htlcs: channel.incoming().len() + channel.outgoing().len(),
+                    closed: channel.is_closed(),
+                }
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,121 @@
+//! What the lab has seen of the store, and when.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use picket_log::{Head, Sequence};
+
+use crate::{EpochSeen, Host};
+
+/// The result of a linearizable read: no batch after `sequence` was committed at `began`.
+#[derive(Clone, Copy)]
+pub(super) struct Bound {
+    pub(super) began: Instant,
+    pub(super) sequence: Sequence,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MemberSeen {
+    pub(super) id: Option<u64>,
+    /// The start of the last linearizable read that it served, as only a caught-up voter does.
+    pub(crate) served: Option<Instant>,
+}
+
+pub(crate) struct Timeline {
+    pub(crate) epochs: Vec<EpochSeen>,
+    pub(crate) members: [MemberSeen; 3],
+    pub(crate) peak_store_bytes: u64,
+    pub(crate) log_bytes: u64,
+    /// For each epoch: its holder's clock origin on ours, and its last renewal on its own.
+    renewals: Vec<(Instant, Duration)>,
+    pub(super) latest: Option<Head>,
+    /// Bounds that the audit has not used yet.
+    pub(super) bounds: VecDeque<Bound>,
+    /// The Raft term and id of the last known leader.
+    leader: (u64, u64),
+    last_read_began: Instant,
+}
+
+impl Timeline {
+    /// `since` must be before anything that the audit will judge.
+    pub(super) fn new(since: Instant) -> Self {
+        Self {
+            epochs: Vec::new(),
+            members: Default::default(),
+            peak_store_bytes: 0,
+            log_bytes: 0,
+            renewals: Vec::new(),
+            latest: None,
+            bounds: VecDeque::new(),
+            leader: (0, 0),
+            last_read_began: since,
+        }
+    }
+
+    pub(super) fn saw_head(&mut self, head: &Head, at: Instant) {
+        let Ok(host) = head.host.parse::<Host>() else { return };
+        let renewed = Duration::from_millis(head.renewed_ms);
+        let origin = at.checked_sub(renewed).unwrap_or(at);
+        match self.epochs.binary_search_by_key(&head.epoch.0, |seen| seen.epoch) {
+            Ok(index) => {
+                let (earliest, last) = self.renewals[index];
+                self.renewals[index] = (earliest.min(origin), last.max(renewed));
+            }
+            Err(index) => {
+                // An epoch that the reads skipped lies within the bounds of the one after it.
+                let (committed_after, committed_by) = (self.epochs.get(index))
+                    .map_or((self.last_read_began, at), |next| {
+                        (next.committed_after, next.committed_by)
+                    });
+                let epoch = head.epoch.0;
+                self.epochs.insert(index, EpochSeen { epoch, host, committed_after, committed_by });
+                self.renewals.insert(index, (origin, renewed));
+            }
+        }
+        if self.latest.as_ref().is_none_or(|latest| head.is_after(latest)) {
+            self.latest = Some(head.clone());
+        }
+    }
+
+    /// Takes the result of a linearizable read. `known` is the latest head seen before it began.
+    pub(super) fn read(
+        &mut self,
+        member: Host,
+        began: Instant,
+        known: Option<&Head>,
+        head: Option<&Head>,
+    ) {
+        // etcd before 3.4.42 can serve a stale read after a pause. It proves nothing.
+        if known.is_some_and(|known| head.is_none_or(|head| known.is_after(head))) {
+            return;
+        }
+        self.members[member.index()].served = Some(began);
+        if let Some(head) = head {
+            self.saw_head(head, Instant::now());
+        }
+        // A slow read may end after a later one that already showed the next epoch.
+        if began > self.last_read_began {
+            self.last_read_began = began;
+            self.bounds.extend(head.map(|head| Bound { began, sequence: head.sequence }));
+        }
+    }
+
+    pub(super) fn saw_status(&mut self, member: Host, id: u64, term: u64, leader: u64, bytes: u64) {
+        self.members[member.index()].id = Some(id);
+        self.peak_store_bytes = self.peak_store_bytes.max(bytes);
+        if leader != 0 && (term >= self.leader.0 || self.store_leader().is_none()) {
+            self.leader = (term, leader);
+        }
+    }
+
+    /// The store's leader, or its last one.
+    pub(crate) fn store_leader(&self) -> Option<Host> {
+        Host::ALL.into_iter().find(|host| self.members[host.index()].id == Some(self.leader.1))
+    }
+
+    /// When the holder of `epochs[index]` sent the last renewal that was committed.
+    pub(crate) fn last_renewal(&self, index: usize) -> Instant {
+        let (origin, last) = self.renewals[index];
+        origin + last
+    }
+}
