@@ -1,48 +1,28 @@
 //! `picket store`: supervises one etcd member, and decides when its disk may vote.
+//!
+//! Raft assumes that disks remember. A member restarted from an empty or old disk can elect a
+//! lagging one and lose a committed write, with no error. So a stopped member starts again only
+//! when `admission` finds that safe. That module, `custody` and the choice in `upkeep` do no I/O.
 
+mod admission;
+mod command;
+mod custody;
+mod disk;
 mod etcd;
+mod membership;
+mod mesh;
+mod report;
+mod running;
+mod supervisor;
+mod survey;
+pub mod testimony;
+mod upkeep;
+mod version;
+mod wal;
 
-use std::time::Duration;
-
-use anyhow::Result;
-use picket_config::{Config, ConfigArg};
-use tokio::signal::unix::{SignalKind, signal};
-
-/// Run this host's etcd member
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    config: ConfigArg,
-    #[command(subcommand)]
-    command: Option<Command>,
-}
-
-#[derive(clap::Subcommand)]
-enum Command {
-    /// Let this host found a new cluster. Run once on each host, before the first start
-    Init,
-}
-
-/// Runs the command.
-pub fn run(args: Args) -> Result<()> {
-    let config = args.config.load()?;
-    match args.command {
-        Some(Command::Init) => Ok(std::fs::create_dir_all(config.store_dir())?),
-        None => tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?
-            .block_on(supervise(&config)),
-    }
-}
-
-async fn supervise(config: &Config) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    loop {
-        let mut child = etcd::command(config).spawn()?;
-        tokio::select! {
-            status = child.wait() => tracing::warn!(status = %status?, "etcd exited"),
-            _ = terminate.recv() => return Ok(child.kill().await?),
-        }
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-}
+pub use admission::{Grounds, Waiting};
+pub use command::{Args, run};
+pub use disk::init;
+pub use mesh::{override_wait, reports};
+pub use report::{Phase, Report, Vitals};
+pub use supervisor::supervise;

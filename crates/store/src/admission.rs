@@ -1,0 +1,293 @@
+//! When a stopped member may start. No I/O.
+//!
+//! A committed entry is on two disks. If at most one disk forgets, the most advanced of the three
+//! logs has every committed entry, and wins any election that it takes part in. So the danger is
+//! exactly one thing: a quorum of a forgetful disk and a lagging one. Each of the [`Grounds`]
+//! rules that quorum out.
+
+use picket_config::HostId;
+use serde::{Deserialize, Serialize};
+
+use crate::custody::{Sighting, Trust};
+use crate::wal::{Log, LogEnd};
+
+/// A member as its supervisor describes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub log: Option<Log>,
+    /// A running member is always vouched for.
+    pub trust: Trust,
+    pub founding: Founding,
+    /// etcd keeps dying soon after it starts.
+    pub failing: bool,
+}
+
+/// How far a host is with founding a new cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Founding {
+    /// It was not asked to, or the cluster is founded.
+    #[default]
+    No,
+    /// `picket store init` was run.
+    Asked,
+    /// It has seen all three hosts asked, so no cluster exists that it could have forgotten.
+    Agreed,
+}
+
+/// One of the other two hosts.
+#[derive(Clone, Debug)]
+pub struct Other {
+    pub host: HostId,
+    /// `None` if its supervisor does not answer.
+    pub member: Option<Member>,
+    /// The cluster as its etcd sees it, quorum or not. `None` if that does not answer.
+    pub roster: Option<Vec<Seat>>,
+}
+
+/// A place in etcd's membership.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seat {
+    /// `None` for an address that is no longer configured.
+    pub host: Option<HostId>,
+    pub member_id: u64,
+    pub learner: bool,
+}
+
+/// What a surviving holder's word is worth. See [`crate::testimony`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HolderWord {
+    /// The hosts whose logs hold its last acknowledged head.
+    pub head_on: [bool; 3],
+    /// The hosts whose instances have run since its epoch and have seen no later one.
+    pub witnesses: [bool; 3],
+}
+
+/// All that is known while the other two have no quorum.
+#[derive(Clone, Debug)]
+pub struct Standoff {
+    pub host: HostId,
+    pub own: Member,
+    pub others: [Other; 2],
+    pub holder: Option<HolderWord>,
+    /// The operator has overridden the wait.
+    pub overridden: bool,
+}
+
+/// Why a member was allowed to start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Grounds {
+    /// No cluster exists yet.
+    #[error("all three hosts were initialised")]
+    Founding,
+    /// The disk forgot nothing.
+    #[error("its supervisor outlived it and found the disk unchanged")]
+    Vouched,
+    /// Neither of the others lags, so no election can lose an entry.
+    #[error("the other two have committed without it, and nobody saw it further on")]
+    OthersAgree,
+    /// It has no vote until it has caught up.
+    #[error("it joins as a learner")]
+    Learner,
+    /// It has every committed entry.
+    #[error("it has the most advanced log")]
+    MostAdvanced,
+    /// The only member that it can form a quorum with has every committed entry.
+    #[error("its only possible partner has the most advanced log")]
+    SafePartner,
+    /// Nothing acknowledged is missing.
+    #[error("the surviving holder's last acknowledged head is in the remaining logs")]
+    Holder,
+    /// The operator accepted the risk.
+    #[error("an operator overrode the wait")]
+    Operator,
+}
+
+/// Why a member stays stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Waiting {
+    /// A new cluster needs all three.
+    #[error("founding the cluster: run `picket store init` and `picket store` on all three hosts")]
+    ForFounders,
+    /// An empty disk never votes.
+    #[error(
+        "the disk is empty and the other two members have no quorum to rejoin; bring them back \
+         (for a new cluster, run `picket store init` on all three hosts)"
+    )]
+    EmptyDisk,
+    /// That host may hold the only copy of a write.
+    #[error(
+        "nothing can vouch for this disk, and {0} may hold the only copy of a write; bring {0} \
+         back, or see `picket store override --help` if it is lost for good"
+    )]
+    ForHost(HostId),
+    /// It could help a lagging member to win.
+    #[error("held back until the members with the more advanced logs commit")]
+    HeldBack,
+    /// The most advanced log need not be complete.
+    #[error(
+        "two disks have forgotten, so a write may be lost; restore one of them, or see \
+         `picket store override --help`"
+    )]
+    TwoForgot,
+}
+
+/// What the supervisor does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Start etcd on the disk as it is.
+    Start(Grounds),
+    /// Start, and then remove this host's member: it may have applied an entry that the new quorum
+    /// lacks, and Raft would never notice.
+    StartWithout(HostId, Grounds),
+    /// Leave the cluster, and join it again as a learner.
+    Replace,
+    /// Tell the others that all three are ready to found.
+    AgreeToFound,
+    /// Stop vouching for a member that will not stay up, so that the other two can go ahead.
+    StandAside,
+    Wait(Waiting),
+}
+
+/// The other two have just committed a write without this member, and list these seats.
+///
+/// Both now hold every committed entry, so even an old disk could do no harm. One that is known to
+/// be old is still replaced: the leader remembers what it acknowledged, and etcd would panic.
+pub fn with_quorum(own: Member, seats: &[Seat], sightings: &[Sighting]) -> Step {
+    let intact = own.log.is_some_and(|log| {
+        own.trust != Trust::Forgot
+            && seats.iter().any(|seat| seat.member_id == log.member_id)
+            && sightings.iter().all(|seen| seen.member_id != log.member_id || seen.fits(log))
+    });
+    if intact { Step::Start(Grounds::OthersAgree) } else { Step::Replace }
+}
+
+/// The other two cannot commit.
+pub fn without_quorum(facts: &Standoff) -> Step {
+    let own = facts.own;
+    if own.trust == Trust::Vouched && own.log.is_some() {
+        let blocks = own.failing && facts.blocks_the_others();
+        return if blocks { Step::StandAside } else { Step::Start(Grounds::Vouched) };
+    }
+    if own.founding != Founding::No {
+        return facts.found();
+    }
+    let waiting = match facts.compare_logs() {
+        Ok(grounds) => return Step::Start(grounds),
+        Err(waiting) => waiting,
+    };
+    match facts.absent() {
+        Some(absent) if facts.holder_vouches(absent) => Step::StartWithout(absent, Grounds::Holder),
+        Some(absent) if facts.overridden => Step::StartWithout(absent, Grounds::Operator),
+        None if facts.overridden => Step::Start(Grounds::Operator),
+        _ => Step::Wait(waiting),
+    }
+}
+
+impl Member {
+    /// An empty disk sorts below every log.
+    fn end(&self) -> Option<LogEnd> {
+        self.log.map(|log| log.end)
+    }
+
+    fn forgot(&self) -> bool {
+        self.trust == Trust::Forgot || self.log.is_none()
+    }
+}
+
+impl Standoff {
+    fn found(&self) -> Step {
+        let others = self.others.each_ref().map(|other| other.member);
+        let asked = |member: Member| member.founding != Founding::No;
+        let agreed = |member: Member| member.founding == Founding::Agreed || member.log.is_some();
+        match self.own.founding {
+            Founding::Asked if others.iter().all(|m| m.is_some_and(asked)) => Step::AgreeToFound,
+            Founding::Agreed if others.iter().all(|m| m.is_some_and(agreed)) => {
+                Step::Start(Grounds::Founding)
+            }
+            _ => Step::Wait(Waiting::ForFounders),
+        }
+    }
+
+    fn compare_logs(&self) -> Result<Grounds, Waiting> {
+        let own = self.own;
+        own.log.ok_or(Waiting::EmptyDisk)?;
+        let [a, b] = &self.others;
+        if self.is_only_partner(a, b) || self.is_only_partner(b, a) {
+            return Ok(Grounds::SafePartner);
+        }
+        let [a, b] = [a, b].map(|o| o.member.map(|m| (m, o.host)).ok_or(Waiting::ForHost(o.host)));
+        let mut others = [a?, b?];
+        if own.forgot() && others.iter().any(|(member, _)| member.forgot()) {
+            return Err(Waiting::TwoForgot);
+        }
+        // Ties go by host, so that the three supervisors agree on who is held back.
+        others.sort_by_key(|(member, host)| (member.end(), *host));
+        let [(least, least_host), (most, _)] = others;
+        if own.end() >= most.end() {
+            return Ok(Grounds::MostAdvanced);
+        }
+        let least_stays_stopped = least.trust != Trust::Vouched || least.log.is_none();
+        if least_stays_stopped && (own.end(), self.host) > (least.end(), least_host) {
+            return Ok(Grounds::SafePartner);
+        }
+        Err(Waiting::HeldBack)
+    }
+
+    /// During a replacement there are two voters, and whatever commits is on both their disks.
+    fn is_only_partner(&self, partner: &Other, third: &Other) -> bool {
+        let (Some(member), Some(roster), Some(own)) =
+            (partner.member, &partner.roster, self.own.log)
+        else {
+            return false;
+        };
+        let seat_of = |host| roster.iter().find(|seat| seat.host == Some(host));
+        let voters = roster.iter().filter(|seat| !seat.learner).count();
+        // A learner might have been promoted without the partner's knowing, and gone further.
+        let third_is_behind = match third.member {
+            Some(third) => third.end() <= member.end(),
+            None => seat_of(third.host).is_none(),
+        };
+        voters == 2
+            && seat_of(self.host).is_some_and(|s| !s.learner && s.member_id == own.member_id)
+            && third_is_behind
+    }
+
+    /// Whether this member has the least log, and another is held back because of it.
+    fn blocks_the_others(&self) -> bool {
+        let [Some(a), Some(b)] = self.others.each_ref().map(|other| other.member) else {
+            return false;
+        };
+        self.own.end() < a.end().min(b.end()) && [a, b].iter().any(|m| m.trust != Trust::Vouched)
+    }
+
+    /// The one other host whose member can take no part, if there is exactly one.
+    fn absent(&self) -> Option<HostId> {
+        let present = |other: &Other| {
+            let waits = |m: Member| m.log.is_some() && m.trust != Trust::Vouched && !m.failing;
+            other.roster.is_some() || other.member.is_some_and(waits)
+        };
+        match self.others.each_ref().map(present) {
+            [false, true] => Some(self.others[0].host),
+            [true, false] => Some(self.others[1].host),
+            _ => None,
+        }
+    }
+
+    /// The holder's word covers its own epoch. A later one could have been committed by this member
+    /// and the absent one alone, so an instance on one of those two hosts must have seen none. For a
+    /// disk that is known to have forgotten, all three instances must say so.
+    fn holder_vouches(&self, absent: HostId) -> bool {
+        let (Some(word), Some(_)) = (self.holder, self.own.log) else { return false };
+        let no_later_epoch = match self.own.trust {
+            Trust::Forgot => word.witnesses == [true; 3],
+            _ => word.witnesses[self.host.index()] || word.witnesses[absent.index()],
+        };
+        no_later_epoch && absent.others().iter().any(|host| word.head_on[host.index()])
+    }
+}
+
+#[cfg(test)]
+mod tests;

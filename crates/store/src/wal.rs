@@ -1,0 +1,252 @@
+//! Reads how far a member's Raft log reaches, from etcd's write-ahead log and without starting etcd.
+//!
+//! A segment is a run of frames: eight bytes of length and padding, then a protobuf record whose
+//! checksum continues from the record before. It ends at a zero length or a torn write.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, ErrorKind, Read};
+use std::path::{Path, PathBuf};
+
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+/// A log's last entry. Raft elects by this order: term first, then index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// What a member has promised, as far as its disk remembers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Log {
+    pub member_id: u64,
+    pub end: LogEnd,
+    /// The latest term that it knows, and its vote in that term.
+    pub term: u64,
+    pub vote: u64,
+}
+
+const METADATA: i64 = 1;
+const ENTRY: i64 = 2;
+const STATE: i64 = 3;
+const CHECKSUM: i64 = 4;
+const SNAPSHOT: i64 = 5;
+
+#[derive(Message)]
+struct Record {
+    #[prost(int64, tag = "1")]
+    kind: i64,
+    #[prost(uint32, tag = "2")]
+    checksum: u32,
+    #[prost(bytes, tag = "3")]
+    data: Vec<u8>,
+}
+
+#[derive(Message)]
+struct Metadata {
+    #[prost(uint64, tag = "1")]
+    member_id: u64,
+}
+
+#[derive(Message)]
+struct Entry {
+    #[prost(uint64, tag = "2")]
+    term: u64,
+    #[prost(uint64, tag = "3")]
+    index: u64,
+}
+
+#[derive(Message)]
+struct HardState {
+    #[prost(uint64, tag = "1")]
+    term: u64,
+    #[prost(uint64, tag = "2")]
+    vote: u64,
+    #[prost(uint64, tag = "3")]
+    commit: u64,
+}
+
+#[derive(Message)]
+struct Snapshot {
+    #[prost(uint64, tag = "1")]
+    index: u64,
+    #[prost(uint64, tag = "2")]
+    term: u64,
+}
+
+/// Reads the log in etcd's `wal` folder. `None` if there is none.
+pub fn read(folder: &Path) -> io::Result<Option<Log>> {
+    let segments = segments(folder)?;
+    // The newest segment is enough, unless it was cut after the last entry.
+    for first in (0..segments.len()).rev() {
+        let log = replay(&segments[first..])?;
+        if log.end.index > 0 || first == 0 {
+            return Ok((log.member_id != 0).then_some(log));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether a recent entry holds these bytes.
+pub fn holds(folder: &Path, needle: &[u8]) -> io::Result<bool> {
+    let finder = memchr::memmem::Finder::new(needle);
+    for segment in segments(folder)?.iter().rev().take(2) {
+        let mut found = false;
+        scan(segment, |record| {
+            found |= record.kind == ENTRY && finder.find(&record.data).is_some();
+            Ok(())
+        })?;
+        if found {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths: Vec<PathBuf> = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?,
+    };
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
+    paths.sort();
+    Ok(paths)
+}
+
+fn replay(segments: &[PathBuf]) -> io::Result<Log> {
+    let mut log = Log::default();
+    let mut snapshot = LogEnd::default();
+    for segment in segments {
+        scan(segment, |record| {
+            let data = record.data.as_slice();
+            match record.kind {
+                METADATA => log.member_id = Metadata::decode(data)?.member_id,
+                // An entry replaces any at its index or after.
+                ENTRY => {
+                    let Entry { term, index } = Entry::decode(data)?;
+                    log.end = LogEnd { term, index };
+                }
+                SNAPSHOT => {
+                    let Snapshot { term, index } = Snapshot::decode(data)?;
+                    snapshot = LogEnd { term, index };
+                }
+                STATE => {
+                    let state = HardState::decode(data)?;
+                    (log.term, log.vote) = (state.term, state.vote);
+                    // etcd starts from a received snapshot only if a later state commits it.
+                    if snapshot.index <= state.commit {
+                        log.end = log.end.max(std::mem::take(&mut snapshot));
+                    }
+                }
+                _ => {}
+            }
+            Ok(())
+        })?;
+    }
+    Ok(log)
+}
+
+/// Visits a segment's records, up to the first that is not whole.
+fn scan(segment: &Path, mut visit: impl FnMut(Record) -> io::Result<()>) -> io::Result<()> {
+    let mut file = BufReader::with_capacity(1 << 20, File::open(segment)?);
+    let mut checksum = 0;
+    while let Some(record) = next_record(&mut file)? {
+        checksum = match record.kind {
+            CHECKSUM => record.checksum,
+            _ => crc32c::crc32c_append(checksum, &record.data),
+        };
+        if checksum != record.checksum {
+            break;
+        }
+        visit(record)?;
+    }
+    Ok(())
+}
+
+fn next_record(file: &mut impl Read) -> io::Result<Option<Record>> {
+    let mut header = [0; 8];
+    match file.read_exact(&mut header) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
+        outcome => outcome?,
+    }
+    let length = u64::from_le_bytes(header) & ((1 << 56) - 1);
+    let framed = length + u64::from(header[7] & 7);
+    let mut frame = Vec::new();
+    if length == 0 || file.take(framed).read_to_end(&mut frame)? as u64 != framed {
+        return Ok(None);
+    }
+    Ok(Record::decode(&frame[..length as usize]).ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Writes segments as etcd does. The cluster tests read real ones.
+    struct Segment(Vec<u8>, u32);
+
+    impl Segment {
+        fn new() -> Segment {
+            Segment(Vec::new(), 0).with(METADATA, Metadata { member_id: 7 })
+        }
+
+        fn with(mut self, kind: i64, message: impl Message) -> Segment {
+            let data = message.encode_to_vec();
+            self.1 = crc32c::crc32c_append(self.1, &data);
+            let mut record = Record { kind, checksum: self.1, data }.encode_to_vec();
+            let padding = record.len().next_multiple_of(8) - record.len();
+            self.0.extend((record.len() as u64 | (0x80 | padding as u64) << 56).to_le_bytes());
+            record.resize(record.len() + padding, 0);
+            self.0.extend(record);
+            self
+        }
+
+        fn entry(self, term: u64, index: u64) -> Segment {
+            self.with(ENTRY, Entry { term, index })
+        }
+
+        fn commit(self, commit: u64) -> Segment {
+            self.with(STATE, HardState { term: 9, vote: 7, commit })
+        }
+    }
+
+    fn end_of(segments: &[Segment]) -> (u64, u64) {
+        let folder = tempfile::tempdir().unwrap();
+        for (number, segment) in segments.iter().enumerate() {
+            fs::write(folder.path().join(format!("{number}.wal")), &segment.0).unwrap();
+        }
+        let end = read(folder.path()).unwrap().unwrap().end;
+        (end.term, end.index)
+    }
+
+    #[test]
+    fn a_later_entry_replaces_a_longer_tail() {
+        assert_eq!(end_of(&[Segment::new().entry(1, 5).entry(1, 6).entry(2, 5)]), (2, 5));
+    }
+
+    #[test]
+    fn a_fresh_segment_ends_where_the_one_before_did() {
+        assert_eq!(end_of(&[Segment::new().entry(3, 40), Segment::new().commit(39)]), (3, 40));
+    }
+
+    #[test]
+    fn a_torn_entry_does_not_count() {
+        let whole = Segment::new().entry(1, 5).0.len();
+        let full = Segment::new().entry(1, 5).entry(1, 6).0;
+        for kept in whole..full.iter().rposition(|&byte| byte != 0).unwrap() {
+            let mut torn = full[..kept].to_vec();
+            assert_eq!(end_of(&[Segment(torn.clone(), 0)]), (1, 5), "cut at {kept}");
+            torn.resize(512, 0);
+            assert_eq!(end_of(&[Segment(torn, 0)]), (1, 5), "zeroed from {kept}");
+        }
+    }
+
+    #[test]
+    fn a_received_snapshot_counts_once_it_is_committed() {
+        let received =
+            || Segment::new().entry(1, 5).with(SNAPSHOT, Snapshot { index: 90, term: 2 });
+        assert_eq!(end_of(&[received().commit(5)]), (1, 5));
+        assert_eq!(end_of(&[received().commit(90)]), (2, 90));
+    }
+}

@@ -1,0 +1,184 @@
+//! Three supervisors and their real etcd members, on loopback addresses of their own.
+
+use std::fs;
+use std::future::pending;
+use std::net::{IpAddr, TcpListener};
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
+use picket_config::{Config, HostId, Service, init};
+use picket_store::{Phase, Report, Vitals, Waiting};
+use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::sleep;
+
+pub struct Cluster {
+    pub configs: [Config; 3],
+    /// A runtime for each, so that its connections end with it.
+    supervisors: [Option<Runtime>; 3],
+    pub mesh: picket_mesh::Client,
+    folder: TempDir,
+}
+
+/// Repeats `attempt` until it gives a value. The limit only ends a test that is stuck.
+pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(value) = attempt().await {
+            if began.elapsed() > Duration::from_millis(200) {
+                println!("{what}: {:.2?}", began.elapsed());
+            }
+            return value;
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "timed out waiting for {what}");
+        sleep(Duration::from_millis(25)).await;
+    }
+}
+
+impl Cluster {
+    /// Configured, with nothing initialised or running.
+    pub fn new() -> Cluster {
+        let _ = tracing_subscriber::fmt().with_test_writer().try_init();
+        let folder = tempfile::tempdir().unwrap();
+        let (x, y) = (rand::random_range(1..255), rand::random());
+        let hosts = [1, 2, 3].map(|host| IpAddr::from([127, x, y, host]));
+        let args = init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
+        let configs = init::write(&args).unwrap();
+        let mesh = picket_mesh::Client::new(&configs[0].tls().unwrap());
+        Cluster { configs, supervisors: [None, None, None], mesh, folder }
+    }
+
+    pub async fn found(mut self) -> Cluster {
+        for host in HostId::ALL {
+            picket_store::init(self.config(host)).unwrap();
+            self.start(host);
+        }
+        self.healthy().await;
+        self
+    }
+
+    pub fn config(&self, host: HostId) -> &Config {
+        &self.configs[host.index()]
+    }
+
+    pub fn start(&mut self, host: HostId) {
+        let supervisor = picket_store::supervise(self.config(host).clone(), pending());
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        runtime.spawn(async { supervisor.await.unwrap() });
+        self.supervisors[host.index()] = Some(runtime);
+    }
+
+    /// Kills the supervisor and its member.
+    pub async fn kill_host(&mut self, host: HostId) {
+        self.supervisors[host.index()].take().unwrap().shutdown_background();
+        let free = |service| TcpListener::bind(self.config(host).listen(service)).is_ok();
+        let services = [Service::EtcdPeer, Service::EtcdClient, Service::StoreMesh];
+        eventually("the host to die", async || services.into_iter().all(free).then_some(())).await;
+    }
+
+    pub async fn signal_member(&self, host: HostId, signal: i32) -> u32 {
+        let pid = eventually("a member", async || self.report(host).await?.pid).await;
+        // SAFETY: `kill` takes no pointers.
+        assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0);
+        pid
+    }
+
+    /// Kills the member, and returns once its supervisor knows.
+    pub async fn kill_member(&self, host: HostId) {
+        let pid = self.signal_member(host, libc::SIGKILL).await;
+        self.until(host, "the exit to be seen", |report| report.pid != Some(pid)).await;
+    }
+
+    pub async fn back_up(&self, host: HostId) {
+        self.signal_member(host, libc::SIGSTOP).await;
+        copy(&self.config(host).store_dir(), &self.folder.path().join(format!("{host}.backup")));
+        self.signal_member(host, libc::SIGCONT).await;
+    }
+
+    pub fn wipe(&self, host: HostId) {
+        let store = self.config(host).store_dir();
+        fs::rename(store, self.folder.path().join(rand::random::<u64>().to_string())).unwrap();
+    }
+
+    pub fn restore(&self, host: HostId) {
+        self.wipe(host);
+        let backup = self.folder.path().join(format!("{host}.backup"));
+        fs::rename(backup, self.config(host).store_dir()).unwrap();
+    }
+
+    pub async fn report(&self, host: HostId) -> Option<Report> {
+        let reports = picket_store::reports(self.config(host), &self.mesh).await;
+        reports.into_iter().nth(host.index())?.ok()
+    }
+
+    pub async fn until(&self, host: HostId, what: &str, holds: impl Fn(&Report) -> bool) -> Report {
+        eventually(what, async || self.report(host).await.filter(&holds)).await
+    }
+
+    /// Requires `host` to come to wait for this reason, and to keep to it.
+    pub async fn waits(&self, host: HostId, reason: Waiting) {
+        self.until(host, "a wait", |report| report.phase == Phase::Waiting(reason)).await;
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(self.report(host).await.unwrap().pid, None);
+    }
+
+    /// Waits until three members vote under one leader.
+    pub async fn healthy(&self) -> [Vitals; 3] {
+        eventually("three voters", async || {
+            let reports = picket_store::reports(&self.configs[0], &self.mesh).await;
+            let [a, b, c] = reports.map(|report| report.ok().filter(Report::is_healthy)?.vitals);
+            Some([a?, b?, c?]).filter(|all| all.iter().filter(|v| v.is_leader).count() == 1)
+        })
+        .await
+    }
+
+    pub async fn member_ids(&self) -> [u64; 3] {
+        self.healthy().await.map(|vitals| vitals.member_id)
+    }
+
+    /// The leader, then the followers.
+    pub async fn roles(&self) -> [HostId; 3] {
+        let leader = HostId::ALL[self.healthy().await.iter().position(|v| v.is_leader).unwrap()];
+        [leader, leader.others()[0], leader.others()[1]]
+    }
+
+    pub async fn client(&self, host: HostId) -> Client {
+        let tls = self.config(host).tls().unwrap();
+        let tls = TlsOptions::new()
+            .ca_certificate(Certificate::from_pem(&tls.ca_pem))
+            .identity(Identity::from_pem(&tls.certificate_pem, tls.key_pem.expose()));
+        let options = ConnectOptions::new().with_tls(tls).with_timeout(Duration::from_secs(2));
+        let url = self.config(host).url(host, Service::EtcdClient);
+        Client::connect([url], Some(options.with_require_leader(true))).await.unwrap()
+    }
+
+    /// Commits `state` through one member.
+    pub async fn write(&self, host: HostId, state: &str) {
+        let put = async || self.client(host).await.put("state", state, None).await.ok();
+        eventually("a write", put).await;
+    }
+
+    pub async fn read(&self, host: HostId) -> String {
+        let get = async || self.client(host).await.get("state", None).await.ok();
+        eventually("a read", get).await.kvs()[0].value_str().unwrap().to_owned()
+    }
+
+    pub async fn assert_all_read(&self, state: &str) {
+        for host in HostId::ALL {
+            assert_eq!(self.read(host).await, state, "on {host}");
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let running: Vec<_> = self.supervisors.iter_mut().filter_map(Option::take).collect();
+        std::thread::spawn(|| drop(running)).join().unwrap();
+    }
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}

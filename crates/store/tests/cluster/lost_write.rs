@@ -1,0 +1,138 @@
+//! A write is on two disks, and one of them forgets it.
+
+use axum::Json;
+use axum::routing::get;
+use picket_config::{HostId, Service};
+use picket_store::testimony::{self, Testimony};
+use picket_store::{Grounds, Waiting};
+use tokio::process::{Child, Command};
+
+use crate::fixture::Cluster;
+
+struct Cast {
+    remembers: HostId,
+    forgets: HostId,
+    lags: HostId,
+}
+
+/// Leaves every host stopped, and "new" committed on two disks. A backup of one predates it.
+async fn commit_on_two_disks() -> (Cluster, Cast) {
+    let mut cluster = Cluster::new().found().await;
+    let [remembers, forgets, lags] = cluster.roles().await;
+    cluster.write(remembers, "old").await;
+    cluster.assert_all_read("old").await;
+    cluster.back_up(forgets).await;
+    cluster.kill_host(lags).await;
+    cluster.write(remembers, "new").await;
+    cluster.kill_host(remembers).await;
+    cluster.kill_host(forgets).await;
+    (cluster, Cast { remembers, forgets, lags })
+}
+
+fn bare_etcd(cluster: &Cluster, host: HostId) -> Child {
+    let config = cluster.config(host);
+    let client_url = config.url(host, Service::EtcdClient);
+    let mut etcd = Command::new("etcd");
+    etcd.arg("--data-dir").arg(config.store_dir().join("etcd"));
+    etcd.args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url]);
+    etcd.args(["--listen-peer-urls", &config.url(host, Service::EtcdPeer)]);
+    etcd.args([
+        "--experimental-peer-skip-client-san-verification",
+        "--logger=zap",
+        "--log-level=error",
+    ]);
+    for side in ["--", "--peer-"] {
+        etcd.arg(format!("{side}trusted-ca-file")).arg(&config.files.ca_certificate);
+        etcd.arg(format!("{side}cert-file")).arg(&config.files.certificate);
+        etcd.arg(format!("{side}key-file")).arg(&config.files.key);
+    }
+    etcd.kill_on_drop(true).spawn().unwrap()
+}
+
+#[tokio::test]
+async fn bare_etcd_loses_the_write() {
+    let (cluster, Cast { forgets, lags, .. }) = commit_on_two_disks().await;
+    cluster.restore(forgets);
+    let _members = [forgets, lags].map(|host| bare_etcd(&cluster, host));
+    assert_eq!(cluster.read(lags).await, "old");
+}
+
+#[tokio::test]
+async fn supervisors_wait_for_the_host_that_remembers() {
+    let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
+    cluster.restore(forgets);
+    cluster.start(forgets);
+    cluster.start(lags);
+    tokio::join!(
+        cluster.waits(forgets, Waiting::ForHost(remembers)),
+        cluster.waits(lags, Waiting::ForHost(remembers))
+    );
+    cluster.start(remembers);
+    cluster.assert_all_read("new").await;
+}
+
+#[tokio::test]
+async fn three_hosts_that_restart_together_keep_the_write() {
+    for lose_disk in [Cluster::restore, Cluster::wipe] {
+        let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
+        lose_disk(&cluster, forgets);
+        for host in [forgets, lags, remembers] {
+            cluster.start(host);
+        }
+        cluster.assert_all_read("new").await;
+    }
+}
+
+/// Stands in for an instance that holds epoch 1, with `head` as its last acknowledged write.
+fn holder(
+    cluster: &Cluster,
+    host: HostId,
+    head: &str,
+) -> tokio::task::JoinHandle<std::io::Result<()>> {
+    let account = Testimony { epoch: 1, witness: true, held_head: Some(head.to_owned()) };
+    let router = axum::Router::new().route(testimony::PATH, get(async || Json(account)));
+    let config = cluster.config(host);
+    let address = config.listen(Service::NodeMesh);
+    tokio::spawn(picket_mesh::serve(address, &config.tls().unwrap(), router).unwrap())
+}
+
+#[tokio::test]
+async fn a_holder_vouches_for_a_disk_that_has_its_head() {
+    let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
+    holder(&cluster, remembers, "state\x12\x03new");
+    cluster.start(forgets);
+    cluster.start(lags);
+    assert_eq!(cluster.read(lags).await, "new");
+    assert_eq!(cluster.report(forgets).await.unwrap().grounds, Some(Grounds::Holder));
+    cluster.start(remembers);
+    cluster.assert_all_read("new").await;
+}
+
+#[tokio::test]
+async fn a_holder_does_not_vouch_for_disks_that_lack_its_head() {
+    let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
+    holder(&cluster, remembers, "state\x12\x03new");
+    cluster.restore(forgets);
+    cluster.start(forgets);
+    cluster.start(lags);
+    for _ in 0..2 {
+        cluster.waits(forgets, Waiting::ForHost(remembers)).await;
+    }
+}
+
+/// The lost-quorum runbook, at its worst: one host is gone for good and another disk is empty.
+#[tokio::test]
+async fn an_operator_can_go_on_from_one_disk() {
+    let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
+    cluster.wipe(forgets);
+    for (host, reason) in [(remembers, Waiting::ForHost(forgets)), (forgets, Waiting::EmptyDisk)] {
+        cluster.start(host);
+        cluster.waits(host, reason).await;
+        picket_store::override_wait(cluster.config(host), &cluster.mesh).await.unwrap();
+    }
+    assert_eq!(cluster.read(forgets).await, "new");
+    cluster.wipe(lags);
+    cluster.start(lags);
+    cluster.assert_all_read("new").await;
+    assert!(picket_store::override_wait(cluster.config(lags), &cluster.mesh).await.is_err());
+}

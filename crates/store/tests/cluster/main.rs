@@ -1,0 +1,7 @@
+//! Supervisors against real etcd members.
+
+mod fixture;
+mod lost_write;
+mod restarts;
+mod space;
+mod start_up;

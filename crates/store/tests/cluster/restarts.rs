@@ -1,0 +1,114 @@
+//! Members and hosts that come back, with and without their data.
+
+use std::fs;
+
+use picket_config::HostId;
+use picket_store::{Grounds, Waiting};
+
+use crate::fixture::{Cluster, eventually};
+
+async fn replaced(cluster: &Cluster, host: HostId, old_ids: [u64; 3]) {
+    let is_new = |ids: &[u64; 3]| ids[host.index()] != old_ids[host.index()];
+    eventually("a new member", async || Some(cluster.member_ids().await).filter(is_new)).await;
+    let members = cluster.client(host).await.member_list().await.unwrap();
+    assert_eq!(members.members().len(), 3);
+}
+
+/// Waits until the other supervisors have seen `host` get further than it is now.
+async fn advance(cluster: &Cluster, host: HostId) {
+    for _ in 0..10 {
+        cluster.write(host, "new").await;
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn killed_members_restart_on_their_supervisors_word_with_a_host_missing() {
+    let mut cluster = Cluster::new().found().await;
+    let [leader, follower, missing] = cluster.roles().await;
+    cluster.kill_host(missing).await;
+    cluster.write(leader, "new").await;
+    tokio::join!(cluster.kill_member(leader), cluster.kill_member(follower));
+    assert_eq!(cluster.read(follower).await, "new");
+    assert_eq!(cluster.report(leader).await.unwrap().grounds, Some(Grounds::Vouched));
+}
+
+#[tokio::test]
+async fn a_majority_of_hosts_restarts_beside_the_survivor() {
+    let mut cluster = Cluster::new().found().await;
+    let [leader, follower, _] = cluster.roles().await;
+    cluster.write(leader, "new").await;
+    cluster.kill_host(leader).await;
+    cluster.kill_host(follower).await;
+    cluster.start(leader);
+    cluster.start(follower);
+    cluster.assert_all_read("new").await;
+}
+
+#[tokio::test]
+async fn a_restarted_host_keeps_its_member() {
+    let mut cluster = Cluster::new().found().await;
+    let (ids, [leader, follower, _]) = (cluster.member_ids().await, cluster.roles().await);
+    cluster.kill_host(leader).await;
+    cluster.write(follower, "new").await;
+    cluster.start(leader);
+    cluster.assert_all_read("new").await;
+    assert_eq!(cluster.member_ids().await, ids);
+}
+
+#[tokio::test]
+async fn a_disk_swapped_under_a_living_supervisor_is_replaced() {
+    let cluster = Cluster::new().found().await;
+    for (host, lose_disk) in HostId::ALL.into_iter().zip([Cluster::restore, Cluster::wipe]) {
+        let ids = cluster.member_ids().await;
+        cluster.back_up(host).await;
+        advance(&cluster, host).await;
+        cluster.signal_member(host, libc::SIGSTOP).await;
+        lose_disk(&cluster, host);
+        cluster.kill_member(host).await;
+        replaced(&cluster, host, ids).await;
+        cluster.assert_all_read("new").await;
+    }
+}
+
+#[tokio::test]
+async fn a_host_that_returns_with_an_old_disk_is_replaced() {
+    let mut cluster = Cluster::new().found().await;
+    let (ids, [leader, ..]) = (cluster.member_ids().await, cluster.roles().await);
+    cluster.back_up(leader).await;
+    advance(&cluster, leader).await;
+    cluster.kill_host(leader).await;
+    cluster.restore(leader);
+    cluster.start(leader);
+    replaced(&cluster, leader, ids).await;
+    cluster.assert_all_read("new").await;
+}
+
+#[tokio::test]
+async fn a_member_that_cannot_open_its_database_is_replaced() {
+    let mut cluster = Cluster::new().found().await;
+    let (ids, [leader, follower, _]) = (cluster.member_ids().await, cluster.roles().await);
+    cluster.write(leader, "new").await;
+    cluster.kill_host(follower).await;
+    let database = cluster.config(follower).store_dir().join("etcd/member/snap/db");
+    fs::write(database, [0xAA; 1 << 16]).unwrap();
+    cluster.start(follower);
+    replaced(&cluster, follower, ids).await;
+    cluster.assert_all_read("new").await;
+}
+
+#[tokio::test]
+async fn init_on_one_wiped_host_never_founds_a_second_cluster() {
+    let mut cluster = Cluster::new().found().await;
+    let (ids, [leader, wiped, missing]) = (cluster.member_ids().await, cluster.roles().await);
+    cluster.write(leader, "new").await;
+    cluster.kill_host(missing).await;
+    cluster.kill_host(wiped).await;
+    cluster.wipe(wiped);
+    picket_store::init(cluster.config(wiped)).unwrap();
+    cluster.start(wiped);
+    cluster.waits(wiped, Waiting::ForFounders).await;
+    cluster.start(missing);
+    replaced(&cluster, wiped, ids).await;
+    cluster.assert_all_read("new").await;
+}
