@@ -1,0 +1,355 @@
+//! A node of two shards between a payer and a receiver, moved one step at a time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::constants::ChainHash;
+use bitcoin::hashes::Hash;
+use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, Txid, WPubkeyHash};
+use lightning::ln::channelmanager::RecipientOnionFields;
+use lightning::routing::router::{Path, RouteHop};
+use lightning::types::features::{ChannelFeatures, NodeFeatures};
+use lightning::util::ser::Writeable;
+use picket_channel::*;
+use picket_history::{Change, Entry};
+use picket_onchain::{Feerates, Finding, View};
+use picket_router::*;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+pub const PAYER: usize = 0;
+pub const RECEIVER: usize = 1;
+pub const POLICY: Policy = Policy { base_msat: 1000, rate_ppm: 100, expiry_delta: 80 };
+pub const TIP: Height = Height(1000);
+pub const CAPACITY: Amount = Amount::from_sat(1_000_000);
+
+pub fn scid(peer: usize) -> ShortChannelId {
+    ShortChannelId::new(Height(900), peer as u32, 0)
+}
+
+pub fn view(height: Height, is_fresh: bool) -> View {
+    let close_script = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
+    let (hash, feerates) = (BlockHash::all_zeros(), Feerates::default());
+    View { height, hash, feerates, close_script, is_fresh }
+}
+
+#[derive(Clone, Copy)]
+pub struct Payment {
+    pub preimage: Preimage,
+    pub scid: ShortChannelId,
+    pub amount: Msat,
+    pub fee: Msat,
+    pub delta: u32,
+    pub final_blocks: u32,
+}
+
+impl Payment {
+    /// A payment that meets the policy exactly. The receiver settles those with an even `number`.
+    pub fn new(number: u8) -> Self {
+        let amount = Msat(5_000_000);
+        let (preimage, fee) = (Preimage([number; 32]), POLICY.fee(amount));
+        Self { preimage, scid: scid(RECEIVER), amount, fee, delta: 80, final_blocks: 100 }
+    }
+}
+
+pub struct Peer {
+    keys: Keys,
+    opening: Option<Opening>,
+    pub channel: Option<Channel>,
+    connection: Option<Connection>,
+    inbox: VecDeque<Vec<u8>>,
+    outbox: VecDeque<Vec<u8>>,
+    to_offer: Vec<NewHtlc>,
+    /// The hash of each HTLC that was locked in here.
+    pub received: Vec<PaymentHash>,
+    pub outcomes: Vec<Outcome>,
+}
+
+impl Peer {
+    fn act(&mut self, action: impl FnOnce(&mut Self, &Env, &mut Effects)) {
+        let (keys, limits, view) = (self.keys.clone(), Limits::default(), view(TIP, true));
+        let env = Env {
+            keys: &keys,
+            limits: &limits,
+            chain_hash: ChainHash::REGTEST,
+            height: TIP,
+            feerate: Feerate::FLOOR,
+            close_script: &view.close_script,
+        };
+        let mut effects = Effects::default();
+        action(self, &env, &mut effects);
+        if let Some(channel) = &mut self.channel {
+            for notice in std::mem::take(&mut effects.notices) {
+                match notice {
+                    Notice::Resolved { outcome, .. } => self.outcomes.push(outcome),
+                    Notice::LockedIn(id) => {
+                        let hash = channel.incoming_htlc(id).unwrap().hash;
+                        let mut known = (0..50).map(|half| Preimage([2 * half; 32]));
+                        let failed = Outcome::Failed(FailureCode::TemporaryNodeFailure.into());
+                        let found = known.find(|preimage| preimage.hash() == hash);
+                        channel.settle(id, found.map_or(failed, Outcome::Fulfilled), &mut effects);
+                        self.received.push(hash);
+                    }
+                    _ => {}
+                }
+            }
+            if channel.can_sign() {
+                self.to_offer.drain(..).for_each(|htlc| channel.offer(&env, htlc).unwrap());
+            }
+            channel.sign(&env, &mut effects);
+        }
+        self.outbox.extend(effects.messages);
+    }
+
+    fn receive(&mut self, bytes: &[u8]) {
+        let Ok(message) = decode(bytes) else { return };
+        self.act(|peer, env, effects| match (&mut peer.channel, &mut peer.opening) {
+            (Some(channel), _) => channel.handle(env, message, effects).unwrap(),
+            (None, Some(opening)) => match opening.handle(env, message, effects).unwrap() {
+                Progress::Funded(channel) => peer.channel = Some(*channel),
+                Progress::NeedsFunding(output) => {
+                    let txid = Txid::hash(output.script_pubkey.as_bytes());
+                    opening.fund(env, OutPoint::new(txid, 0), effects).unwrap();
+                }
+            },
+            (None, None) => panic!("a message before any channel"),
+        });
+    }
+}
+
+pub struct Fixture {
+    pub peers: [Peer; 2],
+    pub shards: Vec<Shard>,
+    /// Each record commits as it is appended, and its output is sent in a later step.
+    pub log: Vec<Vec<u8>>,
+    settings: Arc<Settings>,
+    directory: Arc<Directory>,
+    mail: VecDeque<(ShardId, Mail)>,
+    connections: u64,
+    now: Now,
+    rng: ChaCha20Rng,
+}
+
+impl Fixture {
+    /// Each peer has funded a channel, and given the node half of it.
+    pub fn new() -> Self {
+        let settings = Arc::new(Settings {
+            keys: Keys::from_seed(&[0; 32]),
+            limits: Limits::default(),
+            chain_hash: ChainHash::REGTEST,
+            policy: POLICY,
+            max_expiry: 2016,
+            reconnect_wait: Duration::from_secs(90),
+        });
+        let directory = Arc::new(Directory::new(2));
+        let peer = |shard| Peer {
+            keys: (1..=255)
+                .map(|seed| Keys::from_seed(&[seed; 32]))
+                .find(|keys| directory.shard_of_peer(&keys.node_id()) == shard)
+                .unwrap(),
+            opening: None,
+            channel: None,
+            connection: None,
+            inbox: VecDeque::new(),
+            outbox: VecDeque::new(),
+            to_offer: Vec::new(),
+            received: Vec::new(),
+            outcomes: Vec::new(),
+        };
+        let mut this = Self {
+            peers: [PAYER, RECEIVER].map(peer),
+            shards: Vec::new(),
+            log: Vec::new(),
+            settings,
+            directory,
+            mail: VecDeque::new(),
+            connections: 0,
+            now: Now { online: Duration::ZERO, unix_ms: 1_800_000_000_000 },
+            rng: ChaCha20Rng::seed_from_u64(1),
+        };
+        this.take_over();
+        let node = this.settings.keys.node_id();
+        for index in [PAYER, RECEIVER] {
+            this.connect(index);
+            let push = (CAPACITY / 2).into();
+            let proposal = Proposal { capacity: CAPACITY, push, public: false };
+            this.peers[index].act(|peer, env, effects| {
+                peer.opening = Opening::propose(env, ChannelKey(1), node, proposal, effects).ok();
+            });
+            this.settle();
+            let key = this.key(index);
+            this.turn(index, |shard| shard.handle_finding(key, Finding::Confirmed(scid(index))));
+            this.peers[index].act(|peer, env, effects| {
+                peer.channel.as_mut().unwrap().funding_confirmed(env, scid(index), effects);
+            });
+            this.settle();
+        }
+        this
+    }
+
+    /// The node's end of a peer's channel.
+    pub fn channel(&self, peer: usize) -> &Channel {
+        &self.shards[peer].state().links().next().unwrap().channel
+    }
+
+    pub fn key(&self, peer: usize) -> ChannelKey {
+        self.channel(peer).key()
+    }
+
+    /// Loses all memory, mail and unsent output, and starts again from the log.
+    pub fn take_over(&mut self) {
+        let mut state = State::default();
+        self.items().into_iter().for_each(|item| state.apply(item));
+        self.mail.clear();
+        (0..2).for_each(|peer| self.cut(peer));
+        self.now.online = Duration::ZERO;
+        self.directory = Arc::new(Directory::new(2));
+        let shares = resume(state, &self.directory, &mut self.rng).into_iter();
+        self.shards = shares.map(|s| s.start(self.settings.clone(), view(TIP, true))).collect();
+        (0..2).for_each(|shard| self.turn(shard, |_| ()));
+    }
+
+    fn items(&self) -> Vec<Item> {
+        self.log.iter().flat_map(|record| Record::decode(record).unwrap()).collect()
+    }
+
+    pub fn ledger(&self) -> Vec<picket_history::Forward> {
+        let line = |item| match item {
+            Item::History(Change::Add(Entry::Forward(forward))) => Some(forward),
+            _ => None,
+        };
+        self.items().into_iter().filter_map(line).collect()
+    }
+
+    pub fn connect(&mut self, index: usize) {
+        self.connections += 1;
+        let (connection, peer) = (Connection(self.connections), &mut self.peers[index]);
+        peer.connection = Some(connection);
+        peer.act(|peer, env, effects| {
+            peer.channel.iter_mut().for_each(|channel| channel.connected(env, effects));
+        });
+        let (id, address) = (peer.keys.node_id(), ([127, 0, 0, 1], 9735).into());
+        self.turn(index, |shard| shard.handle_connected(id, connection, address, true));
+    }
+
+    pub fn hang_up(&mut self, index: usize) {
+        self.cut(index);
+        let id = self.peers[index].keys.node_id();
+        self.turn(index, |shard| shard.handle_disconnected(id, false));
+    }
+
+    fn cut(&mut self, index: usize) {
+        let peer = &mut self.peers[index];
+        peer.connection = None;
+        peer.inbox.clear();
+        peer.outbox.clear();
+        peer.channel.iter_mut().for_each(Channel::disconnected);
+    }
+
+    pub fn is_connected(&self, index: usize) -> bool {
+        self.peers[index].connection.is_some()
+    }
+
+    pub fn send_raw(&mut self, index: usize, bytes: Vec<u8>) {
+        self.peers[index].outbox.push_back(bytes);
+    }
+
+    pub fn pay(&mut self, payment: Payment) {
+        let hop = |node: NodeId, scid: ShortChannelId, amount: Msat, cltv_expiry_delta| RouteHop {
+            pubkey: node.key(),
+            node_features: NodeFeatures::empty(),
+            short_channel_id: scid.0,
+            channel_features: ChannelFeatures::empty(),
+            fee_msat: amount.0,
+            cltv_expiry_delta,
+            maybe_announced_channel: true,
+        };
+        let receiver = self.peers[RECEIVER].keys.node_id();
+        let hops = vec![
+            hop(self.settings.keys.node_id(), scid(PAYER), payment.fee, payment.delta),
+            hop(receiver, payment.scid, payment.amount, payment.final_blocks),
+        ];
+        let hash = payment.preimage.hash();
+        let (onion, amount, expiry) = lightning::ln::onion_utils::create_payment_onion(
+            &bitcoin::secp256k1::Secp256k1::new(),
+            &Path { hops, blinded_tail: None },
+            &bitcoin::secp256k1::SecretKey::from_slice(&hash.0).unwrap(),
+            payment.amount.0,
+            &RecipientOnionFields::spontaneous_empty(),
+            TIP.0,
+            &lightning::types::payment::PaymentHash(hash.0),
+            &None,
+            None,
+            hash.0,
+        )
+        .unwrap();
+        let htlc = NewHtlc {
+            source: Source { channel: ChannelKey(0), htlc: HtlcId(0) },
+            source_amount: Msat(amount),
+            amount: Msat(amount),
+            hash,
+            expiry: Height(expiry),
+            onion: Arc::new(Onion(onion.encode().try_into().unwrap())),
+        };
+        self.peers[PAYER].act(|peer, _, _| peer.to_offer.push(htlc));
+    }
+
+    /// Why the node itself failed each payment that it did, as its log has it.
+    pub fn refusals(&self) -> Vec<FailureCode> {
+        let refusal = |item| match item {
+            Item::Channel(
+                _,
+                Event::Settled { outcome: Outcome::Failed(Failure::Local(code)), .. },
+            ) => Some(code),
+            _ => None,
+        };
+        self.items().into_iter().filter_map(refusal).collect()
+    }
+
+    pub fn turn(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard)) {
+        self.shards[shard].advance(self.now);
+        input(&mut self.shards[shard]);
+        let output = self.shards[shard].finish_turn(|record, _| self.log.push(record.to_vec()));
+        assert_eq!(output.halt, None);
+        self.mail.extend(output.mail);
+        let connection = self.peers[shard].connection;
+        let current = output.messages.into_iter().filter(|(to, _)| Some(*to) == connection);
+        self.peers[shard].inbox.extend(current.map(|(_, bytes)| bytes));
+        if !output.disconnects.is_empty() {
+            self.cut(shard);
+        }
+    }
+
+    /// Delivers one message or one piece of mail. False if there was none.
+    pub fn step(&mut self) -> bool {
+        for index in [PAYER, RECEIVER] {
+            let peer = &mut self.peers[index];
+            if let Some(bytes) = peer.inbox.pop_front() {
+                peer.receive(&bytes);
+                return true;
+            }
+            if let Some(bytes) = peer.outbox.pop_front() {
+                let id = peer.keys.node_id();
+                self.turn(index, |shard| shard.handle_message(id, &bytes));
+                return true;
+            }
+        }
+        let Some((shard, mail)) = self.mail.pop_front() else { return false };
+        self.turn(shard, |shard| shard.handle_mail(mail));
+        true
+    }
+
+    pub fn settle(&mut self) {
+        while self.step() {}
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.now.online += Duration::from_secs(1);
+            self.now.unix_ms += 1000;
+            (0..2).for_each(|shard| self.turn(shard, |_| ()));
+            self.settle();
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Forwarding between two channels, with takeovers, absent peers and bad offers.
+
+mod fixture;
+
+use fixture::*;
+use picket_channel::{FailureCode, Height, Msat, Outcome, ShortChannelId};
+use picket_router::{Policy, Shard};
+
+fn take_over_and_reconnect(node: &mut Fixture) {
+    node.take_over();
+    node.connect(PAYER);
+    node.connect(RECEIVER);
+}
+
+/// Starts one payment that will settle and one that will fail, and takes up to `steps` steps.
+/// `None` once that is enough to finish them.
+fn two_payments_after(steps: usize) -> Option<Fixture> {
+    let mut node = Fixture::new();
+    node.pay(Payment::new(2));
+    node.pay(Payment::new(3));
+    (0..steps).all(|_| node.step()).then_some(node)
+}
+
+fn assert_each_ended_once(node: &Fixture) {
+    let [paid, failed] = [2, 3].map(Payment::new);
+    assert_eq!(node.peers[RECEIVER].received, [paid.preimage.hash(), failed.preimage.hash()]);
+    let outcomes = &node.peers[PAYER].outcomes;
+    assert_eq!(outcomes.len(), 2);
+    assert!(outcomes.contains(&Outcome::Fulfilled(paid.preimage)));
+    assert_eq!(node.refusals(), []);
+    let half = Msat::from(CAPACITY / 2);
+    assert_eq!(node.channel(PAYER).balances().local, half + paid.amount + paid.fee);
+    assert_eq!(node.channel(RECEIVER).balances().local, half - paid.amount);
+    for peer in [PAYER, RECEIVER] {
+        assert_eq!(node.channel(peer).balances().pending, Msat::ZERO);
+    }
+}
+
+#[test]
+fn a_takeover_after_any_step_finishes_each_payment_once() {
+    let mut tried = 0;
+    for mut node in (0..).map_while(two_payments_after) {
+        take_over_and_reconnect(&mut node);
+        node.settle();
+        assert_each_ended_once(&node);
+        let fees: Vec<_> = node.ledger().iter().map(|line| line.fee_msat).collect();
+        assert_eq!(fees, [Payment::new(2).fee.0]);
+        tried += 1;
+    }
+    assert!(tried > 30, "only {tried} steps");
+}
+
+#[test]
+fn a_log_trimmed_to_a_checkpoint_that_overlaps_payments_loses_nothing() {
+    for gap in [0, 1, 3, 7] {
+        for mut node in (0..).map_while(two_payments_after) {
+            node.log.clear();
+            for shard in [RECEIVER, PAYER] {
+                (0..gap).for_each(|_| _ = node.step());
+                node.turn(shard, |shard| {
+                    shard.begin_checkpoint();
+                    while shard.continue_checkpoint(1) > 0 {}
+                });
+            }
+            take_over_and_reconnect(&mut node);
+            node.settle();
+            assert_each_ended_once(&node);
+        }
+    }
+}
+
+#[test]
+fn after_a_takeover_a_payment_waits_for_its_peer() {
+    let mut node = Fixture::new();
+    node.take_over();
+    node.connect(PAYER);
+    node.pay(Payment::new(2));
+    node.wait(89);
+    assert_eq!(node.peers[PAYER].outcomes, []);
+    node.connect(RECEIVER);
+    node.settle();
+    assert_eq!(node.peers[PAYER].outcomes, [Outcome::Fulfilled(Payment::new(2).preimage)]);
+}
+
+#[test]
+fn a_peer_that_left_long_ago_is_not_waited_for_even_after_a_takeover() {
+    let mut node = Fixture::new();
+    node.hang_up(RECEIVER);
+    node.wait(16);
+    node.take_over();
+    node.connect(PAYER);
+    node.pay(Payment::new(2));
+    node.wait(4);
+    assert_eq!(node.refusals(), [FailureCode::ChannelDisabled]);
+    assert_eq!(node.peers[PAYER].outcomes.len(), 1);
+}
+
+#[test]
+fn forwards_wait_while_the_chain_is_out_of_sight() {
+    let mut node = Fixture::new();
+    node.turn(RECEIVER, |shard| shard.set_chain(view(TIP, false)));
+    node.pay(Payment::new(2));
+    node.wait(5);
+    assert_eq!(node.peers[RECEIVER].received, []);
+    node.turn(RECEIVER, |shard| shard.set_chain(view(TIP, true)));
+    node.settle();
+    assert_eq!(node.peers[RECEIVER].received.len(), 1);
+}
+
+#[test]
+fn an_offer_that_misses_the_policy_is_failed_with_the_reason() {
+    let good = Payment::new(2);
+    let short_fee = good.fee - Msat(1);
+    let cases = [
+        (Payment { fee: short_fee, ..good }, FailureCode::FeeInsufficient(good.amount + short_fee)),
+        (Payment { delta: 79, ..good }, FailureCode::IncorrectCltvExpiry(Height(1100))),
+        (Payment { final_blocks: 3, ..good }, FailureCode::ExpiryTooSoon),
+        (Payment { final_blocks: 1937, ..good }, FailureCode::ExpiryTooFar),
+        (Payment { scid: ShortChannelId(7), ..good }, FailureCode::UnknownNextPeer),
+    ];
+    for (payment, code) in cases {
+        let mut node = Fixture::new();
+        node.pay(payment);
+        node.settle();
+        assert_eq!((node.refusals(), node.peers[RECEIVER].received.len()), (vec![code], 0));
+        assert_eq!(node.peers[PAYER].outcomes.len(), 1);
+    }
+}
+
+#[test]
+fn an_old_policy_is_honoured_for_ten_minutes() {
+    let mut node = Fixture::new();
+    let key = node.key(RECEIVER);
+    let raise =
+        |shard: &mut Shard| assert!(shard.set_policy(key, Policy { rate_ppm: 500, ..POLICY }));
+    node.turn(RECEIVER, raise);
+    take_over_and_reconnect(&mut node);
+    node.pay(Payment::new(2));
+    node.wait(601);
+    assert_eq!(node.refusals(), []);
+    node.pay(Payment::new(4));
+    node.settle();
+    assert!(matches!(node.refusals()[..], [FailureCode::FeeInsufficient(_)]));
+}
+
+#[test]
+fn an_unknown_odd_message_is_ignored_and_an_even_one_ends_only_its_connection() {
+    let mut node = Fixture::new();
+    node.send_raw(PAYER, vec![0x7f, 0x01]);
+    node.settle();
+    assert!(node.is_connected(PAYER));
+    node.send_raw(PAYER, vec![0x7f, 0x02]);
+    node.settle();
+    assert!(!node.is_connected(PAYER) && !node.channel(PAYER).is_closed());
+    assert!(node.channel(RECEIVER).is_live());
+}
