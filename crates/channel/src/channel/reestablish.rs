@@ -79,6 +79,9 @@ impl Channel {
         let missed = self.compare(&secrets, reestablish)?;
         self.resume(effects);
         self.session.link = Link::Up;
+        if picket_sabotage::sabotaged("resign_differently") {
+            (self.terms.local.delay, self.terms.remote.delay) = (1, 1);
+        }
 
         if self.local.number.0 == 0 && reestablish.next_local_commitment_number == 1 {
             self.send_channel_ready(&secrets, effects);

@@ -215,6 +215,7 @@ impl Channel {
     /// Revokes the commitment before our current one.
     pub(super) fn send_revocation(&mut self, secrets: &ChannelSecrets, effects: &mut Effects) {
         let (revoked, next) = (CommitmentNumber(self.local.number.0 - 1), self.local.number.next());
+        let revoked = if picket_sabotage::sabotaged("wrong_secret") { next } else { revoked };
         let point = self.local_point(secrets, next);
         self.session.next_point = Some((next, point));
         effects.messages.push(encode(&msgs::RevokeAndACK {

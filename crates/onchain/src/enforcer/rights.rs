@@ -51,6 +51,9 @@ impl Class {
 
 /// Every output that is ours to take, spent or not.
 pub(super) fn of(channel: &Channel, keys: &Keys, layout: &Layout, trail: &Trail) -> Vec<Right> {
+    if picket_sabotage::sabotaged("no_penalty") && layout.kind == CloseKind::Breach {
+        return Vec::new();
+    }
     let preimages =
         channel.incoming().filter_map(|htlc| Some((htlc.hash.hash160(), htlc.preimage()?)));
     let preimages: HashMap<_, _> = preimages.collect();

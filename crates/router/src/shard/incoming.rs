@@ -55,10 +55,11 @@ impl Shard {
             Route::Forward { scid, amount, expiry, onion } => {
                 let (shard, key) =
                     self.directory.find(*scid).ok_or(FailureCode::UnknownNextPeer)?;
+                let extra = picket_channel::Msat(sabotaged("overpay").into());
                 let htlc = NewHtlc {
                     source,
-                    source_amount: incoming.amount,
-                    amount: *amount,
+                    source_amount: incoming.amount + extra,
+                    amount: *amount + extra,
                     hash: incoming.hash,
                     expiry: *expiry,
                     onion: onion.clone(),

@@ -1,6 +1,7 @@
 //! Takes each message from a peer to its channel, and answers a bad one as the BOLTs ask.
 
 use picket_channel::{ChannelId, ChannelKey, DecodeError, Message, NodeId, Violation};
+use picket_sabotage::sabotaged;
 
 use super::Shard;
 
@@ -46,6 +47,14 @@ impl Shard {
     fn deliver(&mut self, peer: NodeId, key: ChannelKey, message: Message) {
         let id = message.channel_id();
         let is_reestablish = matches!(message, Message::Reestablish(_));
+        if sabotaged("broadcast_revoked") && matches!(message, Message::CommitmentSigned(_)) {
+            let mut stale = self.state.links[&key].channel.clone();
+            stale.force_close(&mut Default::default());
+            self.output.chain.push(picket_onchain::ToChain::Enforce(Box::new(stale)));
+        }
+        if sabotaged("close_on_reconnect") && is_reestablish {
+            self.force_close(key, "the peer reconnected");
+        }
         match self.decide(key, |channel, env, effects| channel.handle(env, message, effects)) {
             Some(Ok(())) if is_reestablish => self.channel_reestablished(key),
             None | Some(Ok(())) => {}
