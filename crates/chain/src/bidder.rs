@@ -22,10 +22,8 @@ const SMALLEST_SPLIT: Amount = Amount::from_sat(100_000);
 pub(crate) enum Outcome {
     /// A new transaction is logged, and is to be broadcast.
     Raised(Txid),
-    /// What is out already stands, or the claim is not worth a fee.
+    /// What is out already stands, its parent pays enough alone, or the claim is not worth a fee.
     Unchanged,
-    /// Its parent pays enough alone, at this bid.
-    ParentSuffices(Bid),
     /// The wallet has no coin for it.
     Starved,
 }
@@ -59,8 +57,8 @@ impl<'a> Bidder<'a> {
         Bidder { journal, wallet, payout, height, market, spenders, protected }
     }
 
-    /// Makes or raises `claim`. `bare` is the bid at which its parent is out alone, if it is.
-    pub fn pursue(&mut self, key: ChannelKey, claim: &Claim, bare: Option<Bid>) -> Outcome {
+    /// Makes or raises `claim`. Its parent, if it has one, has been out alone `since` that tip.
+    pub fn pursue(&mut self, key: ChannelKey, claim: &Claim, since: Height) -> Outcome {
         let spenders: Vec<_> =
             claim.inputs.iter().map(|input| self.spenders.get(&input.outpoint)).collect();
         let is_covered = spenders.iter().all(Option::is_some);
@@ -68,20 +66,20 @@ impl<'a> Bidder<'a> {
         let last = own.iter().filter_map(|txid| self.journal.state().attempts[txid].bid).max();
         self.protected.extend(&own);
 
-        let parent_weight = claim.parent.as_ref().map_or(Weight::ZERO, |parent| parent.tx.weight());
+        let parent_weight =
+            claim.parent.as_ref().map_or(Weight::ZERO, |parent| billed(parent.tx.weight()));
+        let bare = claim
+            .parent
+            .as_ref()
+            .map(|parent| Bid { rate: parent.fee / parent_weight, height: since });
         let needs_coin = claim.parent.is_some() || !claim.outputs.is_empty();
         let weight = self.weight(claim, needs_coin.into(), 1) + parent_weight;
         let Some(bid) = claim.bid(weight, last.or(bare), self.height, &self.market) else {
             return Outcome::Unchanged;
         };
-        if is_covered && last.is_some_and(|last| bid.rate <= last.rate) {
+        let standing = if own.is_empty() { bare } else { last.filter(|_| is_covered) };
+        if standing.is_some_and(|standing| bid.rate <= standing.rate) {
             return Outcome::Unchanged;
-        }
-        if let Some(parent) = claim.parent.as_ref().filter(|_| own.is_empty())
-            && parent.fee >= bid.rate * parent_weight
-        {
-            let rate = parent.fee / parent_weight;
-            return Outcome::ParentSuffices(bare.unwrap_or(Bid { rate, ..bid }));
         }
         match self.build(key, claim, bid, &own) {
             Some((attempt, replaces)) => Outcome::Raised(self.record(attempt, replaces)),
@@ -96,7 +94,7 @@ impl<'a> Bidder<'a> {
             claim.inputs.iter().map(|input| input.weight()).chain(coins),
             claim.outputs.iter().map(|output| output.script_pubkey.len()).chain(change),
         );
-        Weight::from_vb_unchecked(weight.to_vbytes_ceil())
+        billed(weight)
     }
 
     /// The coins that a claim may use, best first: its own, free ones, then a less urgent claim's.
@@ -158,7 +156,8 @@ impl<'a> Bidder<'a> {
     fn fee(&self, claim: &Claim, rate: FeeRate, weight: Weight, rivals: &BTreeSet<Txid>) -> Amount {
         let mut fee = rate * weight;
         if let Some(parent) = &claim.parent {
-            let short = (rate * parent.tx.weight()).checked_sub(parent.fee).unwrap_or_default();
+            let short =
+                (rate * billed(parent.tx.weight())).checked_sub(parent.fee).unwrap_or_default();
             fee += short;
         }
         let state = self.journal.state();
@@ -181,4 +180,9 @@ impl<'a> Bidder<'a> {
             .record(Record::Attempted { attempt, replaces: replaces.into_iter().collect() });
         txid
     }
+}
+
+/// Bitcoin Core judges a fee against whole virtual bytes.
+fn billed(weight: Weight) -> Weight {
+    Weight::from_vb_unchecked(weight.to_vbytes_ceil())
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use bitcoin::{Amount, Transaction};
 use picket_channel::{Channel, ChannelKey, Closure, Height, HtlcId, Keys};
-use picket_onchain::{Bid, Claim, CloseKind, Enforcer, Feerates, Finding, Plan, Progress, Trail};
+use picket_onchain::{Claim, CloseKind, Enforcer, Feerates, Finding, Plan, Progress, Trail};
 use tracing::{error, info};
 
 use crate::Close;
@@ -21,8 +21,6 @@ struct Case {
     is_reported_resolved: bool,
     /// The tip at which its closing transaction was last broadcast.
     sent_at: Option<Height>,
-    /// The bid at which our commitment went out with no child.
-    bare: Option<Bid>,
 }
 
 pub(crate) struct Closes {
@@ -53,13 +51,7 @@ impl Closes {
             None => {
                 let enforcer = Enforcer::new(channel, self.keys.clone());
                 let reported = HashSet::new();
-                let case = Case {
-                    enforcer,
-                    reported,
-                    is_reported_resolved: false,
-                    sent_at: None,
-                    bare: None,
-                };
+                let case = Case { enforcer, reported, is_reported_resolved: false, sent_at: None };
                 self.cases.insert(key, case);
             }
         }
@@ -96,12 +88,11 @@ impl Closes {
         claims.sort_by_key(|(_, claim)| claim.deadline.unwrap_or(Height(u32::MAX)));
         let mut bidder = Bidder::new(&self.journal, wallet, height, market);
         for (key, claim) in claims {
-            let case = self.cases.get_mut(&key).expect("the claim came from this case");
-            match bidder.pursue(key, &claim, case.bare) {
+            let since = self.journal.state().closes[&key].since;
+            match bidder.pursue(key, &claim, since) {
                 Outcome::Raised(txid) => {
                     review.broadcasts.push(self.journal.state().attempts[&txid].package.clone())
                 }
-                Outcome::ParentSuffices(bid) => case.bare = Some(bid),
                 Outcome::Starved => review.starved_claims += 1,
                 Outcome::Unchanged => {}
             }
@@ -166,8 +157,8 @@ impl Case {
             }
         };
         plan.progress.recovered += trail.map_or(Amount::ZERO, |trail| wallet.received(&trail.tx));
-        let close = self.summary(trail, &plan);
         let before = state.closes.get(&key).cloned();
+        let close = self.summary(trail, &plan, before.as_ref().map_or(height, |close| close.since));
         drop(state);
 
         if before.as_ref() != Some(&close) {
@@ -201,7 +192,7 @@ impl Case {
         }
     }
 
-    fn summary(&self, trail: Option<&Trail>, plan: &Plan) -> Close {
+    fn summary(&self, trail: Option<&Trail>, plan: &Plan, since: Height) -> Close {
         let (channel, terms) = (self.enforcer.channel(), self.enforcer.channel().terms());
         Close {
             peer: channel.peer(),
@@ -210,6 +201,7 @@ impl Case {
             capacity: terms.capacity,
             funder: terms.funder,
             balance: channel.balances().local.floor(),
+            since,
             confirmed: trail.map(|trail| (trail.txid, trail.height)),
             progress: plan.progress.clone(),
             is_resolved: plan.is_resolved,

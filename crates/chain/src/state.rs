@@ -62,6 +62,8 @@ pub struct Close {
     pub funder: Side,
     /// Our balance when it closed.
     pub balance: Amount,
+    /// The tip when the node closed it or learnt that it was closed.
+    pub since: Height,
     /// The closing transaction and its block, once it has confirmed.
     pub confirmed: Option<(Txid, Height)>,
     /// Where the money is.

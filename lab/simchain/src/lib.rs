@@ -17,4 +17,4 @@ mod server;
 pub use client::Client;
 pub use consensus::Rejection;
 pub use protocol::{Broadcast, Fees, Found, Request, Sender, Service, Tip, Update};
-pub use server::{Args, Server, rpc_url, serve};
+pub use server::{Args, CREDENTIALS, Server, rpc_url, serve};

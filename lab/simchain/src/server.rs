@@ -21,7 +21,8 @@ use crate::protocol::{Call, Uptime};
 use crate::rpc::Session;
 use crate::{Client, Sender};
 
-const CREDENTIALS: &str = "picket:regtest";
+/// The user and password that JSON-RPC callers must give.
+pub const CREDENTIALS: &str = "picket:regtest";
 
 /// The URL, with credentials, under which the node reaches a chain that listens on `address`.
 pub fn rpc_url(address: SocketAddr) -> String {

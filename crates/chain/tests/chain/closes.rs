@@ -1,0 +1,131 @@
+//! Honest closes, and the HTLCs that they leave to the chain.
+
+use picket_channel::Outcome;
+use picket_onchain::CloseKind;
+
+use crate::world::{PEER, US, World, with_and_without_takeovers};
+
+/// Covers the funding, the commitment, its anchors and a handful of claims at the lowest rate.
+pub const USUAL_FEES: u64 = 5_000;
+
+#[test]
+fn a_cooperative_close_pays_the_wallet() {
+    with_and_without_takeovers(|mut world| {
+        world.pay(PEER, 70_000);
+        world.hosts[US].act(|channel, env, effects| channel.shutdown(env, effects));
+        world.exchange();
+        world.confirm(world.funding);
+        world.audit(CloseKind::Cooperative, 70_000, 500);
+    });
+}
+
+/// Each side has one HTLC that is claimed and one that times out, and we have one of dust.
+fn close_with_every_kind_of_htlc(mut world: World, closer: usize, kind: CloseKind) {
+    let (paid, unpaid) = (world.lock_in(US, 10_000, 60), world.lock_in(US, 20_000, 60));
+    let (earned, _) = (world.lock_in(PEER, 40_000, 60), world.lock_in(PEER, 80_000, 60));
+    let dust = world.lock_in(US, 300, 60);
+    world.hosts[closer].force_close();
+    let commitment = world.confirm(world.funding);
+    for (payment, sat) in [(paid, 10_000), (earned, 40_000)] {
+        world.reveal(&payment);
+        world.confirm(World::output(&commitment, sat));
+    }
+    assert_eq!(world.outcome(&paid), Some(&Outcome::Fulfilled(paid.preimage)));
+    assert_eq!(world.outcome(&dust), None, "the commitment is not final yet");
+    world.mine(3);
+    assert!(matches!(world.outcome(&dust), Some(Outcome::Failed(_))));
+
+    world.mine_to(unpaid.expiry);
+    world.confirm(World::output(&commitment, 20_000));
+    world.mine(4);
+    assert_eq!(world.outcome(&unpaid), None, "the timeout is not final yet");
+    world.mine(1);
+    assert!(matches!(world.outcome(&unpaid), Some(Outcome::Failed(_))));
+    world.audit(kind, 40_000 - 10_000, USUAL_FEES);
+}
+
+#[test]
+fn our_force_close_settles_every_kind_of_htlc() {
+    with_and_without_takeovers(|world| {
+        close_with_every_kind_of_htlc(world, US, CloseKind::LocalForce)
+    });
+}
+
+#[test]
+fn the_peers_force_close_settles_every_kind_of_htlc() {
+    with_and_without_takeovers(|world| {
+        close_with_every_kind_of_htlc(world, PEER, CloseKind::RemoteForce)
+    });
+}
+
+#[test]
+fn the_peer_may_use_the_older_of_its_two_commitments() {
+    with_and_without_takeovers(|mut world| {
+        let payment = world.offer(US, 50_000, 400);
+        world.hosts[PEER].force_close();
+        world.confirm(world.funding);
+        world.mine(5);
+        assert!(matches!(world.outcome(&payment), Some(Outcome::Failed(_))));
+        world.audit(CloseKind::RemoteForce, 0, USUAL_FEES);
+    });
+}
+
+#[test]
+fn the_peer_may_use_the_newer_of_its_two_commitments() {
+    with_and_without_takeovers(|mut world| {
+        let payment = world.offer(US, 50_000, 40);
+        world.deliver_to(PEER);
+        world.hosts[PEER].force_close();
+        let commitment = world.confirm(world.funding);
+        world.mine_to(payment.expiry);
+        assert_eq!(world.outcome(&payment), None);
+        world.confirm(World::output(&commitment, 50_000));
+        world.audit(CloseKind::RemoteForce, 0, USUAL_FEES);
+    });
+}
+
+#[test]
+fn a_reorganisation_may_swap_our_commitment_for_the_peers() {
+    with_and_without_takeovers(|mut world| {
+        let payment = world.lock_in(US, 50_000, 60);
+        let mut theirs = world.channel(PEER).clone();
+        theirs.force_close(&mut Default::default());
+        let theirs = theirs.local_commitment(&world.hosts[PEER].keys).unwrap().signed;
+        world.hosts[US].force_close();
+        world.confirm(world.funding);
+        world.mine(2);
+        world.hosts[PEER].force_close();
+        world.chain.reorg(3, vec![theirs.clone()]).unwrap();
+        world.mine_to(payment.expiry);
+        world.confirm(World::output(&theirs, 50_000));
+        world.audit(CloseKind::RemoteForce, 0, USUAL_FEES);
+    });
+}
+
+#[test]
+fn a_timeout_that_a_reorganisation_replaces_with_the_preimage_is_never_failed_upstream() {
+    with_and_without_takeovers(|mut world| {
+        let payment = world.lock_in(US, 50_000, 30);
+        world.hosts[US].force_close();
+        let output = World::output(&world.confirm(world.funding), 50_000);
+        world.set_fees(1, 1_000_000, 1);
+        world.reveal(&payment);
+        world.until("the peer's claim", |world| world.spender(output).is_some());
+        let claim = world.spender(output).unwrap().tx;
+        world.hosts[PEER].crash();
+
+        world.mine_to(payment.expiry);
+        let is_timeout =
+            |tx: &bitcoin::Transaction| tx.lock_time.to_consensus_u32() == payment.expiry.0;
+        let timeout = crate::world::eventually("our timeout", || {
+            world.chain.broadcasts().unwrap().into_iter().map(|sent| sent.tx).find(is_timeout)
+        });
+        world.chain.mine_with(vec![timeout]).unwrap();
+        world.mine(4);
+        world.chain.reorg(5, vec![claim]).unwrap();
+        world.set_fees(1, 1, 1);
+        world.mine(1);
+        assert_eq!(world.outcome(&payment), Some(&Outcome::Fulfilled(payment.preimage)));
+        world.audit(CloseKind::LocalForce, -50_000, USUAL_FEES);
+    });
+}

@@ -1,0 +1,90 @@
+//! Getting claims confirmed when blocks are full, and the wallet that pays for it.
+
+use bitcoin::{Amount, ScriptBuf, TxOut};
+use picket_onchain::CloseKind;
+use picket_onchain::deadlines::{CONFIRM, GRACE};
+
+use crate::world::{CAPACITY, DEPOSIT, PEER, US, World, with_and_without_takeovers};
+
+/// Mines a block at a time, each after our next offer, until `outpoint` is spent.
+fn bid_until_confirmed(world: &mut World, outpoint: bitcoin::OutPoint) -> bitcoin::Transaction {
+    loop {
+        if let Some(found) = world.spender(outpoint).filter(|found| found.height.is_some()) {
+            return found.tx;
+        }
+        world.until("an offer for this block", |world| {
+            let (sent, height) = (world.chain.broadcasts().unwrap(), world.height().0);
+            let is_new = |at: usize| {
+                sent[at].height == height && sent[..at].iter().all(|old| old.tx != sent[at].tx)
+            };
+            (0..sent.len()).any(is_new)
+        });
+        world.mine(1);
+    }
+}
+
+#[test]
+fn a_commitment_below_the_mempools_floor_enters_with_its_anchor() {
+    with_and_without_takeovers(|mut world| {
+        world.set_fees(20, 20, 20);
+        world.mine(1);
+        world.hosts[US].force_close();
+        world.confirm(world.funding);
+        world.audit(CloseKind::LocalForce, 0, 16_000);
+    });
+}
+
+#[test]
+fn a_timeout_meets_its_deadline_although_the_estimate_is_thirty_times_too_low() {
+    with_and_without_takeovers(|mut world| {
+        let payment = world.lock_in(US, 500_000, 20);
+        world.hosts[PEER].crash();
+        world.set_fees(1, 30, 1);
+        world.mine_to(payment.expiry.plus(GRACE));
+        world.hosts[US].force_close();
+        let funding = world.funding;
+        let commitment = bid_until_confirmed(&mut world, funding);
+        assert!(world.height() <= payment.expiry.plus(GRACE + CONFIRM));
+        bid_until_confirmed(&mut world, World::output(&commitment, 500_000));
+        assert!(world.height() <= payment.expiry.plus(GRACE + 2 * CONFIRM));
+        world.set_fees(1, 1, 1);
+        // 30 sat/vB for the commitment, its child and the timeout is 27,000 sat, and a bid may double that.
+        world.audit(CloseKind::LocalForce, 0, 60_000);
+    });
+}
+
+#[test]
+fn one_coin_is_enough_for_many_htlc_transactions() {
+    with_and_without_takeovers(|mut world| {
+        let payments: Vec<_> =
+            (0..12).map(|n| world.lock_in(PEER, 10_000 + n, 40 + n as u32)).collect();
+        world.hosts[US].force_close();
+        let commitment = world.confirm(world.funding);
+        payments.iter().for_each(|payment| world.reveal(payment));
+        (0..12).for_each(|n| drop(world.confirm(World::output(&commitment, 10_000 + n))));
+        world.audit(CloseKind::LocalForce, 120_066, 12_000);
+    });
+}
+
+fn output(sat: u64) -> TxOut {
+    TxOut { value: Amount::from_sat(sat), script_pubkey: ScriptBuf::new().to_p2wsh() }
+}
+
+#[test]
+fn an_opening_reserves_its_coins_and_a_takeover_frees_them_unspent() {
+    let mut world = World::new(false);
+    let funding = world.ask_wallet(output(CAPACITY)).unwrap();
+    assert!(world.ask_wallet(output(CAPACITY)).unwrap_err().contains("cannot fund"));
+    world.mine(1);
+    assert_eq!(world.hosts[US].wallet(), Amount::ZERO);
+    world.hosts[US].take_over();
+    world.mine(1);
+    assert_eq!(world.hosts[US].wallet().to_sat(), DEPOSIT);
+    assert!(world.chain.transaction(funding.txid).unwrap().is_none(), "no commitment was signed");
+}
+
+#[test]
+fn an_opening_leaves_enough_to_pay_for_claims() {
+    let mut world = World::new(false);
+    assert!(world.ask_wallet(output(DEPOSIT - 10_000)).unwrap_err().contains("must keep"));
+}

@@ -1,0 +1,221 @@
+//! One node, cut down to one channel, a log in memory and the real chain service.
+
+use std::collections::HashMap;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use bitcoin::constants::ChainHash;
+use bitcoin::{Amount, Network, OutPoint};
+use parking_lot::Mutex;
+use picket_chain::{Handle, Node, Options, Service, State};
+use picket_channel::{
+    Channel, ChannelKey, Effects, Env, Feerate, HtlcId, Keys, Limits, Notice, Outcome, RetiredHtlc,
+};
+use picket_config::ChainEndpoint;
+use picket_log::{Gate, Gatekeeper, Position};
+use picket_onchain::{Finding, ToChain, View};
+use tempfile::NamedTempFile;
+
+pub const KEY: ChannelKey = ChannelKey(7);
+
+/// What the service sees of the node.
+pub struct Ties {
+    pub keeper: Mutex<Gatekeeper>,
+    pub log: Mutex<Vec<Vec<u8>>>,
+    pub is_store_stalled: Mutex<bool>,
+    pub view: Mutex<Option<View>>,
+    findings: Mutex<Vec<Finding>>,
+    retired: Mutex<Vec<RetiredHtlc>>,
+}
+
+impl Node for Ties {
+    fn append(&self, record: &[u8]) {
+        self.log.lock().push(record.to_vec());
+    }
+
+    fn flush(&self) -> Position {
+        let tail = Position(self.log.lock().len() as u64);
+        if !*self.is_store_stalled.lock() {
+            self.keeper.lock().commit(tail);
+        }
+        tail
+    }
+
+    fn show(&self, view: View) {
+        *self.view.lock() = Some(view);
+    }
+
+    fn report(&self, _: ChannelKey, finding: Finding) {
+        self.findings.lock().push(finding);
+    }
+
+    fn retired_htlcs(
+        &self,
+        _: &[ChannelKey],
+    ) -> anyhow::Result<HashMap<ChannelKey, Vec<RetiredHtlc>>> {
+        Ok([(KEY, self.retired.lock().clone())].into())
+    }
+}
+
+pub struct Host {
+    pub keys: Keys,
+    pub ties: Arc<Ties>,
+    pub channel: Option<Channel>,
+    /// Messages for the peer.
+    pub outbox: Vec<Vec<u8>>,
+    /// What the chain decided about our HTLCs.
+    pub outcomes: HashMap<HtlcId, Outcome>,
+    pub funded: Option<Result<OutPoint, String>>,
+    pub is_resolved: bool,
+    pub options: Options,
+    gate: Gate,
+    running: Option<(Handle, JoinHandle<()>)>,
+    _credentials: NamedTempFile,
+}
+
+impl Host {
+    pub fn start(seed: u8, sources: &[SocketAddr]) -> Host {
+        let mut credentials = NamedTempFile::new().unwrap();
+        credentials.write_all(picket_simchain::CREDENTIALS.as_bytes()).unwrap();
+        let endpoint = |address| ChainEndpoint {
+            url: format!("http://{address}").parse().unwrap(),
+            credentials_file: Some(credentials.path().into()),
+        };
+        let endpoints = sources.iter().map(endpoint).collect();
+        let (gate, keeper) = Gate::detached();
+        let mut host = Host {
+            keys: Keys::from_seed(&[seed; 32]),
+            ties: Arc::new(Ties {
+                keeper: keeper.into(),
+                log: Mutex::default(),
+                is_store_stalled: Mutex::default(),
+                view: Mutex::default(),
+                findings: Mutex::default(),
+                retired: Mutex::default(),
+            }),
+            channel: None,
+            outbox: Vec::new(),
+            outcomes: HashMap::new(),
+            funded: None,
+            is_resolved: false,
+            options: Options { endpoints, network: Network::Regtest, seed: [seed; 32] },
+            gate,
+            running: None,
+            _credentials: credentials,
+        };
+        host.take_over();
+        host
+    }
+
+    pub fn service(&self) -> &Handle {
+        &self.running.as_ref().expect("the host is up").0
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.running.is_some()
+    }
+
+    /// Loses all but the log, findings on their way to the shard too.
+    pub fn crash(&mut self) {
+        if let Some((handle, thread)) = self.running.take() {
+            handle.stop();
+            thread.join().expect("the service does not panic");
+            assert!(handle.with_state(|state| *state == self.replay()), "a standby would differ");
+        }
+        self.ties.findings.lock().clear();
+        self.ties.view.lock().take();
+    }
+
+    fn replay(&self) -> State {
+        let mut state = State::default();
+        self.ties.log.lock().iter().for_each(|record| state.apply(record).unwrap());
+        state
+    }
+
+    pub fn take_over(&mut self) {
+        self.crash();
+        let service =
+            Service::new(self.options.clone(), self.replay(), self.gate.clone(), self.ties.clone());
+        let handle = service.handle();
+        self.channel.iter().flat_map(ToChain::introduce).for_each(|message| handle.send(message));
+        handle.checkpoint();
+        self.running = Some((handle, std::thread::spawn(|| service.run())));
+    }
+
+    pub fn view(&self) -> Option<View> {
+        self.ties.view.lock().clone()
+    }
+
+    pub fn wallet(&self) -> Amount {
+        self.service().with_state(|state| state.balance().confirmed)
+    }
+
+    pub fn with_env<T>(
+        &mut self,
+        act: impl FnOnce(&mut Option<Channel>, &Env, &mut Effects) -> T,
+    ) -> T {
+        let view = crate::world::eventually("a view", || self.view());
+        let env = Env {
+            keys: &self.keys,
+            limits: &Limits::default(),
+            chain_hash: ChainHash::REGTEST,
+            height: view.height,
+            feerate: Feerate::FLOOR,
+            close_script: &view.close_script,
+        };
+        let mut effects = Effects::default();
+        let result = act(&mut self.channel, &env, &mut effects);
+        self.outbox.extend(effects.messages);
+        for notice in effects.notices {
+            if let Notice::Retired(htlc) = notice {
+                self.ties.retired.lock().push(htlc);
+            }
+        }
+        if !effects.events.is_empty() {
+            self.channel
+                .iter()
+                .flat_map(ToChain::introduce)
+                .for_each(|message| self.service().send(message));
+        }
+        result
+    }
+
+    pub fn act(&mut self, act: impl FnOnce(&mut Channel, &Env, &mut Effects)) {
+        self.with_env(|channel, env, effects| act(channel.as_mut().unwrap(), env, effects));
+    }
+
+    pub fn force_close(&mut self) {
+        self.act(|channel, _, effects| channel.force_close(effects));
+    }
+
+    /// Does what a shard does with the service's findings.
+    pub fn pump(&mut self) {
+        let findings = std::mem::take(&mut *self.ties.findings.lock());
+        for finding in findings {
+            match finding {
+                Finding::Funded(funded) => self.funded = Some(funded),
+                Finding::Confirmed(scid) => {
+                    self.act(|channel, env, effects| channel.funding_confirmed(env, scid, effects))
+                }
+                Finding::FundingLost => self.force_close(),
+                Finding::Spent => self.act(|channel, _, effects| channel.closed_on_chain(effects)),
+                Finding::HtlcResolved(id, outcome) => {
+                    assert_eq!(*self.outcomes.entry(id).or_insert(outcome.clone()), outcome);
+                    self.act(|channel, _, effects| channel.resolve_on_chain(id, outcome, effects));
+                }
+                Finding::Resolved => {
+                    (self.channel, self.is_resolved) = (None, true);
+                    self.service().send(ToChain::Forget(KEY));
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.running.iter().for_each(|(handle, _)| handle.stop());
+    }
+}

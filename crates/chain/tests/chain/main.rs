@@ -1,0 +1,9 @@
+//! The chain service against the simulated chain, with both ends of a channel played by Picket.
+//! The lab's tests repeat the flows against LDK.
+
+mod closes;
+mod fees;
+mod following;
+mod host;
+mod penalties;
+mod world;

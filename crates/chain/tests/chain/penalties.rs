@@ -1,0 +1,80 @@
+//! Revoked commitments. The cheat is a host that runs on an old copy of its channel.
+
+use picket_channel::{Channel, Outcome};
+use picket_onchain::CloseKind;
+
+use crate::closes::USUAL_FEES;
+use crate::world::{CAPACITY, PEER, US, World, with_and_without_takeovers};
+
+const PEERS_SHARE: i64 = CAPACITY as i64 / 2;
+
+fn cheat(world: &mut World, old: Channel) -> bitcoin::Transaction {
+    world.hosts[PEER].channel = Some(old);
+    world.hosts[PEER].force_close();
+    world.confirm(world.funding)
+}
+
+/// Waits until we have taken every output of `tx` that is not an anchor.
+fn confirm_penalties(world: &mut World, tx: &bitcoin::Transaction) {
+    for output in tx
+        .output
+        .iter()
+        .filter(|output| output.script_pubkey.is_p2wsh() && output.value.to_sat() > 330)
+    {
+        world.confirm(World::output(tx, output.value.to_sat()));
+    }
+}
+
+#[test]
+fn the_first_commitment_is_punished_after_many_payments() {
+    with_and_without_takeovers(|mut world| {
+        let old = world.channel(PEER).clone();
+        (0..40).for_each(|_| world.pay(PEER, 10_000));
+        let revoked = cheat(&mut world, old);
+        confirm_penalties(&mut world, &revoked);
+        world.audit(CloseKind::Breach, PEERS_SHARE, USUAL_FEES);
+    });
+}
+
+#[test]
+fn htlc_outputs_are_taken_whether_retired_or_still_pending() {
+    with_and_without_takeovers(|mut world| {
+        let retired = [world.lock_in(US, 10_000, 500), world.lock_in(PEER, 20_000, 500)];
+        let (pending, _) = (world.lock_in(US, 40_000, 500), world.lock_in(PEER, 80_000, 500));
+        let old = world.channel(PEER).clone();
+        retired.iter().for_each(|payment| world.reveal(payment));
+        world.exchange();
+        let later = world.lock_in(US, 160_000, 500);
+        let revoked = cheat(&mut world, old);
+        confirm_penalties(&mut world, &revoked);
+        world.mine(5);
+        for payment in [pending, later] {
+            assert!(matches!(world.outcome(&payment), Some(Outcome::Failed(_))));
+        }
+        world.audit(CloseKind::Breach, PEERS_SHARE, USUAL_FEES);
+    });
+}
+
+#[test]
+fn second_stage_transactions_made_while_nobody_led_are_punished() {
+    with_and_without_takeovers(|mut world| {
+        let (claimed, timed_out) =
+            (world.lock_in(US, 10_000, 500), world.lock_in(PEER, 20_000, 20));
+        let old = world.channel(PEER).clone();
+        world.reveal(&timed_out);
+        world.exchange();
+        world.hosts[US].crash();
+
+        let revoked = cheat(&mut world, old);
+        world.reveal(&claimed);
+        let success = world.confirm(World::output(&revoked, 10_000));
+        world.mine_to(timed_out.expiry);
+        let timeout = world.confirm(World::output(&revoked, 20_000));
+        world.mine(100);
+
+        world.hosts[US].take_over();
+        [revoked, success, timeout].iter().for_each(|tx| confirm_penalties(&mut world, tx));
+        assert_eq!(world.outcome(&claimed), Some(&Outcome::Fulfilled(claimed.preimage)));
+        world.audit(CloseKind::Breach, PEERS_SHARE, USUAL_FEES);
+    });
+}

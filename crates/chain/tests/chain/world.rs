@@ -1,0 +1,323 @@
+//! Two hosts, their channel and the chain.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut};
+use picket_channel::commitment::ANCHOR;
+use picket_channel::{
+    Channel, Height, HtlcId, Msat, NewHtlc, Onion, Opening, Outcome, Preimage, Progress, Proposal,
+    Source, decode,
+};
+use picket_onchain::{CloseKind, ToChain};
+use picket_simchain::{Args, Client, Fees, Found, Server};
+
+use crate::host::{Host, KEY};
+
+/// We fund the channel.
+pub const US: usize = 0;
+pub const PEER: usize = 1;
+pub const DEPOSIT: u64 = 10_000_000;
+pub const CAPACITY: u64 = 4_000_000;
+/// What each side owns before any payment: the peer is pushed half of the channel.
+const WEALTH: [u64; 2] = [DEPOSIT - CAPACITY / 2, DEPOSIT + CAPACITY / 2];
+
+pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        if let Some(found) = check() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "waited a minute for {what}");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Runs `flow` undisturbed, and again with a takeover at each of its steps.
+pub fn with_and_without_takeovers(flow: impl Fn(World) + Sync) {
+    std::thread::scope(|threads| {
+        threads.spawn(|| flow(World::open(true)));
+        flow(World::open(false));
+    });
+}
+
+pub struct World {
+    pub hosts: [Host; 2],
+    pub chain: Client,
+    pub funding: OutPoint,
+    takeovers: bool,
+    payments: u8,
+    _server: Server,
+}
+
+impl World {
+    /// Two funded wallets. Each host has two endpoints of the one chain.
+    pub fn new(takeovers: bool) -> World {
+        let listen = vec!["127.0.0.1:0".parse().unwrap(); 2];
+        let server = Server::start(Args { listen, block_ms: 0 }).unwrap();
+        let (chain, hosts) =
+            (server.client(), [1, 2].map(|seed| Host::start(seed, server.addresses())));
+        let mut world = World {
+            hosts,
+            chain,
+            funding: OutPoint::null(),
+            takeovers,
+            payments: 0,
+            _server: server,
+        };
+        world.mine(10);
+        [US, PEER].into_iter().for_each(|host| world.deposit(host, DEPOSIT));
+        world.mine(1);
+        world
+    }
+
+    pub fn open(takeovers: bool) -> World {
+        let mut world = World::new(takeovers);
+        world.fund();
+        world.confirm(world.funding_input());
+        world.mine(2);
+        world.until("both sides to confirm", |world| {
+            world.hosts.iter().all(|host| host.channel.as_ref().unwrap().scid().is_some())
+        });
+        world.exchange();
+        world
+    }
+
+    pub fn deposit(&self, host: usize, sat: u64) {
+        let script_pubkey = self.hosts[host].service().new_address().unwrap().script_pubkey();
+        self.chain.fund(vec![TxOut { value: Amount::from_sat(sat), script_pubkey }]).unwrap();
+    }
+
+    /// Our deposit, which the funding transaction spends.
+    pub fn funding_input(&self) -> OutPoint {
+        let found = eventually("the funding transaction", || {
+            self.chain.transaction(self.funding.txid).unwrap()
+        });
+        found.tx.input[0].previous_output
+    }
+
+    pub fn ask_wallet(&mut self, output: TxOut) -> Result<OutPoint, String> {
+        self.hosts[US].service().send(ToChain::Fund { key: KEY, output, feerate: None });
+        self.until("the wallet", |world| world.hosts[US].funded.is_some());
+        self.hosts[US].funded.take().unwrap()
+    }
+
+    /// Opens the channel as far as the first signatures.
+    pub fn fund(&mut self) {
+        let capacity = Amount::from_sat(CAPACITY);
+        let proposal = Proposal { capacity, push: (capacity / 2).into(), public: false };
+        let ids = [US, PEER].map(|host| self.hosts[host].keys.node_id());
+        let mut ours = self.hosts[US]
+            .with_env(|_, env, effects| Opening::propose(env, KEY, ids[PEER], proposal, effects))
+            .unwrap();
+        let picket_channel::Message::OpenChannel(open) = self.sent_by(US) else {
+            panic!("no open_channel")
+        };
+        let mut theirs = self.hosts[PEER]
+            .with_env(|_, env, effects| Opening::accept(env, KEY, ids[US], &open, effects))
+            .unwrap();
+        let Progress::NeedsFunding(output) = self.advance(US, &mut ours) else {
+            panic!("no output")
+        };
+        let funding = self.ask_wallet(output).unwrap();
+        self.hosts[US].with_env(|_, env, effects| ours.fund(env, funding, effects)).unwrap();
+        for (host, opening) in [(PEER, &mut theirs), (US, &mut ours)] {
+            let Progress::Funded(channel) = self.advance(host, opening) else {
+                panic!("no channel")
+            };
+            ToChain::introduce(&channel)
+                .for_each(|message| self.hosts[host].service().send(message));
+            self.hosts[host].channel = Some(*channel);
+        }
+        self.funding = funding;
+    }
+
+    fn sent_by(&mut self, host: usize) -> picket_channel::Message {
+        decode(&self.hosts[host].outbox.remove(0)).unwrap()
+    }
+
+    fn advance(&mut self, host: usize, opening: &mut Opening) -> Progress {
+        let message = self.sent_by(1 - host);
+        self.hosts[host].with_env(|_, env, effects| opening.handle(env, message, effects)).unwrap()
+    }
+
+    /// Hands `host` all that the other has sent.
+    pub fn deliver_to(&mut self, host: usize) {
+        while !self.hosts[1 - host].outbox.is_empty() {
+            let message = self.sent_by(1 - host);
+            self.hosts[host]
+                .act(|channel, env, effects| channel.handle(env, message, effects).unwrap());
+        }
+    }
+
+    /// Passes messages until neither side has anything to say.
+    pub fn exchange(&mut self) {
+        loop {
+            self.hosts
+                .iter_mut()
+                .for_each(|host| host.act(|channel, env, effects| channel.sign(env, effects)));
+            if self.hosts.iter().all(|host| host.outbox.is_empty()) {
+                return;
+            }
+            self.deliver_to(US);
+            self.deliver_to(PEER);
+        }
+    }
+
+    pub fn channel(&self, host: usize) -> &Channel {
+        self.hosts[host].channel.as_ref().unwrap()
+    }
+
+    /// Offers and signs an HTLC that expires in `blocks`, without delivering it.
+    pub fn offer(&mut self, from: usize, sat: u64, blocks: u32) -> Payment {
+        self.payments += 1;
+        let (preimage, amount) = (Preimage([self.payments; 32]), Msat(sat * 1000));
+        let (id, expiry) =
+            (HtlcId(self.channel(from).counters().outgoing_htlcs), self.height().plus(blocks));
+        let (source, onion) =
+            (Source { channel: KEY, htlc: id }, Arc::new(Onion([0; Onion::LENGTH])));
+        self.hosts[from].act(|channel, env, effects| {
+            let htlc = NewHtlc {
+                source,
+                source_amount: amount,
+                amount,
+                hash: preimage.hash(),
+                expiry,
+                onion,
+            };
+            channel.offer(env, htlc).unwrap();
+            channel.sign(env, effects);
+        });
+        Payment { from, id, preimage, expiry }
+    }
+
+    pub fn lock_in(&mut self, from: usize, sat: u64, blocks: u32) -> Payment {
+        let payment = self.offer(from, sat, blocks);
+        self.exchange();
+        payment
+    }
+
+    /// Gives the receiver the preimage, without telling the sender.
+    pub fn reveal(&mut self, payment: &Payment) {
+        let outcome = Outcome::Fulfilled(payment.preimage);
+        self.hosts[1 - payment.from]
+            .act(|channel, _, effects| assert!(channel.settle(payment.id, outcome, effects)));
+    }
+
+    pub fn pay(&mut self, from: usize, sat: u64) {
+        let payment = self.lock_in(from, sat, 500);
+        self.reveal(&payment);
+        self.exchange();
+    }
+
+    /// What the chain has decided about the payment, as its sender knows it.
+    pub fn outcome(&self, payment: &Payment) -> Option<&Outcome> {
+        self.hosts[payment.from].outcomes.get(&payment.id)
+    }
+
+    pub fn height(&self) -> Height {
+        Height(self.chain.tip().unwrap().height)
+    }
+
+    pub fn set_fees(&self, relay_sat_vb: u64, block_sat_vb: u64, estimate_sat_vb: u64) {
+        let [relay_floor, block_floor, estimate] = [relay_sat_vb, block_sat_vb, estimate_sat_vb]
+            .map(|rate| FeeRate::from_sat_per_kwu(rate * 250));
+        self.chain.set_fees(Fees { relay_floor, block_floor, estimate: Some(estimate) }).unwrap();
+    }
+
+    pub fn until(&mut self, what: &str, check: impl Fn(&World) -> bool) {
+        eventually(what, || {
+            self.hosts.iter_mut().for_each(Host::pump);
+            check(self).then_some(())
+        });
+    }
+
+    /// Mines, and waits until every host that is up has examined the new tip and acted on it.
+    pub fn mine(&mut self, blocks: u32) {
+        let restarts = self.takeovers && self.hosts[US].is_up();
+        if restarts {
+            self.hosts[US].crash();
+        }
+        let tip = self.chain.mine(blocks).unwrap().hash;
+        if restarts {
+            self.hosts[US].take_over();
+        }
+        let is_current =
+            |host: &Host| !host.is_up() || host.view().is_some_and(|view| view.hash == tip);
+        self.until("the hosts to see the tip", |world| world.hosts.iter().all(is_current));
+        for host in self.hosts.iter_mut().filter(|host| host.is_up()) {
+            // The service reviews a tip before it takes the next command.
+            host.service().new_address().unwrap();
+            host.pump();
+        }
+    }
+
+    pub fn mine_to(&mut self, height: Height) {
+        self.mine(height.0.saturating_sub(self.height().0));
+    }
+
+    pub fn spender(&self, outpoint: OutPoint) -> Option<Found> {
+        self.chain.spender(outpoint).unwrap()
+    }
+
+    /// Waits for a spend of `outpoint`, and mines it.
+    pub fn confirm(&mut self, outpoint: OutPoint) -> Transaction {
+        self.until("a spend", |world| world.spender(outpoint).is_some());
+        self.mine(1);
+        self.spender(outpoint).filter(|found| found.height.is_some()).expect("it pays enough").tx
+    }
+
+    /// The output of `tx` that holds `sat`.
+    pub fn output(tx: &Transaction, sat: u64) -> OutPoint {
+        let vout = tx.output.iter().position(|output| output.value.to_sat() == sat);
+        OutPoint::new(tx.compute_txid(), vout.expect("an output holds that amount") as u32)
+    }
+
+    /// Mines until both hosts are done with the channel. Then checks how we saw it close, that every
+    /// satoshi is in a wallet, a fee or an anchor, and that we gained `gain_sat`, less `max_fees_sat`
+    /// at most. Returns what we did pay.
+    pub fn audit(mut self, kind: CloseKind, gain_sat: i64, max_fees_sat: u64) -> u64 {
+        self.hosts.iter_mut().filter(|host| !host.is_up()).for_each(Host::take_over);
+        eventually("the channel to be resolved", || {
+            self.mine(if self.chain.mempool().unwrap().is_empty() { 30 } else { 1 });
+            self.hosts.iter().all(|host| host.is_resolved).then_some(())
+        });
+        self.mine(1);
+        let close = self.hosts[US].service().with_state(|state| state.closes()[&KEY].clone());
+        assert_eq!(
+            (close.progress.kind, close.progress.limbo, close.is_resolved),
+            (Some(kind), Amount::ZERO, true)
+        );
+
+        let blocks = self.chain.blocks_since(None).unwrap().blocks;
+        let txs: Vec<_> = blocks.iter().flat_map(|block| &block.txdata[1..]).collect();
+        let spent: HashSet<_> =
+            txs.iter().flat_map(|tx| &tx.input).map(|input| input.previous_output).collect();
+        let (mut fees, mut anchors) = (Amount::ZERO, Amount::ZERO);
+        for tx in txs {
+            fees += self.chain.transaction(tx.compute_txid()).unwrap().unwrap().fee;
+            for (output, vout) in tx.output.iter().zip(0..) {
+                if output.script_pubkey.is_p2wsh()
+                    && !spent.contains(&OutPoint::new(tx.compute_txid(), vout))
+                {
+                    assert_eq!(output.value, ANCHOR, "an output was left unclaimed");
+                    anchors += ANCHOR;
+                }
+            }
+        }
+        let wallets = [US, PEER].map(|host| self.hosts[host].wallet());
+        assert_eq!((wallets[US] + wallets[PEER] + fees + anchors).to_sat(), 2 * DEPOSIT);
+        let paid = WEALTH[US] as i64 + gain_sat - wallets[US].to_sat() as i64;
+        assert!((0..=max_fees_sat as i64).contains(&paid), "we are {paid} sat short of our due");
+        paid as u64
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Payment {
+    pub from: usize,
+    pub id: HtlcId,
+    pub preimage: Preimage,
+    pub expiry: Height,
+}
