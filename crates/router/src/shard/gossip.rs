@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use lightning::ln::msgs::{NodeAnnouncement, SocketAddress};
+use bitcoin::hashes::{Hash, sha256d};
+use lightning::ln::msgs::{ChannelUpdate, NodeAnnouncement, SocketAddress, UnsignedChannelUpdate};
+use lightning::util::ser::Writeable;
 use picket_channel::{ChannelKey, DecodeError, NodeId};
 
 use super::Shard;
@@ -46,13 +48,43 @@ impl Shard {
     }
 
     /// Both sides have sent `channel_ready`.
-    pub(super) fn channel_ready(&mut self, _key: ChannelKey) {}
+    pub(super) fn channel_ready(&mut self, key: ChannelKey) {
+        self.send_policy(key);
+    }
 
     /// The peer has agreed on the channel's state on a new connection.
     pub(super) fn channel_reestablished(&mut self, _key: ChannelKey) {}
 
     /// The operator has changed the channel's policy.
-    pub(super) fn policy_changed(&mut self, _key: ChannelKey) {}
+    pub(super) fn policy_changed(&mut self, key: ChannelKey) {
+        self.send_policy(key);
+    }
+
+    /// Tells a channel's peer what a forward over it costs.
+    fn send_policy(&mut self, key: ChannelKey) {
+        let Some(link) = self.state.link(key) else { return };
+        let (channel, keys) = (&link.channel, &self.settings.keys);
+        let Some(scid) = channel.scid() else { return };
+        let policy = link.policies.current.unwrap_or(self.settings.policy);
+        let terms = channel.terms();
+        let contents = UnsignedChannelUpdate {
+            chain_hash: self.settings.chain_hash,
+            short_channel_id: scid.0,
+            timestamp: self.now.unix_s().max(link.policies.changed_unix_s),
+            message_flags: 1,
+            channel_flags: (keys.node_id().0 > channel.peer().0).into(),
+            cltv_expiry_delta: policy.expiry_delta,
+            htlc_minimum_msat: terms.remote.htlc_minimum.0,
+            htlc_maximum_msat: terms.remote.max_in_flight.min(terms.capacity.into()).0,
+            fee_base_msat: policy.base_msat,
+            fee_proportional_millionths: policy.rate_ppm,
+            excess_data: Vec::new(),
+        };
+        let digest = sha256d::Hash::hash(&contents.encode()).to_byte_array();
+        let signature = picket_channel::curve::sign(digest, &keys.node_secret());
+        let update = picket_channel::encode(&ChannelUpdate { signature, contents });
+        self.send_all(channel.peer(), [update]);
+    }
 }
 
 fn dialable(address: &SocketAddress) -> Option<SocketAddr> {
