@@ -27,8 +27,15 @@ pub(super) struct Backing {
 pub(super) struct Share {
     pub(super) sync_delay: Duration,
     pub(super) powerless: bool,
-    /// By inode, each file with unsynced changes, as it was at its last sync.
-    unsynced: HashMap<u64, (Arc<Backing>, Preimage)>,
+    /// By inode.
+    unsynced: HashMap<u64, Unsynced>,
+}
+
+/// A file that has changed since its last sync.
+struct Unsynced {
+    backing: Arc<Backing>,
+    synced: Preimage,
+    written_bytes: u64,
 }
 
 pub(super) struct State {
@@ -61,11 +68,18 @@ impl Medium {
         let Backing { inode, file, owner } = &**backing;
         let mut state = self.state.lock();
         state.past.preserve(*inode, file, bytes.clone())?;
-        let (_, synced) = match state.shares[*owner as usize].unsynced.entry(*inode) {
+        let unsynced = match state.shares[*owner as usize].unsynced.entry(*inode) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert((backing.clone(), Preimage::of(file)?)),
+            Entry::Vacant(entry) => entry.insert(Unsynced {
+                backing: backing.clone(),
+                synced: Preimage::of(file)?,
+                written_bytes: 0,
+            }),
         };
-        synced.preserve(file, bytes)?;
+        if bytes.end != u64::MAX {
+            unsynced.written_bytes += bytes.end - bytes.start;
+        }
+        unsynced.synced.preserve(file, bytes)?;
         change(file)
     }
 
@@ -88,17 +102,16 @@ impl Medium {
         }
     }
 
-    /// Returns each of a service's files to its last sync, and gives the power back. Returns the
-    /// size of what changed, in whole pages.
+    /// Returns each of a service's files to its last sync, and gives the power back. Returns how
+    /// many written bytes were lost.
     pub(super) fn lose_unsynced(&self, service: Service) -> io::Result<u64> {
         let State { shares, past } = &mut *self.state.lock();
         let share = &mut shares[service as usize];
         share.powerless = false;
         let mut lost_bytes = 0;
-        for (inode, (backing, synced)) in share.unsynced.drain() {
-            let length = backing.file.metadata()?.len();
+        for (inode, Unsynced { backing, synced, written_bytes }) in share.unsynced.drain() {
+            lost_bytes += written_bytes;
             for bytes in synced.changed() {
-                lost_bytes += bytes.end.min(length).saturating_sub(bytes.start);
                 past.preserve(inode, &backing.file, bytes)?;
             }
             synced.restore(&backing.file)?;

@@ -95,7 +95,7 @@ impl Disk {
         Ok(())
     }
 
-    /// Undoes what a dead service wrote and did not sync. Returns about how many bytes that was.
+    /// Undoes what a dead service wrote and did not sync. Returns how many bytes that was.
     pub(crate) fn lose_unsynced(&self, service: Service) -> Result<u64> {
         Ok(self.medium()?.lose_unsynced(service)?)
     }

@@ -36,7 +36,7 @@ fn power_loss_takes_exactly_the_victims_unsynced_writes() {
 
         disk.cut_power(STORE).unwrap();
         assert!(log.sync_data().is_err(), "a sync completed without power");
-        assert!(disk.lose_unsynced(STORE).unwrap() >= 9000);
+        assert_eq!(disk.lose_unsynced(STORE).unwrap(), 9008);
 
         let read = |name| fs::read(data.join(name)).unwrap();
         assert_eq!(read("store/log"), [1; 9000]);

@@ -6,14 +6,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
 use parking_lot::Mutex;
-use picket_log::{Head, StoreOptions};
+use picket_log::{Head, StoreOptions, keys};
 use tokio::runtime::Runtime;
 use tokio::time::{MissedTickBehavior, interval_at, timeout};
 
 use super::timeline::Timeline;
 use crate::Host;
 
-const HEAD_KEY: &str = "picket/head";
 /// The members take turns, so the store is read three times as often.
 const READ_EVERY: Duration = Duration::from_millis(30);
 const STATUS_EVERY: Duration = Duration::from_millis(100);
@@ -81,7 +80,7 @@ impl Poller {
             Question::Head => {
                 let known = self.timeline.lock().latest.clone();
                 let began = Instant::now();
-                let reply = client.get(HEAD_KEY, None).await?;
+                let reply = client.get(keys::HEAD, None).await?;
                 let head = reply.kvs().first().and_then(|entry| Head::parse(entry.value()));
                 self.timeline.lock().read(self.host, began, known.as_ref(), head.as_ref());
             }
