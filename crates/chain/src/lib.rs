@@ -18,5 +18,5 @@ mod wallet;
 
 pub use node::{Handle, Node};
 pub use service::{Options, Service};
-pub use source::probe;
+pub use source::{ChainInfo, Rpc, probe};
 pub use state::{Balance, Close, State};

@@ -25,6 +25,10 @@ impl Authority {
         Ok(Self::with_key(cluster_id, KeyPair::generate()?))
     }
 
+    pub fn from_key(cluster_id: &str, pem: &str) -> Result<Authority> {
+        Ok(Self::with_key(cluster_id, KeyPair::from_pem(pem)?))
+    }
+
     fn with_key(cluster_id: &str, key: KeyPair) -> Authority {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, format!("Picket cluster {cluster_id}"));

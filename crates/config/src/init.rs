@@ -167,7 +167,7 @@ fn quoted(text: &str) -> String {
     toml::Value::from(text).to_string()
 }
 
-fn write_private(path: &Path, text: &str) -> Result<()> {
+pub(crate) fn write_private(path: &Path, text: &str) -> Result<()> {
     let write = || {
         let folder = path.parent().expect("a file has a folder");
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;

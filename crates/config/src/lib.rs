@@ -3,6 +3,7 @@
 //! A [`Config`] that exists has been checked: loading names the key and the cause of any problem.
 
 mod certificates;
+pub mod certify;
 mod check;
 mod hosts;
 pub mod init;

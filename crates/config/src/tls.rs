@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rustls::client::verify_server_name;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
@@ -44,7 +44,8 @@ impl Config {
         let ip = self.ip(self.host);
         ensure!(
             verify_server_name(&ParsedCertificate::try_from(&own)?, &ServerName::from(ip)).is_ok(),
-            "`files.certificate` is not for {ip}, the address of {}; is it another host's?",
+            "`files.certificate` is not for {ip}, the address of {}; is it another host's? \
+             (`picket certify` issues one for a new address)",
             self.host
         );
 
@@ -55,6 +56,9 @@ impl Config {
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let clients =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        clients
+            .verify_client_cert(&own, &[], UnixTime::now())
+            .context("`files.certificate` was not issued by `files.ca_certificate`")?;
         let server = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(clients)

@@ -83,7 +83,8 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("history", crate::history::keep);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));
 
-    let mut replica = Replica::new(instance.history.clone());
+    let channel_list = picket_recovery::Keeper::start(&instance.config)?;
+    let mut replica = Replica::new(instance.history.clone(), channel_list);
     let log = member.follow(&mut replica)?;
     tracing::info!(epoch = %log.epoch(), "took over");
     standing.take_over(&instance, replica, log.clone())?;

@@ -3,10 +3,13 @@
 mod active;
 mod chain;
 mod checkpoints;
+mod halt;
 mod history;
 mod hosts;
 mod instance;
 mod journal;
+mod local;
+mod open_files;
 mod parent;
 mod replica;
 mod worker;
@@ -29,6 +32,10 @@ enum Command {
     Init(picket_config::init::Args),
     Store(picket_store::Args),
     Node(parent::Args),
+    Local(local::Args),
+    Certify(picket_config::certify::Args),
+    ClearHalt(halt::Args),
+    Recover(picket_recovery::Args),
     #[command(hide = true)]
     Instance(instance::Args),
 }
@@ -40,6 +47,10 @@ fn main() -> ExitCode {
         Command::Init(args) => picket_config::init::run(args),
         Command::Store(args) => picket_store::run(args),
         Command::Node(args) => parent::run(args),
+        Command::Local(args) => local::run(args),
+        Command::Certify(args) => picket_config::certify::run(args),
+        Command::ClearHalt(args) => halt::run(args),
+        Command::Recover(args) => open_files::raise().and_then(|()| picket_recovery::run(args)),
         Command::Instance(args) => instance::run(args),
     };
     match outcome {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use picket_log::BoxError;
+use picket_recovery::Keeper;
 use picket_router::{Item, Record};
 
 use crate::history::Historian;
@@ -11,17 +12,18 @@ pub struct Replica {
     pub router: picket_router::State,
     pub chain: picket_chain::State,
     history: Arc<Historian>,
+    channel_list: Keeper,
 }
 
 impl Replica {
-    pub fn new(history: Arc<Historian>) -> Self {
-        Self { router: Default::default(), chain: Default::default(), history }
+    pub fn new(history: Arc<Historian>, channel_list: Keeper) -> Self {
+        Self { router: Default::default(), chain: Default::default(), history, channel_list }
     }
 }
 
 impl picket_log::Replica for Replica {
     fn reset(&mut self) {
-        *self = Self::new(self.history.clone());
+        *self = Self::new(self.history.clone(), self.channel_list.clone());
         *self.history.state.lock() = None;
     }
 
@@ -32,7 +34,10 @@ impl picket_log::Replica for Replica {
                     picket_history::History::apply(&mut self.history.state.lock(), change);
                 }
                 Item::Chain(bytes) => self.chain.apply(&bytes)?,
-                item => self.router.apply(item),
+                item => {
+                    self.channel_list.note(&item, || self.chain.tip().map(|(height, _)| height));
+                    self.router.apply(item);
+                }
             }
         }
         Ok(())

@@ -5,6 +5,7 @@
 //! what to claim now and which HTLCs are decided. A takeover or a reorganisation therefore needs no
 //! recovery: it plans again.
 
+mod balance;
 mod bid;
 mod claim;
 pub mod deadlines;

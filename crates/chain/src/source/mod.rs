@@ -17,7 +17,7 @@ use picket_log::{Gate, GateState, Held};
 use picket_onchain::Feerates;
 use tracing::{debug, info, warn};
 
-pub(crate) use self::rpc::{ChainInfo, Rpc};
+pub use self::rpc::{ChainInfo, Rpc};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const FEE_PERIOD: Duration = Duration::from_secs(1);

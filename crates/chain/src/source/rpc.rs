@@ -25,11 +25,15 @@ const MAX_REPLY_BYTES: u64 = 10 << 20;
 
 /// The answer to `getblockchaininfo`.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub(crate) struct ChainInfo {
+pub struct ChainInfo {
     chain: String,
+    /// The height of the tip.
     pub blocks: u32,
+    /// The height of the best header.
     pub headers: u32,
+    /// The tip.
     pub bestblockhash: BlockHash,
+    /// Whether it is still loading the chain.
     pub initialblockdownload: bool,
     /// The tip's time, in Unix seconds.
     pub time: u64,
@@ -37,7 +41,7 @@ pub(crate) struct ChainInfo {
 
 /// One bitcoind.
 #[derive(Clone)]
-pub(crate) struct Rpc {
+pub struct Rpc {
     agent: Agent,
     endpoint: ChainEndpoint,
 }
@@ -54,6 +58,7 @@ impl Rpc {
         Rpc { agent: config().into(), endpoint }.chain_info(network)
     }
 
+    /// Where it listens.
     pub fn url(&self) -> &str {
         self.endpoint.url.as_str()
     }
@@ -86,6 +91,7 @@ impl Rpc {
         Ok(serde_json::from_value(result.take())?)
     }
 
+    /// The tip, if this bitcoind follows `network`.
     pub fn chain_info(&self, network: Network) -> Result<ChainInfo> {
         let info: ChainInfo = self.call("getblockchaininfo", json!([]))?;
         ensure!(
@@ -97,10 +103,12 @@ impl Rpc {
         Ok(info)
     }
 
+    /// The best chain's block at `height`.
     pub fn block_hash(&self, height: Height) -> Result<BlockHash> {
         self.call("getblockhash", json!([height.0]))
     }
 
+    /// One block, checked against its hash.
     pub fn block(&self, hash: BlockHash) -> Result<Block> {
         let block: Block = deserialize_hex(&self.call::<String>("getblock", json!([hash, 0]))?)?;
         let intact = block.block_hash() == hash && block.check_merkle_root();

@@ -180,7 +180,7 @@ fn has_failed(htlc: &OutgoingHtlc, layout: &Layout, trail: &Trail, height: Heigh
 }
 
 /// The index of the output of `tx` that has this witness script.
-fn position(tx: &Transaction, script: &Script) -> Option<u32> {
+pub(crate) fn position(tx: &Transaction, script: &Script) -> Option<u32> {
     let script_pubkey = script.to_p2wsh();
     tx.output
         .iter()

@@ -3,11 +3,9 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::absolute::LockTime;
-use bitcoin::{EcdsaSighashType, OutPoint, Sequence, TxOut, ecdsa};
-use picket_channel::commitment::to_remote_script;
+use bitcoin::{EcdsaSighashType, Sequence, TxOut, ecdsa};
 use picket_channel::{Channel, Direction, Height, Keys, Preimage};
 
-use super::position;
 use crate::layout::{HtlcOutput, Layout, Path};
 use crate::{Claim, CloseKind, Input, Trail, deadlines};
 
@@ -79,20 +77,8 @@ fn sweep(input: Input, from: Height) -> Right {
     }
 }
 
-/// Our balance on any commitment of the peer's. Its key never changes, so even one that we have no
-/// record of gives it up.
 fn on_balance(channel: &Channel, keys: &Keys, trail: &Trail) -> Option<Right> {
-    let script = to_remote_script(&channel.terms().local.keys.payment);
-    let vout = position(&trail.tx, &script)?;
-    let input = Input {
-        outpoint: OutPoint::new(trail.txid, vout),
-        value: trail.tx.output[vout as usize].value,
-        sequence: Sequence::from_height(1),
-        key: keys.channel(channel.key()).payment,
-        before: Vec::new(),
-        after: None,
-        script,
-    };
+    let input = Input::remote_balance(channel.terms(), &keys.channel(channel.key()), &trail.tx)?;
     Some(sweep(input, trail.height))
 }
 

@@ -1,0 +1,47 @@
+//! `picket certify`: a new certificate for a host whose address has changed.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+
+use crate::certificates::Authority;
+use crate::init::write_private;
+use crate::secrets::read_private;
+use crate::{Config, ConfigArg};
+
+/// Replace a host's certificate and key with ones for the addresses now in its picket.toml
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    config: ConfigArg,
+    /// The ca.key that `picket init` wrote
+    #[arg(long, value_name = "FILE")]
+    authority_key: PathBuf,
+}
+
+/// Runs the command.
+pub fn run(args: Args) -> Result<()> {
+    let config = args.config.load()?;
+    issue(&config, &args.authority_key)?;
+    println!("{} is now for {}.", config.files.certificate.display(), config.ip(config.host));
+    Ok(())
+}
+
+/// Replaces the two files, but only with a pair that works.
+pub fn issue(config: &Config, authority_key: &std::path::Path) -> Result<()> {
+    let pem = read_private("--authority-key", authority_key)?;
+    let authority = Authority::from_key(&config.cluster.id, &pem).context("`--authority-key`")?;
+    let floating = config.cluster.floating_address.map(|floating| floating.ip);
+    let own = authority.issue(config.host, [config.ip(config.host)].into_iter().chain(floating))?;
+
+    let drafts = tempfile::tempdir_in(config.files.key.parent().expect("a file has a folder"))?;
+    let mut trial = config.clone();
+    trial.files.certificate = drafts.path().join("certificate");
+    trial.files.key = drafts.path().join("key");
+    write_private(&trial.files.certificate, &own.certificate)?;
+    write_private(&trial.files.key, &own.key)?;
+    trial.tls().context("`--authority-key` is not this cluster's")?;
+    fs::rename(trial.files.key, &config.files.key)?;
+    Ok(fs::rename(trial.files.certificate, &config.files.certificate)?)
+}
