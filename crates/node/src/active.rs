@@ -7,7 +7,7 @@ use bitcoin::constants::ChainHash;
 use picket_channel::{Keys, Limits};
 use picket_config::{Config, Service};
 use picket_log::Log;
-use picket_router::{Directory, Policy, Settings};
+use picket_router::{Directory, Item, Policy, Record, Settings};
 use picket_transport::Prepared;
 
 use crate::chain::Ties;
@@ -62,8 +62,13 @@ impl Standing {
     }
 
     /// Starts forwarding from `replica`, which holds every record committed before `log`'s epoch.
-    pub fn take_over(self, instance: &Arc<Instance>, replica: Replica, log: Log) -> Result<()> {
+    pub fn take_over(self, instance: &Arc<Instance>, mut replica: Replica, log: Log) -> Result<()> {
         let Self { settings, directory, endpoints, chain } = self;
+        if !log.memory_survived() {
+            // It must be the epoch's first record: successors take any record as proof of this one.
+            log.append(Record::of(&Item::Doubt).bytes());
+            replica.router.apply(Item::Doubt);
+        }
         let journal = Journal::new(log, instance.history.clone());
         let shares = picket_router::resume(replica.router, &directory, &mut rand::rng());
         let (workers, inboxes) = Workers::new(directory, endpoints.iter().map(Prepared::waker));

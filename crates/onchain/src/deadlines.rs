@@ -24,12 +24,13 @@ pub const FORGET: u32 = 100;
 /// Blocks after which a channel whose funding has not confirmed is given up, as in BOLT 2.
 pub const FUNDING: u32 = 2016;
 
-/// Whether, at `height`, only the chain can still settle one of the channel's HTLCs in time.
+/// Whether, at `height`, the channel is open and only the chain can settle an HTLC of it in time.
 pub fn must_close(channel: &Channel, height: Height) -> bool {
-    let unanswered = channel.outgoing().filter(|htlc| !htlc.is_resolved());
-    let unpaid = channel.incoming().filter(|htlc| htlc.preimage().is_some());
-    unanswered.into_iter().any(|htlc| htlc.expiry.plus(GRACE) <= height)
-        || unpaid.into_iter().any(|htlc| htlc.expiry <= height.plus(2 * CONFIRM))
+    let mut unanswered = channel.outgoing().filter(|htlc| !htlc.is_resolved());
+    let mut unpaid = channel.incoming().filter(|htlc| htlc.preimage().is_some());
+    !channel.is_closed()
+        && (unanswered.any(|htlc| htlc.expiry.plus(GRACE) <= height)
+            || unpaid.any(|htlc| htlc.expiry <= height.plus(2 * CONFIRM)))
 }
 
 /// When our commitment should have confirmed, if any HTLC waits for it.

@@ -55,6 +55,15 @@ impl Directory {
         entries.names.extend(names(channel).map(|scid| (scid, channel.key())));
     }
 
+    /// Names the owner of a channel that is still being opened.
+    pub(crate) fn reserve(&self, key: ChannelKey, shard: ShardId) {
+        self.entries.write().owners.insert(key, shard);
+    }
+
+    pub(crate) fn release(&self, key: ChannelKey) {
+        self.entries.write().owners.remove(&key);
+    }
+
     pub(crate) fn remove(&self, channel: &Channel) {
         let mut entries = self.entries.write();
         entries.owners.remove(&channel.key());

@@ -24,5 +24,5 @@ pub use policy::Policy;
 pub use record::{Item, Record, RecordError};
 pub use resume::{Share, resume};
 pub use settings::{Now, Settings, features};
-pub use shard::{Shard, Stats};
+pub use shard::{OpenRequest, Shard, Stats};
 pub use state::{Link, Peer, State};

@@ -30,6 +30,10 @@ pub enum Item {
     Chain(#[serde(with = "serde_bytes")] Vec<u8>),
     /// For the floating address.
     Endpoints(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// No instance's memory survived, so every channel's state may be old.
+    Doubt,
+    /// The peer, or the operator, has vouched for this channel's state.
+    Vouched(ChannelKey),
 }
 
 /// Why a committed record cannot be read.

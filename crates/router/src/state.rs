@@ -32,16 +32,28 @@ pub struct Link {
     /// Without this a successor would find an incoming HTLC with no outgoing one, and pay again.
     pub(crate) outcomes: BTreeMap<Source, Outcome>,
     pub(crate) swept: bool,
+    pub(crate) in_doubt: bool,
 }
 
 impl Link {
     pub(crate) fn new(channel: Channel) -> Self {
-        Self { channel, policies: Policies::default(), outcomes: BTreeMap::new(), swept: false }
+        Self {
+            channel,
+            policies: Policies::default(),
+            outcomes: BTreeMap::new(),
+            swept: false,
+            in_doubt: false,
+        }
     }
 
     /// The channel's own policy, if the operator has set one.
     pub fn policy(&self) -> Option<Policy> {
         self.policies.current
+    }
+
+    /// Whether the channel's state may be old, so that the node will not broadcast its commitment.
+    pub fn is_in_doubt(&self) -> bool {
+        (self.in_doubt || self.channel.is_stopped()) && !self.channel.is_closed()
     }
 
     /// Keeps what must outlive the channel's own memory of it.
@@ -81,6 +93,8 @@ impl State {
                 self.change(key, |link| link.policies.replace(policy, unix_s));
             }
             Item::Swept(key) => self.change(key, |link| link.swept = true),
+            Item::Doubt => self.links.values_mut().for_each(|link| link.in_doubt = true),
+            Item::Vouched(key) => self.change(key, |link| link.in_doubt = false),
             Item::Removed(key) => drop(self.links.remove(&key)),
             Item::Peer(id, Some(peer)) => drop(self.peers.insert(id, peer)),
             Item::Peer(id, None) => drop(self.peers.remove(&id)),

@@ -1,16 +1,11 @@
 //! Closing channels, by choice or for an HTLC's deadline, and hearing what the chain decided.
 
-use picket_channel::{Channel, ChannelKey, Height};
+use picket_channel::ChannelKey;
+use picket_onchain::deadlines::must_close;
 use picket_onchain::{Finding, ToChain, View};
 
 use super::Shard;
-use crate::Item;
-
-/// Blocks past an outgoing HTLC's expiry that the peer gets to fail it off chain.
-const EXPIRY_GRACE_BLOCKS: u32 = 2;
-
-/// Blocks before an incoming HTLC's expiry at which we go on chain to claim it with its preimage.
-const CLAIM_BUFFER_BLOCKS: u32 = 18;
+use crate::{Item, Link};
 
 impl Shard {
     /// Takes the chain's latest state, and closes channels whose HTLCs cannot wait any longer.
@@ -21,8 +16,10 @@ impl Shard {
         let tip = chain.height;
         self.chain = chain;
         self.busy.retain(|key| self.state.link(*key).is_some_and(|link| link.has_htlcs()));
-        let is_overdue = |key: &&ChannelKey| is_overdue(&self.state.links[key].channel, tip);
-        for key in self.busy.iter().filter(is_overdue).copied().collect::<Vec<_>>() {
+        let is_overdue = |key: &ChannelKey| must_close(&self.state.links[key].channel, tip);
+        let overdue: Vec<_> = self.busy.iter().copied().filter(is_overdue).collect();
+        self.note_blocked(&overdue);
+        for key in overdue {
             self.force_close(key, "an HTLC is about to expire");
         }
     }
@@ -32,8 +29,12 @@ impl Shard {
         self.decide(key, |channel, env, effects| channel.shutdown(env, effects));
     }
 
-    /// Closes a channel for good, has our commitment broadcast, and tells the peer why.
+    /// Closes a channel for good, has our commitment broadcast, and tells the peer why. Does
+    /// nothing to a channel that [is in doubt](crate::Link::is_in_doubt).
     pub fn force_close(&mut self, key: ChannelKey, reason: &str) {
+        if self.state.link(key).is_some_and(Link::is_in_doubt) {
+            return tracing::debug!(?key, ?reason, "a channel in doubt stays open");
+        }
         self.decide(key, |channel, _, effects| {
             let was_closed = channel.is_closed();
             channel.force_close(effects);
@@ -60,7 +61,7 @@ impl Shard {
                 self.change(Item::Swept(key));
                 self.remove_if_finished(key);
             }
-            Finding::Funded(_) => {}
+            Finding::Funded(funding) => self.funded(key, funding),
         }
     }
 
@@ -95,11 +96,4 @@ impl Shard {
         self.change(Item::Removed(key));
         self.output.chain.push(ToChain::Forget(key));
     }
-}
-
-fn is_overdue(channel: &Channel, tip: Height) -> bool {
-    let unclaimed = |expiry: Height| expiry <= tip.plus(CLAIM_BUFFER_BLOCKS);
-    let expired = |expiry: Height| expiry.plus(EXPIRY_GRACE_BLOCKS) <= tip;
-    channel.incoming().any(|htlc| htlc.preimage().is_some() && unclaimed(htlc.expiry))
-        || channel.outgoing().any(|htlc| !htlc.is_resolved() && expired(htlc.expiry))
 }

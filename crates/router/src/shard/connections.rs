@@ -38,7 +38,8 @@ impl Shard {
         address: SocketAddr,
         inbound: bool,
     ) {
-        let introduction = Peer::default();
+        let addresses = if inbound { Vec::new() } else { vec![address] };
+        let introduction = Peer { addresses, ..Peer::default() };
         let session = Session { connection, address, inbound, backed_up: false, introduction };
         self.contacts.entry(peer).or_default().session = Some(session);
         self.awaited.remove(&peer);

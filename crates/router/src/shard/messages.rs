@@ -56,7 +56,10 @@ impl Shard {
             self.force_close(key, "the peer reconnected");
         }
         match self.decide(key, |channel, env, effects| channel.handle(env, message, effects)) {
-            Some(Ok(())) if is_reestablish => self.channel_reestablished(key),
+            Some(Ok(())) if is_reestablish => {
+                self.peer_agreed(key);
+                self.channel_reestablished(key);
+            }
             None | Some(Ok(())) => {}
             Some(Err(Violation::Warn(reason))) => self.disconnect(peer, id, &reason),
             Some(Err(Violation::Fail(reason))) => self.force_close(key, &reason),

@@ -3,11 +3,13 @@
 mod checkpoint;
 mod closing;
 mod connections;
+mod doubt;
 mod gossip;
 mod incoming;
 mod messages;
 mod opening;
 mod outgoing;
+mod proposing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -23,6 +25,8 @@ use self::checkpoint::Checkpoint;
 use self::connections::Contact;
 use self::opening::Openings;
 use self::outgoing::Queue;
+pub use self::proposing::OpenRequest;
+use self::proposing::Proposals;
 use crate::mail::Letter;
 use crate::{Directory, Item, Mail, Now, Output, Record, Settings, ShardId, State};
 
@@ -43,6 +47,9 @@ pub struct Shard {
     /// Disconnected peers that payments still wait for, and until when.
     awaited: BTreeMap<NodeId, Duration>,
     openings: Openings,
+    proposals: Proposals,
+    /// Channels that must close for an HTLC's sake, and whose commitment may not be broadcast.
+    blocked: BTreeSet<ChannelKey>,
     /// Forwards that wait for their outgoing channel.
     queues: BTreeMap<ChannelKey, Queue>,
     /// Channels that may have something to sign when the turn ends.
@@ -95,6 +102,8 @@ impl Shard {
             contacts: BTreeMap::new(),
             awaited,
             openings: Openings::default(),
+            proposals: Proposals::new(),
+            blocked: BTreeSet::new(),
             queues: BTreeMap::new(),
             touched: BTreeSet::new(),
             busy: BTreeSet::new(),
@@ -130,6 +139,7 @@ impl Shard {
             self.next_tick = now.online + TICK;
             self.give_up_on_peers();
             self.give_up_on_forwards();
+            self.advance_proposals();
         }
     }
 

@@ -29,12 +29,16 @@ impl Openings {
         self.negotiating_count -= self.negotiating.remove(&peer).map_or(0, |all| all.len());
     }
 
-    fn insert(&mut self, peer: NodeId, opening: Opening) {
+    pub(super) fn key_of(&self, peer: NodeId, id: ChannelId) -> Option<ChannelKey> {
+        self.negotiating.get(&peer)?.get(&id).map(Opening::key)
+    }
+
+    pub(super) fn insert(&mut self, peer: NodeId, opening: Opening) {
         let replaced = self.negotiating.entry(peer).or_default().insert(opening.id(), opening);
         self.negotiating_count += usize::from(replaced.is_none());
     }
 
-    fn take(&mut self, peer: NodeId, id: ChannelId) -> Option<Opening> {
+    pub(super) fn take(&mut self, peer: NodeId, id: ChannelId) -> Option<Opening> {
         let opening = self.negotiating.get_mut(&peer)?.remove(&id)?;
         self.negotiating_count -= 1;
         Some(opening)
@@ -81,26 +85,26 @@ impl Shard {
 
     /// Takes a message that names no funded channel of this peer.
     pub(super) fn continue_opening(&mut self, peer: NodeId, id: ChannelId, message: Message) {
-        let opening = self.openings.take(peer, id);
-        if matches!(message, Message::Error(_)) {
-            return;
-        }
-        let Some(mut opening) = opening else {
+        let is_error = matches!(message, Message::Error(_));
+        let Some(mut opening) = self.openings.take(peer, id) else {
             // Not an `error`: if our store has gone back in time, the channel may be a real one.
-            return self.send_all(peer, [picket_channel::warning(id, "unknown channel")]);
+            let warning = picket_channel::warning(id, "unknown channel");
+            return self.send_all(peer, (!is_error).then_some(warning));
         };
-        let mut effects = Effects::default();
-        let progress = opening.handle(&self.settings.env(&self.chain), message, &mut effects);
-        match progress.and_then(|progress| self.advance_opening(peer, progress)) {
+        let (key, mut effects) = (opening.key(), Effects::default());
+        let added = match opening.handle(&self.settings.env(&self.chain), message, &mut effects) {
+            Ok(Progress::NeedsFunding(output)) => return self.ask_wallet(peer, opening, output),
+            Ok(Progress::Funded(channel)) => self.add_channel(peer, *channel),
+            Err(violation) => Err(violation),
+        };
+        match added.map_err(|violation| violation.to_string()) {
             Ok(()) => self.send_all(peer, effects.messages),
-            Err(violation) => self.refuse_opening(peer, id, &violation.to_string()),
-        }
-    }
-
-    fn advance_opening(&mut self, peer: NodeId, progress: Progress) -> Result<(), Violation> {
-        match progress {
-            Progress::Funded(channel) => self.add_channel(peer, *channel),
-            Progress::NeedsFunding(_) => Err(Violation::Fail("we proposed no channel".into())),
+            Err(reason) => {
+                self.end_proposal(key, &reason);
+                if !is_error {
+                    self.refuse_opening(peer, id, &reason);
+                }
+            }
         }
     }
 
@@ -120,7 +124,7 @@ impl Shard {
         Ok(())
     }
 
-    fn refuse_opening(&mut self, peer: NodeId, id: ChannelId, reason: &str) {
+    pub(super) fn refuse_opening(&mut self, peer: NodeId, id: ChannelId, reason: &str) {
         tracing::debug!(%peer, reason, "refused a channel");
         self.send_all(peer, [picket_channel::error(id, reason)]);
     }

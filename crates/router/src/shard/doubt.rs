@@ -1,0 +1,51 @@
+//! In doubt about a channel's state, the node never broadcasts to find out.
+//!
+//! If no instance's memory survived, every disk may be old. HTLCs long settled then look expired,
+//! and the commitment that would enforce them may be revoked. So each channel stays in doubt, across
+//! later takeovers too, until its peer's `channel_reestablish` agrees or the operator vouches for it.
+
+use picket_channel::ChannelKey;
+
+use super::Shard;
+use crate::Item;
+
+impl Shard {
+    /// Takes the operator's word that the channel's state is the latest, whatever its peer claims.
+    /// If it is not, a force close loses every coin in the channel.
+    pub fn vouch(&mut self, key: ChannelKey) {
+        self.decide(key, |channel, _, effects| channel.resume(effects));
+        self.lift_doubt(key);
+    }
+
+    /// Channels with an HTLC past its deadline that stay open because they are in doubt. Each is
+    /// an alert: the HTLC is lost if the state is the latest, and the channel if it is not.
+    pub fn blocked_closes(&self) -> impl Iterator<Item = ChannelKey> {
+        self.blocked.iter().copied()
+    }
+
+    /// The peer's `channel_reestablish` was taken.
+    pub(super) fn peer_agreed(&mut self, key: ChannelKey) {
+        if self.channel(key).is_some_and(|channel| channel.is_reestablished()) {
+            self.lift_doubt(key);
+        }
+    }
+
+    fn lift_doubt(&mut self, key: ChannelKey) {
+        if self.state.link(key).is_some_and(|link| link.in_doubt) {
+            self.change(Item::Vouched(key));
+        }
+    }
+
+    /// Raises the alert for those of the `overdue` channels that cannot be closed.
+    pub(super) fn note_blocked(&mut self, overdue: &[ChannelKey]) {
+        let before = std::mem::take(&mut self.blocked);
+        self.blocked.extend(overdue.iter().filter(|key| self.state.links[key].is_in_doubt()));
+        for key in self.blocked.difference(&before) {
+            tracing::error!(
+                channel = %self.state.links[key].channel.terms().funding,
+                "an HTLC is past its deadline, but this channel's state may be old and its peer \
+                 has not confirmed it; reach the peer, or vouch for the state if it is the latest"
+            );
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Channels that we open: reach the peer, propose, and have the wallet fund what it accepts.
+//!
+//! Only the wallet logs anything before the channel exists. If a takeover comes between, the
+//! successor finds coins reserved for no channel, and frees them.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bitcoin::{FeeRate, OutPoint, TxOut};
+use picket_channel::{ChannelId, ChannelKey, Effects, NodeId, Opening, Proposal};
+use picket_onchain::ToChain;
+use rand::Rng;
+
+use super::Shard;
+
+/// How long a peer has to answer, and then how long the outcome is kept for the operator.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// An operator's request for a channel.
+#[derive(Clone, Copy, Debug)]
+pub struct OpenRequest {
+    /// The other end.
+    pub peer: NodeId,
+    /// Where to dial it, unless it is connected.
+    pub address: Option<SocketAddr>,
+    /// The channel.
+    pub proposal: Proposal,
+    /// The funding transaction's fee rate, if not the estimate.
+    pub feerate: Option<FeeRate>,
+}
+
+pub(super) type Proposals = BTreeMap<ChannelKey, Proposed>;
+
+pub(super) struct Proposed {
+    request: OpenRequest,
+    since: Duration,
+    stage: Stage,
+}
+
+enum Stage {
+    Connecting,
+    /// The opening is with the peer's other ones, under this id.
+    Negotiating(ChannelId),
+    Ended(Result<OutPoint, String>),
+}
+
+impl Shard {
+    /// Starts to open a channel to a peer of this shard. Ask [`Shard::open_outcome`] how it went.
+    pub fn open(&mut self, request: OpenRequest) -> ChannelKey {
+        let key = ChannelKey(self.rng.random());
+        self.proposals
+            .insert(key, Proposed { request, since: self.now.online, stage: Stage::Connecting });
+        self.directory.reserve(key, self.id);
+        if let Some(address) = request.address.filter(|_| self.session(request.peer).is_none()) {
+            self.output.dials.push((request.peer, Some(vec![address])));
+        }
+        self.advance_proposal(key);
+        key
+    }
+
+    /// The funding output of a channel that [`Shard::open`] began, or why there is none. `None`
+    /// until that is settled, which takes 30 s at most.
+    pub fn open_outcome(&mut self, key: ChannelKey) -> Option<Result<OutPoint, String>> {
+        self.advance_proposal(key);
+        match self.proposals.get(&key).map(|proposed| &proposed.stage) {
+            Some(Stage::Ended(outcome)) => Some(outcome.clone()),
+            Some(_) => None,
+            None => Some(Err("the request is too old; look for it among the channels".into())),
+        }
+    }
+
+    pub(super) fn advance_proposals(&mut self) {
+        for key in self.proposals.keys().copied().collect::<Vec<_>>() {
+            self.advance_proposal(key);
+        }
+        let now = self.now.online;
+        self.proposals.retain(|_, proposed| now < proposed.since + 2 * PATIENCE);
+    }
+
+    fn advance_proposal(&mut self, key: ChannelKey) {
+        let Some(Proposed { request, since, stage }) = self.proposals.get(&key) else { return };
+        let (peer, is_late) = (request.peer, self.now.online >= *since + PATIENCE);
+        match (stage, self.channel(key).map(|channel| channel.terms().funding)) {
+            (Stage::Ended(_), _) => {}
+            (_, Some(funding)) => self.set_stage(key, Stage::Ended(Ok(funding))),
+            (Stage::Connecting, _) if self.session(peer).is_some() => self.propose(key, *request),
+            (Stage::Connecting, _) if request.address.is_none() => {
+                self.end_proposal(key, "the peer is not connected; give its address");
+            }
+            (Stage::Connecting, _) if is_late => {
+                self.end_proposal(key, "the peer cannot be reached")
+            }
+            (Stage::Negotiating(id), _) if self.openings.key_of(peer, *id) != Some(key) => {
+                self.end_proposal(key, "the peer disconnected");
+            }
+            _ if is_late => self.end_proposal(key, "the peer did not answer"),
+            _ => {}
+        }
+    }
+
+    fn propose(&mut self, key: ChannelKey, OpenRequest { peer, proposal, .. }: OpenRequest) {
+        if !self.chain.is_fresh {
+            return self.end_proposal(key, "the node is not in step with the chain");
+        }
+        let mut effects = Effects::default();
+        match Opening::propose(&self.settings.env(&self.chain), key, peer, proposal, &mut effects) {
+            Ok(opening) => self.await_peer(peer, opening, effects),
+            Err(violation) => self.end_proposal(key, &violation.to_string()),
+        }
+    }
+
+    /// The peer has accepted.
+    pub(super) fn ask_wallet(&mut self, peer: NodeId, opening: Opening, output: TxOut) {
+        let key = opening.key();
+        let feerate = self.proposals.get(&key).and_then(|proposed| proposed.request.feerate);
+        self.output.chain.push(ToChain::Fund { key, output, feerate });
+        self.openings.insert(peer, opening);
+    }
+
+    /// The wallet has answered.
+    pub(super) fn funded(&mut self, key: ChannelKey, funding: Result<OutPoint, String>) {
+        let Some((peer, mut opening)) = self.take_opening(key) else { return };
+        let (env, mut effects) = (self.settings.env(&self.chain), Effects::default());
+        let id = opening.id();
+        match funding
+            .and_then(|at| opening.fund(&env, at, &mut effects).map_err(|why| why.to_string()))
+        {
+            Ok(()) => self.await_peer(peer, opening, effects),
+            Err(reason) => {
+                self.refuse_opening(peer, id, "the channel cannot be funded");
+                self.end_proposal(key, &reason);
+            }
+        }
+    }
+
+    fn await_peer(&mut self, peer: NodeId, opening: Opening, effects: Effects) {
+        self.set_stage(opening.key(), Stage::Negotiating(opening.id()));
+        self.openings.insert(peer, opening);
+        self.send_all(peer, effects.messages);
+    }
+
+    fn take_opening(&mut self, key: ChannelKey) -> Option<(NodeId, Opening)> {
+        let Proposed { request, stage: Stage::Negotiating(id), .. } = self.proposals.get(&key)?
+        else {
+            return None;
+        };
+        self.openings.key_of(request.peer, *id).filter(|found| *found == key)?;
+        Some((request.peer, self.openings.take(request.peer, *id)?))
+    }
+
+    /// Gives up on a channel that we proposed and that does not exist yet, and frees its coins.
+    pub(super) fn end_proposal(&mut self, key: ChannelKey, reason: &str) {
+        let Some(peer) = self.proposals.get(&key).map(|proposed| proposed.request.peer) else {
+            return;
+        };
+        if let Some((_, opening)) = self.take_opening(key) {
+            self.refuse_opening(peer, opening.id(), reason);
+        }
+        self.set_stage(key, Stage::Ended(Err(reason.into())));
+        self.directory.release(key);
+        self.output.chain.push(ToChain::Forget(key));
+        if self.channels_with(peer).is_empty() {
+            self.output.dials.push((peer, None));
+        }
+        self.keep_connected(peer);
+    }
+
+    fn set_stage(&mut self, key: ChannelKey, stage: Stage) {
+        self.proposals.entry(key).and_modify(|proposed| proposed.stage = stage);
+    }
+}
