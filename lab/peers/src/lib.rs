@@ -27,7 +27,6 @@ mod witness;
 pub use error::Error;
 pub use ldk::{NoRouter, ldk_config, take_events, unix_time};
 pub use message::{Message, Outgoing};
-pub use net::{Heard, Session};
 pub use observation::*;
 pub use report::*;
 pub use script::{Direction, Script, Verdict};

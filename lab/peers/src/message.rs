@@ -2,13 +2,15 @@
 
 use bitcoin::secp256k1::PublicKey;
 use lightning::io;
-use lightning::ln::msgs::{self, ChannelMessageHandler, ErrorAction, MessageSendEvent};
+use lightning::ln::msgs::{
+    self, ChannelMessageHandler, DecodeError, ErrorAction, MessageSendEvent,
+};
 use lightning::ln::types::ChannelId;
 use lightning::ln::wire::Type;
-use lightning::util::ser::{Writeable, Writer};
+use lightning::util::ser::{LengthReadable, Writeable, Writer};
 
 macro_rules! messages {
-    ($($name:ident),*) => {
+    ($($name:ident = $kind:literal),*) => {
         /// One message, in either direction.
         #[derive(Clone, Debug, PartialEq)]
         pub enum Message {
@@ -26,10 +28,21 @@ macro_rules! messages {
             }
         })*
 
+        impl Message {
+            /// Reads a message that starts with its type.
+            pub fn from_wire(bytes: &[u8]) -> Result<Self, DecodeError> {
+                let (kind, mut body) = bytes.split_first_chunk().ok_or(DecodeError::ShortRead)?;
+                Ok(match u16::from_be_bytes(*kind) {
+                    $($kind => msgs::$name::read_from_fixed_length_buffer(&mut body)?.into(),)*
+                    kind => Self::Raw(kind, body.to_vec()),
+                })
+            }
+        }
+
         impl Type for Message {
             fn type_id(&self) -> u16 {
                 match self {
-                    $(Self::$name(message) => Type::type_id(&**message),)*
+                    $(Self::$name(_) => $kind,)*
                     Self::Raw(kind, _) => *kind,
                 }
             }
@@ -46,35 +59,25 @@ macro_rules! messages {
     };
 }
 
-messages!(
-    OpenChannel,
-    AcceptChannel,
-    FundingCreated,
-    FundingSigned,
-    ChannelReady,
-    Shutdown,
-    ClosingSigned,
-    UpdateAddHTLC,
-    UpdateFulfillHTLC,
-    UpdateFailHTLC,
-    UpdateFailMalformedHTLC,
-    UpdateFee,
-    CommitmentSigned,
-    RevokeAndACK,
-    ChannelReestablish,
-    AnnouncementSignatures,
-    ChannelAnnouncement,
-    ChannelUpdate,
-    NodeAnnouncement,
-    ErrorMessage,
-    WarningMessage,
-    Ping
-);
+messages! {
+    WarningMessage = 1, ErrorMessage = 17, Ping = 18,
+    OpenChannel = 32, AcceptChannel = 33, FundingCreated = 34, FundingSigned = 35,
+    ChannelReady = 36, Shutdown = 38, ClosingSigned = 39,
+    UpdateAddHTLC = 128, UpdateFulfillHTLC = 130, UpdateFailHTLC = 131, CommitmentSigned = 132,
+    RevokeAndACK = 133, UpdateFee = 134, UpdateFailMalformedHTLC = 135, ChannelReestablish = 136,
+    ChannelAnnouncement = 256, NodeAnnouncement = 257, ChannelUpdate = 258,
+    AnnouncementSignatures = 259
+}
 
 impl Message {
     /// Its type on the wire.
     pub fn kind(&self) -> u16 {
         Type::type_id(self)
+    }
+
+    /// Its type and its body.
+    pub fn to_wire(&self) -> Vec<u8> {
+        [&self.kind().to_be_bytes()[..], &self.encode()].concat()
     }
 
     /// The funded channel that it names, if it names one.

@@ -5,5 +5,5 @@ mod session;
 mod socket;
 
 pub(crate) use link::{Delay, Link};
-pub use session::{Heard, Session};
+pub(crate) use session::{Heard, Session};
 pub(crate) use socket::{dial, listen};

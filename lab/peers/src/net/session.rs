@@ -28,7 +28,7 @@ const START_BATCH: u16 = 127;
 
 /// What a session made of the bytes that it was given.
 #[derive(Debug)]
-pub enum Heard {
+pub(crate) enum Heard {
     /// The handshake is over, and the other end holds this key.
     Authenticated(PublicKey),
     /// The other end's `init`, which LDK found acceptable.
@@ -51,7 +51,7 @@ type Manager = PeerManager<
 >;
 
 /// Turns bytes into messages and messages into bytes. It has no socket.
-pub struct Session {
+pub(crate) struct Session {
     manager: Manager,
     tap: Rc<Tap>,
     pipe: Pipe,

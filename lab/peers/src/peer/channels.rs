@@ -73,7 +73,7 @@ pub(crate) struct Statement {
 impl Peer {
     pub fn want_channel(&mut self, index: ChannelIndex, spec: ChannelSpec) {
         self.channels.insert(index, Channel { wanted: Some(spec), ..Channel::default() });
-        if self.dials_planned == 0 {
+        if self.current.is_none() {
             self.plan_dial(Duration::ZERO);
         }
         self.open_next();
