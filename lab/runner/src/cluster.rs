@@ -8,7 +8,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 use std::{env, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use picket_peers::{
     Addressing, ChannelInfo, ChannelSpec, Content, Event, Observation, PeerSpec, Received, Swarm,
 };
@@ -46,6 +46,12 @@ pub struct Node {
     /// With --attach: this machine's address, at which the hosts can dial the peers
     #[arg(long, value_name = "IP", requires = "attach")]
     pub peers_address: Option<Ipv4Addr>,
+    /// With --attach: the faults, with Unix times [default: infer one from each takeover]
+    #[arg(long, value_name = "FILE", requires = "attach")]
+    pub fault_log: Option<PathBuf>,
+    /// With --attach: the longest that a packet takes from a host to this machine [default: 20]
+    #[arg(long, value_name = "MS", requires = "attach")]
+    pub wire_delay_ms: Option<u64>,
 }
 
 /// What a [`Cluster`] starts with.
@@ -120,7 +126,12 @@ impl Cluster {
 fn start_hosts(setup: &Setup, scratch: &TempDir) -> Result<Testbed> {
     let node = setup.node.clone();
     if let Some(cluster) = node.attach {
-        return Testbed::attach(Attach { cluster, wire_delay: Duration::from_millis(20) });
+        ensure!(
+            setup.faults.is_empty(),
+            "with --attach, faults come from outside: remove [[faults]]"
+        );
+        let wire_delay = Duration::from_millis(node.wire_delay_ms.unwrap_or(20));
+        return Testbed::attach(Attach { cluster, wire_delay, fault_log: node.fault_log });
     }
     let folder = node.keep.unwrap_or_else(|| scratch.path().into());
     let picket = node.picket.map_or_else(|| executable("picket"), Ok)?;

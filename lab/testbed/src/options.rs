@@ -53,4 +53,7 @@ pub struct Attach {
     pub cluster: PathBuf,
     /// The longest that a packet takes from a host to the lab.
     pub wire_delay: Duration,
+    /// A file of `[[faults]]` with `at_s` in Unix time, which may grow during the run. Without
+    /// one, a fault is inferred from each takeover.
+    pub fault_log: Option<PathBuf>,
 }

@@ -15,23 +15,20 @@ use picket_config::Config;
 
 use crate::hosts::{self, Hosts, TEND_EVERY};
 use crate::injector::Injector;
+use crate::outside::Outside;
 use crate::patience::{Ticker, wait_until};
 use crate::view::{Origin, View};
 use crate::{
     Attach, Audit, CommittedChannel, EpochSeen, Fault, Host, Options, Outage, SentMessage, Service,
-    Struck, Usage, inference, sandbox,
+    Struck, Usage, availability, sandbox,
 };
 
 /// How long a new cluster may take to have three members and an active instance.
 const START_PATIENCE: Duration = Duration::from_secs(60);
 
 enum Site {
-    Here {
-        _tending: Ticker,
-        injector: Arc<Injector>,
-    },
-    /// With the start of the load, and the faults inferred since.
-    Elsewhere(Mutex<Option<(Instant, Vec<Struck>)>>),
+    Here { _tending: Ticker, injector: Arc<Injector> },
+    Elsewhere(Mutex<Outside>),
 }
 
 /// A running cluster and the lab's view of it. Dropping it leaves nothing running.
@@ -60,8 +57,9 @@ impl Testbed {
     /// Watches hosts on other machines, and returns once an instance is active.
     pub fn attach(attach: Attach) -> Result<Self> {
         let config = Config::load(&hosts::config_path(&attach.cluster, Host::ALL[0]))?;
+        let outside = Outside::new(attach.fault_log)?;
         let view = View::start(&config, Origin::Attached { wire_delay: attach.wire_delay }, true)?;
-        Self::ready(Site::Elsewhere(Mutex::default()), Arc::new(view), attach.cluster, config)
+        Self::ready(Site::Elsewhere(Mutex::new(outside)), Arc::new(view), attach.cluster, config)
     }
 
     fn ready(site: Site, view: Arc<View>, cluster: PathBuf, config: Config) -> Result<Self> {
@@ -121,7 +119,7 @@ impl Testbed {
     pub fn begin_load(&self, start: Instant) {
         match &self.site {
             Site::Here { injector, .. } => injector.hosts.begin_load(start),
-            Site::Elsewhere(inferred) => *inferred.lock() = Some((start, Vec::new())),
+            Site::Elsewhere(outside) => outside.lock().begin_load(start),
         }
     }
 
@@ -143,24 +141,22 @@ impl Testbed {
         self.injector().inspect(|injector| injector.undo(|_| true));
     }
 
-    /// Every fault so far, as it stands now. On attached hosts, one is inferred from each takeover
-    /// since the load began.
+    /// Every fault so far, as it stands now.
     pub fn faults(&self) -> Vec<Struck> {
         match &self.site {
             Site::Here { injector, .. } => injector.faults(),
-            Site::Elsewhere(inferred) => {
-                inferred.lock().as_mut().map_or(vec![], |(start, faults)| {
-                    inference::extend(faults, &self.view, *start);
-                    faults.clone()
-                })
-            }
+            Site::Elsewhere(outside) => outside.lock().faults(&self.view),
         }
     }
 
-    /// When the faults left no majority and instance available, in order. Attached hosts are
-    /// excused nothing.
+    /// When the faults left no majority and instance available, in order. Inferred faults excuse
+    /// nothing.
     pub fn outages(&self) -> Vec<Outage> {
-        self.injector().map(|injector| injector.outages()).unwrap_or_default()
+        match &self.site {
+            Site::Here { injector, .. } => injector.outages(),
+            Site::Elsewhere(outside) if !outside.lock().is_told() => Vec::new(),
+            Site::Elsewhere(_) => availability::outages(&self.faults(), &[], Instant::now()),
+        }
     }
 
     /// Every epoch seen, in order.
@@ -248,7 +244,11 @@ impl Testbed {
     /// Judges everything that has left the hosts so far. Before a `safety_only` fault, call it
     /// for the last time: afterwards the store's word is worthless.
     pub fn audit(&self) -> Audit {
-        self.view.audit()
+        let mut audit = self.view.audit();
+        if let Site::Elsewhere(outside) = &self.site {
+            audit.blind_spots.extend(outside.lock().problem.clone());
+        }
+        audit
     }
 
     /// The node's channels as committed now.

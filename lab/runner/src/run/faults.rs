@@ -10,6 +10,8 @@ use crate::{Cluster, Seconds, Workload};
 
 /// How long before data is destroyed the books are read.
 const READING_TIME: Seconds = 0.5;
+/// How often to ask for faults that the lab did not cause.
+const OUTSIDE_POLL: Seconds = 0.005;
 
 pub struct Readings {
     pub usage_at_start: Usage,
@@ -39,6 +41,15 @@ pub fn strike(
         }
         clock.sleep_until(faults[0].at_s);
         inputs.send(Input::Struck(testbed.inject(faults))).ok();
+    }
+    // On attached hosts, faults come from outside.
+    let mut known = testbed.faults().len();
+    while workload.faults.is_empty() && clock.now() < workload.duration_s {
+        clock.sleep_until(workload.duration_s.min(clock.now() + OUTSIDE_POLL));
+        for struck in testbed.faults().split_off(known) {
+            known += 1;
+            inputs.send(Input::Struck(vec![struck])).ok();
+        }
     }
     clock.sleep_until(workload.duration_s);
     let usage_at_end = usage_at_end.unwrap_or_else(|| testbed.usage());

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use picket_log::{Head, Sequence};
+use picket_log::{Cause, Head, Sequence};
 
 use crate::{EpochSeen, Host};
 
@@ -21,13 +21,21 @@ pub(crate) struct MemberSeen {
     pub(crate) served: Option<Instant>,
 }
 
+struct Lease {
+    /// The holder's takeover on the lab's clock, late by the quickest commit.
+    origin: Instant,
+    /// When the holder sent its last renewal, counted from its takeover.
+    renewed: Duration,
+    released: Option<Cause>,
+}
+
 pub(crate) struct Timeline {
     pub(crate) epochs: Vec<EpochSeen>,
     pub(crate) members: [MemberSeen; 3],
     pub(crate) peak_store_bytes: u64,
     pub(crate) log_bytes: u64,
-    /// For each epoch: its holder's clock origin on ours, and its last renewal on its own.
-    renewals: Vec<(Instant, Duration)>,
+    /// One for each of `epochs`.
+    leases: Vec<Lease>,
     pub(super) latest: Option<Head>,
     /// Bounds that the audit has not used yet.
     pub(super) bounds: VecDeque<Bound>,
@@ -44,7 +52,7 @@ impl Timeline {
             members: Default::default(),
             peak_store_bytes: 0,
             log_bytes: 0,
-            renewals: Vec::new(),
+            leases: Vec::new(),
             latest: None,
             bounds: VecDeque::new(),
             leader: (0, 0),
@@ -56,10 +64,13 @@ impl Timeline {
         let Ok(host) = head.host.parse::<Host>() else { return };
         let renewed = Duration::from_millis(head.renewed_ms);
         let origin = at.checked_sub(renewed).unwrap_or(at);
+        let released = head.released.as_ref().map(|release| release.cause);
         match self.epochs.binary_search_by_key(&head.epoch.0, |seen| seen.epoch) {
             Ok(index) => {
-                let (earliest, last) = self.renewals[index];
-                self.renewals[index] = (earliest.min(origin), last.max(renewed));
+                let lease = &mut self.leases[index];
+                lease.origin = lease.origin.min(origin);
+                lease.renewed = lease.renewed.max(renewed);
+                lease.released = lease.released.or(released);
             }
             Err(index) => {
                 // An epoch that the reads skipped lies within the bounds of the one after it.
@@ -69,7 +80,7 @@ impl Timeline {
                     });
                 let epoch = head.epoch.0;
                 self.epochs.insert(index, EpochSeen { epoch, host, committed_after, committed_by });
-                self.renewals.insert(index, (origin, renewed));
+                self.leases.insert(index, Lease { origin, renewed, released });
             }
         }
         if self.latest.as_ref().is_none_or(|latest| head.is_after(latest)) {
@@ -113,9 +124,10 @@ impl Timeline {
         Host::ALL.into_iter().find(|host| self.members[host.index()].id == Some(self.leader.1))
     }
 
-    /// When the holder of `epochs[index]` sent the last renewal that was committed.
-    pub(crate) fn last_renewal(&self, index: usize) -> Instant {
-        let (origin, last) = self.renewals[index];
-        origin + last
+    /// When the holder of `epochs[index]` sent its last committed renewal, and why its lease was
+    /// released, if it was.
+    pub(crate) fn end_of(&self, index: usize) -> (Instant, Option<Cause>) {
+        let Lease { origin, renewed, released } = self.leases[index];
+        (origin + renewed, released)
     }
 }
