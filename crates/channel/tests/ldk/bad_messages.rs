@@ -1,0 +1,192 @@
+//! Messages that break the protocol get the BOLTs' answer, change nothing and never panic.
+
+use lightning::ln::msgs;
+use picket_channel::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::hub::Settings;
+use crate::network::{ACCEPTED, LINKS, Network, OPENED};
+use crate::peer::{ADD, FULFILL, Peer, REVOKE, SIGNED};
+use crate::random::{act, seeds};
+
+/// The reason for which the hub fails the channel when `change` is made to one message.
+fn failure(link: usize, kind: u16, change: impl FnOnce(&mut Message)) -> String {
+    let mut network = Network::new();
+    network.pay(ACCEPTED, Msat(5_000_000));
+    if kind == FULFILL {
+        network.deliver_all();
+        network.answer(true);
+    }
+    let mut message = decode(&network.intercept(link, kind)).unwrap();
+    change(&mut message);
+    let mut result = network.hub.receive(link, message);
+    while let (Ok(()), Some(bytes)) = (&result, network.inboxes[link].pop_front()) {
+        result = network.hub.receive(link, decode(&bytes).unwrap());
+    }
+    match result {
+        Err(Violation::Fail(reason)) => reason,
+        other => panic!("the channel was not failed: {other:?}"),
+    }
+}
+
+macro_rules! assert_fails {
+    ($link:expr, $kind:expr, $pattern:pat => $change:expr, $reason:literal) => {
+        let reason = failure($link, $kind, |message| match message {
+            $pattern => $change,
+            #[allow(unreachable_patterns)]
+            _ => unreachable!(),
+        });
+        assert!(reason.contains($reason), "{reason}");
+    };
+}
+
+#[test]
+fn a_bad_htlc_fails_the_channel() {
+    assert_fails!(ACCEPTED, ADD, Message::AddHtlc(add) => add.id.0 += 1, "was due");
+    assert_fails!(ACCEPTED, ADD, Message::AddHtlc(add) => add.amount.0 = 0, "minimum");
+    assert_fails!(ACCEPTED, ADD, Message::AddHtlc(add) => add.amount.0 = u64::MAX, "capacity");
+    assert_fails!(ACCEPTED, ADD, Message::AddHtlc(add) => add.amount.0 = 5_900_000_000, "reserve");
+    assert_fails!(ACCEPTED, ADD, Message::AddHtlc(add) => add.expiry.0 = 500_000_000, "height");
+    assert_fails!(ACCEPTED, ADD, Message::AddHtlc(add) => add.amount.0 += 1_000, "signature");
+}
+
+#[test]
+fn a_bad_signature_or_secret_fails_the_channel() {
+    use Message::{CommitmentSigned as Signed, RevokeAndAck as Revoke};
+    assert_fails!(ACCEPTED, SIGNED, Signed(m) => m.signature = m.htlc_signatures[0], "invalid");
+    assert_fails!(ACCEPTED, SIGNED, Signed(m) => m.htlc_signatures[0] = m.signature, "an HTLC");
+    assert_fails!(ACCEPTED, SIGNED, Signed(m) => m.htlc_signatures.clear(), "0 HTLC signatures");
+    assert_fails!(ACCEPTED, REVOKE, Revoke(m) => m.per_commitment_secret[0] ^= 1, "secret");
+    assert_fails!(ACCEPTED, REVOKE, Revoke(m) => m.per_commitment_secret = [0; 32], "secret");
+}
+
+#[test]
+fn a_bad_removal_fails_the_channel() {
+    use Message::RemoveHtlc as Remove;
+    let wrong = Outcome::Fulfilled(Preimage([0; 32]));
+    let malformed = Outcome::Failed(Failure::Malformed { code: 5, onion_hash: [0; 32] });
+    assert_fails!(OPENED, FULFILL, Remove { id, .. } => id.0 += 1, "not committed");
+    assert_fails!(OPENED, FULFILL, Remove { outcome, .. } => *outcome = wrong, "preimage");
+    assert_fails!(OPENED, FULFILL, Remove { outcome, .. } => *outcome = malformed, "BADONION");
+}
+
+#[test]
+fn a_bad_fee_rate_fails_the_channel() {
+    let fee = |message: &Message, feerate_per_kw| {
+        Message::UpdateFee(msgs::UpdateFee {
+            channel_id: message.channel_id().into(),
+            feerate_per_kw,
+        })
+    };
+    assert_fails!(OPENED, FULFILL, message => *message = fee(message, 600), "only the funder");
+    assert_fails!(ACCEPTED, ADD, message => *message = fee(message, 252), "too low");
+    assert_fails!(ACCEPTED, ADD, message => *message = fee(message, u32::MAX), "cannot afford");
+}
+
+fn open_channel(settings: &Settings) -> Vec<u8> {
+    let peer = Peer::new(1, settings.keys.node_id().key(), 483);
+    peer.connect();
+    peer.manager.create_channel(peer.hub, 1_000_000, 0, 0, None, None).unwrap();
+    peer.messages().remove(0)
+}
+
+fn accept(settings: &Settings, open: &msgs::OpenChannel) -> Result<Opening, Violation> {
+    let peer = Keys::from_seed(&[1; 32]).node_id();
+    Opening::accept(&settings.env(), ChannelKey(0), peer, open, &mut Effects::default())
+}
+
+#[test]
+fn an_opening_on_bad_terms_is_refused() {
+    type Change = fn(&mut msgs::OpenChannel);
+    let changes: [(Change, &str); 11] = [
+        (|m| m.common_fields.chain_hash = bitcoin::constants::ChainHash::BITCOIN, "another chain"),
+        (|m| m.common_fields.channel_type = None, "anchor"),
+        (|m| m.common_fields.funding_satoshis = 999, "at least"),
+        (|m| m.common_fields.funding_satoshis = u64::MAX, "no more than exist"),
+        (|m| m.push_msat = 1_000_000_000, "cannot pay"),
+        (|m| m.common_fields.commitment_feerate_sat_per_1000_weight = 1, "too low"),
+        (|m| m.common_fields.dust_limit_satoshis = 353, "dust limit must"),
+        (|m| m.channel_reserve_satoshis = 100, "each reserve"),
+        (|m| m.channel_reserve_satoshis = u64::MAX, "a fifth"),
+        (|m| m.common_fields.to_self_delay = 2_017, "to_self_delay"),
+        (|m| m.common_fields.max_accepted_htlcs = 484, "max_accepted_htlcs"),
+    ];
+    let settings = Settings::new();
+    let good: msgs::OpenChannel = read(&open_channel(&settings)[2..]).unwrap();
+    assert!(accept(&settings, &good).is_ok());
+    for (change, reason) in changes {
+        let mut open = good.clone();
+        change(&mut open);
+        let refusal = accept(&settings, &open).unwrap_err().to_string();
+        assert!(refusal.contains(reason), "{refusal}");
+    }
+}
+
+/// Damages a message, most often in its first fields, where the numbers are.
+fn damage(message: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
+    let mut bytes = message.to_vec();
+    if bytes.len() < 2 {
+        return bytes;
+    }
+    let reach = if rng.random_bool(0.7) { bytes.len().min(130) } else { bytes.len() };
+    let at = rng.random_range(0..reach);
+    match rng.random_range(0..6) {
+        0 => bytes.truncate(at),
+        1 => bytes.extend((0..rng.random_range(1..40)).map(|_| rng.random::<u8>())),
+        2 => bytes[at..].iter_mut().take(8).for_each(|byte| *byte = 0xff),
+        3 => bytes[at..].iter_mut().take(8).for_each(|byte| *byte = 0),
+        4 => bytes[1] = [1, 17, 36, 38, 39, 128, 130, 131, 132, 133, 134, 135, 136][at % 13],
+        _ => bytes[at] ^= 1 << rng.random_range(0..8),
+    }
+    bytes
+}
+
+#[test]
+fn damaged_openings_never_panic() {
+    let (settings, mut rng) = (Settings::new(), ChaCha8Rng::seed_from_u64(1));
+    let (open, mut refused) = (open_channel(&settings), 0);
+    for _ in seeds(5_000) {
+        if let Ok(Message::OpenChannel(open)) = decode(&damage(&damage(&open, &mut rng), &mut rng))
+        {
+            refused += usize::from(accept(&settings, &open).is_err());
+        }
+    }
+    assert!(refused > 0);
+}
+
+/// Takes a copy of a channel in the middle of a random run, and gives it what is on the wire with
+/// one message damaged.
+#[test]
+fn damaged_messages_never_panic() {
+    let mut refused = 0;
+    for seed in seeds(8) {
+        println!("seed {seed}");
+        let (mut network, mut rng) = (Network::new(), ChaCha8Rng::seed_from_u64(seed));
+        for step in 0..1_500 {
+            act(&mut network, &mut rng);
+            if step == 1_000 {
+                let link = rng.random_range(0..2);
+                network.hub.with(link, |channel, env, effects| channel.shutdown(env, effects));
+            }
+            for link in LINKS.into_iter().filter(|&link| !network.inboxes[link].is_empty()) {
+                let (mut channel, env) =
+                    (network.channel(link).clone(), network.hub.settings.env());
+                let mut wire = network.inboxes[link].clone();
+                let victim = rng.random_range(0..wire.len());
+                wire[victim] = damage(&wire[victim], &mut rng);
+                let mut effects = Effects::default();
+                for message in wire.iter().filter_map(|bytes| decode(bytes).ok()) {
+                    refused += usize::from(channel.handle(&env, message, &mut effects).is_err());
+                }
+                channel.sign(&env, &mut effects);
+                channel.force_close(&mut effects);
+                assert!(channel.local_commitment(env.keys).is_some());
+            }
+            if LINKS.into_iter().any(|link| network.channel(link).is_closed()) {
+                break;
+            }
+        }
+    }
+    assert!(refused > 0);
+}

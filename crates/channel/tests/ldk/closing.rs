@@ -1,0 +1,135 @@
+//! Cooperative and forced closes.
+
+use bitcoin::Transaction;
+use picket_channel::*;
+
+use crate::network::{ACCEPTED, LINKS, Network, OPENED, Setup, Status};
+use crate::peer::SIGNED;
+
+fn start_close(network: &mut Network, link: usize, by: Side) {
+    match by {
+        Side::Local => {
+            network.hub.with(link, |channel, env, effects| channel.shutdown(env, effects))
+        }
+        Side::Remote => {
+            let (peer, id) = (&network.peers[link], network.channel(link).id().into());
+            peer.manager.close_channel(&id, &peer.hub).unwrap();
+        }
+    }
+}
+
+fn our_close(network: &Network, link: usize) -> Option<Transaction> {
+    match network.channel(link).closure() {
+        Some(Closure::Cooperative(transaction)) => Some(transaction.clone()),
+        _ => None,
+    }
+}
+
+fn their_close(network: &Network, link: usize) -> Option<Transaction> {
+    let funding = network.channel(link).terms().funding;
+    let broadcasts = network.peers[link].host.broadcasts.lock().unwrap();
+    broadcasts.iter().find(|spend| spend.input[0].previous_output == funding).cloned()
+}
+
+fn assert_pays_hub(network: &Network, link: usize, close: &Transaction) {
+    let ours =
+        close.output.iter().find(|out| out.script_pubkey == network.hub.settings.close_script);
+    let fee = network.ledger(link).floor() - ours.unwrap().value;
+    assert!(if link == OPENED { (170..=700).contains(&fee.to_sat()) } else { fee.to_sat() == 0 });
+    assert_eq!(network.channel(link).terms().commitment_number(close), None);
+}
+
+fn roles() -> impl Iterator<Item = (usize, Side)> {
+    LINKS.into_iter().flat_map(|link| [(link, Side::Local), (link, Side::Remote)])
+}
+
+#[test]
+fn a_cooperative_close_waits_for_pending_payments() {
+    for (link, by) in roles() {
+        let mut network = Network::new();
+        let pending = LINKS.map(|from| network.pay(from, Msat(9_000_000)));
+        network.deliver_all();
+        start_close(&mut network, link, by);
+        network.deliver_all();
+        let late = network.pay(1 - link, Msat(9_000_000));
+        network.deliver_all();
+        assert!(!network.channel(link).is_closed());
+        network.finish();
+        assert_eq!(pending.map(|hash| network.status(hash)), [Status::Paid; 2]);
+        assert_eq!(network.status(late), Status::Failed);
+        let close = our_close(&network, link).unwrap();
+        assert_eq!(their_close(&network, link).as_ref(), Some(&close));
+        assert_pays_hub(&network, link, &close);
+    }
+}
+
+#[test]
+fn a_cooperative_close_survives_a_takeover_at_every_message() {
+    for ((link, by), cut) in roles().flat_map(|role| (0..5).map(move |cut| (role, cut))) {
+        let mut network = Network::new();
+        start_close(&mut network, link, by);
+        for _ in 0..cut {
+            network.step();
+        }
+        // Once either side has both signatures it broadcasts, and the chain tells the other.
+        if our_close(&network, link).or(their_close(&network, link)).is_none() {
+            network.take_over(true);
+            network.finish();
+            assert_eq!(our_close(&network, link), their_close(&network, link));
+        }
+        let close = our_close(&network, link).or(their_close(&network, link)).unwrap();
+        assert_pays_hub(&network, link, &close);
+    }
+}
+
+#[test]
+fn a_share_near_the_dust_limits_closes_cooperatively() {
+    for ((link, by), push) in
+        roles().flat_map(|role| [0, 300, 400, 546, 600].map(|push| (role, push)))
+    {
+        let mut network = Network::with(Setup { push: Msat(push * 1000), ..Setup::default() });
+        start_close(&mut network, link, by);
+        network.finish();
+        assert!(our_close(&network, link).is_some());
+        assert_eq!(our_close(&network, link), their_close(&network, link));
+    }
+}
+
+/// lnd #2741: a close raced an update, and the broadcast commitment was then revoked.
+#[test]
+fn a_force_closed_commitment_is_never_revoked() {
+    for link in LINKS {
+        let mut network = Network::new();
+        network.pay(link, Msat(9_000_000));
+        let signature = decode(&network.intercept(link, SIGNED)).unwrap();
+        assert!(network.channel(link).local_commitment(&network.hub.settings.keys).is_none());
+        network.hub.with(link, |channel, _, effects| channel.force_close(effects));
+        let broadcast = network.channel(link).local_commitment(&network.hub.settings.keys).unwrap();
+
+        network.hub.receive(link, signature).unwrap();
+        network.hub.work(link);
+        assert!(network.hub.ends[link].outbox.is_empty());
+        network.take_over(true);
+        network.deliver_all();
+        let after = network.channel(link).local_commitment(&network.hub.settings.keys).unwrap();
+        assert_eq!(after.signed, broadcast.signed);
+        assert_eq!(network.closes.len(), 1, "the peer is told to close");
+    }
+}
+
+#[test]
+fn the_chain_resolves_an_outgoing_htlc_once() {
+    let mut network = Network::new();
+    let hash = network.pay(ACCEPTED, Msat(9_000_000));
+    network.deliver_all();
+    let preimage = Preimage(network.held.pop_front().unwrap().2.0);
+    network.disconnect(OPENED);
+    network.hub.with(OPENED, |channel, _, effects| {
+        channel.closed_on_chain(effects);
+        channel.resolve_on_chain(HtlcId(0), Outcome::Fulfilled(preimage), effects);
+        let timeout = Outcome::Failed(FailureCode::PermanentChannelFailure.into());
+        channel.resolve_on_chain(HtlcId(0), timeout, effects);
+    });
+    network.deliver_all();
+    assert_eq!(network.status(hash), Status::Paid);
+}

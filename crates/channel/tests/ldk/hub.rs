@@ -1,0 +1,247 @@
+//! The least node around our channels: a log, a standby that replays it, and forwarding.
+
+use std::collections::{HashMap, VecDeque};
+
+use bitcoin::constants::ChainHash;
+use bitcoin::hashes::Hash;
+use bitcoin::{ScriptBuf, WPubkeyHash};
+use picket_channel::commitment::{Commitment, CommitmentKeys, htlc_script};
+use picket_channel::*;
+
+use crate::peer::START;
+
+pub struct Settings {
+    pub keys: Keys,
+    pub limits: Limits,
+    pub feerate: Feerate,
+    pub close_script: ScriptBuf,
+}
+
+impl Settings {
+    pub fn new() -> Settings {
+        Settings {
+            keys: Keys::from_seed(&[9; 32]),
+            limits: Limits::default(),
+            feerate: Feerate(500),
+            close_script: ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(b"hub")),
+        }
+    }
+
+    pub fn env(&self) -> Env<'_> {
+        Env {
+            keys: &self.keys,
+            limits: &self.limits,
+            chain_hash: ChainHash::REGTEST,
+            height: START,
+            feerate: self.feerate,
+            close_script: &self.close_script,
+        }
+    }
+}
+
+/// One channel, with what the store holds for it and what it has sent.
+pub struct End {
+    pub channel: Channel,
+    pub outbox: VecDeque<Vec<u8>>,
+    pub notices: Vec<Notice>,
+    /// Bytes of events, over the channel's life.
+    pub logged: usize,
+    image: Vec<u8>,
+    log: Vec<Vec<u8>>,
+    /// The durable notices since the image.
+    expected: Vec<Notice>,
+    /// Every commitment of the peer's that we signed.
+    signed: Vec<Commitment>,
+}
+
+pub struct Hub {
+    pub settings: Settings,
+    pub ends: Vec<End>,
+    /// Fails every forward with this, if set.
+    pub refuse: Option<FailureCode>,
+    pub refusals: Vec<Refusal>,
+    outcomes: HashMap<Source, Outcome>,
+    preimages: HashMap<Source, Preimage>,
+}
+
+pub fn image(channel: &Channel) -> Vec<u8> {
+    postcard::to_stdvec(channel).unwrap()
+}
+
+impl End {
+    pub fn new(channel: Channel) -> End {
+        End {
+            image: image(&channel),
+            channel,
+            outbox: VecDeque::new(),
+            notices: Vec::new(),
+            logged: 0,
+            log: Vec::new(),
+            expected: Vec::new(),
+            signed: Vec::new(),
+        }
+    }
+
+    pub fn checkpoint(&mut self) {
+        (self.image, self.log, self.expected) = (image(&self.channel), Vec::new(), Vec::new());
+    }
+
+    /// What a standby has: it must be what the active has.
+    fn replay(&self) -> Channel {
+        let mut channel: Channel = postcard::from_bytes(&self.image).unwrap();
+        let mut notices = Vec::new();
+        for event in &self.log {
+            channel.apply(&postcard::from_bytes(event).unwrap(), &mut notices);
+        }
+        assert_eq!(image(&channel), image(&self.channel));
+        assert_eq!(notices, self.expected);
+        channel
+    }
+}
+
+impl Hub {
+    pub fn new(settings: Settings, ends: Vec<End>) -> Hub {
+        let (outcomes, preimages) = Default::default();
+        Hub { settings, ends, refuse: None, refusals: Vec::new(), outcomes, preimages }
+    }
+
+    /// Lets one channel decide, then logs and sends what came of it.
+    pub fn with<T>(
+        &mut self,
+        link: usize,
+        decide: impl FnOnce(&mut Channel, &Env, &mut Effects) -> T,
+    ) -> T {
+        let (end, mut effects) = (&mut self.ends[link], Effects::default());
+        let result = decide(&mut end.channel, &self.settings.env(), &mut effects);
+        for event in &effects.events {
+            let bytes = postcard::to_stdvec(event).unwrap();
+            end.logged += bytes.len();
+            end.log.push(bytes);
+            if matches!(event, Event::Signed { .. }) {
+                end.signed.extend(end.channel.remote_commitments(&self.settings.keys).pop());
+            }
+        }
+        for notice in &effects.notices {
+            if let Notice::Preimage { source, preimage } = notice {
+                self.preimages.insert(*source, *preimage);
+                continue;
+            }
+            if let Notice::Resolved { source, outcome, .. } = notice {
+                assert!(self.outcomes.insert(*source, outcome.clone()).is_none());
+            }
+            end.expected.push(notice.clone());
+        }
+        end.notices.extend(effects.notices);
+        end.outbox.extend(effects.messages);
+        result
+    }
+
+    /// Hands a message to a channel, and holds it to its promise to change nothing on an error.
+    pub fn receive(&mut self, link: usize, message: Message) -> Result<(), Violation> {
+        self.with(link, |channel, env, effects| {
+            let before = image(channel);
+            channel.handle(env, message, effects).inspect_err(|_| {
+                assert_eq!(image(channel), before);
+                assert_eq!(
+                    effects.events.len() + effects.messages.len() + effects.notices.len(),
+                    0
+                );
+            })
+        })
+    }
+
+    fn unsettled(&self, link: usize) -> Vec<(Source, IncomingHtlc)> {
+        let channel = &self.ends[link].channel;
+        let open = channel.incoming().filter(|htlc| htlc.is_locked_in() && !htlc.is_settled());
+        open.map(|htlc| (Source { channel: channel.key(), htlc: htlc.id }, htlc.clone())).collect()
+    }
+
+    /// Settles what came in on `link`, forwards to it, and signs.
+    pub fn work(&mut self, link: usize) {
+        for (source, htlc) in self.unsettled(link) {
+            let known = self.preimages.get(&source).copied().map(Outcome::Fulfilled);
+            let outcome = match htlc.route() {
+                Some(Route::Reject(failure)) => Some(Outcome::Failed(failure.clone())),
+                _ => known.or(self.outcomes.get(&source).cloned()),
+            };
+            if let Some(outcome) = outcome {
+                assert!(
+                    self.with(link, |channel, _, effects| channel
+                        .settle(htlc.id, outcome, effects))
+                );
+            }
+        }
+        for (source, htlc) in self.unsettled(1 - link) {
+            let Some(Route::Forward { amount, expiry, onion, .. }) = htlc.route().cloned() else {
+                continue;
+            };
+            let channel = &mut self.ends[link].channel;
+            if self.outcomes.contains_key(&source) || channel.outgoing().any(|h| h.source == source)
+            {
+                continue;
+            }
+            let (hash, source_amount) = (htlc.hash, htlc.amount);
+            let new = NewHtlc { source, source_amount, amount, hash, expiry, onion };
+            let code = self.refuse.or_else(|| {
+                let refusal = channel.offer(&self.settings.env(), new).err();
+                let refusal = refusal.filter(|&refusal| refusal != Refusal::Busy)?;
+                self.refusals.push(refusal);
+                Some(refusal.code(amount))
+            });
+            self.outcomes.extend(code.map(|code| (source, Outcome::Failed(code.into()))));
+        }
+        self.with(link, |channel, env, effects| channel.sign(env, effects));
+    }
+
+    /// Replaces every channel with a standby's copy, and loses all that was not logged or sent.
+    pub fn take_over(&mut self, restore_onions: bool) {
+        self.preimages.clear();
+        for end in &mut self.ends {
+            end.channel = end.replay();
+            end.outbox.clear();
+        }
+        for link in (0..2).filter(|_| restore_onions) {
+            for (source, htlc) in self.unsettled(1 - link) {
+                let channel = &mut self.ends[link].channel;
+                let needy = channel.outgoing().find(|h| h.source == source && h.needs_onion());
+                if let (Some(id), Some(Route::Forward { onion, .. })) =
+                    (needy.map(|htlc| htlc.id), htlc.route())
+                {
+                    channel.restore_onion(id, onion.clone());
+                }
+            }
+        }
+    }
+
+    /// Every HTLC output of every revoked commitment can be rebuilt from what a penalty is given.
+    pub fn assert_can_punish(&self, link: usize) {
+        let End { channel, notices, signed, .. } = &self.ends[link];
+        let mut records = channel.unretired_htlcs();
+        records.extend(notices.iter().filter_map(|notice| match notice {
+            Notice::Retired(record) => Some(*record),
+            _ => None,
+        }));
+        let unrevoked = channel.remote_commitments(&self.settings.keys)[0].number;
+        let secrets = self.settings.keys.channel(channel.key());
+        for commitment in signed {
+            let number = channel.terms().commitment_number(&commitment.transaction).unwrap();
+            assert_eq!(number, commitment.number);
+            let secret = channel.revocation_secret(number);
+            assert_eq!(secret.is_some(), number < unrevoked);
+            let Some(point) = secret.as_ref().map(curve::public_key) else { continue };
+            let keys = CommitmentKeys::remote(channel.terms(), &secrets, point, true);
+            let mut rebuilt: Vec<_> = (records.iter())
+                .filter(|record| (record.first..=record.last).contains(&number))
+                .map(|record| {
+                    let offered = record.direction == Direction::Incoming;
+                    htlc_script(&keys, offered, &record.hash160, record.expiry)
+                })
+                .collect();
+            let mut actual: Vec<_> =
+                commitment.htlcs.iter().map(|out| out.script.clone()).collect();
+            rebuilt.sort();
+            actual.sort();
+            assert_eq!(rebuilt, actual, "commitment {number}");
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! Our channel against stock LDK nodes, in memory, one message at a time.
+//!
+//! A small hub forwards between two LDK nodes. One funded its channel and the hub funded the
+//! other, so every test covers both roles.
+
+mod bad_messages;
+mod closing;
+mod data_loss;
+mod hub;
+mod network;
+mod payments;
+mod peer;
+mod random;
+mod takeovers;
