@@ -3,7 +3,7 @@
 SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
-.PHONY: build demo test bench lint tools
+.PHONY: build deb demo test bench lint tools
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
@@ -13,6 +13,10 @@ export PATH := $(PATH):$(TARGET)/tools/bin:/usr/sbin:/sbin
 build: tools
 	cargo build --locked --release -p picket
 	cargo build --locked --release -p picket-lab
+
+deb: tools
+	cargo build --locked --release -p picket
+	packaging/build-deb $(BIN)/picket $(TARGET)/debian
 
 demo: build
 	$(BIN)/picket-lab demo --report $(TARGET)/reports/demo.json
@@ -36,7 +40,7 @@ lint: tools
 	scripts/install-tools $(TARGET)/tools lint
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
-	shellcheck .ci/run scripts/install-tools
+	shellcheck .ci/run scripts/install-tools packaging/{build-deb,postinst,prerm}
 
 tools:
 	@scripts/install-tools $(TARGET)/tools run

@@ -5,14 +5,9 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail, ensure};
 
-use crate::{Config, FORMAT};
+use crate::Config;
 
 pub(crate) fn settings(config: &Config) -> Result<()> {
-    ensure!(
-        config.format == FORMAT,
-        "`format` is {}, but this version of Picket reads format {FORMAT}",
-        config.format
-    );
     ensure!(!config.data_dir.as_os_str().is_empty(), "`data_dir` is empty; name a folder");
     addresses(config)?;
     node(config)?;
@@ -42,6 +37,7 @@ fn addresses(config: &Config) -> Result<()> {
         );
     }
     if let Some(floating) = config.cluster.floating_address {
+        ensure!(floating.ip.is_ipv4(), "`cluster.floating_address` must be an IPv4 address");
         ensure!(
             !hosts.contains(&floating.ip),
             "`cluster.floating_address` is a host's own address; it needs an unused one"

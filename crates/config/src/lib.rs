@@ -15,7 +15,7 @@ use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
 
 pub use hosts::{FloatingAddress, HostId, Service};
@@ -49,7 +49,8 @@ impl ConfigArg {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    format: u32,
+    /// Always [`FORMAT`].
+    pub format: u32,
     /// Which of the cluster's hosts this is.
     pub host: HostId,
     /// The Bitcoin network.
@@ -101,12 +102,30 @@ impl Config {
             bail!("the file is not UTF-8 text (UTF-16 or Latin-1, perhaps); save it as UTF-8");
         };
         // The parser's own rendering quotes the line, which could hold a password.
-        let locate = |error: &toml::de::Error| {
+        let line_of = |error: &toml::de::Error| {
             let offset = error.span().map_or(0, |span| span.start);
-            let line = 1 + bytes.iter().take(offset).filter(|&&byte| byte == b'\n').count();
-            format!("line {line}: {}", error.message().trim_end())
+            bytes.iter().take(offset).filter(|&&byte| byte == b'\n').count()
         };
-        let document = toml::Deserializer::parse(text).map_err(|error| anyhow!(locate(&error)))?;
+        let locate = |error: &toml::de::Error| {
+            format!("line {}: {}", line_of(error) + 1, error.message().trim_end())
+        };
+        let table: toml::Table = text.parse().map_err(|error| {
+            let line = text.lines().nth(line_of(&error)).unwrap_or_default();
+            let key = line.split_once('=').map(|(key, _)| format!("`{}`, ", key.trim()));
+            let hint = match line.chars().find(|c| !c.is_ascii()) {
+                Some(odd) => format!(" (the line has {odd:?}; TOML needs plain spaces and quotes)"),
+                None => String::new(),
+            };
+            anyhow!("{}{}{hint}", key.unwrap_or_default(), locate(&error))
+        })?;
+        // A later format may have any other keys, so this comes before them.
+        if let Some(format) = table.get("format").and_then(toml::Value::as_integer) {
+            ensure!(
+                format == i64::from(FORMAT),
+                "`format` is {format}, but this version of Picket reads format {FORMAT}"
+            );
+        }
+        let document = toml::Deserializer::parse(text)?;
         let config: Config =
             serde_path_to_error::deserialize(document).map_err(|error| {
                 match error.path().to_string().as_str() {

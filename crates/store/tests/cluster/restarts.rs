@@ -1,6 +1,7 @@
 //! Members and hosts that come back, with and without their data.
 
 use std::fs;
+use std::net::{IpAddr, Ipv4Addr};
 
 use picket_config::HostId;
 use picket_store::{Grounds, Waiting};
@@ -110,5 +111,29 @@ async fn init_on_one_wiped_host_never_founds_a_second_cluster() {
     cluster.waits(wiped, Waiting::ForFounders).await;
     cluster.start(missing);
     replaced(&cluster, wiped, ids).await;
+    cluster.assert_all_read("new").await;
+}
+
+/// The runbook for a host that is replaced by one at a new address.
+#[tokio::test]
+async fn a_host_moves_to_a_new_address() {
+    let mut cluster = Cluster::new().found().await;
+    let (ids, [first, second, moved]) = (cluster.member_ids().await, HostId::ALL);
+    cluster.write(first, "new").await;
+    cluster.kill_host(moved).await;
+    cluster.wipe(moved);
+    let IpAddr::V4(old) = cluster.config(moved).ip(moved) else { unreachable!() };
+    for config in &mut cluster.configs {
+        config.cluster.hosts[moved.index()] = Ipv4Addr::from_bits(old.to_bits() + 100).into();
+    }
+    let authority_key = cluster.config(moved).path.with_file_name("../ca.key");
+    picket_config::certify::issue(cluster.config(moved), &authority_key).unwrap();
+    cluster.start(moved);
+    replaced(&cluster, moved, ids).await;
+    for host in [first, second] {
+        cluster.kill_host(host).await;
+        cluster.start(host);
+        cluster.healthy().await;
+    }
     cluster.assert_all_read("new").await;
 }

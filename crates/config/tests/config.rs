@@ -1,0 +1,137 @@
+//! What `picket init` writes, and what is said about a file that is wrong.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use picket_config::{Config, HostId, Service, certify, init};
+use tempfile::TempDir;
+
+fn arguments(folder: &TempDir) -> init::Args {
+    let hosts = [1, 2, 3].map(|host| [192, 0, 2, host].into());
+    init::Args::regtest(folder.path(), hosts, "http://rpc:hunter%402@192.0.2.9:18443")
+}
+
+fn cluster() -> (TempDir, [Config; 3]) {
+    let folder = tempfile::tempdir().unwrap();
+    let configs = init::write(&arguments(&folder)).unwrap();
+    (folder, configs)
+}
+
+fn edited(config: &Config, edit: impl Fn(String) -> String) -> Result<Config, String> {
+    let path = config.path.with_file_name("edited.toml");
+    fs::write(&path, edit(fs::read_to_string(&config.path).unwrap())).unwrap();
+    Config::load(&path).map_err(|error| format!("{error:#}"))
+}
+
+/// Every setting but the file's own name.
+fn settings(mut config: Config) -> String {
+    config.path.clear();
+    format!("{config:?}")
+}
+
+#[test]
+fn init_writes_three_hosts_of_one_cluster_with_private_files() {
+    let (_folder, configs) = cluster();
+    for (config, host) in configs.iter().zip(HostId::ALL) {
+        assert_eq!(config.host, host);
+        assert_eq!(config.seed().unwrap().expose(), configs[0].seed().unwrap().expose());
+        assert_ne!(
+            config.admin_token().unwrap().expose(),
+            config.readonly_token().unwrap().expose()
+        );
+        assert_eq!(config.chain[0].credentials().unwrap().unwrap().expose(), "rpc:hunter@2");
+        assert!(!fs::read_to_string(&config.path).unwrap().contains("hunter"));
+        assert!(!format!("{:?}", config.tls().unwrap()).contains("PRIVATE KEY"));
+        for file in fs::read_dir(config.path.parent().unwrap()).unwrap() {
+            assert_eq!(file.unwrap().metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        }
+    }
+    assert_eq!(configs[1].listen(Service::Peers).to_string(), "192.0.2.2:9735");
+}
+
+#[test]
+fn init_writes_nothing_over_a_cluster_or_from_bad_flags() {
+    let (folder, configs) = cluster();
+    assert!(init::write(&arguments(&folder)).unwrap_err().to_string().contains("exists"));
+    configs[0].seed().unwrap();
+
+    let empty = tempfile::tempdir().unwrap();
+    let unwaived = init::Args { no_floating_address: false, ..arguments(&empty) };
+    let two_hosts = init::Args { hosts: configs[0].cluster.hosts[..2].into(), ..arguments(&empty) };
+    assert!(init::write(&unwaived).is_err() && init::write(&two_hosts).is_err());
+    assert_eq!(fs::read_dir(empty.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn the_commented_settings_are_the_defaults() {
+    let (_folder, [config, ..]) = cluster();
+    let uncomment = |line: &str| match line.strip_prefix('#') {
+        Some(setting) if !setting.starts_with(' ') => format!("{setting}\n"),
+        _ => format!("{line}\n"),
+    };
+    let explicit = edited(&config, |text| text.lines().map(uncomment).collect()).unwrap();
+    assert_eq!(settings(explicit), settings(config));
+}
+
+#[test]
+fn a_file_saved_on_windows_reads_the_same() {
+    let (_folder, [config, ..]) = cluster();
+    let saved = edited(&config, |text| format!("\u{feff}{}", text.replace('\n', "\r\n")));
+    assert_eq!(settings(saved.unwrap()), settings(config));
+}
+
+#[test]
+fn an_error_names_the_key_and_the_cause_and_quotes_no_password() {
+    let (_folder, [config, ..]) = cluster();
+    for (from, to, expected) in [
+        ("\"regtest\"", "\"mainnet\"", ["`network`", "mainnet is refused"]),
+        ("host = 1", "host = 4", ["`host`", "1, 2 or 3"]),
+        ("format = 1", "format = 2\nnew_key = 1", ["`format` is 2", "reads format 1"]),
+        ("#workers = 0", "wokers = 2", ["`node.wokers`", "unknown field"]),
+        ("#length_ms = 500", "length_ms = \"1s\"", ["`lease.length_ms`", "invalid type"]),
+        ("#length_ms = 500", "length_ms = 200", ["`lease.length_ms`", "`store.election_ms`"]),
+        (
+            "#heartbeat_ms = 25",
+            "heartbeat_ms = 900",
+            ["`store.election_ms`", "`store.heartbeat_ms`"],
+        ),
+        ("#expiry_delta = 80", "expiry_delta = 6", ["`fees.expiry_delta`", "from 40"]),
+        ("#api = 10009", "api = 9735", ["`ports.api`", "`ports.peers`"]),
+        ("\"192.0.2.2\"", "\"192.0.2.1\"", ["`cluster.hosts`", "twice"]),
+        ("\"192.0.2.2\"", "\"kestrel-2\"", ["`cluster.hosts[1]`", "IP address"]),
+        ("address = \"none\"", "address = \"192.0.2.7\"", ["`cluster.floating_address`", "prefix"]),
+        ("http://", "http://rpc:hunter2@", ["`chain[0].url`", "credentials_file"]),
+        ("http://", "http://rpc:hunter2@[", ["`chain[0].url`", "line "]),
+        ("alias = \"picket\"", "alias = \u{201c}picket\u{201d}", ["`alias`", "quote"]),
+    ] {
+        let error = edited(&config, |text| text.replace(from, to)).unwrap_err();
+        assert!(expected.iter().all(|part| error.contains(part)), "{to}: {error}");
+        assert!(!error.contains("hunter2"), "{error}");
+    }
+}
+
+#[test]
+fn a_wrong_or_exposed_secret_is_named() {
+    let ((_ours, [config, other_host, _]), (_theirs, [stranger, ..])) = (cluster(), cluster());
+    let mut mixed = config.clone();
+    mixed.files.seed = stranger.files.seed;
+    assert!(mixed.seed().unwrap_err().to_string().contains("wrong seed"));
+    mixed.files.ca_certificate = stranger.files.ca_certificate;
+    assert!(mixed.tls().unwrap_err().to_string().contains("not issued by"));
+    mixed.files = other_host.files;
+    assert!(mixed.tls().unwrap_err().to_string().contains("another host's"));
+
+    fs::set_permissions(&config.files.seed, Permissions::from_mode(0o644)).unwrap();
+    assert!(config.seed().unwrap_err().to_string().contains("chmod 600"));
+}
+
+#[test]
+fn only_the_clusters_own_authority_certifies_a_new_address() {
+    let ((folder, [config, ..]), (foreign, _)) = (cluster(), cluster());
+    let moved = edited(&config, |text| text.replace("\"192.0.2.1\"", "\"192.0.2.7\"")).unwrap();
+    assert!(moved.tls().is_err());
+    assert!(certify::issue(&moved, &foreign.path().join("ca.key")).is_err());
+    config.tls().unwrap();
+    certify::issue(&moved, &folder.path().join("ca.key")).unwrap();
+    moved.tls().unwrap();
+}

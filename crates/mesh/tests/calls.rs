@@ -1,0 +1,69 @@
+//! Calls between hosts, and who is turned away.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use picket_config::{Config, Service, init};
+use picket_mesh::{Bytes, Client, Error, StatusCode};
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn cluster(hosts: [IpAddr; 3]) -> (TempDir, [Config; 3]) {
+    let folder = tempfile::tempdir().unwrap();
+    let args = init::Args::regtest(folder.path(), hosts, "http://192.0.2.9");
+    (folder, init::write(&args).unwrap())
+}
+
+fn hosts() -> [IpAddr; 3] {
+    let (x, y) = (rand::random_range(1..255), rand::random());
+    [1, 2, 3].map(|host| [127, x, y, host].into())
+}
+
+fn serve(config: &Config) -> SocketAddr {
+    let router = Router::new()
+        .route("/echo", post(async |body: Bytes| body))
+        .route("/double", post(async |Json(number): Json<u32>| Json(2 * number)))
+        .route("/never", get(std::future::pending::<()>));
+    let address = config.listen(Service::NodeMesh);
+    tokio::spawn(picket_mesh::serve(address, &config.tls().unwrap(), router).unwrap());
+    address
+}
+
+#[tokio::test]
+async fn hosts_exchange_json_and_bytes_within_a_deadline() {
+    let (_folder, [server, caller, _]) = cluster(hosts());
+    let (to, client) = (serve(&server), Client::new(&caller.tls().unwrap()));
+    assert_eq!(client.post_json::<u32>(to, "/double", &21, PATIENCE).await.unwrap(), 42);
+    let large = vec![7; 8 << 20];
+    assert_eq!(client.post(to, "/echo", large.clone(), PATIENCE).await.unwrap(), large);
+    let missing = client.get(to, "/missing", PATIENCE).await;
+    assert!(matches!(missing, Err(Error::Refused(_, StatusCode::NOT_FOUND, _))));
+    let late = client.get(to, "/never", Duration::from_millis(100)).await;
+    assert!(matches!(late, Err(Error::Unreachable(..))));
+}
+
+#[tokio::test]
+async fn each_side_turns_away_another_clusters_certificate() {
+    let hosts = hosts();
+    let ((_ours, [server, ..]), (_theirs, [_, stranger, _])) = (cluster(hosts), cluster(hosts));
+    let (ours, theirs) = (serve(&server), serve(&stranger));
+    let client = Client::new(&server.tls().unwrap());
+    assert!(matches!(
+        client.post(theirs, "/echo", "", PATIENCE).await,
+        Err(Error::Unreachable(..))
+    ));
+
+    // This caller trusts the server, so only the server can be the one that refuses.
+    let mut tls = server.tls().unwrap();
+    let mut settings = rustls::ClientConfig::clone(&tls.mutual_client);
+    let foreign = stranger.tls().unwrap().mutual_client;
+    settings.client_auth_cert_resolver = foreign.client_auth_cert_resolver.clone();
+    settings.resumption = rustls::client::Resumption::disabled();
+    tls.mutual_client = settings.into();
+    let refused = Client::new(&tls).post(ours, "/echo", "", PATIENCE).await;
+    assert!(matches!(refused, Err(Error::Unreachable(..))));
+    client.post(ours, "/echo", "", PATIENCE).await.unwrap();
+}

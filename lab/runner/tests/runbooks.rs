@@ -1,0 +1,219 @@
+//! Each procedure of docs/operating/runbooks.md, with the operator's own commands.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use bitcoin::{Address, Amount, Network, OutPoint, ScriptBuf};
+use picket_config::Config;
+use picket_lab::{Scenario, Setup};
+use picket_peers::Outcome;
+use picket_testbed::{Action, Fault, Host, LAB_ADDRESS, Service, Target, isolated};
+
+/// Runs `picket ARGUMENTS` for a host: whether it succeeded, and all that it printed.
+fn picket(scenario: &Scenario, host: Host, arguments: &[&str]) -> (bool, String) {
+    let output = scenario.testbed.command(host, arguments).output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+fn wait_for_three_members(scenario: &Scenario) {
+    let healthy = || picket(scenario, Host::ALL[0], &["store", "status"]).0.then_some(());
+    scenario.eventually("three members", healthy);
+}
+
+fn wait_for_log(scenario: &Scenario, service: Service, text: &str) {
+    let said = |host| scenario.testbed.log(host, service).contains(text);
+    scenario.eventually(text, || Host::ALL.into_iter().any(said).then_some(()));
+}
+
+fn config(scenario: &Scenario, host: Host) -> Config {
+    Config::load(&scenario.testbed.config_path(host)).unwrap()
+}
+
+/// Kills the targets until `bring_back`.
+fn kill(scenario: &Scenario, targets: impl IntoIterator<Item = Target>) -> Vec<usize> {
+    let fault = |target| Fault { for_s: None, ..Fault::new(target, Action::Kill, 0.0) };
+    let struck = scenario.testbed.inject(&targets.into_iter().map(fault).collect::<Vec<_>>());
+    sleep(Duration::from_millis(500));
+    struck.iter().map(|struck| struck.id).collect()
+}
+
+fn bring_back(scenario: &Scenario, faults: Vec<usize>) {
+    faults.into_iter().for_each(|fault| scenario.testbed.undo(fault));
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+fn empty(folder: &Path) {
+    for part in ["store", "node"] {
+        fs::remove_dir_all(folder.join(part)).unwrap();
+    }
+}
+
+/// Makes payments throughout `procedure`, and requires every one to settle.
+fn under_load(scenario: &Scenario, procedure: impl FnOnce() + Send) {
+    let mut payments = Vec::new();
+    scope(|threads| {
+        let operator = threads.spawn(procedure);
+        while !operator.is_finished() {
+            let from = payments.len() % 4;
+            payments.push(scenario.send(scenario.payment(from, (from + 1) % 4, 1_000)));
+            sleep(Duration::from_millis(25));
+        }
+    });
+    for payment in payments {
+        assert_eq!(scenario.outcome(payment), Outcome::Settled);
+    }
+    scenario.assert_safe();
+}
+
+#[test]
+fn a_rolling_upgrade_fails_no_payment() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(4);
+        let folder = tempfile::tempdir().unwrap();
+        let upgraded = folder.path().join("picket");
+        fs::copy(scenario.testbed.command(Host::ALL[0], &[]).get_program(), &upgraded).unwrap();
+        under_load(&scenario, || {
+            let active = scenario.testbed.active();
+            for host in active.others().into_iter().chain([active]) {
+                for service in [Service::Store, Service::Node] {
+                    scenario.testbed.restart(host, service, Some(&upgraded)).unwrap();
+                    scenario.eventually("the service", || scenario.testbed.worker(host, service));
+                    wait_for_three_members(&scenario);
+                }
+            }
+        });
+        let instance = scenario.testbed.worker(scenario.testbed.active(), Service::Node).unwrap();
+        assert_eq!(fs::read_link(format!("/proc/{instance}/exe")).unwrap(), upgraded);
+    });
+}
+
+#[test]
+fn every_host_is_replaced_in_turn_and_no_payment_fails() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(4);
+        under_load(&scenario, || {
+            for host in Host::ALL {
+                let down = kill(&scenario, [Target::Host(host)]);
+                empty(&config(&scenario, host).data_dir);
+                bring_back(&scenario, down);
+                wait_for_three_members(&scenario);
+            }
+        });
+    });
+}
+
+#[test]
+fn a_lost_quorum_waits_for_the_operator_and_then_finishes_its_payments() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let payment = scenario.hold(0, 1, 10_000);
+        let lost = scenario.testbed.active();
+        let [restarted, _] = lost.others();
+        let down = kill(&scenario, [lost, restarted].map(Target::Host));
+        bring_back(&scenario, down[1..].to_vec());
+        scenario.eventually("the reason", || {
+            let (healthy, table) = picket(&scenario, restarted, &["store", "status"]);
+            (!healthy && table.contains(&format!("bring {lost} back"))).then_some(())
+        });
+
+        assert!(!picket(&scenario, restarted, &["store", "override"]).0);
+        assert!(picket(&scenario, restarted, &["store", "override", "--accept-data-loss"]).0);
+        scenario.swarm.release(payment);
+        assert_eq!(scenario.outcome(payment), Outcome::Settled);
+        bring_back(&scenario, down[..1].to_vec());
+        wait_for_three_members(&scenario);
+        scenario.assert_safe();
+    });
+}
+
+#[test]
+fn an_old_backup_of_every_host_halts_and_halts_again_when_cleared() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let backups = tempfile::tempdir().unwrap();
+        let while_down = |work: &dyn Fn(&Path, &Path)| {
+            let down = kill(&scenario, Host::ALL.map(Target::Host));
+            for host in Host::ALL {
+                work(&config(&scenario, host).data_dir, &backups.path().join(host.to_string()));
+            }
+            bring_back(&scenario, down);
+        };
+        while_down(&|data, backup| copy(data, backup));
+        (0..3).for_each(|_| scenario.pay(0, 1, 10_000));
+        scenario.assert_safe();
+        while_down(&|data, backup| {
+            empty(data);
+            copy(backup, data);
+        });
+        wait_for_log(&scenario, Service::Node, "halted");
+
+        let host = Host::ALL[0];
+        assert!(!picket(&scenario, host, &["clear-halt"]).0);
+        for _ in 0..2 {
+            scenario.eventually("a halt to clear", || {
+                let (_, said) = picket(&scenario, host, &["clear-halt", "--store-is-current"]);
+                said.contains("Cleared").then_some(())
+            });
+        }
+        let audit = scenario.swarm.audit().unwrap();
+        assert_eq!(audit.revoked_broadcasts, []);
+        assert_eq!(audit.conflicting_signatures, []);
+    });
+}
+
+/// A standby's list, once it has this many channels.
+fn channel_list(scenario: &Scenario, channels: usize, folder: &Path) -> PathBuf {
+    let standby = config(scenario, scenario.testbed.active().others()[0]);
+    let text = scenario.eventually("the list of channels", || {
+        let text = fs::read_to_string(standby.node_dir().join("channels.json")).ok()?;
+        (text.matches("\"funding\"").count() == channels).then_some(text)
+    });
+    let path = folder.join("channels.json");
+    fs::write(&path, text).unwrap();
+    path
+}
+
+#[test]
+fn after_a_total_loss_the_seed_and_an_old_list_recover_every_balance() {
+    isolated(|| {
+        let scenario = Scenario::start(Setup::with_peers(3));
+        let folder = tempfile::tempdir().unwrap();
+        let list = channel_list(&scenario, 3, folder.path());
+        scenario.pay(0, 1, 2_000_000);
+        scenario.assert_safe();
+
+        let to = Address::p2wsh(&ScriptBuf::new(), Network::Regtest);
+        let mut recover = scenario.testbed.command(Host::ALL[0], &["recover", "close-all"]);
+        recover.args(["--to", &to.to_string(), "--listen", &format!("{LAB_ADDRESS}:9735")]);
+        recover.arg("--channels").arg(&list);
+        let refusal = String::from_utf8(recover.output().unwrap().stderr).unwrap();
+        assert!(refusal.contains("the node still runs"), "{refusal}");
+
+        kill(&scenario, Host::ALL.map(Target::Host));
+        Host::ALL.iter().for_each(|&host| empty(&config(&scenario, host).data_dir));
+        let mut running = recover.stdin(Stdio::null()).spawn().unwrap();
+        assert!(scenario.eventually("the recovery", || running.try_wait().unwrap()).success());
+
+        let mut sweeps = std::collections::HashSet::new();
+        for channel in &scenario.channels {
+            let close = scenario.chain.spender(channel.funding).unwrap().unwrap().tx;
+            let outputs =
+                (0..close.output.len() as u32).map(|n| OutPoint::new(close.compute_txid(), n));
+            sweeps.extend(
+                outputs.filter_map(|output| Some(scenario.chain.spender(output).unwrap()?.tx)),
+            );
+        }
+        let paid = sweeps.iter().flat_map(|sweep| &sweep.output);
+        let recovered: Amount =
+            paid.filter(|output| output.script_pubkey == to.script_pubkey()).map(|o| o.value).sum();
+        // Three halves of 10,000,000 sat, and the forwarding fee, less the sweeps' fees.
+        assert!((14_999_000..15_000_202).contains(&recovered.to_sat()), "{recovered}");
+        assert_eq!(scenario.swarm.audit().unwrap().revoked_broadcasts, []);
+    });
+}
