@@ -37,7 +37,7 @@ pub(crate) struct Bidder<'a> {
     market: Feerates,
     /// Which live attempt spends each output.
     spenders: HashMap<OutPoint, Txid>,
-    /// Attempts whose coins may not be taken: fundings, and those of more urgent claims.
+    /// Attempts whose coins may not be taken: payments, and those of more urgent claims.
     protected: HashSet<Txid>,
 }
 
@@ -146,7 +146,13 @@ impl<'a> Bidder<'a> {
         let tx = self.wallet.sign(claim.transaction(&outpoints, change), &coins);
         let package = claim.parent.iter().map(|parent| parent.tx.clone()).chain([tx]).collect();
         Some((
-            Attempt { key, package, fee: spare - piece * pieces, bid: Some(bid), ended: None },
+            Attempt {
+                key: Some(key),
+                package,
+                fee: spare - piece * pieces,
+                bid: Some(bid),
+                ended: None,
+            },
             replaces,
         ))
     }

@@ -17,15 +17,19 @@ const GRACE: Duration = Duration::from_secs(10);
 const NEAR: u32 = 2;
 /// A view further behind than this gets no grace.
 const FAR: u32 = 12;
+/// Blocks are fetched in batches that double while they stay below these limits.
+const MAX_BATCH: u32 = 128;
+const BATCH_BYTES: usize = 500_000;
 
 pub(crate) struct Follower {
+    batch: u32,
     sources: Vec<Source>,
     fresh_until: Option<Instant>,
 }
 
 impl Follower {
     pub fn new(sources: Vec<Source>) -> Follower {
-        Follower { sources, fresh_until: None }
+        Follower { batch: 1, sources, fresh_until: None }
     }
 
     /// The sources that answer, the longest chain first, then in the configured order.
@@ -40,14 +44,19 @@ impl Follower {
         self.ranked().into_iter().next().map(|(_, reading)| reading)
     }
 
-    /// The block at `height`, from the best source that has it.
-    pub fn block_at(&self, height: Height) -> Result<Block> {
+    /// Some blocks from `height` on, from the best source that has them.
+    pub fn blocks_from(&mut self, Height(first): Height) -> Result<Vec<Block>> {
         let mut outcome = None.context("no chain source answers");
-        for (source, _) in
-            self.ranked().iter().filter(|(_, reading)| reading.info.blocks >= height.0)
+        for (source, reading) in
+            self.ranked().iter().filter(|(_, reading)| reading.info.blocks >= first)
         {
-            outcome = outcome.or_else(|_| source.rpc.block(source.rpc.block_hash(height)?));
+            let last = reading.info.blocks.min(first + self.batch - 1);
+            outcome = outcome.or_else(|_| source.rpc.blocks(first..=last));
         }
+        let is_small =
+            |blocks: &Vec<Block>| blocks.iter().map(Block::total_size).sum::<usize>() < BATCH_BYTES;
+        self.batch =
+            if outcome.as_ref().is_ok_and(is_small) { (self.batch * 2).min(MAX_BATCH) } else { 1 };
         outcome
     }
 

@@ -46,6 +46,10 @@ impl Fundings {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
     pub fn contains(&self, key: ChannelKey) -> bool {
         self.all.contains_key(&key)
     }
@@ -74,7 +78,7 @@ impl Fundings {
     /// What the shards have not been told yet.
     pub fn review(&mut self, state: &State, height: Height) -> Vec<(ChannelKey, Finding)> {
         let ours = state.live_attempts().filter(|(_, attempt)| attempt.bid.is_none());
-        let ours: BTreeSet<_> = ours.map(|(_, attempt)| attempt.key).collect();
+        let ours: BTreeSet<_> = ours.filter_map(|(_, attempt)| attempt.key).collect();
         let mut findings = Vec::new();
         self.unsettled.retain(|key| {
             let funding = self.all.get_mut(key).expect("only watched channels are unsettled");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 
 use anyhow::{Context, Result};
-use bitcoin::Address;
+use bitcoin::{Address, Amount, FeeRate, TxOut, Txid};
 use parking_lot::{Mutex, MutexGuard};
 use picket_channel::{ChannelKey, RetiredHtlc};
 use picket_log::Position;
@@ -31,6 +31,11 @@ pub trait Node: Send + Sync {
 pub(crate) enum Command {
     Shard(ToChain),
     NewAddress(Sender<Address>),
+    Withdraw {
+        output: TxOut,
+        feerate: Option<FeeRate>,
+        reply: Sender<Result<Txid>>,
+    },
     /// A source has a new tip.
     Wake,
     Stop,
@@ -91,6 +96,15 @@ impl Handle {
         let (reply, address) = mpsc::channel();
         self.command(Command::NewAddress(reply));
         address.recv().context("the node has not reached a chain source yet; check `[[chain]]`")
+    }
+
+    /// Pays `value` out of the wallet, at the estimated rate unless `feerate` is given. The payment
+    /// is broadcast once the log commits it, by this instance or a successor.
+    pub fn withdraw(&self, to: &Address, value: Amount, feerate: Option<FeeRate>) -> Result<Txid> {
+        let ((reply, paid), output) =
+            (mpsc::channel(), TxOut { value, script_pubkey: to.script_pubkey() });
+        self.command(Command::Withdraw { output, feerate, reply });
+        paid.recv().context("the node is stopping")?
     }
 
     /// Ends [`Service::run`](crate::Service::run).

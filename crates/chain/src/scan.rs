@@ -96,6 +96,7 @@ impl Scanner {
         Digest {
             height,
             hash: block.block_hash(),
+            time: block.header.time,
             sightings,
             wallet,
             ended: ended(state, &spenders),

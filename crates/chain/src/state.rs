@@ -18,6 +18,8 @@ pub(crate) const REORG_WINDOW: usize = 288;
 pub struct State {
     /// The newest blocks examined, the tip last. Empty until the first image.
     pub(crate) recent: VecDeque<(Height, BlockHash)>,
+    /// The time in the header of the last block connected.
+    pub(crate) time: u32,
     pub(crate) fundings: BTreeMap<ChannelKey, ShortChannelId>,
     pub(crate) trails: BTreeMap<ChannelKey, Trail>,
     /// Closing transactions that a reorganisation took out of the chain.
@@ -75,12 +77,13 @@ pub struct Close {
 /// A signed transaction of ours, which is broadcast at every block until it ends.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
-    pub key: ChannelKey,
+    /// The channel that it funds or claims from. None for a withdrawal.
+    pub key: Option<ChannelKey>,
     /// The transaction, after its unconfirmed parent if it has one.
     pub package: Vec<Transaction>,
     /// What the transaction itself pays.
     pub fee: Amount,
-    /// None for a funding transaction, which is never replaced.
+    /// None for a payment from the wallet, which is never replaced.
     pub bid: Option<Bid>,
     /// The block that confirmed it or a rival.
     pub ended: Option<Height>,
@@ -109,6 +112,7 @@ pub(crate) enum Sighting {
 pub(crate) struct Digest {
     pub height: Height,
     pub hash: BlockHash,
+    pub time: u32,
     pub sightings: Vec<(ChannelKey, Sighting)>,
     pub wallet: Option<Block>,
     pub ended: Vec<Txid>,
@@ -149,6 +153,11 @@ impl State {
         self.recent.back().copied()
     }
 
+    /// The time in the tip's header, in Unix seconds.
+    pub fn tip_time(&self) -> u32 {
+        self.time
+    }
+
     /// The wallet's money.
     pub fn balance(&self) -> Balance {
         self.balance
@@ -179,7 +188,7 @@ impl State {
                 self.fundings.remove(&key);
                 self.trails.remove(&key);
                 self.displaced.remove(&key);
-                self.attempts.retain(|_, attempt| attempt.key != key);
+                self.attempts.retain(|_, attempt| attempt.key != Some(key));
             }
             Record::Revealed(index) => self.revealed = Some(index),
             Record::Balance(balance) => self.balance = balance,
@@ -187,7 +196,8 @@ impl State {
         }
     }
 
-    fn connect(&mut self, Digest { height, hash, sightings, wallet, ended }: Digest) {
+    fn connect(&mut self, Digest { height, hash, time, sightings, wallet, ended }: Digest) {
+        self.time = time;
         if self.recent.len() > REORG_WINDOW {
             self.recent.pop_front();
         }
@@ -220,7 +230,7 @@ impl State {
         for (key, trail) in self.trails.extract_if(.., |_, trail| trail.height == height) {
             // Another closing transaction may confirm, and then no block would ever end these.
             self.attempts.retain(|_, attempt| {
-                attempt.key != key || attempt.bid.is_none() || attempt.package.len() > 1
+                attempt.key != Some(key) || attempt.bid.is_none() || attempt.package.len() > 1
             });
             self.displaced.insert(key, trail.tx);
         }

@@ -90,7 +90,7 @@ impl Wallet {
     }
 
     /// A signed transaction that pays `output` without touching `reserved`, and its fee.
-    pub fn fund(
+    pub fn pay(
         &mut self,
         output: TxOut,
         rate: FeeRate,
@@ -100,9 +100,7 @@ impl Wallet {
         let mut builder = self.bdk.build_tx();
         builder.add_recipient(output.script_pubkey, output.value).drain_to(change);
         builder.fee_rate(rate).unspendable(reserved);
-        let psbt = builder
-            .finish()
-            .map_err(|error| anyhow!("the wallet cannot fund the channel: {error}"))?;
+        let psbt = builder.finish().map_err(|error| anyhow!("the wallet cannot pay: {error}"))?;
         let fee = psbt.fee()?;
         Ok((self.finish(psbt), fee))
     }

@@ -160,8 +160,8 @@ impl Poller {
 
     fn feerates(&self) -> Result<Feerates> {
         let floor = self.rpc.relay_floor()?.max(Feerates::LEAST);
-        let within =
-            |blocks| anyhow::Ok(self.rpc.estimate(blocks)?.map_or(floor, |rate| rate.max(floor)));
-        Ok(Feerates { floor, normal: within(12)?, urgent: within(2)? })
+        let estimates = self.rpc.estimates(&[12, 2])?;
+        let normal = estimates[0].unwrap_or(floor).max(floor);
+        Ok(Feerates { floor, normal, urgent: estimates[1].unwrap_or(normal).max(normal) })
     }
 }

@@ -1,12 +1,12 @@
 //! The calls that Picket makes to bitcoind. They need Bitcoin Core 28 or later, and no index.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::{Block, BlockHash, FeeRate, Network, Transaction};
-use picket_channel::Height;
 use picket_config::ChainEndpoint;
 use picket_log::{Gate, Released};
 use serde::Deserialize;
@@ -39,6 +39,13 @@ pub struct ChainInfo {
     pub time: u64,
 }
 
+#[derive(Deserialize)]
+struct Reply {
+    id: usize,
+    result: Option<Value>,
+    error: Option<Value>,
+}
+
 /// One bitcoind.
 #[derive(Clone)]
 pub struct Rpc {
@@ -64,31 +71,39 @@ impl Rpc {
     }
 
     fn call<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T> {
+        Ok(self.batch(method, vec![params])?.remove(0))
+    }
+
+    /// Calls `method` once with each of `params`, in one round trip.
+    fn batch<T: DeserializeOwned>(&self, method: &str, params: Vec<Value>) -> Result<Vec<T>> {
         self.exchange(method, params).with_context(|| format!("{method} at {}", self.url()))
     }
 
-    fn exchange<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T> {
+    fn exchange<T: DeserializeOwned>(&self, method: &str, params: Vec<Value>) -> Result<Vec<T>> {
         let mut request = self.agent.post(self.url()).content_type("application/json");
         // Read on each call, because bitcoind writes a new cookie file when it restarts.
         if let Some(credentials) = self.endpoint.credentials()? {
             let encoded = BASE64_STANDARD.encode(credentials.expose());
             request = request.header("Authorization", format!("Basic {encoded}"));
         }
-        let call = json!({ "jsonrpc": "2.0", "id": 0, "method": method, "params": params });
-        let mut response = request.send(call.to_string())?;
+        let call = |(id, params)| json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": params });
+        let mut response =
+            request.send(Value::from_iter(params.iter().enumerate().map(call)).to_string())?;
         let status = response.status();
         ensure!(
             status != StatusCode::UNAUTHORIZED,
             "bitcoind refused the credentials; check `chain.credentials_file`"
         );
         let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
-        let mut reply: Value = serde_json::from_slice(&body)
+        let mut replies: Vec<Reply> = serde_json::from_slice(&body)
             .map_err(|_| anyhow!("the answer, with status {status}, is not JSON-RPC"))?;
-        if let Some(error) = reply.get("error").filter(|error| !error.is_null()) {
-            bail!("error {}: {}", error["code"], error["message"]);
-        }
-        let result = reply.get_mut("result").context("the answer holds no result")?;
-        Ok(serde_json::from_value(result.take())?)
+        ensure!(replies.len() == params.len(), "a call was left unanswered");
+        replies.sort_by_key(|reply| reply.id);
+        let read = |reply: Reply| match reply.error {
+            Some(error) => bail!("error {}: {}", error["code"], error["message"]),
+            None => Ok(serde_json::from_value(reply.result.unwrap_or_default())?),
+        };
+        replies.into_iter().map(read).collect()
     }
 
     /// The tip, if this bitcoind follows `network`.
@@ -104,16 +119,19 @@ impl Rpc {
     }
 
     /// The best chain's block at `height`.
-    pub fn block_hash(&self, height: Height) -> Result<BlockHash> {
-        self.call("getblockhash", json!([height.0]))
-    }
-
-    /// One block, checked against its hash.
-    pub fn block(&self, hash: BlockHash) -> Result<Block> {
-        let block: Block = deserialize_hex(&self.call::<String>("getblock", json!([hash, 0]))?)?;
-        let intact = block.block_hash() == hash && block.check_merkle_root();
-        ensure!(intact, "{} sent a damaged block for {hash}", self.url());
-        Ok(block)
+    /// The blocks at `heights`. A reorganisation meanwhile may leave them unconnected.
+    pub fn blocks(&self, heights: RangeInclusive<u32>) -> Result<Vec<Block>> {
+        let hashes: Vec<BlockHash> =
+            self.batch("getblockhash", heights.map(|height| json!([height])).collect())?;
+        let texts: Vec<String> =
+            self.batch("getblock", hashes.iter().map(|hash| json!([hash, 0])).collect())?;
+        let check = |(hash, text): (BlockHash, String)| {
+            let block: Block = deserialize_hex(&text)?;
+            let intact = block.block_hash() == hash && block.check_merkle_root();
+            ensure!(intact, "{} sent a damaged block for {hash}", self.url());
+            Ok(block)
+        };
+        hashes.into_iter().zip(texts).map(check).collect()
     }
 
     /// The least that the mempool accepts.
@@ -122,9 +140,11 @@ impl Rpc {
         fee_rate(&info["mempoolminfee"]).context("getmempoolinfo gave no mempoolminfee")
     }
 
-    /// The rate that should confirm within `blocks`, if bitcoind has seen enough to tell.
-    pub fn estimate(&self, blocks: u16) -> Result<Option<FeeRate>> {
-        Ok(fee_rate(&self.call::<Value>("estimatesmartfee", json!([blocks]))?["feerate"]))
+    /// The rate that should confirm within each number of blocks, if bitcoind can tell.
+    pub fn estimates(&self, blocks: &[u16]) -> Result<Vec<Option<FeeRate>>> {
+        let replies: Vec<Value> =
+            self.batch("estimatesmartfee", blocks.iter().map(|blocks| json!([blocks])).collect())?;
+        Ok(replies.iter().map(|reply| fee_rate(&reply["feerate"])).collect())
     }
 
     /// Broadcasts one transaction, or a parent and the child that pays for it.

@@ -74,7 +74,7 @@ fn output(sat: u64) -> TxOut {
 fn an_opening_reserves_its_coins_and_a_takeover_frees_them_unspent() {
     let mut world = World::new(false);
     let funding = world.ask_wallet(output(CAPACITY)).unwrap();
-    assert!(world.ask_wallet(output(CAPACITY)).unwrap_err().contains("cannot fund"));
+    assert!(world.ask_wallet(output(CAPACITY)).unwrap_err().contains("free, confirmed"));
     world.mine(1);
     assert_eq!(world.hosts[US].wallet(), Amount::ZERO);
     world.hosts[US].take_over();
@@ -87,4 +87,21 @@ fn an_opening_reserves_its_coins_and_a_takeover_frees_them_unspent() {
 fn an_opening_leaves_enough_to_pay_for_claims() {
     let mut world = World::new(false);
     assert!(world.ask_wallet(output(DEPOSIT - 10_000)).unwrap_err().contains("must keep"));
+}
+
+#[test]
+fn a_withdrawal_that_was_logged_is_paid_once_by_the_successor() {
+    let mut world = World::new(false);
+    let to = world.hosts[PEER].service().new_address().unwrap();
+    let withdraw =
+        |world: &World, sat| world.hosts[US].service().withdraw(&to, Amount::from_sat(sat), None);
+    assert!(withdraw(&world, 100).is_err() && withdraw(&world, u64::MAX).is_err());
+    *world.hosts[US].ties.is_store_stalled.lock() = true;
+    let txid = withdraw(&world, 1_000_000).unwrap();
+    world.hosts[US].crash();
+    *world.hosts[US].ties.is_store_stalled.lock() = false;
+    world.hosts[US].take_over();
+    world.until("the payment", |world| world.chain.transaction(txid).unwrap().is_some());
+    (0..2).for_each(|_| world.mine(1));
+    assert_eq!(world.hosts[PEER].wallet().to_sat(), DEPOSIT + 1_000_000);
 }

@@ -1,33 +1,33 @@
 //! The active's chain thread: take the shards' messages, catch up with the chain, then act.
 
+mod following;
+mod treasury;
+
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
 use bitcoin::hashes::Hash;
-use bitcoin::{Amount, Block, BlockHash, FeeRate, Network, OutPoint, Transaction, TxOut};
+use bitcoin::{BlockHash, Network, Transaction};
 use picket_channel::{ChannelKey, Height, Keys};
 use picket_config::ChainEndpoint;
 use picket_log::Gate;
 use picket_onchain::{Feerates, Finding, ToChain, View};
-use tracing::{error, info, warn};
+use tracing::error;
 
 use crate::closes::Closes;
 use crate::follower::Follower;
 use crate::fundings::Fundings;
 use crate::node::{Command, Journal};
 use crate::scan::Scanner;
-use crate::source::{Reading, Source};
-use crate::state::{Attempt, REORG_WINDOW, Record};
+use crate::source::Source;
+use crate::state::Record;
 use crate::wallet::Wallet;
-use crate::{Balance, Handle, Node, State};
+use crate::{Handle, Node, State};
 
 /// The longest sleep, so that fee rates and freshness are noticed without a new block.
 const TICK: Duration = Duration::from_millis(250);
-/// Opening a channel leaves at least this in the wallet, to pay for claims.
-const FEE_RESERVE: Amount = Amount::from_sat(50_000);
 
 /// What the service is started with.
 #[derive(Clone)]
@@ -139,7 +139,7 @@ impl Service {
             .fundings
             .keys()
             .copied()
-            .chain(state.attempts.values().map(|attempt| attempt.key));
+            .chain(state.attempts.values().filter_map(|attempt| attempt.key));
         let strays: HashSet<_> = kept.filter(|key| !self.fundings.contains(*key)).collect();
         drop(state);
         strays.into_iter().for_each(|key| self.forget(key));
@@ -171,6 +171,10 @@ impl Service {
                     reply.send(address).ok();
                 }
             }
+            Command::Withdraw { output, feerate, reply } => {
+                (self.reviewed, self.rebroadcast) = (None, None);
+                reply.send(self.pay(None, output, feerate).map(|paid| paid.txid)).ok();
+            }
             Command::Shard(message) => {
                 self.reviewed = None;
                 self.hear(message);
@@ -189,126 +193,15 @@ impl Service {
             ToChain::Enforce(channel) => self.closes.enforce(*channel),
             ToChain::Forget(key) => self.forget(key),
             ToChain::Fund { key, output, feerate } => {
-                let funded = self.fund(key, output, feerate).map_err(|error| error.to_string());
+                let funded =
+                    self.pay(Some(key), output, feerate).map_err(|error| error.to_string());
                 self.journal.node.report(key, Finding::Funded(funded));
             }
         }
     }
 
-    fn fund(&mut self, key: ChannelKey, output: TxOut, rate: Option<FeeRate>) -> Result<OutPoint> {
-        ensure!(self.shown.is_some(), "the node has not reached a chain source yet");
-        let rate = rate.unwrap_or(self.market.normal);
-        let floor = self.market.floor.to_sat_per_vb_floor();
-        ensure!(
-            rate.to_sat_per_vb_ceil() >= floor,
-            "the mempool takes nothing below {floor} sat/vB"
-        );
-        let (tx, fee) = self.wallet.fund(
-            output.clone(),
-            rate.max(self.market.floor),
-            self.reserved().into_iter().collect(),
-        )?;
-        let balance = self.balance(0);
-        ensure!(
-            balance.confirmed + balance.unconfirmed >= output.value + fee + FEE_RESERVE,
-            "the wallet must keep {} sat to pay for claims; deposit more or open a smaller channel",
-            FEE_RESERVE.to_sat()
-        );
-        let vout = tx.output.iter().position(|paid| *paid == output).expect("the wallet paid it");
-        let outpoint = OutPoint::new(tx.compute_txid(), vout as u32);
-        let attempt = Attempt { key, package: vec![tx], fee, bid: None, ended: None };
-        self.journal.record(Record::Attempted { attempt, replaces: Vec::new() });
-        Ok(outpoint)
-    }
-
     fn tip(&self) -> Option<(Height, BlockHash)> {
         self.journal.state().tip()
-    }
-
-    /// Follows the best source for one tick at most. Returns whether that reached its tip.
-    fn catch_up(&mut self) -> Result<bool> {
-        let Some(best) = self.follower.best() else { return Ok(true) };
-        if std::mem::replace(&mut self.market, best.feerates) != best.feerates {
-            self.journal.record(Record::Market(self.market));
-            self.reviewed = None;
-        }
-        let until = Instant::now() + TICK;
-        while let Some((height, hash)) = self.tip().or_else(|| self.begin(&best)) {
-            // A rival branch is followed only once it is longer.
-            if height.0 >= best.info.blocks {
-                break;
-            } else if Instant::now() > until {
-                return Ok(false);
-            }
-            let block = self.follower.block_at(height.plus(1))?;
-            // A channel funded in this block was announced to us before the block was made.
-            self.take_commands();
-            if block.header.prev_blockhash == hash {
-                self.connect(&block, height.plus(1));
-            } else {
-                self.disconnect(height)?;
-            }
-        }
-        Ok(true)
-    }
-
-    /// A new node has nothing in older blocks. It starts far enough back to follow a reorganisation.
-    fn begin(&mut self, best: &Reading) -> Option<(Height, BlockHash)> {
-        let height = Height(best.info.blocks.saturating_sub(picket_onchain::deadlines::FINAL));
-        let hash = self.follower.block_at(height).ok().filter(|_| best.is_synced)?.block_hash();
-        let state =
-            State { recent: [(height, hash)].into(), market: self.market, ..State::default() };
-        self.journal.record(Record::Image(Box::new(state)));
-        self.tip()
-    }
-
-    fn connect(&mut self, block: &Block, height: Height) {
-        let digest =
-            self.scanner.scan(block, height, &self.journal.state(), &self.fundings, &self.wallet);
-        if let Some(block) = &digest.wallet {
-            self.wallet.connect([(height, block)]);
-        }
-        self.journal.record(Record::Connected(digest));
-    }
-
-    fn disconnect(&mut self, height: Height) -> Result<()> {
-        if self.journal.state().recent.len() == 1 {
-            bail!(
-                "the chain source has none of the node's last blocks (it keeps {REORG_WINDOW}); \
-                 check that `[[chain]]` names the chain that the channels are on"
-            );
-        }
-        self.highest = self.highest.max(height);
-        info!(%height, "a reorganisation took a block out of the chain");
-        for (key, _) in
-            self.journal.state().fundings.iter().filter(|(_, scid)| scid.block() == height)
-        {
-            self.fundings.unsettle(*key);
-        }
-        self.journal.record(Record::Disconnected);
-        let state = self.journal.state();
-        self.scanner = Scanner::new(&state);
-        self.wallet.reload(&state);
-        Ok(())
-    }
-
-    fn complain(&mut self, error: Option<anyhow::Error>) {
-        let error = error.map(|error| format!("{error:#}"));
-        if let Some(error) = error.as_ref().filter(|_| error != self.last_error) {
-            warn!("cannot follow the chain: {error}");
-        }
-        self.last_error = error;
-    }
-
-    fn show(&mut self) {
-        let Some((height, _)) = self.tip() else { return };
-        let view = View { is_fresh: self.follower.is_fresh(height), ..self.last_view() };
-        if self.shown.as_ref() != Some(&view) {
-            if !view.is_fresh && self.shown.as_ref().is_some_and(|shown| shown.is_fresh) {
-                warn!(%height, "the chain source is unreachable or behind, so new forwards stop");
-            }
-            self.journal.node.show(self.shown.insert(view).clone());
-        }
     }
 
     /// Tells the shards what is new, and broadcasts what is due.
@@ -328,8 +221,9 @@ impl Service {
         if self.rebroadcast.replace(hash) != Some(hash) {
             let state = self.journal.state();
             // A funding transaction waits until its channel is watched, and so has a commitment.
-            let due =
-                state.live_attempts().filter(|(_, attempt)| self.fundings.contains(attempt.key));
+            let due = state
+                .live_attempts()
+                .filter(|(_, attempt)| attempt.key.is_none_or(|key| self.fundings.contains(key)));
             let fresh: HashSet<_> = review.broadcasts.iter().cloned().collect();
             review.broadcasts.extend(
                 due.map(|(_, attempt)| &attempt.package)
@@ -360,23 +254,5 @@ impl Service {
             let position = self.journal.node.flush();
             packages.iter().for_each(|package| self.follower.broadcast(package, position));
         }
-    }
-
-    fn reserved(&self) -> HashSet<OutPoint> {
-        self.journal.state().live_attempts().flat_map(|(_, attempt)| attempt.inputs()).collect()
-    }
-
-    fn balance(&self, starved_claims: u32) -> Balance {
-        let (reserved, mut balance) =
-            (self.reserved(), Balance { starved_claims, ..Balance::default() });
-        for coin in self.wallet.coins() {
-            let is_reserved = reserved.contains(&coin.outpoint);
-            *if is_reserved { &mut balance.reserved } else { &mut balance.confirmed } +=
-                coin.txout.value;
-        }
-        let state = self.journal.state();
-        balance.unconfirmed =
-            state.live_attempts().map(|(_, attempt)| self.wallet.received(attempt.tx())).sum();
-        balance
     }
 }
