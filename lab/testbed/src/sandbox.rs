@@ -5,16 +5,19 @@ use std::ffi::OsString;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::{env, process, thread};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use std::{env, fs, process, thread};
 
 use anyhow::{Context, Result};
 use nix::sys::prctl::set_pdeathsig;
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::{Pid, geteuid};
+use nix::sys::signal::Signal;
+use nix::unistd::geteuid;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
 
 use crate::address::{BRIDGE, LAB_ADDRESS, LAB_MAC, PEER_RANGE, SUBNET_PREFIX};
+use crate::patience::wait_until;
 use crate::tool;
 
 const INSIDE: &str = "PICKET_LAB_SANDBOX";
@@ -28,34 +31,25 @@ pub fn enter() -> Result<()> {
     if is_inside() {
         return set_up_network();
     }
-    let mut signals = Signals::new([SIGINT, SIGTERM, SIGHUP])?;
+    let interrupted_by = Arc::new(AtomicUsize::new(0));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register_usize(signal, interrupted_by.clone(), signal as usize)?;
+    }
+    let interruption = || Some(interrupted_by.load(Ordering::SeqCst) as i32).filter(|&it| it != 0);
     let scratch = tempfile::tempdir().context("cannot make a temporary directory")?;
-    let mut sandbox = again(env::args_os().skip(1), scratch.path())?
-        .spawn()
-        .context("cannot start `unshare`, from the package util-linux")?;
-    let pid = Pid::from_raw(sandbox.id() as i32);
-    let interrupt = thread::spawn(move || {
-        let signal = signals.forever().next();
-        kill(pid, Signal::SIGKILL).ok();
-        signal
+    // `unshare` fails with the same status as a failed run, so it is tried on its own first.
+    tool::run(unshare().arg("true"), "")
+        .context("cannot make namespaces; run as root, or allow unprivileged user namespaces")?;
+    let mut sandbox = again(env::args_os().skip(1), scratch.path())?.spawn()?;
+    wait_until(Duration::MAX, || {
+        interruption().is_some() || !matches!(sandbox.try_wait(), Ok(None))
     });
+    sandbox.kill()?;
     let status = sandbox.wait()?;
-    let interrupted_by = status.signal().and_then(|signal| match signal {
-        libc::SIGKILL if finishes_soon(&interrupt) => interrupt.join().ok().flatten(),
-        _ => Some(signal),
-    });
     // After a kill the hosts outlive `unshare` by a moment, and may still be creating files.
-    (0..50).find(|_| std::fs::remove_dir_all(scratch.path()).is_ok() || pause());
-    process::exit(status.code().unwrap_or(128 + interrupted_by.unwrap_or(0)))
-}
-
-fn finishes_soon<T>(thread: &thread::JoinHandle<T>) -> bool {
-    thread.is_finished() || pause() || thread.is_finished()
-}
-
-fn pause() -> bool {
-    thread::sleep(std::time::Duration::from_millis(40));
-    false
+    wait_until(Duration::from_secs(2), || fs::remove_dir_all(scratch.path()).is_ok());
+    let signalled = interruption().or(status.signal()).map(|signal| 128 + signal);
+    process::exit(signalled.or(status.code()).unwrap_or(2))
 }
 
 /// Runs the body of a `#[test]` in namespaces of its own, with the lab's network set up.
@@ -82,17 +76,20 @@ pub(crate) fn is_inside() -> bool {
     env::var_os(INSIDE).is_some()
 }
 
-fn again(arguments: impl Iterator<Item = OsString>, scratch: &Path) -> Result<Command> {
+fn unshare() -> Command {
     let mut command = Command::new("unshare");
-    if !geteuid().is_root() {
-        command.arg("--map-root-user");
-    }
+    command.args((!geteuid().is_root()).then_some("--map-root-user"));
+    command.args(["--net", "--pid", "--mount-proc", "--kill-child"]);
+    command
+}
+
+fn again(arguments: impl Iterator<Item = OsString>, scratch: &Path) -> Result<Command> {
+    let mut command = unshare();
     // Debian leaves `ip` and `nft` off an ordinary user's PATH.
     let mut path = env::var_os("PATH").unwrap_or_default();
     path.push(":/usr/sbin:/sbin");
     // The shell is process 1: it reaps orphans, and its death kills everything inside.
     command
-        .args(["--net", "--pid", "--mount-proc", "--kill-child"])
         .args(["sh", "-c", r#""$@"; exit $?"#, "picket-lab"])
         .arg(env::current_exe()?)
         .args(arguments)

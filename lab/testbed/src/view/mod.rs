@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
 use picket_config::Config;
-use picket_log::{Observed, Observer, StoreOptions};
+use picket_log::{Observed, Observer, Sequence, StoreOptions};
 use tokio::runtime::Runtime;
 
 use self::auditor::{Auditor, Evidence};
@@ -83,12 +83,18 @@ impl View {
         let store = store_options(config)?;
         let timeline = Arc::new(Mutex::new(Timeline::new(Instant::now())));
         let (log, records) = mpsc::channel();
-        let seen = timeline.clone();
+        let (seen, mut counted) = (timeline.clone(), Sequence::default());
         let observer = Observer::start(&store, move |at, observed| {
             match &observed {
-                Observed::Head(head) => seen.lock().saw_head(head, at),
-                Observed::Record { bytes, .. } => seen.lock().log_bytes += bytes.len() as u64,
-                Observed::Reset => {}
+                Observed::Head(head) => {
+                    counted = head.sequence;
+                    seen.lock().saw_head(head, at);
+                }
+                // A reload repeats records.
+                Observed::Record { sequence, bytes, .. } if *sequence > counted => {
+                    seen.lock().log_bytes += bytes.len() as u64;
+                }
+                _ => {}
             }
             log.send(observed).ok();
         })?;

@@ -37,7 +37,7 @@ pub(super) fn judge(sent: &Emission, epochs: &[EpochSeen], starts: Starts) -> Op
     let next = epochs.get(index + 1)?;
     let late = sent.at.checked_duration_since(next.committed_by + wire_delay)?;
     let is_later_instance = match starts {
-        Starts::Known(_) => restarted(held.committed_after, sent.connected),
+        Starts::Known(_) => restarted(held.committed_by, sent.connected),
         Starts::Unknown { .. } => sent.connected > next.committed_after,
     };
     if is_later_instance {
