@@ -107,6 +107,7 @@ pub fn ldk_config() -> UserConfig {
     handshake.our_to_self_delay = CONTEST_DELAY;
     handshake.minimum_depth = 3;
     config.channel_handshake_limits.force_announced_channel_preference = false;
+    config.channel_handshake_limits.max_funding_satoshis = bitcoin::Amount::MAX_MONEY.to_sat();
     config.channel_handshake_limits.trust_own_funding_0conf = false;
     config.channel_config.max_dust_htlc_exposure =
         MaxDustHTLCExposure::FixedLimitMsat(1_000_000_000);
