@@ -154,8 +154,8 @@ impl<'a> Scan<'a> {
         let tip = Height(rpc.chain_info(network)?.blocks);
         let next = self.last.map_or(self.sweeper.first_height().0, |(height, _)| height.0 + 1);
         for height in (next..=tip.0).map(Height) {
-            let hash = rpc.block_hash(height)?;
-            let block = rpc.block(hash)?;
+            let block = rpc.blocks(height.0..=height.0)?.remove(0);
+            let hash = block.block_hash();
             if self.last.is_some_and(|(_, last)| last != block.header.prev_blockhash) {
                 tracing::warn!("the chain has reorganised; reading it again");
                 *self = Scan::new(self.list, self.keys);
@@ -168,7 +168,7 @@ impl<'a> Scan<'a> {
             return Ok(false);
         };
         let floor = rpc.relay_floor()?.max(Feerates::LEAST);
-        let rate = rpc.estimate(CONFIRM_WITHIN_BLOCKS)?.map_or(floor, |rate| rate.max(floor));
+        let rate = rpc.estimates(&[CONFIRM_WITHIN_BLOCKS])?[0].unwrap_or(floor).max(floor);
         for sweep in self.sweeper.sweeps(tip, rate, to) {
             let released = gate.release(Held::new(Position::default(), vec![sweep]));
             // A refusal is routine while an earlier sweep of the same outputs is in the mempool.
