@@ -11,8 +11,7 @@ use slotmap::{Key, KeyData};
 use crate::active::Active;
 use crate::workers::Task;
 
-/// The longest sleep with nothing to do, and the shorter one while reading is held back.
-const IDLE: Duration = Duration::from_millis(500);
+/// How often a worker that has stopped reading looks again.
 const HELD_BACK: Duration = Duration::from_millis(2);
 
 pub struct Worker {
@@ -57,7 +56,11 @@ impl Worker {
 
             let read =
                 !self.active.journal.log.is_congested() && !self.active.workers.are_backed_up();
-            self.endpoint.poll(if read { IDLE } else { HELD_BACK }, read, &mut events);
+            self.endpoint.poll(
+                if read { self.shard.patience() } else { HELD_BACK },
+                read,
+                &mut events,
+            );
         }
     }
 

@@ -9,6 +9,7 @@ mod incoming;
 mod messages;
 mod opening;
 mod outgoing;
+mod pacing;
 mod proposing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,7 @@ use self::checkpoint::Checkpoint;
 use self::connections::Contact;
 use self::opening::Openings;
 use self::outgoing::Queue;
+use self::pacing::Pacing;
 pub use self::proposing::OpenRequest;
 use self::proposing::Proposals;
 use crate::mail::Letter;
@@ -56,6 +58,7 @@ pub struct Shard {
     touched: BTreeSet<ChannelKey>,
     /// At least every channel with an HTLC, so that a block need not visit the idle ones.
     busy: BTreeSet<ChannelKey>,
+    pacing: Pacing,
     checkpoint: Checkpoint,
     stats: Stats,
     record: Record,
@@ -107,6 +110,7 @@ impl Shard {
             queues: BTreeMap::new(),
             touched: BTreeSet::new(),
             busy: BTreeSet::new(),
+            pacing: Pacing::default(),
             checkpoint: Checkpoint::default(),
             stats: Stats::default(),
             record: Record::default(),
@@ -132,9 +136,16 @@ impl Shard {
         self.stats
     }
 
-    /// Sets the time. Call it before each turn, and about once a second at least.
+    /// How long the next turn may wait if there is no input.
+    pub fn patience(&self) -> Duration {
+        let due = self.pacing.next_end().map_or(self.next_tick, |end| end.min(self.next_tick));
+        due.saturating_sub(self.now.online)
+    }
+
+    /// Sets the time. Call it before each turn.
     pub fn advance(&mut self, now: Now) {
         self.now = now;
+        self.touched.extend(std::iter::from_fn(|| self.pacing.pop_rested(now.online)));
         if now.online >= self.next_tick {
             self.next_tick = now.online + TICK;
             self.give_up_on_peers();

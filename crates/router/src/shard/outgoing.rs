@@ -71,8 +71,11 @@ impl Shard {
 
     /// Puts the waiting forwards and all else that the channel owes under one signature.
     pub(super) fn offer_and_sign(&mut self, key: ChannelKey) {
-        let Some(channel) = self.channel(key) else { return };
-        let is_open = channel.can_sign() && self.chain.is_fresh && self.is_reading(channel.peer());
+        let Some(channel) = self.channel(key).filter(|_| !self.pacing.is_resting(key)) else {
+            return;
+        };
+        let could_sign = channel.can_sign();
+        let is_open = could_sign && self.chain.is_fresh && self.is_reading(channel.peer());
         let queue = if is_open { self.queues.remove(&key) } else { None };
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
         let mut stats = self.stats;
@@ -93,6 +96,10 @@ impl Shard {
             channel.sign(env, effects);
         });
         (self.stats.offered, self.stats.waited) = (stats.offered, stats.waited);
+        if let Some(channel) = self.channel(key).filter(|c| could_sign && c.awaits_revocation()) {
+            let htlcs = channel.incoming().len() + channel.outgoing().len();
+            self.pacing.signed(key, htlcs, now);
+        }
         refused.into_iter().for_each(|(source, code)| self.refuse(source, code));
     }
 
