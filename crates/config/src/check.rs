@@ -60,8 +60,8 @@ fn node(config: &Config) -> Result<()> {
     within("node.workers", node.workers as u64, 0..=256)?;
     within("node.reconnect_wait_s", node.reconnect_wait_s, 0..=3600)?;
     within("fees.rate_ppm", fees.rate_ppm.into(), 0..=1_000_000)?;
-    // Less leaves no time to enforce both sides on chain: see `picket_onchain::deadlines`.
-    within("fees.expiry_delta", fees.expiry_delta.into(), 40..=2016)?;
+    let least = crate::Fees::MIN_EXPIRY_DELTA.into();
+    within("fees.expiry_delta", fees.expiry_delta.into(), least..=2016)?;
     ensure!(
         fees.max_expiry > fees.expiry_delta,
         "`fees.max_expiry` ({}) must exceed `fees.expiry_delta` ({}), or nothing can be forwarded",

@@ -160,6 +160,14 @@ impl Config {
         self.address(self.host, service)
     }
 
+    /// Where peers can dial the node: the floating address, or else every host.
+    pub fn peer_addresses(&self) -> Vec<SocketAddr> {
+        match self.cluster.floating_address {
+            Some(floating) => vec![SocketAddr::new(floating.ip, self.ports.of(Service::Peers))],
+            None => HostId::ALL.map(|host| self.address(host, Service::Peers)).to_vec(),
+        }
+    }
+
     /// `https://` and the address at which a host serves `service`.
     pub fn url(&self, host: HostId, service: Service) -> String {
         format!("https://{}", self.address(host, service))

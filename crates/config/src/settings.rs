@@ -189,6 +189,11 @@ pub struct Fees {
     pub max_expiry: u16,
 }
 
+impl Fees {
+    /// The least expiry delta that leaves time to claim both sides of a forward on chain.
+    pub const MIN_EXPIRY_DELTA: u16 = 40;
+}
+
 impl Default for Fees {
     fn default() -> Self {
         Fees { base_msat: 1000, rate_ppm: 100, expiry_delta: 80, max_expiry: 2016 }

@@ -41,6 +41,7 @@ pub enum Error {
 pub(crate) struct Summary {
     pub(crate) tip: Tip,
     pub(crate) forwards: u64,
+    pub(crate) fees_msat: u64,
     pub(crate) unix_ms: RangeInclusive<u64>,
 }
 
@@ -52,7 +53,8 @@ impl Summary {
                 (count + 1, forward.unix_ms.min(first), forward.unix_ms.max(last))
             },
         );
-        Self { tip: segment.tip(), forwards, unix_ms: first..=last }
+        let fees_msat = entry::forwards(segment.entries()).map(|forward| forward.fee_msat).sum();
+        Self { tip: segment.tip(), forwards, fees_msat, unix_ms: first..=last }
     }
 }
 

@@ -1,4 +1,4 @@
-//! The two questions that history answers.
+//! The questions that history answers.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -37,6 +37,23 @@ impl Archive {
         }
         take(&history.open, &mut skip, &mut page);
         Ok(page)
+    }
+
+    /// The fees of the forwards from `unix_ms` on. Only a segment that spans that time is read.
+    pub fn earned_msat(&self, history: &History, unix_ms: u64) -> Result<u64, Error> {
+        let earned = |entries: &[u8]| {
+            let recent = entry::forwards(entries).filter(|forward| forward.unix_ms >= unix_ms);
+            recent.map(|forward| forward.fee_msat).sum::<u64>()
+        };
+        let mut total = earned(&history.open);
+        for summary in self.with_catalog(history, <[Summary]>::to_vec)? {
+            if *summary.unix_ms.start() >= unix_ms {
+                total += summary.fees_msat;
+            } else if *summary.unix_ms.end() >= unix_ms {
+                total += earned(self.read(summary.tip, history)?.entries());
+            }
+        }
+        Ok(total)
     }
 
     /// Every retired HTLC of each of `channels`, oldest first. One pass over all history serves

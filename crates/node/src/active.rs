@@ -5,10 +5,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bitcoin::constants::ChainHash;
 use picket_channel::{Keys, Limits};
-use picket_config::{Config, Service};
+use picket_config::Config;
 use picket_log::Log;
 use picket_router::{Directory, Item, Policy, Record, Settings};
 use picket_transport::Prepared;
+use picket_transport::floating::{Floating, FloatingAddress};
 
 use crate::chain::Ties;
 use crate::instance::Instance;
@@ -23,6 +24,7 @@ pub struct Active {
     pub journal: Journal,
     pub workers: Workers,
     pub chain: picket_chain::Handle,
+    pub floating: Option<Floating>,
 }
 
 /// All that a takeover needs and that can be made without an epoch.
@@ -30,6 +32,7 @@ pub struct Standing {
     settings: Arc<Settings>,
     directory: Arc<Directory>,
     endpoints: Vec<Prepared>,
+    floating: Option<FloatingAddress>,
     chain: picket_chain::Options,
 }
 
@@ -49,27 +52,32 @@ impl Standing {
         });
         let directory = Arc::new(Directory::new(config.node.workers()));
         let owners = directory.clone();
+        let (listen, floating) = crate::floating::prepare(config)?;
         let options = picket_transport::Options {
             node_secret: settings.keys.node_secret(),
-            listen: config.listen(Service::Peers),
+            listen,
             features: picket_router::features(),
             chain_hash: settings.chain_hash,
             limits: picket_transport::Limits::default(),
             shard_of: Arc::new(move |peer| owners.shard_of_peer(&(*peer).into())),
         };
         let endpoints = picket_transport::endpoints(options, directory.shards())?;
-        Ok(Self { settings, directory, endpoints, chain: crate::chain::options(config)? })
+        Ok(Self { settings, directory, endpoints, floating, chain: crate::chain::options(config)? })
     }
 
     /// Starts forwarding from `replica`, which holds every record committed before `log`'s epoch.
     pub fn take_over(self, instance: &Arc<Instance>, mut replica: Replica, log: Log) -> Result<()> {
-        let Self { settings, directory, endpoints, chain } = self;
+        let Self { settings, directory, endpoints, floating, chain } = self;
         if !log.memory_survived() {
             // It must be the epoch's first record: successors take any record as proof of this one.
             log.append(Record::of(&Item::Doubt).bytes());
             replica.router.apply(Item::Doubt);
         }
         let journal = Journal::new(log, instance.history.clone());
+        let claim = |address: FloatingAddress| {
+            address.claim(journal.log.gate(), replica.routes, journal.clone())
+        };
+        let floating = floating.map(claim).transpose()?;
         let shares = picket_router::resume(replica.router, &directory, &mut rand::rng());
         let (workers, inboxes) = Workers::new(directory, endpoints.iter().map(Prepared::waker));
         let history = instance.history.clone();
@@ -77,10 +85,10 @@ impl Standing {
         let mut service =
             picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);
         let view = service.last_view();
-        let active = Active { journal, workers, chain: service.handle() };
+        let active = Active { journal, workers, chain: service.handle(), floating };
 
         for ((share, endpoint), inbox) in shares.into_iter().zip(endpoints).zip(inboxes) {
-            let endpoint = endpoint.open(active.journal.log.gate(), None);
+            let endpoint = endpoint.open(active.journal.log.gate(), active.floating.clone());
             let endpoint = endpoint.context("cannot listen for peers")?;
             let (settings, view, active) = (settings.clone(), view.clone(), active.clone());
             instance.spawn("worker", move |_| {
@@ -93,6 +101,7 @@ impl Standing {
             instance.runtime.block_on(active.workers.ask_each(|_| ()));
             service.run();
         });
+        instance.api.attach(Arc::new(crate::api::Ties(instance.clone())));
         instance.spawn("checkpoints", crate::checkpoints::keep);
         Ok(())
     }

@@ -25,6 +25,7 @@ pub fn keep(instance: &Arc<Instance>) {
             let mark = log.begin_checkpoint();
             let bytes = active.journal.checkpoint_history()
                 + active.chain.checkpoint() as usize
+                + active.floating.as_ref().map_or(0, |floating| floating.append_image() as usize)
                 + checkpoint_shards(instance, active);
             log.finish_checkpoint(mark, bytes as u64);
         }

@@ -89,7 +89,8 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
                 file.map_err(|error| (StatusCode::NOT_FOUND, error.to_string()))
             }),
         )
-        .with_state(instance.clone());
+        .with_state(instance.clone())
+        .merge(instance.api.mesh_routes());
     let config = &instance.config;
     let _context = instance.runtime.enter();
     tokio::spawn(picket_mesh::serve(config.listen(Service::NodeMesh), &config.tls()?, routes)?);

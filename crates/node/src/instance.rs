@@ -33,6 +33,7 @@ pub struct Instance {
     pub config: Config,
     pub member: picket_log::Handle,
     pub hosts: Hosts,
+    pub api: picket_api::Api,
     pub history: Arc<Historian>,
     /// Set when this process has won its epoch.
     pub active: OnceLock<Active>,
@@ -77,14 +78,18 @@ fn live(args: Args) -> Result<()> {
     })?;
     let history = Arc::new(Historian::new(folder.join("history"), hosts.clone()));
     let (handle, active) = (member.handle(), OnceLock::new());
-    let instance = Arc::new(Instance { config, member: handle, hosts, history, active, runtime });
+    let api = picket_api::Api::start(&config, handle.clone())?;
+    let instance =
+        Arc::new(Instance { config, member: handle, hosts, api, history, active, runtime });
 
     crate::hosts::serve(&instance)?;
     instance.spawn("history", crate::history::keep);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));
 
     let channel_list = picket_recovery::Keeper::start(&instance.config)?;
-    let mut replica = Replica::new(instance.history.clone(), channel_list);
+    let targets = crate::reach::Targets::default();
+    let mut replica = Replica::new(instance.history.clone(), channel_list, targets.clone());
+    instance.spawn("reach", move |instance| crate::reach::keep(instance, &targets));
     let log = member.follow(&mut replica)?;
     tracing::info!(epoch = %log.epoch(), "took over");
     standing.take_over(&instance, replica, log.clone())?;

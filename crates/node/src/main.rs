@@ -1,8 +1,10 @@
 //! The `picket` command.
 
 mod active;
+mod api;
 mod chain;
 mod checkpoints;
+mod floating;
 mod halt;
 mod history;
 mod hosts;
@@ -11,6 +13,7 @@ mod journal;
 mod local;
 mod open_files;
 mod parent;
+mod reach;
 mod replica;
 mod worker;
 mod workers;
@@ -36,6 +39,8 @@ enum Command {
     Certify(picket_config::certify::Args),
     ClearHalt(halt::Args),
     Recover(picket_recovery::Args),
+    #[command(flatten)]
+    Operator(picket_api::cli::Command),
     #[command(hide = true)]
     Instance(instance::Args),
 }
@@ -51,6 +56,7 @@ fn main() -> ExitCode {
         Command::Certify(args) => picket_config::certify::run(args),
         Command::ClearHalt(args) => halt::run(args),
         Command::Recover(args) => open_files::raise().and_then(|()| picket_recovery::run(args)),
+        Command::Operator(command) => picket_api::cli::run(command),
         Command::Instance(args) => instance::run(args),
     };
     match outcome {

@@ -7,23 +7,27 @@ use picket_recovery::Keeper;
 use picket_router::{Item, Record};
 
 use crate::history::Historian;
+use crate::reach::Targets;
 
 pub struct Replica {
     pub router: picket_router::State,
     pub chain: picket_chain::State,
+    pub routes: picket_transport::floating::Routes,
     history: Arc<Historian>,
+    targets: Targets,
     channel_list: Keeper,
 }
 
 impl Replica {
-    pub fn new(history: Arc<Historian>, channel_list: Keeper) -> Self {
-        Self { router: Default::default(), chain: Default::default(), history, channel_list }
+    pub fn new(history: Arc<Historian>, channel_list: Keeper, targets: Targets) -> Self {
+        let (router, chain, routes) = Default::default();
+        Self { router, chain, routes, history, targets, channel_list }
     }
 }
 
 impl picket_log::Replica for Replica {
     fn reset(&mut self) {
-        *self = Self::new(self.history.clone(), self.channel_list.clone());
+        *self = Self::new(self.history.clone(), self.channel_list.clone(), self.targets.clone());
         *self.history.state.lock() = None;
     }
 
@@ -34,9 +38,12 @@ impl picket_log::Replica for Replica {
                     picket_history::History::apply(&mut self.history.state.lock(), change);
                 }
                 Item::Chain(bytes) => self.chain.apply(&bytes)?,
+                Item::Endpoints(bytes) => self.routes.apply(&bytes)?,
                 item => {
                     self.channel_list.note(&item, || self.chain.tip().map(|(height, _)| height));
+                    let peer = if let Item::Peer(peer, _) = item { Some(peer) } else { None };
                     self.router.apply(item);
+                    peer.inspect(|peer| self.targets.update(&self.router, *peer));
                 }
             }
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Bound;
 
 use picket_channel::{Channel, ChannelKey, NodeId, Notice, Outcome, Source};
 use serde::{Deserialize, Serialize};
@@ -116,6 +117,12 @@ impl State {
     /// Every channel, closed ones too until the chain has settled them.
     pub fn links(&self) -> impl ExactSizeIterator<Item = &Link> {
         self.links.values().map(Box::as_ref)
+    }
+
+    /// The channels from just past `key`, in the order of their keys.
+    pub fn links_after(&self, key: Option<ChannelKey>) -> impl Iterator<Item = &Link> {
+        let start = key.map_or(Bound::Unbounded, Bound::Excluded);
+        self.links.range((start, Bound::Unbounded)).map(|(_, link)| link.as_ref())
     }
 
     /// Every peer with a channel.

@@ -23,6 +23,6 @@ mod wal;
 pub use admission::{Grounds, Waiting};
 pub use command::{Args, run};
 pub use disk::init;
-pub use mesh::{override_wait, reports};
+pub use mesh::{override_wait, report_of, reports};
 pub use report::{Phase, Report, Vitals};
 pub use supervisor::supervise;

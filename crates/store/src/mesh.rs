@@ -169,10 +169,13 @@ fn internal(error: anyhow::Error) -> (StatusCode, String) {
 
 /// Asks the three supervisors at once. The answers are in host order.
 pub async fn reports(config: &Config, client: &Client) -> [Result<Report, Error>; 3] {
-    let [a, b, c] = HostId::ALL.map(|host| {
-        client.get_json(config.address(host, Service::StoreMesh), "/v1/report", DISK_DEADLINE)
-    });
+    let [a, b, c] = HostId::ALL.map(|host| report_of(config, client, host));
     tokio::join!(a, b, c).into()
+}
+
+/// Asks one host's supervisor about its member.
+pub async fn report_of(config: &Config, client: &Client, host: HostId) -> Result<Report, Error> {
+    client.get_json(config.address(host, Service::StoreMesh), "/v1/report", DISK_DEADLINE).await
 }
 
 /// Tells this host's supervisor to start its waiting member, whatever its disk has forgotten.

@@ -17,6 +17,7 @@ pub mod noise;
 mod options;
 mod outbox;
 mod prepared;
+pub mod reach;
 mod socket;
 mod turns;
 

@@ -1,7 +1,7 @@
 //! TCP sockets that die with the process and that parking can reset.
 
 use std::io::{self, Read, Write};
-use std::net::{Shutdown, SocketAddr};
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
 
 use mio::net::{TcpListener, TcpStream};
@@ -46,12 +46,12 @@ impl GatedSocket {
         Ok((Self(gate.register(stream)?), address))
     }
 
-    pub fn dial(from: SocketAddr, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
+    pub fn dial(from: Option<IpAddr>, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
         let socket = configured(to)?;
-        if from.is_ipv4() == to.is_ipv4() {
+        if let Some(from) = from.filter(|from| from.is_ipv4() == to.is_ipv4()) {
             // Choosing the port at `connect` lets different peers share one.
             setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
-            socket.bind(&SocketAddr::new(from.ip(), 0).into())?;
+            socket.bind(&SocketAddr::new(from, 0).into())?;
         }
         let stream = gate.register(TcpStream::from_std(socket.into()))?;
         let pass = gate.enter().ok_or_else(|| io::Error::other("the gate is shut"))?;
@@ -80,6 +80,10 @@ impl GatedSocket {
 
     pub fn unwatch(&mut self, registry: &Registry) -> io::Result<()> {
         registry.deregister(&mut *self.0)
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.0.peer_addr().is_ok()
     }
 
     /// Our port, once a dial has been answered; otherwise why it failed.

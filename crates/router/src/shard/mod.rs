@@ -131,6 +131,11 @@ impl Shard {
         &self.settings
     }
 
+    /// The chain as this shard last saw it.
+    pub fn chain(&self) -> &View {
+        &self.chain
+    }
+
     /// Totals since the takeover.
     pub fn stats(&self) -> Stats {
         self.stats

@@ -1,0 +1,73 @@
+//! Which calls exist, and which token may make them.
+
+use axum::http::HeaderMap;
+use picket_config::{Config, Secret};
+use subtle::ConstantTimeEq;
+use tonic::Status;
+
+/// LND's clients send the bytes of their macaroon file under this key, in hex.
+pub const TOKEN_HEADER: &str = "macaroon";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Call {
+    /// Any host answers by itself.
+    Status,
+    Read,
+    /// A change that does no harm if it is made twice.
+    Set,
+    /// A change that spends coins, and is never repeated on the caller's behalf.
+    Spend,
+}
+
+impl Call {
+    fn of(path: &str) -> Result<Self, Status> {
+        let (service, method) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
+        Ok(match (service, method) {
+            (
+                "lnrpc.Lightning",
+                "GetInfo" | "ListChannels" | "ClosedChannels" | "PendingChannels" | "ListPeers"
+                | "WalletBalance" | "ChannelBalance" | "ForwardingHistory" | "FeeReport"
+                | "GetChanInfo" | "GetNodeInfo" | "DescribeGraph",
+            )
+            | ("routerrpc.Router", "QueryMissionControl") => Self::Read,
+            ("lnrpc.Lightning", "UpdateChannelPolicy")
+            | ("picket.Operator", "Handover" | "CloseChannel" | "SetFees" | "NewAddress") => {
+                Self::Set
+            }
+            ("picket.Operator", "OpenChannel" | "Withdraw") => Self::Spend,
+            ("picket.Operator", "Status") => Self::Status,
+            _ => return Err(Status::unimplemented(format!("Picket does not implement {path}"))),
+        })
+    }
+}
+
+pub struct Tokens {
+    admin: Secret<String>,
+    readonly: Secret<String>,
+}
+
+impl Tokens {
+    pub fn read(config: &Config) -> anyhow::Result<Self> {
+        Ok(Self { admin: config.admin_token()?, readonly: config.readonly_token()? })
+    }
+
+    /// Says what kind of call `path` is, if the token in `headers` may make it.
+    pub fn admit(&self, path: &str, headers: &HeaderMap) -> Result<Call, Status> {
+        let file = headers.get(TOKEN_HEADER).and_then(|value| hex::decode(value).ok());
+        let file = file.unwrap_or_default();
+        let presented = file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&file).trim_ascii();
+        let is = |token: &Secret<String>| bool::from(presented.ct_eq(token.expose().as_bytes()));
+        let is_admin = is(&self.admin);
+        if !is_admin && !is(&self.readonly) {
+            return Err(Status::unauthenticated(
+                "give this cluster's admin.token or readonly.token file as the macaroon",
+            ));
+        }
+        match Call::of(path)? {
+            Call::Set | Call::Spend if !is_admin => {
+                Err(Status::permission_denied("this call needs admin.token"))
+            }
+            call => Ok(call),
+        }
+    }
+}

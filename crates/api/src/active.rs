@@ -1,0 +1,93 @@
+//! The attached node, with its answers kept for a moment so that a burst of calls costs it one.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use tokio::sync::Mutex;
+
+use crate::model::View;
+use crate::proto::picket::Activity;
+use crate::{Failure, Node};
+
+const KEEP_VIEW: Duration = Duration::from_secs(1);
+const KEEP_ACTIVITY: Duration = Duration::from_millis(250);
+
+pub struct Active {
+    node: Arc<dyn Node>,
+    since: Instant,
+    /// Counts changes made through the API. A caller always reads its own.
+    changes: Arc<AtomicU64>,
+    view: Kept<View>,
+    activity: Kept<Activity>,
+}
+
+/// A value, when it was read, and after how many changes.
+type Kept<T> = Arc<Mutex<Option<(Arc<T>, Instant, u64)>>>;
+
+impl Active {
+    pub fn new(node: Arc<dyn Node>) -> Self {
+        let (changes, view, activity) = Default::default();
+        Self { node, since: Instant::now(), changes, view, activity }
+    }
+
+    pub async fn view(&self) -> Result<Arc<View>, Failure> {
+        self.kept(&self.view, KEEP_VIEW, |node| node.snapshot().map(View::new)).await
+    }
+
+    pub async fn activity(&self) -> Result<Arc<Activity>, Failure> {
+        let since = self.since;
+        let read = move |node: &dyn Node| {
+            Ok(Activity { sampled_us: since.elapsed().as_micros() as u64, ..node.activity()? })
+        };
+        self.kept(&self.activity, KEEP_ACTIVITY, read).await
+    }
+
+    /// Runs a blocking call. It finishes even if the caller hangs up.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let node = self.node.clone();
+        let answer = tokio::task::spawn_blocking(move || call(&*node)).await;
+        answer.unwrap_or(Err(Failure::Uncommitted))
+    }
+
+    pub async fn change<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let changes = self.changes.clone();
+        self.read(move |node| {
+            let outcome = call(node);
+            changes.fetch_add(1, SeqCst);
+            outcome
+        })
+        .await
+    }
+
+    /// The lock travels with the blocking call, so callers that give up cannot pile up reads.
+    async fn kept<T: Send + Sync + 'static>(
+        &self,
+        kept: &Kept<T>,
+        keep_for: Duration,
+        read: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<Arc<T>, Failure> {
+        let changes = self.changes.load(SeqCst);
+        let mut slot = kept.clone().lock_owned().await;
+        if let Some((value, read_at, after_changes)) = &*slot
+            && read_at.elapsed() < keep_for
+            && *after_changes >= changes
+        {
+            return Ok(value.clone());
+        }
+        let changes = self.changes.load(SeqCst);
+        self.read(move |node| {
+            *slot = None;
+            let value = Arc::new(read(node)?);
+            *slot = Some((value.clone(), Instant::now(), changes));
+            Ok(value)
+        })
+        .await
+    }
+}

@@ -1,0 +1,169 @@
+//! `peers`, `channels`, `open` and `close`.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+
+use super::output::{Printer, row};
+use super::session::Session;
+use crate::lnd::IN_DOUBT;
+use crate::proto::lnrpc::*;
+use crate::proto::picket::{CloseRequest, OpenRequest};
+use crate::short_id;
+
+#[derive(clap::Args)]
+#[group(multiple = false)]
+pub struct List {
+    /// List those that are opening or closing instead
+    #[arg(long)]
+    pending: bool,
+    /// List those that are closed and settled instead
+    #[arg(long)]
+    closed: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Open {
+    /// A connected node, or NODE_ID@IP:PORT to connect first
+    #[arg(value_name = "NODE_ID")]
+    peer: String,
+    /// The channel's capacity
+    capacity_sat: u64,
+    /// Give the peer this much of it
+    #[arg(long, value_name = "SAT", default_value_t = 0)]
+    push_sat: u64,
+    /// Do not announce the channel
+    #[arg(long)]
+    private: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Close {
+    /// A short channel id (103x1x0) or a channel point (TXID:0)
+    channel: String,
+    /// Broadcast our commitment instead of agreeing with the peer. It costs more, and our coins
+    /// wait out the contest delay
+    #[arg(long)]
+    force: bool,
+}
+
+#[derive(Default)]
+struct PeerRow {
+    alias: String,
+    address: Option<String>,
+    channels: u64,
+    local_sat: i64,
+    remote_sat: i64,
+}
+
+pub async fn open_channels(session: &mut Session) -> Result<Vec<Channel>> {
+    Ok(session.lnd.list_channels(ListChannelsRequest::default()).await?.into_inner().channels)
+}
+
+pub async fn peers(mut session: Session, printer: Printer<'_>) -> Result<()> {
+    let mut peers = BTreeMap::<String, PeerRow>::new();
+    for channel in open_channels(&mut session).await? {
+        let peer = peers.entry(channel.remote_pubkey).or_default();
+        peer.alias = channel.peer_alias;
+        peer.channels += 1;
+        peer.local_sat += channel.local_balance;
+        peer.remote_sat += channel.remote_balance;
+    }
+    for connected in session.lnd.list_peers(ListPeersRequest {}).await?.into_inner().peers {
+        peers.entry(connected.pub_key).or_default().address = Some(connected.address);
+    }
+    let row = |(id, p): (String, PeerRow)| {
+        row![id, p.address.is_some(), p.address, p.channels, p.local_sat, p.remote_sat, p.alias]
+    };
+    let columns = ["peer", "connected", "address", "channels", "local_sat", "remote_sat", "alias"];
+    printer.print(columns, peers.into_iter().map(row))
+}
+
+impl List {
+    pub async fn run(self, session: Session, printer: Printer<'_>) -> Result<()> {
+        match self {
+            Self { pending: true, .. } => list_pending(session, printer).await,
+            Self { closed: true, .. } => list_closed(session, printer).await,
+            Self { .. } => list_open(session, printer).await,
+        }
+    }
+}
+
+async fn list_open(mut session: Session, printer: Printer<'_>) -> Result<()> {
+    let row = |c: Channel| {
+        let (id, htlcs) = (short_id::format(c.chan_id), c.pending_htlcs.len());
+        let state = match c.active {
+            true => "active",
+            false if c.chan_status_flags == IN_DOUBT => "in-doubt",
+            false => "inactive",
+        };
+        row![
+            id,
+            state,
+            c.capacity,
+            c.local_balance,
+            c.remote_balance,
+            htlcs,
+            c.remote_pubkey,
+            c.peer_alias
+        ]
+    };
+    let columns =
+        ["channel", "state", "capacity_sat", "local_sat", "remote_sat", "htlcs", "peer", "alias"];
+    printer.print(columns, open_channels(&mut session).await?.into_iter().map(row))
+}
+
+async fn list_pending(mut session: Session, printer: Printer<'_>) -> Result<()> {
+    let pending = session.lnd.pending_channels(PendingChannelsRequest {}).await?.into_inner();
+    let opening = pending.pending_open_channels.into_iter().map(|c| ("opening", c.channel, 0));
+    let closing = pending.waiting_close_channels.into_iter();
+    let sweeping = pending.pending_force_closing_channels.into_iter();
+    let all = opening
+        .chain(closing.map(|c| ("closing", c.channel, c.limbo_balance)))
+        .chain(sweeping.map(|c| ("sweeping", c.channel, c.limbo_balance)));
+    let row = |(stage, channel, limbo): (&str, Option<PendingChannel>, i64)| {
+        let c = channel.unwrap_or_default();
+        row![c.channel_point, stage, c.capacity, c.local_balance, limbo, c.remote_node_pub]
+    };
+    let columns = ["channel_point", "stage", "capacity_sat", "local_sat", "limbo_sat", "peer"];
+    printer.print(columns, all.map(row))
+}
+
+async fn list_closed(mut session: Session, printer: Printer<'_>) -> Result<()> {
+    let closed = session.lnd.closed_channels(ClosedChannelsRequest::default()).await?.into_inner();
+    let row = |c: ChannelCloseSummary| {
+        let (id, kind) = (short_id::format(c.chan_id), c.close_type().as_str_name().to_lowercase());
+        row![
+            id,
+            kind,
+            c.close_height,
+            c.capacity,
+            c.settled_balance,
+            c.closing_tx_hash,
+            c.remote_pubkey
+        ]
+    };
+    let columns = ["channel", "kind", "height", "capacity_sat", "settled_sat", "txid", "peer"];
+    printer.print(columns, closed.channels.into_iter().map(row))
+}
+
+impl Open {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let Self { peer, capacity_sat, push_sat, private } = self;
+        let (peer, address) = match peer.split_once('@') {
+            Some((id, address)) => (id.to_owned(), Some(address.to_owned())),
+            None => (peer, None),
+        };
+        let request = OpenRequest { peer, address, capacity_sat, push_sat, private };
+        let opened = session.operator.open_channel(request);
+        printer.print(["channel_point"], [row![opened.await?.into_inner().channel_point]])
+    }
+}
+
+impl Close {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let request = CloseRequest { channel: self.channel.clone(), force: self.force };
+        session.operator.close_channel(request).await?;
+        printer.print(["channel", "stage"], [row![self.channel, "closing"]])
+    }
+}

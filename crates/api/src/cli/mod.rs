@@ -1,0 +1,115 @@
+//! The operator's commands. Each is a client of the API, and works against any host.
+
+mod channels;
+mod cluster;
+mod money;
+mod output;
+mod session;
+
+use std::io::{self, Write};
+
+use anyhow::{Result, anyhow};
+use picket_config::{ConfigArg, HostId};
+
+use self::output::{Format, Printer};
+use self::session::{Access, Session};
+
+/// The commands, to be flattened into the program's own.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show each host's role, epoch, lag and quorum, and why it is offline
+    Status(Common),
+    /// Show the takeovers, with cause and outage
+    History(Common),
+    /// Make the active instance hand over to a standby, and wait until it has
+    Handover(With<cluster::Handover>),
+    /// List peers
+    Peers(Common),
+    /// List channels
+    Channels(With<channels::List>),
+    /// Open a channel from the wallet
+    Open(With<channels::Open>),
+    /// Close a channel
+    Close(With<channels::Close>),
+    /// Show what channels charge, or change it
+    Fees(With<money::Fees>),
+    /// Show balances, get an address, or withdraw
+    Wallet(With<money::Wallet>),
+    /// List settled forwards
+    Forwards(With<money::Forwards>),
+}
+
+/// The flags of every command.
+#[derive(clap::Args)]
+pub struct Common {
+    #[command(flatten)]
+    config: ConfigArg,
+    /// Ask this host (1, 2 or 3) rather than the first that answers
+    #[arg(long, global = true)]
+    host: Option<HostId>,
+    #[command(flatten)]
+    format: Format,
+}
+
+/// A command's own flags with the common ones.
+#[derive(clap::Args)]
+pub struct With<T: clap::Args> {
+    #[command(flatten)]
+    own: T,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// Runs a command, printing to standard output.
+pub fn run(command: Command) -> Result<()> {
+    match run_to(command, &mut io::BufWriter::new(io::stdout().lock())) {
+        // The reader, such as `head`, has all that it wants.
+        Err(error)
+            if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) =>
+        {
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
+/// Runs a command, printing to `out`.
+pub fn run_to(command: Command, out: &mut dyn Write) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(execute(command, out));
+    out.flush()?;
+    outcome.map_err(|error| match error.downcast::<tonic::Status>() {
+        Ok(status) => anyhow!(output::printable(status.message())),
+        Err(other) => other,
+    })
+}
+
+async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
+    let (common, access) = match &command {
+        Command::Status(common) | Command::History(common) | Command::Peers(common) => {
+            (common, Access::Read)
+        }
+        Command::Channels(With { common, .. }) | Command::Forwards(With { common, .. }) => {
+            (common, Access::Read)
+        }
+        Command::Handover(With { common, .. })
+        | Command::Open(With { common, .. })
+        | Command::Close(With { common, .. }) => (common, Access::Admin),
+        Command::Fees(With { common, own }) => (common, own.access()),
+        Command::Wallet(With { common, own }) => (common, own.access()),
+    };
+    let printer = Printer::new(common.format, out);
+    let session = Session::open(common.config.load()?, common.host, access).await?;
+    match command {
+        Command::Status(_) => cluster::status(session, printer).await,
+        Command::History(_) => cluster::history(session, printer).await,
+        Command::Handover(with) => with.own.run(session, printer).await,
+        Command::Peers(_) => channels::peers(session, printer).await,
+        Command::Channels(with) => with.own.run(session, printer).await,
+        Command::Open(with) => with.own.run(session, printer).await,
+        Command::Close(with) => with.own.run(session, printer).await,
+        Command::Fees(with) => with.own.run(session, printer).await,
+        Command::Wallet(with) => with.own.run(session, printer).await,
+        Command::Forwards(with) => with.own.run(session, printer).await,
+    }
+}

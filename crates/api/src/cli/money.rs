@@ -1,0 +1,176 @@
+//! `fees`, `wallet` and `forwards`.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+
+use super::output::{Printer, row, timestamp};
+use super::session::{Access, Session};
+use crate::proto::lnrpc::*;
+use crate::proto::picket::{Empty, FeesRequest, WithdrawRequest};
+use crate::short_id;
+
+const FORWARDS_PER_CALL: u32 = 50_000;
+
+#[derive(clap::Args)]
+pub struct Fees {
+    /// The channels to change: short channel ids or channel points
+    #[arg(value_name = "CHANNEL", group = "scope", requires = "change")]
+    channels: Vec<String>,
+    /// Change every open channel. New channels still start with `[fees]` in picket.toml
+    #[arg(long, group = "scope", requires = "change")]
+    all: bool,
+    #[command(flatten)]
+    change: Change,
+}
+
+#[derive(clap::Args)]
+#[group(id = "change", requires = "scope")]
+struct Change {
+    /// Charge this on every forward
+    #[arg(long, value_name = "MSAT")]
+    base_msat: Option<u32>,
+    /// Charge this many millionths of the amount
+    #[arg(long, value_name = "PPM")]
+    rate_ppm: Option<u32>,
+    /// Require the incoming HTLC to outlast the outgoing one by this much
+    #[arg(long, value_name = "BLOCKS")]
+    expiry_delta: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub struct Wallet {
+    #[command(subcommand)]
+    action: Option<WalletAction>,
+}
+
+#[derive(clap::Subcommand)]
+enum WalletAction {
+    /// Print an address that pays the wallet
+    Address,
+    /// Pay from the wallet
+    Send {
+        /// Where to
+        address: String,
+        /// What the address receives. The fee comes on top
+        amount_sat: u64,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Forwards {
+    /// From this UTC date or time (2026-01-31, 2026-01-31T12:00:00), or this long ago (7d)
+    #[arg(long, value_name = "WHEN", value_parser = unix_seconds, default_value = "1d")]
+    since: u64,
+    /// Up to, and not including, this moment
+    #[arg(long, value_name = "WHEN", value_parser = unix_seconds)]
+    until: Option<u64>,
+}
+
+impl Fees {
+    pub(super) fn access(&self) -> Access {
+        if self.all || !self.channels.is_empty() { Access::Admin } else { Access::Read }
+    }
+
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        if let Access::Read = self.access() {
+            return list_fees(session, printer).await;
+        }
+        let Self { channels, all, change: Change { base_msat, rate_ppm, expiry_delta } } = self;
+        let request = FeesRequest { channels, all, base_msat, rate_ppm, expiry_delta };
+        let changed = session.operator.set_fees(request).await?.into_inner();
+        printer.print(["channels_changed"], [row![changed.channels]])
+    }
+}
+
+async fn list_fees(mut session: Session, printer: Printer<'_>) -> Result<()> {
+    let us = session.lnd.get_info(GetInfoRequest {}).await?.into_inner().identity_pubkey;
+    let graph = session.lnd.describe_graph(ChannelGraphRequest { include_unannounced: true });
+    let row = |edge: ChannelEdge| {
+        let (ours, theirs, peer) = match edge.node1_pub == us {
+            true => (edge.node1_policy, edge.node2_policy, edge.node2_pub),
+            false => (edge.node2_policy, edge.node1_policy, edge.node1_pub),
+        };
+        let ours = ours.unwrap_or_default();
+        row![
+            short_id::format(edge.channel_id),
+            ours.fee_base_msat,
+            ours.fee_rate_milli_msat,
+            ours.time_lock_delta,
+            theirs.map(|theirs| theirs.fee_rate_milli_msat),
+            peer,
+        ]
+    };
+    let columns = ["channel", "base_msat", "rate_ppm", "expiry_delta", "peer_rate_ppm", "peer"];
+    printer.print(columns, graph.await?.into_inner().edges.into_iter().map(row))
+}
+
+impl Wallet {
+    pub(super) fn access(&self) -> Access {
+        if self.action.is_some() { Access::Admin } else { Access::Read }
+    }
+
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        match self.action {
+            None => {
+                let wallet =
+                    session.lnd.wallet_balance(WalletBalanceRequest {}).await?.into_inner();
+                let channels = session.lnd.channel_balance(ChannelBalanceRequest {}).await?;
+                let in_channels = channels.into_inner().balance;
+                let row = row![wallet.confirmed_balance, wallet.unconfirmed_balance, in_channels];
+                printer.print(["confirmed_sat", "unconfirmed_sat", "in_channels_sat"], [row])
+            }
+            Some(WalletAction::Address) => {
+                let answer = session.operator.new_address(Empty {}).await?.into_inner();
+                printer.print(["address"], [row![answer.address]])
+            }
+            Some(WalletAction::Send { address, amount_sat }) => {
+                let sent =
+                    session.operator.withdraw(WithdrawRequest { address, amount_sat }).await?;
+                printer.print(["txid"], [row![sent.into_inner().txid]])
+            }
+        }
+    }
+}
+
+impl Forwards {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        ensure!(self.until.is_none_or(|until| until > self.since), "--until must be after --since");
+        let mut request = ForwardingHistoryRequest {
+            start_time: self.since,
+            end_time: self.until.unwrap_or(0),
+            index_offset: 0,
+            num_max_events: FORWARDS_PER_CALL,
+            peer_alias_lookup: true,
+        };
+        let columns = ["time", "from", "to", "amount_msat", "fee_msat", "from_alias", "to_alias"];
+        let mut rows = printer.begin(columns)?;
+        loop {
+            let page = session.lnd.forwarding_history(request).await?.into_inner();
+            for event in &page.forwarding_events {
+                rows.push(row![
+                    timestamp(event.timestamp_ns / 1_000_000),
+                    short_id::format(event.chan_id_in),
+                    short_id::format(event.chan_id_out),
+                    event.amt_out_msat,
+                    event.fee_msat,
+                    event.peer_alias_in,
+                    event.peer_alias_out,
+                ])?;
+            }
+            if page.forwarding_events.len() < FORWARDS_PER_CALL as usize {
+                return Ok(rows.finish()?);
+            }
+            request.index_offset = page.last_offset_index;
+        }
+    }
+}
+
+fn unix_seconds(text: &str) -> Result<u64, &'static str> {
+    let moment = humantime::parse_rfc3339_weak(text)
+        .or_else(|_| humantime::parse_rfc3339_weak(&format!("{text}T00:00:00")))
+        .ok()
+        .or_else(|| SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?))
+        .ok_or("expected a date (2026-01-31), a UTC time (2026-01-31T12:00:00) or an age (7d)")?;
+    Ok(moment.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
+}

@@ -1,0 +1,85 @@
+//! A connection to whichever host answers.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use futures_util::future::select_ok;
+use picket_config::{Config, HostId};
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::Channel;
+use tonic::{Request, Status};
+
+use crate::access::TOKEN_HEADER;
+use crate::dispatch::endpoint;
+use crate::proto::lnrpc::lightning_client::LightningClient;
+use crate::proto::picket::operator_client::OperatorClient;
+
+/// How long this host's own instance has to answer before the others are tried too.
+const HEAD_START: Duration = Duration::from_millis(100);
+const MAX_ANSWER_BYTES: usize = 1 << 30;
+
+type Transport = InterceptedService<Channel, Token>;
+
+#[derive(Clone, Copy)]
+pub enum Access {
+    Read,
+    Admin,
+}
+
+pub struct Session {
+    pub lnd: LightningClient<Transport>,
+    pub operator: OperatorClient<Transport>,
+    config: Config,
+    access: Access,
+}
+
+#[derive(Clone)]
+pub struct Token(AsciiMetadataValue);
+
+impl Interceptor for Token {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        request.metadata_mut().insert(TOKEN_HEADER, self.0.clone());
+        Ok(request)
+    }
+}
+
+impl Session {
+    pub async fn open(config: Config, only: Option<HostId>, access: Access) -> Result<Self> {
+        let token = match access {
+            Access::Read => config.readonly_token()?,
+            Access::Admin => config.admin_token()?,
+        };
+        let token = Token(hex::encode(token.expose()).parse()?);
+        let transport = InterceptedService::new(connect(&config, only).await?, token);
+        Ok(Self {
+            lnd: LightningClient::new(transport.clone())
+                .max_decoding_message_size(MAX_ANSWER_BYTES),
+            operator: OperatorClient::new(transport),
+            config,
+            access,
+        })
+    }
+
+    /// For when the host that answered may have gone.
+    pub async fn reopen(&self) -> Result<Self> {
+        Self::open(self.config.clone(), None, self.access).await
+    }
+}
+
+async fn connect(config: &Config, only: Option<HostId>) -> Result<Channel> {
+    let path = &config.files.ca_certificate;
+    let ca_pem = &std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let first = only.unwrap_or(config.host);
+    let attempt = async |host| {
+        if host != first {
+            tokio::time::sleep(HEAD_START).await;
+        }
+        let connected = endpoint(config, host, ca_pem)?.connect().await.map_err(anyhow::Error::new);
+        connected.map_err(|error| anyhow!("{host} at {}: {}", config.ip(host), error.root_cause()))
+    };
+    let hosts = HostId::ALL.into_iter().filter(|&host| only.is_none_or(|only| only == host));
+    let connected = select_ok(hosts.map(|host| Box::pin(attempt(host)))).await;
+    Ok(connected.context("no host answers; is `picket node` running?")?.0)
+}

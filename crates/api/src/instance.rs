@@ -1,0 +1,120 @@
+//! This instance as all the API's handlers see it, and its picture of the cluster.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use picket_config::{Config, HostId, Service};
+use picket_log::{Role, Status};
+
+use crate::Member;
+use crate::active::Active;
+use crate::proto::picket::{Activity, Cluster, Host, Takeover};
+
+/// Where the other hosts ask this one for its [`Host`].
+pub const HOST_PATH: &str = "/api/host";
+
+const ACTIVITY_WITHIN: Duration = Duration::from_millis(500);
+const HOST_WITHIN: Duration = Duration::from_millis(900);
+
+pub struct Instance {
+    pub config: Config,
+    pub member: Box<dyn Member>,
+    pub mesh: picket_mesh::Client,
+    pub attached: OnceLock<Active>,
+}
+
+impl Instance {
+    pub fn active(&self) -> Result<&Active, tonic::Status> {
+        self.attached.get().ok_or_else(|| tonic::Status::unavailable("this host is not active"))
+    }
+
+    pub fn is_serving(&self, status: &Status) -> bool {
+        status.role == Role::Active && self.attached.get().is_some()
+    }
+
+    pub async fn activity(&self, status: &Status) -> Option<Activity> {
+        let active = self.attached.get().filter(|_| self.is_serving(status))?;
+        let activity = tokio::time::timeout(ACTIVITY_WITHIN, active.activity()).await.ok()?.ok()?;
+        let (commits, commit_time_us) = (status.counters.commits, status.counters.commit_time_us);
+        Some(Activity { commits, commit_time_us, ..Activity::clone(&activity) })
+    }
+
+    pub async fn host(&self) -> Host {
+        let status = self.member.status();
+        Host {
+            role: role_name(status.role).to_owned(),
+            epoch: status.head.as_ref().map_or(0, |head| head.epoch.0),
+            lag_batches: status.lag_batches,
+            quorum: status.quorum,
+            reason: status.offline.as_ref().map(ToString::to_string).unwrap_or_default(),
+            eligible: status.eligible,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            activity: self.activity(&status).await,
+            ..self.unreachable(self.config.host, String::new())
+        }
+    }
+
+    pub async fn cluster(&self) -> Cluster {
+        let takeover = |takeover: picket_log::Takeover| Takeover {
+            epoch: takeover.epoch.0,
+            host: takeover.host,
+            cause: takeover.cause.to_string(),
+            at_unix_ms: takeover.at_unix_ms,
+            outage_ms: takeover.outage_ms,
+        };
+        Cluster {
+            alias: self.config.node.alias.clone(),
+            network: self.config.network.name().to_owned(),
+            hosts: join_all(HostId::ALL.map(|host| self.survey(host))).await,
+            takeovers: self.member.takeovers().into_iter().map(takeover).collect(),
+        }
+    }
+
+    /// What a host's store supervisor says, if it answers.
+    pub async fn store(&self, host: HostId) -> Option<picket_store::Report> {
+        let report = picket_store::report_of(&self.config, &self.mesh, host);
+        tokio::time::timeout(HOST_WITHIN, report).await.ok()?.ok()
+    }
+
+    async fn survey(&self, host: HostId) -> Host {
+        let (instance, store) = tokio::join!(self.ask(host), self.store(host));
+        let store = match store {
+            None => "unreachable".to_owned(),
+            Some(store) if store.vitals.is_some_and(|vitals| vitals.is_leader) => {
+                "leader".to_owned()
+            }
+            Some(store) => store.phase.to_string(),
+        };
+        Host { store, ..instance }
+    }
+
+    async fn ask(&self, host: HostId) -> Host {
+        if host == self.config.host {
+            return self.host().await;
+        }
+        let address = self.config.address(host, Service::NodeMesh);
+        let answer = self.mesh.get_json(address, HOST_PATH, HOST_WITHIN).await;
+        answer.unwrap_or_else(|error| self.unreachable(host, error.to_string()))
+    }
+
+    fn unreachable(&self, host: HostId, reason: String) -> Host {
+        let (name, address) = (host.to_string(), self.config.ip(host).to_string());
+        Host { name, address, role: "unreachable".to_owned(), reason, ..Host::default() }
+    }
+}
+
+pub fn role_name(role: Role) -> &'static str {
+    match role {
+        Role::Loading => "loading",
+        Role::Standby => "standby",
+        Role::Active => "active",
+        Role::Parked => "parked",
+        Role::Ended => "ended",
+    }
+}
+
+/// Whether an instance could take over now.
+pub fn is_ready_standby(host: &Host) -> bool {
+    host.role == role_name(Role::Standby) && host.quorum && host.eligible && host.reason.is_empty()
+}

@@ -1,0 +1,35 @@
+//! What operators see of a cluster: LND's gRPC API, the command line, health, metrics and a page.
+//!
+//! Every instance runs an [`Api`]. The active [attaches](Api::attach) its [`Node`] and answers from
+//! [`model::Snapshot`]s of committed state; a standby passes each call on to the active.
+
+mod access;
+mod active;
+pub mod cli;
+mod dispatch;
+mod instance;
+mod listener;
+mod lnd;
+pub mod model;
+mod node;
+mod operator;
+mod server;
+mod short_id;
+mod watch;
+
+pub use node::{Failure, Member, Node};
+pub use server::Api;
+
+/// The messages, servers and clients generated from `proto/`.
+#[allow(missing_docs, clippy::enum_variant_names, reason = "generated code")]
+pub mod proto {
+    pub mod lnrpc {
+        tonic::include_proto!("lnrpc");
+    }
+    pub mod picket {
+        tonic::include_proto!("picket");
+    }
+    pub mod routerrpc {
+        tonic::include_proto!("routerrpc");
+    }
+}

@@ -1,0 +1,119 @@
+//! Channels that are opening, closing or closed.
+
+use std::collections::BTreeMap;
+
+use picket_chain::Close;
+use picket_channel::{ChannelKey, Side};
+use picket_config::Config;
+use picket_onchain::CloseKind;
+
+use super::channels::{commit_fee, commit_weight};
+use super::{sat, whole_sat};
+use crate::model::{self, Stage, View};
+use crate::proto::lnrpc::*;
+
+pub fn any_is_closed(view: &View) -> bool {
+    view.snapshot.channels.iter().any(|channel| channel.stage == Stage::Closed)
+}
+
+pub fn pending(view: &View, closes: &BTreeMap<ChannelKey, Close>) -> PendingChannelsResponse {
+    let mut pending = PendingChannelsResponse::default();
+    for channel in view.snapshot.channels.iter().filter(|channel| !channel.is_open()) {
+        let summary = Some(summarise(channel));
+        let confirmed =
+            closes.get(&channel.key).and_then(|close| Some((close, close.confirmed?.0)));
+        match (channel.stage, confirmed) {
+            (Stage::Opening, _) => pending.pending_open_channels.push(PendingOpenChannel {
+                channel: summary,
+                commit_fee: commit_fee(channel),
+                commit_weight: commit_weight(channel),
+                fee_per_kw: channel.balances.feerate.0.into(),
+            }),
+            (_, None) => {
+                let limbo_balance = whole_sat(channel.spendable(Side::Local));
+                pending.total_limbo_balance += limbo_balance;
+                pending.waiting_close_channels.push(WaitingCloseChannel {
+                    channel: summary,
+                    limbo_balance,
+                    commitments: Some(Commitments {}),
+                    closing_txid: String::new(),
+                });
+            }
+            (_, Some((close, _))) if close.is_resolved => {}
+            (_, Some((close, txid))) => {
+                let matures = close.progress.matures.map(|height| height.0);
+                let to_go = matures.unwrap_or(0).saturating_sub(view.snapshot.tip.height.0);
+                pending.total_limbo_balance += sat(close.progress.limbo);
+                pending.pending_force_closing_channels.push(ForceClosedChannel {
+                    channel: summary,
+                    closing_txid: txid.to_string(),
+                    limbo_balance: sat(close.progress.limbo),
+                    maturity_height: matures.unwrap_or(0),
+                    blocks_til_maturity: to_go.try_into().unwrap_or(i32::MAX),
+                    recovered_balance: sat(close.progress.recovered),
+                });
+            }
+        }
+    }
+    pending
+}
+
+fn summarise(channel: &model::Channel) -> PendingChannel {
+    let terms = &channel.terms;
+    PendingChannel {
+        remote_node_pub: channel.peer.to_string(),
+        channel_point: terms.funding.to_string(),
+        capacity: sat(terms.capacity),
+        local_balance: whole_sat(channel.spendable(Side::Local)),
+        remote_balance: whole_sat(channel.spendable(Side::Remote)),
+        local_chan_reserve_sat: sat(terms.local.reserve),
+        remote_chan_reserve_sat: sat(terms.remote.reserve),
+        initiator: initiator(terms.funder).into(),
+        commitment_type: CommitmentType::Anchors.into(),
+        private: !terms.public,
+    }
+}
+
+pub fn closed(
+    closes: &BTreeMap<ChannelKey, Close>,
+    request: &ClosedChannelsRequest,
+    config: &Config,
+) -> ClosedChannelsResponse {
+    let network: bitcoin::Network = config.network.name().parse().expect("the names agree");
+    let chain_hash = bitcoin::constants::genesis_block(network).block_hash().to_string();
+    let wants_all = *request == ClosedChannelsRequest::default();
+    let summarise = |closing: &Close| {
+        let (close_type, is_wanted) = match closing.progress.kind.filter(|_| closing.is_resolved)? {
+            CloseKind::Cooperative => (ClosureType::CooperativeClose, request.cooperative),
+            CloseKind::LocalForce => (ClosureType::LocalForceClose, request.local_force),
+            CloseKind::NeverFunded => (ClosureType::FundingCanceled, request.funding_canceled),
+            CloseKind::RemoteForce | CloseKind::Unknown => {
+                (ClosureType::RemoteForceClose, request.remote_force)
+            }
+            CloseKind::Breach => (ClosureType::BreachClose, request.breach),
+        };
+        (wants_all || is_wanted).then(|| ChannelCloseSummary {
+            channel_point: closing.funding.to_string(),
+            chan_id: closing.scid.map_or(0, |scid| scid.0),
+            chain_hash: chain_hash.clone(),
+            closing_tx_hash: closing
+                .confirmed
+                .map(|(txid, _)| txid.to_string())
+                .unwrap_or_default(),
+            remote_pubkey: closing.peer.to_string(),
+            capacity: sat(closing.capacity),
+            close_height: closing.confirmed.map_or(closing.since, |(_, height)| height).0,
+            settled_balance: sat(closing.progress.recovered),
+            close_type: close_type.into(),
+            open_initiator: initiator(closing.funder).into(),
+        })
+    };
+    ClosedChannelsResponse { channels: closes.values().filter_map(summarise).collect() }
+}
+
+fn initiator(funder: Side) -> Initiator {
+    match funder {
+        Side::Local => Initiator::Local,
+        Side::Remote => Initiator::Remote,
+    }
+}

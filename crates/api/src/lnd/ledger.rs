@@ -1,0 +1,73 @@
+//! Settled forwards and the fees that they earned.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use picket_history::Forward;
+use tonic::Status;
+
+use crate::active::Active;
+use crate::model::Channel;
+use crate::proto::lnrpc::*;
+
+const DEFAULT_PAGE: u32 = 100;
+/// `lndmanage` asks for this many, and does not ask for more.
+const LARGEST_PAGE: u32 = 100_000;
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+pub async fn history(
+    active: &Active,
+    request: ForwardingHistoryRequest,
+) -> Result<ForwardingHistoryResponse, Status> {
+    let end_s = if request.end_time == 0 { u64::MAX } else { request.end_time };
+    let unix_ms = request.start_time.saturating_mul(1000)..end_s.saturating_mul(1000);
+    let limit = if request.num_max_events == 0 { DEFAULT_PAGE } else { request.num_max_events };
+    let limit = limit.min(LARGEST_PAGE).min(u32::MAX - request.index_offset) as usize;
+    let skip = request.index_offset.into();
+    let forwards = active.read(move |node| node.forwards(unix_ms, skip, limit)).await?;
+
+    let view = if request.peer_alias_lookup { Some(active.view().await?) } else { None };
+    let alias = |scid| {
+        let view = view.as_ref()?;
+        Some(view.alias_of(&view.with_scid(scid)?.peer))
+    };
+    let event = |forward: &Forward| ForwardingEvent {
+        timestamp: forward.unix_ms / 1000,
+        timestamp_ns: forward.unix_ms.saturating_mul(1_000_000),
+        chan_id_in: forward.incoming_scid,
+        chan_id_out: forward.outgoing_scid,
+        amt_in: (forward.amount_msat + forward.fee_msat) / 1000,
+        amt_out: forward.amount_msat / 1000,
+        fee: forward.fee_msat / 1000,
+        amt_in_msat: forward.amount_msat + forward.fee_msat,
+        amt_out_msat: forward.amount_msat,
+        fee_msat: forward.fee_msat,
+        peer_alias_in: alias(forward.incoming_scid).unwrap_or_default(),
+        peer_alias_out: alias(forward.outgoing_scid).unwrap_or_default(),
+    };
+    Ok(ForwardingHistoryResponse {
+        last_offset_index: request.index_offset + forwards.len() as u32,
+        forwarding_events: forwards.iter().map(event).collect(),
+    })
+}
+
+pub async fn fee_report(active: &Active) -> Result<FeeReportResponse, Status> {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let earned_sat = async |days: u32| {
+        let since_ms = now.saturating_sub(DAY * days).as_millis() as u64;
+        active.read(move |node| Ok(node.earned_msat(since_ms)? / 1000)).await
+    };
+    let report = |channel: &Channel| ChannelFeeReport {
+        chan_id: channel.id(),
+        channel_point: channel.terms.funding.to_string(),
+        base_fee_msat: channel.policy.fees.base_msat.into(),
+        fee_per_mil: channel.policy.fees.rate_ppm.into(),
+        fee_rate: f64::from(channel.policy.fees.rate_ppm) / 1e6,
+    };
+    let channel_fees = active.view().await?.open_channels().map(report).collect();
+    Ok(FeeReportResponse {
+        channel_fees,
+        day_fee_sum: earned_sat(1).await?,
+        week_fee_sum: earned_sat(7).await?,
+        month_fee_sum: earned_sat(30).await?,
+    })
+}

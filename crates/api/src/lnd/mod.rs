@@ -1,0 +1,141 @@
+//! LND's calls, answered from a [`View`] of committed state.
+
+mod channels;
+mod closing;
+mod graph;
+mod ledger;
+mod policy;
+
+use std::sync::Arc;
+
+use picket_channel::Msat;
+use tonic::{Request, Response, Status};
+
+pub use self::channels::IN_DOUBT;
+pub use self::policy::check_expiry_delta;
+use crate::instance::Instance;
+use crate::model::View;
+use crate::proto::lnrpc::lightning_server::Lightning;
+use crate::proto::lnrpc::*;
+use crate::proto::routerrpc::router_server::Router;
+use crate::proto::routerrpc::{QueryMissionControlRequest, QueryMissionControlResponse};
+
+pub type Answer<T> = Result<Response<T>, Status>;
+
+pub struct Lnd(pub Arc<Instance>);
+
+impl Lnd {
+    async fn view(&self) -> Result<Arc<View>, Status> {
+        Ok(self.0.active()?.view().await?)
+    }
+}
+
+#[tonic::async_trait]
+impl Lightning for Lnd {
+    async fn get_info(&self, _: Request<GetInfoRequest>) -> Answer<GetInfoResponse> {
+        Ok(graph::info(&*self.view().await?, &self.0.config).into())
+    }
+
+    async fn list_channels(
+        &self,
+        request: Request<ListChannelsRequest>,
+    ) -> Answer<ListChannelsResponse> {
+        Ok(channels::list(&*self.view().await?, request.get_ref())?.into())
+    }
+
+    async fn closed_channels(
+        &self,
+        request: Request<ClosedChannelsRequest>,
+    ) -> Answer<ClosedChannelsResponse> {
+        let closes = self.0.active()?.read(|node| node.closes()).await?;
+        Ok(closing::closed(&closes, request.get_ref(), &self.0.config).into())
+    }
+
+    async fn pending_channels(
+        &self,
+        _: Request<PendingChannelsRequest>,
+    ) -> Answer<PendingChannelsResponse> {
+        let view = self.view().await?;
+        let closes = match closing::any_is_closed(&view) {
+            true => self.0.active()?.read(|node| node.closes()).await?,
+            false => Default::default(),
+        };
+        Ok(closing::pending(&view, &closes).into())
+    }
+
+    async fn list_peers(&self, _: Request<ListPeersRequest>) -> Answer<ListPeersResponse> {
+        Ok(graph::peers(&*self.view().await?).into())
+    }
+
+    async fn wallet_balance(
+        &self,
+        _: Request<WalletBalanceRequest>,
+    ) -> Answer<WalletBalanceResponse> {
+        let wallet = self.0.active()?.read(|node| node.wallet()).await?;
+        Ok(Response::new(WalletBalanceResponse {
+            total_balance: sat(wallet.confirmed + wallet.unconfirmed),
+            confirmed_balance: sat(wallet.confirmed),
+            unconfirmed_balance: sat(wallet.unconfirmed),
+        }))
+    }
+
+    async fn channel_balance(
+        &self,
+        _: Request<ChannelBalanceRequest>,
+    ) -> Answer<ChannelBalanceResponse> {
+        Ok(channels::balance(&*self.view().await?).into())
+    }
+
+    async fn forwarding_history(
+        &self,
+        request: Request<ForwardingHistoryRequest>,
+    ) -> Answer<ForwardingHistoryResponse> {
+        Ok(ledger::history(self.0.active()?, request.into_inner()).await?.into())
+    }
+
+    async fn fee_report(&self, _: Request<FeeReportRequest>) -> Answer<FeeReportResponse> {
+        Ok(ledger::fee_report(self.0.active()?).await?.into())
+    }
+
+    async fn get_chan_info(&self, request: Request<ChanInfoRequest>) -> Answer<ChannelEdge> {
+        Ok(graph::channel(&*self.view().await?, request.get_ref())?.into())
+    }
+
+    async fn get_node_info(&self, request: Request<NodeInfoRequest>) -> Answer<NodeInfo> {
+        Ok(graph::node(&*self.view().await?, request.get_ref(), &self.0.config)?.into())
+    }
+
+    async fn describe_graph(&self, request: Request<ChannelGraphRequest>) -> Answer<ChannelGraph> {
+        Ok(graph::whole(&*self.view().await?, request.get_ref(), &self.0.config).into())
+    }
+
+    async fn update_channel_policy(
+        &self,
+        request: Request<PolicyUpdateRequest>,
+    ) -> Answer<PolicyUpdateResponse> {
+        Ok(policy::update(self.0.active()?, request.get_ref(), &self.0.config).await?.into())
+    }
+}
+
+#[tonic::async_trait]
+impl Router for Lnd {
+    async fn query_mission_control(
+        &self,
+        _: Request<QueryMissionControlRequest>,
+    ) -> Answer<QueryMissionControlResponse> {
+        Ok(QueryMissionControlResponse {}.into())
+    }
+}
+
+fn sat(amount: bitcoin::Amount) -> i64 {
+    signed(amount.to_sat())
+}
+
+fn whole_sat(amount: Msat) -> i64 {
+    signed(amount.0 / 1000)
+}
+
+/// LND's amounts are signed. Only a limit that a peer made up can be too large for them.
+fn signed(value: u64) -> i64 {
+    value.try_into().unwrap_or(i64::MAX)
+}

@@ -1,0 +1,186 @@
+//! Committed state, copied out of the workers so that answering never holds up a payment.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
+
+use bitcoin::{BlockHash, OutPoint};
+use picket_channel::{
+    Balances, ChannelKey, Counters, Direction, Height, HtlcId, Msat, NodeId, PaymentHash,
+    ShortChannelId, Side, Terms,
+};
+pub use picket_router::Policy as Fees;
+
+/// The node's channels and peers. Each channel is consistent in itself, but two channels may have
+/// been read a few commits apart.
+pub struct Snapshot {
+    /// This node.
+    pub node_id: NodeId,
+    /// The chain as the node last saw it.
+    pub tip: Tip,
+    /// Every channel that the chain has not settled yet.
+    pub channels: Vec<Channel>,
+    /// Every node that has a channel or is connected.
+    pub peers: BTreeMap<NodeId, Peer>,
+}
+
+/// The best block.
+#[derive(Clone, Copy)]
+pub struct Tip {
+    /// Its height.
+    pub height: Height,
+    /// Its hash.
+    pub hash: BlockHash,
+    /// Whether the node trusts it to be recent.
+    pub healthy: bool,
+}
+
+/// One channel.
+pub struct Channel {
+    /// The node's own name for it.
+    pub key: ChannelKey,
+    /// The other end.
+    pub peer: NodeId,
+    /// What was agreed when it opened.
+    pub terms: Terms,
+    /// Its place in the chain, once it is deep enough.
+    pub scid: Option<ShortChannelId>,
+    /// The made-up id that also routes to it.
+    pub alias: ShortChannelId,
+    /// Where it is in its life.
+    pub stage: Stage,
+    /// How our commitment divides the capacity.
+    pub balances: Balances,
+    /// Running totals.
+    pub counters: Counters,
+    /// How many commitments of ours have been revoked.
+    pub updates: u64,
+    /// Payments in flight.
+    pub htlcs: Vec<Htlc>,
+    /// Our terms for forwarding out over it.
+    pub policy: Policy,
+    /// The peer's, if it has announced them.
+    pub peer_policy: Option<Policy>,
+}
+
+/// Where a channel is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Waiting for its funding to confirm.
+    Opening,
+    /// Able to forward now.
+    Active,
+    /// Open, with its peer away.
+    Inactive,
+    /// Our state may be old, and the peer has not agreed to it.
+    InDoubt,
+    /// Winding down for a cooperative close.
+    ShuttingDown,
+    /// Closed, and waiting for the chain.
+    Closed,
+}
+
+/// A payment in flight on one channel.
+pub struct Htlc {
+    /// Who offered it.
+    pub direction: Direction,
+    /// Its id on this channel.
+    pub id: HtlcId,
+    /// Its amount.
+    pub amount: Msat,
+    /// The hash that locks it.
+    pub hash: PaymentHash,
+    /// When it can be taken back.
+    pub expiry: Height,
+}
+
+/// One direction of a channel, as gossip describes it.
+#[derive(Clone, Copy)]
+pub struct Policy {
+    /// Its price.
+    pub fees: Fees,
+    /// The smallest forward.
+    pub min_htlc: Msat,
+    /// The largest.
+    pub max_htlc: Msat,
+    /// Whether payers are told to avoid it.
+    pub disabled: bool,
+    /// When it was last announced.
+    pub updated_unix_s: u32,
+}
+
+/// Another node.
+#[derive(Default)]
+pub struct Peer {
+    /// The name that it gave itself. Untrusted text.
+    pub alias: String,
+    /// Where it says it can be dialled.
+    pub addresses: Vec<SocketAddr>,
+    /// When it said so.
+    pub announced_unix_s: u32,
+    /// Its address and whether it dialled, while it is connected.
+    pub connection: Option<(SocketAddr, bool)>,
+}
+
+/// A snapshot, with the look-ups that thousands of calls share.
+pub(crate) struct View {
+    pub snapshot: Snapshot,
+    by_scid: HashMap<ShortChannelId, usize>,
+    by_funding: HashMap<OutPoint, usize>,
+    by_peer: HashMap<NodeId, Vec<usize>>,
+}
+
+impl Channel {
+    /// Whether it is past its opening and not yet closed.
+    pub(crate) fn is_open(&self) -> bool {
+        !matches!(self.stage, Stage::Opening | Stage::Closed)
+    }
+
+    /// A side's balance, less what it pays for the commitment if it is the funder.
+    pub(crate) fn spendable(&self, side: Side) -> Msat {
+        let Balances { local, remote, funder_cost, .. } = self.balances;
+        let balance = if side == Side::Local { local } else { remote };
+        let cost_sat = if side == self.terms.funder { funder_cost.to_sat() } else { 0 };
+        Msat(balance.0.saturating_sub(cost_sat * 1000))
+    }
+
+    pub(crate) fn id(&self) -> u64 {
+        self.scid.map_or(0, |scid| scid.0)
+    }
+}
+
+impl View {
+    pub fn new(mut snapshot: Snapshot) -> Self {
+        snapshot.channels.sort_by_cached_key(|channel| (channel.id(), channel.terms.funding));
+        let (mut by_scid, mut by_funding) = (HashMap::new(), HashMap::new());
+        let mut by_peer = HashMap::<_, Vec<_>>::new();
+        for (index, channel) in snapshot.channels.iter().enumerate() {
+            by_scid.extend(channel.scid.into_iter().chain([channel.alias]).map(|id| (id, index)));
+            // Anyone can name a real channel's output in an opening that will never confirm.
+            if channel.stage != Stage::Opening || !by_funding.contains_key(&channel.terms.funding) {
+                by_funding.insert(channel.terms.funding, index);
+            }
+            by_peer.entry(channel.peer).or_default().push(index);
+        }
+        Self { snapshot, by_scid, by_funding, by_peer }
+    }
+
+    pub fn open_channels(&self) -> impl Iterator<Item = &Channel> {
+        self.snapshot.channels.iter().filter(|channel| channel.is_open())
+    }
+
+    pub fn with_scid(&self, scid: u64) -> Option<&Channel> {
+        self.by_scid.get(&ShortChannelId(scid)).map(|&index| &self.snapshot.channels[index])
+    }
+
+    pub fn with_funding(&self, funding: OutPoint) -> Option<&Channel> {
+        self.by_funding.get(&funding).map(|&index| &self.snapshot.channels[index])
+    }
+
+    pub fn with_peer(&self, peer: &NodeId) -> impl Iterator<Item = &Channel> {
+        self.by_peer.get(peer).into_iter().flatten().map(|&index| &self.snapshot.channels[index])
+    }
+
+    pub fn alias_of(&self, peer: &NodeId) -> String {
+        self.snapshot.peers.get(peer).map(|known| known.alias.clone()).unwrap_or_default()
+    }
+}

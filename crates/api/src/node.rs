@@ -1,0 +1,93 @@
+//! What the API needs from the instance that it runs in.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use bitcoin::{Address, Amount, OutPoint, Txid};
+use picket_chain::{Balance, Close};
+use picket_channel::{ChannelKey, NodeId, Proposal};
+use picket_config::HostId;
+use picket_history::Forward;
+use picket_log::{Handle, Status, Takeover};
+
+use crate::model::{Fees, Snapshot};
+use crate::proto::picket::Activity;
+
+/// An instance's view of the cluster, in any role.
+pub trait Member: Send + Sync {
+    /// Its role and the newest head that it has seen.
+    fn status(&self) -> Status;
+    /// The latest takeovers, oldest first.
+    fn takeovers(&self) -> Vec<Takeover>;
+}
+
+impl Member for Handle {
+    fn status(&self) -> Status {
+        Handle::status(self)
+    }
+
+    fn takeovers(&self) -> Vec<Takeover> {
+        Handle::takeovers(self)
+    }
+}
+
+/// The active instance. Methods may block, and **return only what has been committed**: a caller
+/// may act on an answer, and a successor must agree with it.
+pub trait Node: Send + Sync {
+    /// Every channel and peer.
+    fn snapshot(&self) -> Result<Snapshot, Failure>;
+    /// Counters, cheap enough to ask for each second. The log's own are left at zero.
+    fn activity(&self) -> Result<Activity, Failure>;
+    /// Every channel that is closing or has closed.
+    fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure>;
+    /// A page of the settled forwards within `unix_ms`.
+    fn forwards(
+        &self,
+        unix_ms: Range<u64>,
+        skip: u64,
+        limit: usize,
+    ) -> Result<Vec<Forward>, Failure>;
+    /// The fees that forwards have earned since `unix_ms`.
+    fn earned_msat(&self, unix_ms: u64) -> Result<u64, Failure>;
+    /// The on-chain balance.
+    fn wallet(&self) -> Result<Balance, Failure>;
+
+    /// Gives channels their own fees.
+    fn set_fees(&self, changes: Vec<(ChannelKey, Fees)>) -> Result<(), Failure>;
+    /// Opens a channel, dialling `address` if need be, and waits until its funding is signed.
+    fn open(
+        &self,
+        peer: NodeId,
+        address: Option<SocketAddr>,
+        proposal: Proposal,
+    ) -> Result<OutPoint, Failure>;
+    /// Starts closing a channel.
+    fn close(&self, channel: ChannelKey, force: bool) -> Result<(), Failure>;
+    /// An address of the wallet.
+    fn new_address(&self) -> Result<Address, Failure>;
+    /// Pays from the wallet.
+    fn withdraw(&self, to: Address, amount: Amount) -> Result<Txid, Failure>;
+    /// Starts giving up the lease.
+    fn hand_over(&self, to: Option<HostId>);
+}
+
+/// Why the node gave no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// Nothing committed in time. A change may still take effect.
+    #[error("the active instance could not commit in time; see `picket status`")]
+    Uncommitted,
+    /// The node will not or cannot do it, for this reason.
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl From<Failure> for tonic::Status {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Uncommitted => Self::unavailable(failure.to_string()),
+            Failure::Refused(reason) => Self::failed_precondition(reason),
+        }
+    }
+}

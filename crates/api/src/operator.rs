@@ -1,0 +1,146 @@
+//! The calls behind the commands that LND's API has no place for.
+
+use std::sync::Arc;
+
+use bitcoin::secp256k1::PublicKey;
+use bitcoin::{Amount, Network};
+use picket_channel::{Msat, NodeId, Point, Proposal};
+use picket_config::HostId;
+use tonic::{Request, Response, Status};
+
+use crate::instance::{Instance, is_ready_standby};
+use crate::lnd::{Answer, check_expiry_delta};
+use crate::model::{Channel, Fees, Stage, View};
+use crate::proto::picket::operator_server::Operator;
+use crate::proto::picket::*;
+use crate::short_id;
+
+pub struct Operations(pub Arc<Instance>);
+
+#[tonic::async_trait]
+impl Operator for Operations {
+    async fn status(&self, _: Request<Empty>) -> Answer<Cluster> {
+        Ok(Response::new(self.0.cluster().await))
+    }
+
+    async fn handover(&self, request: Request<HandoverRequest>) -> Answer<Empty> {
+        let HandoverRequest { epoch, to } = request.into_inner();
+        let to = to.map(|to| to.parse::<HostId>()).transpose().map_err(Status::invalid_argument)?;
+        let hosts = self.0.cluster().await.hosts;
+        if hosts[self.0.config.host.index()].epoch != epoch {
+            return Ok(Response::new(Empty {}));
+        }
+        let candidates = to.map_or(&hosts[..], |to| &hosts[to.index()..=to.index()]);
+        if !candidates.iter().any(is_ready_standby) {
+            let who = to.map_or("no standby is".to_owned(), |to| format!("{to} is not a standby"));
+            return Err(Status::failed_precondition(format!(
+                "{who} ready to take over; see `picket status`"
+            )));
+        }
+        let hand_over = self.0.active()?.change(move |node| {
+            node.hand_over(to);
+            Ok(Empty {})
+        });
+        Ok(Response::new(hand_over.await?))
+    }
+
+    async fn open_channel(&self, request: Request<OpenRequest>) -> Answer<Opened> {
+        let OpenRequest { peer, address, capacity_sat, push_sat, private } = request.into_inner();
+        let (peer, capacity) = (parse_node_id(&peer)?, parse_amount(capacity_sat)?);
+        let address = address.map(|address| address.parse()).transpose();
+        let address = address.map_err(|_| Status::invalid_argument("an address is IP:PORT"))?;
+        if push_sat > capacity_sat {
+            return Err(Status::invalid_argument("the push exceeds the capacity"));
+        }
+        let proposal = Proposal { capacity, push: Msat(push_sat * 1000), public: !private };
+        let funding = self.0.active()?.change(move |node| node.open(peer, address, proposal));
+        Ok(Response::new(Opened { channel_point: funding.await?.to_string() }))
+    }
+
+    async fn close_channel(&self, request: Request<CloseRequest>) -> Answer<Empty> {
+        let CloseRequest { channel, force } = request.into_inner();
+        let active = self.0.active()?;
+        let view = active.view().await?;
+        let channel = find(&view, &channel)?;
+        let obstacle = match channel.stage {
+            Stage::InDoubt => "our state of it may be old, so closing could forfeit it",
+            Stage::Opening if !force => "it has not confirmed; wait, or force the close",
+            Stage::Inactive if !force => "its peer is not connected; wait, or force the close",
+            _ => {
+                let key = channel.key;
+                active.change(move |node| node.close(key, force)).await?;
+                return Ok(Response::new(Empty {}));
+            }
+        };
+        Err(Status::failed_precondition(format!("the channel stays open: {obstacle}")))
+    }
+
+    async fn set_fees(&self, request: Request<FeesRequest>) -> Answer<FeesChanged> {
+        let request = request.into_inner();
+        let check = |delta| check_expiry_delta(delta, &self.0.config);
+        let expiry_delta = request.expiry_delta.map(check).transpose()?;
+        let active = self.0.active()?;
+        let view = active.view().await?;
+        let channels: Vec<&Channel> = match request.all {
+            true => view.open_channels().collect(),
+            false => {
+                request.channels.iter().map(|name| find(&view, name)).collect::<Result<_, _>>()?
+            }
+        };
+        let change = |channel: &Channel| {
+            let old = channel.policy.fees;
+            let fees = Fees {
+                base_msat: request.base_msat.unwrap_or(old.base_msat),
+                rate_ppm: request.rate_ppm.unwrap_or(old.rate_ppm),
+                expiry_delta: expiry_delta.unwrap_or(old.expiry_delta),
+            };
+            (channel.key, fees)
+        };
+        let changes: Vec<_> = channels.into_iter().map(change).collect();
+        let changed = FeesChanged { channels: changes.len() as u64 };
+        active.change(|node| node.set_fees(changes)).await?;
+        Ok(Response::new(changed))
+    }
+
+    async fn new_address(&self, _: Request<Empty>) -> Answer<Address> {
+        let address = self.0.active()?.read(|node| node.new_address()).await?;
+        Ok(Response::new(Address { address: address.to_string() }))
+    }
+
+    async fn withdraw(&self, request: Request<WithdrawRequest>) -> Answer<Withdrawn> {
+        let WithdrawRequest { address, amount_sat } = request.into_inner();
+        let network: Network = self.0.config.network.name().parse().expect("the names agree");
+        let parsed = address.parse::<bitcoin::Address<_>>();
+        let to = parsed.and_then(|to| to.require_network(network)).map_err(|_| {
+            Status::invalid_argument(format!("{address:?} is not an address on {network}"))
+        })?;
+        let amount = parse_amount(amount_sat)?;
+        let txid = self.0.active()?.change(move |node| node.withdraw(to, amount)).await?;
+        Ok(Response::new(Withdrawn { txid: txid.to_string() }))
+    }
+}
+
+pub fn parse_node_id(text: &str) -> Result<NodeId, Status> {
+    let key = text.parse::<PublicKey>();
+    key.map(|key| Point(key.serialize()))
+        .map_err(|_| Status::invalid_argument(format!("{text:?} is not a node id (66 hex digits)")))
+}
+
+fn parse_amount(sat: u64) -> Result<Amount, Status> {
+    Some(Amount::from_sat(sat))
+        .filter(|amount| (Amount::ONE_SAT..=Amount::MAX_MONEY).contains(amount))
+        .ok_or_else(|| Status::invalid_argument("an amount is from 1 sat to 21 million bitcoin"))
+}
+
+fn find<'a>(view: &'a View, name: &str) -> Result<&'a Channel, Status> {
+    let channel = match (short_id::parse(name), name.parse()) {
+        (Some(scid), _) => view.with_scid(scid),
+        (_, Ok(funding)) => view.with_funding(funding),
+        _ => {
+            return Err(Status::invalid_argument(format!(
+                "{name:?} is neither a short channel id (103x1x0) nor a channel point (TXID:0)"
+            )));
+        }
+    };
+    channel.ok_or_else(|| Status::not_found(format!("there is no channel {name}")))
+}

@@ -1,0 +1,83 @@
+//! Starting an instance's listeners.
+
+use std::sync::{Arc, OnceLock};
+
+use axum::routing::get;
+use axum::{Json, Router};
+use picket_config::{Config, Service, Tls};
+use rustls::ServerConfig;
+use tokio::runtime::Runtime;
+use tokio_rustls::TlsAcceptor;
+use tonic::service::Routes;
+
+use crate::active::Active;
+use crate::dispatch::{Dispatcher, dispatch};
+use crate::instance::{HOST_PATH, Instance};
+use crate::lnd::Lnd;
+use crate::operator::Operations;
+use crate::proto::lnrpc::lightning_server::LightningServer;
+use crate::proto::picket::operator_server::OperatorServer;
+use crate::proto::routerrpc::router_server::RouterServer;
+use crate::{Member, Node, listener, watch};
+
+/// However busy the API is, it takes no more of the machine than this.
+const THREADS: usize = 2;
+const BLOCKING_THREADS: usize = 16;
+
+/// An instance's gRPC and health listeners, on threads of their own. Dropping it stops them.
+pub struct Api {
+    instance: Arc<Instance>,
+    _runtime: Runtime,
+}
+
+impl Api {
+    /// Listens on this host's API and health ports.
+    pub fn start(config: &Config, member: impl Member + 'static) -> anyhow::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(THREADS)
+            .max_blocking_threads(BLOCKING_THREADS)
+            .thread_name("api")
+            .enable_all()
+            .build()?;
+        let entered = runtime.enter();
+        let tls = config.tls()?;
+        let instance = Arc::new(Instance {
+            config: config.clone(),
+            member: Box::new(member),
+            mesh: picket_mesh::Client::new(&tls),
+            attached: OnceLock::new(),
+        });
+
+        let services = Routes::new(LightningServer::new(Lnd(instance.clone())))
+            .add_service(RouterServer::new(Lnd(instance.clone())))
+            .add_service(OperatorServer::new(Operations(instance.clone())));
+        let dispatcher = Dispatcher::new(instance.clone(), services.prepare(), &tls.ca_pem)?;
+        let grpc = Router::new().fallback(dispatch).with_state(Arc::new(dispatcher));
+        listener::serve(config.listen(Service::Api), Some(acceptor(&tls)?), grpc)?;
+        listener::serve(config.listen(Service::Health), None, watch::routes(instance.clone()))?;
+        drop(entered);
+        Ok(Self { instance, _runtime: runtime })
+    }
+
+    /// What this instance must serve to the other hosts on its mesh port.
+    pub fn mesh_routes(&self) -> Router {
+        let instance = self.instance.clone();
+        Router::new().route(HOST_PATH, get(async move || Json(instance.host().await)))
+    }
+
+    /// Starts answering calls here. An instance is active at most once.
+    pub fn attach(&self, node: Arc<dyn Node>) {
+        self.instance.attached.get_or_init(|| Active::new(node));
+    }
+}
+
+/// The host's certificate, for callers that have a token and no certificate.
+fn acceptor(tls: &Tls) -> anyhow::Result<TlsAcceptor> {
+    let mutual = &tls.mutual_server;
+    let mut server = ServerConfig::builder_with_provider(mutual.crypto_provider().clone())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_cert_resolver(mutual.cert_resolver.clone());
+    server.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(server).into())
+}

@@ -1,0 +1,100 @@
+//! This instance's state as Prometheus metrics. `monitoring/alerts.yml` holds rules for them.
+
+use picket_log::{Role, Status, Takeover};
+use picket_store::Report;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use crate::proto::picket::Activity;
+
+struct Metrics(Registry);
+
+impl Metrics {
+    fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) {
+        self.0.register(name, help, ConstGauge::new(value.into() as f64));
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    fn seconds(&mut self, name: &str, help: &str, total_us: u64) {
+        self.0.register(name, help, ConstCounter::new(total_us as f64 / 1e6));
+    }
+}
+
+pub fn render(
+    status: &Status,
+    store: Option<&Report>,
+    takeover: Option<&Takeover>,
+    activity: Option<&Activity>,
+) -> String {
+    let mut metrics = Metrics(Registry::with_prefix("picket"));
+    add_member(&mut metrics, status);
+    add_store(&mut metrics, store);
+    if let Some(outage_ms) = takeover.and_then(|takeover| takeover.outage_ms) {
+        let help = "Time from the last renewal of the previous epoch to the start of this one";
+        metrics.0.register("last_outage_seconds", help, ConstGauge::new(outage_ms as f64 / 1e3));
+    }
+    if let Some(activity) = activity {
+        add_activity(&mut metrics, activity);
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &metrics.0).expect("a string has room");
+    text
+}
+
+fn add_member(m: &mut Metrics, status: &Status) {
+    let epoch = status.head.as_ref().map_or(0, |head| head.epoch.0);
+    m.gauge("active", "Whether this instance holds the lease", status.role == Role::Active);
+    m.gauge(
+        "standby",
+        "Whether it is a standby in touch with the store",
+        super::is_standing_by(status),
+    );
+    m.gauge("quorum", "Whether it lately saw the store commit", status.quorum);
+    m.gauge("offline", "Whether it refuses work", status.offline.is_some());
+    m.gauge("eligible", "Whether it reaches peers and the chain", status.eligible);
+    m.gauge("epoch", "The newest epoch that it has seen", epoch);
+    m.gauge("lag_batches", "Committed batches that it has not applied", status.lag_batches);
+
+    let counters = status.counters;
+    m.counter("commits", "Transactions committed", counters.commits);
+    m.seconds("commit_seconds", "Time that those took", counters.commit_time_us);
+    m.counter("written_bytes", "Bytes written to the store", counters.written_bytes);
+    m.counter("parkings", "Times that the lease could not be renewed in time", counters.parkings);
+}
+
+fn add_store(m: &mut Metrics, store: Option<&Report>) {
+    m.gauge(
+        "store_voting",
+        "Whether this host's member votes",
+        store.is_some_and(Report::is_healthy),
+    );
+    if let Some(vitals) = store.and_then(|store| store.vitals) {
+        m.gauge("store_leader", "Whether it leads the store", vitals.is_leader);
+        m.gauge("store_size_bytes", "The size of its database", vitals.size_bytes);
+        m.gauge("store_quota_bytes", "The size at which it refuses writes", vitals.quota_bytes);
+    }
+}
+
+fn add_activity(m: &mut Metrics, activity: &Activity) {
+    m.gauge("channels", "Channels that are not closed", activity.channels);
+    m.gauge("active_channels", "Channels that can forward now", activity.active_channels);
+    m.gauge("connected_peers", "Connected peers", activity.connected_peers);
+    m.gauge("pending_htlcs", "HTLCs in flight, both ways", activity.pending_htlcs);
+    m.gauge("waiting_forwards", "Forwards waiting for a channel", activity.waiting_forwards);
+    m.gauge("block_height", "The chain's tip", activity.block_height);
+    m.gauge("chain_healthy", "Whether the tip is recent enough to forward", activity.chain_healthy);
+    m.gauge("alerts", "Matters that wait for an operator", activity.alerts.len() as u64);
+    m.counter("forwards_offered", "Forwards offered to the next peer", activity.offered);
+    m.seconds("forward_wait_seconds", "Time that those waited for a channel", activity.waited_us);
+    m.counter("forwards_settled", "Forwards that were paid", activity.settled);
+    m.counter(
+        "forwards_failed_downstream",
+        "Forwards a later node failed",
+        activity.failed_downstream,
+    );
+    m.counter("forwards_failed_here", "Forwards that this node failed", activity.failed_here);
+}

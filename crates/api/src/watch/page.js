@@ -1,0 +1,169 @@
+// Draws status.json once a second. Everything from the server becomes a text node, never markup.
+
+const REFRESH_MS = 1000;
+const CHART_MS = 60_000;
+const TAKEOVERS_SHOWN = 10;
+const ROLE_TONES = { active: "good", standby: "calm" };
+
+/** @typedef {{ key: string, label: string, tone: string }} Series */
+/** @type {Record<string, Series[]>} */
+const CHARTS = {
+  rate: [
+    { key: "settled", label: "settled", tone: "good" },
+    { key: "downstream", label: "failed later", tone: "calm" },
+    { key: "here", label: "failed here", tone: "bad" },
+  ],
+  wait: [
+    { key: "channel", label: "for a channel", tone: "good" },
+    { key: "commit", label: "for a commit", tone: "calm" },
+  ],
+};
+
+/** Rates between two answers from one epoch. A sample with only `at` is a gap.
+ * @type {Record<string, number>[]} */
+let samples = [];
+/** @type {any} */
+let previous;
+
+/** @type {(namespace: string) => (tag: string, attributes: object, ...children: any[]) => Element} */
+const maker = (namespace) => (tag, attributes, ...children) => {
+  const element = document.createElementNS(namespace, tag);
+  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  element.append(...children);
+  return element;
+};
+const html = maker("http://www.w3.org/1999/xhtml");
+const svg = maker("http://www.w3.org/2000/svg");
+
+/** @type {(id: string, ...children: any[]) => void} */
+const fill = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+/** @type {(value: number) => string} */
+const number = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
+/** @type {(unixMs: number) => string} */
+const time = (unixMs) => `${new Date(unixMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+
+/** @param {string} tone @param {string} text */
+function summarise(tone, text) {
+  fill("summary", html("span", { class: tone }, text));
+}
+
+/** @param {any} host */
+function hostCard(host) {
+  const facts = [["Address", host.address], ["Store member", host.store]];
+  if (host.role !== "unreachable") {
+    facts.push(
+      ["Epoch", host.epoch],
+      ["Store quorum", host.quorum ? "yes" : "no"],
+      ["Batches behind", host.lag_batches],
+      ["Reaches peers and chain", host.eligible ? "yes" : "no"],
+    );
+  }
+  const role = html("span", { class: ROLE_TONES[host.role] ?? "bad" }, host.role);
+  const list = facts.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]);
+  const reason = html("div", { class: "bad" }, host.reason);
+  return html("article", {}, html("h2", {}, host.name, role), html("dl", {}, ...list), reason);
+}
+
+/** @param {any} active The active host, if there is one. */
+function sample(active) {
+  const at = performance.now();
+  const [now, before] = [active?.activity, previous?.activity];
+  const comparable = now && before && previous.epoch === active.epoch;
+  const grown = (/** @type {string} */ key) => now[key] - before[key];
+  if (comparable && grown("sampled_us") <= 0) return;
+  previous = active;
+  samples = samples.filter((old) => at - old.at < CHART_MS);
+  if (!comparable) return void samples.push({ at });
+  const seconds = grown("sampled_us") / 1e6;
+  samples.push({
+    at,
+    settled: grown("settled") / seconds,
+    downstream: grown("failed_downstream") / seconds,
+    here: grown("failed_here") / seconds,
+    channel: grown("waited_us") / 1000 / Math.max(grown("offered"), 1),
+    commit: grown("commit_time_us") / 1000 / Math.max(grown("commits"), 1),
+  });
+}
+
+/** @param {string} id @param {Series[]} series */
+function drawChart(id, series) {
+  const [left, right, top, bottom] = [40, 516, 8, 130];
+  const highest = Math.max(1, ...samples.flatMap((s) => series.map(({ key }) => s[key] ?? 0)));
+  const step = 10 ** Math.floor(Math.log10(highest));
+  const ceiling = Math.ceil(highest / step) * step;
+  const x = (/** @type {number} */ at) => right - ((samples.at(-1).at - at) / CHART_MS) * (right - left);
+  const y = (/** @type {number} */ value) => bottom - (value / ceiling) * (bottom - top);
+
+  const grid = [0, ceiling / 2, ceiling].flatMap((value) => [
+    svg("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
+    svg("text", { x: left - 6, y: y(value) + 4, "text-anchor": "end" }, number(value)),
+  ]);
+  const lines = series.map(({ key, tone }) => {
+    const moves = samples.map((s, i) =>
+      key in s ? `${i > 0 && key in samples[i - 1] ? "L" : "M"}${x(s.at)} ${y(s[key])}` : "");
+    return svg("path", { class: tone, d: moves.join("") });
+  });
+  const oldest = svg("text", { x: left, y: 146 }, `${CHART_MS / 1000} s ago`);
+  fill(id, ...grid, ...lines, oldest, svg("text", { x: right, y: 146, "text-anchor": "end" }, "now"));
+
+  const latest = samples.at(-1);
+  fill(`${id}-legend`, ...series.map(({ key, label, tone }) =>
+    html("span", { class: tone }, `${key in latest ? number(latest[key]) : "–"} ${label}`)));
+}
+
+/** @param {any} cluster @param {number} nowMs By the host's clock, which dated the takeovers. */
+function drawTakeovers({ hosts, takeovers }, nowMs) {
+  const shown = takeovers.slice(-TAKEOVERS_SHOWN);
+  const [left, right] = [60, 1074];
+  const start = shown[0]?.at_unix_ms ?? nowMs;
+  const end = Math.max(nowMs, start + 1, ...shown.map((takeover) => takeover.at_unix_ms));
+  const x = (/** @type {number} */ at) => left + ((at - start) / (end - start)) * (right - left);
+  const y = (/** @type {string} */ name) => 14 + 24 * hosts.findIndex((host) => host.name === name);
+
+  const lanes = hosts.flatMap(({ name }) => [
+    svg("text", { x: 0, y: y(name) + 4 }, name),
+    svg("line", { x1: left, x2: right, y1: y(name), y2: y(name) }),
+  ]);
+  const terms = shown.flatMap(({ at_unix_ms: at, host, cause }, i) => {
+    const width = Math.max(0, x(shown[i + 1]?.at_unix_ms ?? end) - x(at));
+    const tone = ["first-start", "handover", "shutdown"].includes(cause) ? "calm" : "bad";
+    return [
+      svg("rect", { class: "good", x: x(at), y: y(host) - 4, width, height: 8 }),
+      svg("circle", { class: tone, cx: x(at), cy: y(host), r: 6 }, svg("title", {}, cause)),
+    ];
+  });
+  const now = svg("text", { x: right, y: 92, "text-anchor": "end" }, "now");
+  fill("timeline", ...lanes, ...terms, svg("text", { x: left, y: 92 }, time(start)), now);
+
+  fill("takeovers", ...shown.toReversed().map(({ epoch, at_unix_ms: at, host, cause, outage_ms: ms }) => {
+    const cells = [epoch, time(at), host, cause, ms === null ? "–" : `${number(ms)} ms`];
+    return html("tr", {}, ...cells.map((cell) => html("td", {}, cell)));
+  }));
+}
+
+async function refresh() {
+  let active;
+  try {
+    const response = await fetch("status.json", { cache: "no-store", signal: AbortSignal.timeout(3000) });
+    const cluster = await response.json();
+    active = cluster.hosts.find((host) => host.activity);
+    if (active) {
+      const { active_channels: up, channels, connected_peers: peers } = active.activity;
+      const counts = `${number(up)} of ${number(channels)} channels, ${number(peers)} peers`;
+      summarise("good", `Active on ${active.name}: ${counts}`);
+    } else {
+      summarise("bad", "No instance is active");
+    }
+    fill("alias", `${cluster.alias} · ${cluster.network}`);
+    fill("alerts", ...(active?.activity.alerts ?? []).map((text) => html("li", { class: "bad" }, text)));
+    fill("hosts", ...cluster.hosts.map(hostCard));
+    drawTakeovers(cluster, Date.parse(response.headers.get("date")));
+  } catch {
+    summarise("bad", "This host does not answer; what follows is out of date");
+  }
+  sample(active);
+  Object.entries(CHARTS).forEach(([id, series]) => drawChart(id, series));
+  setTimeout(refresh, REFRESH_MS);
+}
+
+refresh();

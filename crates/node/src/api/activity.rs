@@ -1,0 +1,55 @@
+//! The counters and alerts that `status`, the metrics and the page show.
+
+use picket_api::model::Stage;
+use picket_api::proto::picket::Activity;
+use picket_router::Shard;
+
+use super::snapshot::stage;
+use crate::active::Active;
+use crate::instance::Instance;
+
+/// With every host present, the log carries a sealed segment for a few seconds at most.
+const MANY_UNSAVED_SEGMENTS: usize = 8;
+
+pub async fn measure(instance: &Instance, active: &Active) -> Activity {
+    let mut totals = (Activity::default(), 0);
+    for shard in active.workers.shards() {
+        let add_shard = move |shard: &mut Shard| {
+            (add(totals.0, shard), totals.1 + shard.blocked_closes().count())
+        };
+        totals = active.workers.ask(shard, add_shard).await;
+    }
+    let (mut activity, blocked) = totals;
+
+    let starved = active.chain.with_state(|chain| chain.balance().starved_claims) as usize;
+    let unsaved = instance.history.state.lock().as_ref().map_or(0, |all| all.unsaved_segments());
+    let alerts = [
+        (blocked, 1, "channels in doubt have an HTLC past its deadline; see `picket channels`"),
+        (starved, 1, "on-chain claims need a coin for fees; pay one to `picket wallet address`"),
+        (unsaved, MANY_UNSAVED_SEGMENTS, "history segments wait in the store for a missing host"),
+    ];
+    let raised = alerts.into_iter().filter(|(count, threshold, _)| count >= threshold);
+    activity.alerts = raised.map(|(count, _, text)| format!("{count} {text}")).collect();
+    activity
+}
+
+fn add(mut total: Activity, shard: &Shard) -> Activity {
+    for link in shard.state().links() {
+        let stage = stage(link);
+        total.channels += u64::from(stage != Stage::Closed);
+        total.active_channels += u64::from(stage == Stage::Active);
+        total.pending_htlcs +=
+            (link.channel.incoming().len() + link.channel.outgoing().len()) as u64;
+    }
+    let stats = shard.stats();
+    total.connected_peers += shard.connected_peers().count() as u64;
+    total.waiting_forwards += shard.waiting_forwards() as u64;
+    total.offered += stats.offered;
+    total.waited_us += stats.waited.as_micros() as u64;
+    total.settled += stats.settled;
+    total.failed_downstream += stats.failed_downstream;
+    total.failed_here += stats.failed_here;
+    (total.block_height, total.chain_healthy) =
+        (shard.chain().height.0.into(), shard.chain().is_fresh);
+    total
+}

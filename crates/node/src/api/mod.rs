@@ -1,0 +1,147 @@
+//! Ties the API to the shards, the chain service and the history. Every answer is read from memory
+//! and then held until a later write has committed.
+
+mod activity;
+mod snapshot;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::{Address, Amount, OutPoint, Txid};
+use picket_api::model::Snapshot;
+use picket_api::proto::picket::Activity;
+use picket_api::{Failure, Node};
+use picket_chain::{Balance, Close};
+use picket_channel::{ChannelKey, NodeId, Proposal};
+use picket_config::HostId;
+use picket_history::{Archive, Forward, History};
+use picket_log::Cause;
+use picket_router::{Policy, Shard};
+
+use crate::active::Active;
+use crate::instance::Instance;
+
+/// How long an answer waits for its commit.
+const COMMIT_WITHIN: Duration = Duration::from_secs(5);
+/// Channels that a worker reads or changes for the API between two turns of forwarding.
+const CHANNELS_PER_TURN: usize = 128;
+
+/// The active instance as the API sees it.
+pub struct Ties(pub Arc<Instance>);
+
+impl Ties {
+    fn active(&self) -> &Active {
+        self.0.active.wait()
+    }
+
+    fn committed<T>(&self, work: impl Future<Output = T>) -> Result<T, Failure> {
+        self.0.runtime.block_on(async {
+            let confirmed = self.active().journal.confirm(work.await);
+            tokio::time::timeout(COMMIT_WITHIN, confirmed).await.map_err(|_| Failure::Uncommitted)
+        })
+    }
+
+    fn ledger<T>(
+        &self,
+        query: impl FnOnce(&Archive, &History) -> Result<T, picket_history::Error>,
+    ) -> Result<T, Failure> {
+        let history = self.committed(async { self.0.history.snapshot() })?;
+        query(&self.0.history.archive, &history).map_err(refused)
+    }
+}
+
+impl Node for Ties {
+    fn snapshot(&self) -> Result<Snapshot, Failure> {
+        self.committed(snapshot::take(&self.active().workers))
+    }
+
+    fn activity(&self) -> Result<Activity, Failure> {
+        self.committed(activity::measure(&self.0, self.active()))
+    }
+
+    fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
+        self.committed(async { self.active().chain.with_state(|chain| chain.closes().clone()) })
+    }
+
+    fn forwards(
+        &self,
+        unix_ms: Range<u64>,
+        skip: u64,
+        limit: usize,
+    ) -> Result<Vec<Forward>, Failure> {
+        self.ledger(|archive, history| archive.forwards(history, unix_ms, skip, limit))
+    }
+
+    fn earned_msat(&self, unix_ms: u64) -> Result<u64, Failure> {
+        self.ledger(|archive, history| archive.earned_msat(history, unix_ms))
+    }
+
+    fn wallet(&self) -> Result<Balance, Failure> {
+        self.committed(async { self.active().chain.with_state(|chain| chain.balance()) })
+    }
+
+    fn set_fees(&self, changes: Vec<(ChannelKey, Policy)>) -> Result<(), Failure> {
+        let workers = &self.active().workers;
+        self.committed(async {
+            for part in changes.chunks(CHANNELS_PER_TURN) {
+                // A shard ignores the channels of others.
+                let part: Arc<[_]> = part.into();
+                let set = move |shard: &mut Shard| {
+                    part.iter().for_each(|&(key, policy)| _ = shard.set_policy(key, policy));
+                };
+                workers.ask_each(set).await;
+            }
+        })
+    }
+
+    fn open(
+        &self,
+        peer: NodeId,
+        address: Option<SocketAddr>,
+        proposal: Proposal,
+    ) -> Result<OutPoint, Failure> {
+        let workers = &self.active().workers;
+        let owner = workers.directory.shard_of_peer(&peer);
+        let request = picket_router::OpenRequest { peer, address, proposal, feerate: None };
+        let outcome = self.committed(async {
+            let key = workers.ask(owner, move |shard| shard.open(request)).await;
+            loop {
+                match workers.ask(owner, move |shard| shard.open_outcome(key)).await {
+                    Some(outcome) => return outcome,
+                    None => tokio::time::sleep(Duration::from_millis(20)).await,
+                }
+            }
+        });
+        outcome?.map_err(refused)
+    }
+
+    fn close(&self, key: ChannelKey, force: bool) -> Result<(), Failure> {
+        let close = move |shard: &mut Shard| match force {
+            true => shard.force_close(key, "the operator closed the channel"),
+            false => shard.close(key),
+        };
+        self.committed(self.active().workers.ask_each(close)).map(drop)
+    }
+
+    fn new_address(&self) -> Result<Address, Failure> {
+        let address = self.active().chain.new_address().map_err(refused)?;
+        self.committed(async { address })
+    }
+
+    fn withdraw(&self, to: Address, amount: Amount) -> Result<Txid, Failure> {
+        let txid = self.active().chain.withdraw(to, amount).map_err(refused)?;
+        self.committed(async { txid })
+    }
+
+    fn hand_over(&self, to: Option<HostId>) {
+        let to = to.map(|host| host.to_string());
+        self.active().journal.log.hand_over(Cause::Handover, to.as_deref());
+    }
+}
+
+fn refused(reason: impl std::fmt::Display) -> Failure {
+    Failure::Refused(format!("{reason:#}"))
+}

@@ -1,0 +1,105 @@
+//! Copies channels and peers out of the shards, a few at a time.
+
+use picket_api::model::{Channel, Htlc, Peer, Policy, Snapshot, Stage, Tip};
+use picket_channel::{ChannelKey, Direction, NodeId};
+use picket_router::{Link, Shard};
+
+use super::CHANNELS_PER_TURN;
+use crate::workers::Workers;
+
+pub async fn take(workers: &Workers) -> Snapshot {
+    let mut snapshot = workers.ask(0, |shard| begin(shard)).await;
+    for shard in workers.shards() {
+        let mut after = None;
+        loop {
+            let page = workers.ask(shard, move |shard| page(shard, after)).await;
+            let is_last = page.len() < CHANNELS_PER_TURN;
+            for (channel, peer) in page {
+                after = Some(channel.key);
+                snapshot.peers.insert(channel.peer, peer);
+                snapshot.channels.push(channel);
+            }
+            if is_last {
+                break;
+            }
+        }
+        let connected = workers.ask(shard, |shard| shard.connected_peers().collect::<Vec<_>>());
+        for (id, address, inbound) in connected.await {
+            snapshot.peers.entry(id).or_default().connection = Some((address, inbound));
+        }
+    }
+    snapshot
+}
+
+fn begin(shard: &Shard) -> Snapshot {
+    let chain = shard.chain();
+    Snapshot {
+        node_id: shard.settings().keys.node_id(),
+        tip: Tip { height: chain.height, hash: chain.hash, healthy: chain.is_fresh },
+        channels: Vec::new(),
+        peers: Default::default(),
+    }
+}
+
+fn page(shard: &Shard, after: Option<ChannelKey>) -> Vec<(Channel, Peer)> {
+    let links = shard.state().links_after(after).take(CHANNELS_PER_TURN);
+    links.map(|link| (channel(shard, link), peer(shard, link.channel.peer()))).collect()
+}
+
+fn peer(shard: &Shard, id: NodeId) -> Peer {
+    let known = shard.state().peers().get(&id).cloned().unwrap_or_default();
+    Peer {
+        alias: known.alias,
+        addresses: known.addresses,
+        announced_unix_s: known.announced_at,
+        connection: None,
+    }
+}
+
+fn channel(shard: &Shard, link: &Link) -> Channel {
+    let channel = &link.channel;
+    let htlc = |direction, id, amount, hash, expiry| Htlc { direction, id, amount, hash, expiry };
+    let incoming =
+        channel.incoming().map(|h| htlc(Direction::Incoming, h.id, h.amount, h.hash, h.expiry));
+    let outgoing =
+        channel.outgoing().map(|h| htlc(Direction::Outgoing, h.id, h.amount, h.hash, h.expiry));
+    let (policy, peer_policy) = policies(shard, link);
+    Channel {
+        key: channel.key(),
+        peer: channel.peer(),
+        terms: channel.terms().clone(),
+        scid: channel.scid(),
+        alias: channel.alias(),
+        stage: stage(link),
+        balances: channel.balances(),
+        counters: channel.counters(),
+        updates: channel.local_number().0,
+        htlcs: incoming.chain(outgoing).collect(),
+        policy,
+        peer_policy,
+    }
+}
+
+pub fn stage(link: &Link) -> Stage {
+    match &link.channel {
+        channel if channel.is_closed() => Stage::Closed,
+        channel if !channel.is_ready() => Stage::Opening,
+        _ if link.is_in_doubt() => Stage::InDoubt,
+        channel if channel.is_shutting_down() => Stage::ShuttingDown,
+        channel if channel.is_live() => Stage::Active,
+        _ => Stage::Inactive,
+    }
+}
+
+/// Ours and the peer's.
+fn policies(shard: &Shard, link: &Link) -> (Policy, Option<Policy>) {
+    let terms = link.channel.terms();
+    let ours = Policy {
+        fees: link.policy().unwrap_or(shard.settings().policy),
+        min_htlc: terms.remote.htlc_minimum,
+        max_htlc: terms.remote.max_in_flight.min(terms.capacity.into()),
+        disabled: link.channel.is_shutting_down(),
+        updated_unix_s: 0,
+    };
+    (ours, None)
+}
