@@ -31,9 +31,10 @@ impl Call {
             )
             | ("routerrpc.Router", "QueryMissionControl") => Self::Read,
             ("lnrpc.Lightning", "UpdateChannelPolicy")
-            | ("picket.Operator", "Handover" | "CloseChannel" | "SetFees" | "NewAddress") => {
-                Self::Set
-            }
+            | (
+                "picket.Operator",
+                "Handover" | "CloseChannel" | "Vouch" | "SetFees" | "NewAddress",
+            ) => Self::Set,
             ("picket.Operator", "OpenChannel" | "Withdraw") => Self::Spend,
             ("picket.Operator", "Status") => Self::Status,
             _ => return Err(Status::unimplemented(format!("Picket does not implement {path}"))),

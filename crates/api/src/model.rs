@@ -30,6 +30,8 @@ pub struct Tip {
     pub height: Height,
     /// Its hash.
     pub hash: BlockHash,
+    /// Its header's time.
+    pub unix_s: u32,
     /// Whether the node trusts it to be recent.
     pub healthy: bool,
 }

@@ -64,6 +64,8 @@ pub trait Node: Send + Sync {
     ) -> Result<OutPoint, Failure>;
     /// Starts closing a channel.
     fn close(&self, channel: ChannelKey, force: bool) -> Result<(), Failure>;
+    /// Takes the operator's word that a channel in doubt has its latest state.
+    fn vouch(&self, channel: ChannelKey) -> Result<(), Failure>;
     /// An address of the wallet.
     fn new_address(&self) -> Result<Address, Failure>;
     /// Pays from the wallet.

@@ -63,7 +63,9 @@ impl Operator for Operations {
         let view = active.view().await?;
         let channel = find(&view, &channel)?;
         let obstacle = match channel.stage {
-            Stage::InDoubt => "our state of it may be old, so closing could forfeit it",
+            Stage::InDoubt => {
+                "our state of it may be old, which would forfeit it; wait for its peer, or see `picket vouch --help`"
+            }
             Stage::Opening if !force => "it has not confirmed; wait, or force the close",
             Stage::Inactive if !force => "its peer is not connected; wait, or force the close",
             _ => {
@@ -73,6 +75,13 @@ impl Operator for Operations {
             }
         };
         Err(Status::failed_precondition(format!("the channel stays open: {obstacle}")))
+    }
+
+    async fn vouch(&self, request: Request<VouchRequest>) -> Answer<Empty> {
+        let active = self.0.active()?;
+        let key = find(&*active.view().await?, &request.get_ref().channel)?.key;
+        active.change(move |node| node.vouch(key)).await?;
+        Ok(Response::new(Empty {}))
     }
 
     async fn set_fees(&self, request: Request<FeesRequest>) -> Answer<FeesChanged> {

@@ -1,4 +1,4 @@
-//! `peers`, `channels`, `open` and `close`.
+//! `peers`, `channels`, `open`, `close` and `vouch`.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use super::output::{Printer, row};
 use super::session::Session;
 use crate::lnd::IN_DOUBT;
 use crate::proto::lnrpc::*;
-use crate::proto::picket::{CloseRequest, OpenRequest};
+use crate::proto::picket::{CloseRequest, OpenRequest, VouchRequest};
 use crate::short_id;
 
 #[derive(clap::Args)]
@@ -45,6 +45,12 @@ pub struct Close {
     /// wait out the contest delay
     #[arg(long)]
     force: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Vouch {
+    /// A short channel id (103x1x0) or a channel point (TXID:0)
+    channel: String,
 }
 
 #[derive(Default)]
@@ -165,5 +171,12 @@ impl Close {
         let request = CloseRequest { channel: self.channel.clone(), force: self.force };
         session.operator.close_channel(request).await?;
         printer.print(["channel", "stage"], [row![self.channel, "closing"]])
+    }
+}
+
+impl Vouch {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        session.operator.vouch(VouchRequest { channel: self.channel.clone() }).await?;
+        printer.print(["channel", "vouched"], [row![self.channel, true]])
     }
 }

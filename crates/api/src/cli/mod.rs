@@ -31,6 +31,9 @@ pub enum Command {
     Open(With<channels::Open>),
     /// Close a channel
     Close(With<channels::Close>),
+    /// Declare that a channel in doubt has its latest state, so that it may be force-closed. If
+    /// the state is old after all, that close loses every coin in the channel
+    Vouch(With<channels::Vouch>),
     /// Show what channels charge, or change it
     Fees(With<money::Fees>),
     /// Show balances, get an address, or withdraw
@@ -94,6 +97,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         }
         Command::Handover(With { common, .. })
         | Command::Open(With { common, .. })
+        | Command::Vouch(With { common, .. })
         | Command::Close(With { common, .. }) => (common, Access::Admin),
         Command::Fees(With { common, own }) => (common, own.access()),
         Command::Wallet(With { common, own }) => (common, own.access()),
@@ -108,6 +112,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Channels(with) => with.own.run(session, printer).await,
         Command::Open(with) => with.own.run(session, printer).await,
         Command::Close(with) => with.own.run(session, printer).await,
+        Command::Vouch(with) => with.own.run(session, printer).await,
         Command::Fees(with) => with.own.run(session, printer).await,
         Command::Wallet(with) => with.own.run(session, printer).await,
         Command::Forwards(with) => with.own.run(session, printer).await,

@@ -32,6 +32,7 @@ pub fn info(view: &View, config: &Config) -> GetInfoResponse {
         num_peers: peers.values().filter(|peer| peer.connection.is_some()).count() as u32,
         block_height: tip.height.0,
         block_hash: tip.hash.to_string(),
+        best_header_timestamp: tip.unix_s.into(),
         synced_to_chain: tip.healthy,
         uris: config.peer_addresses().into_iter().map(uri).collect(),
         version: concat!("picket ", env!("CARGO_PKG_VERSION")).to_owned(),

@@ -44,6 +44,17 @@ impl Ties {
         })
     }
 
+    fn on_owner(
+        &self,
+        key: ChannelKey,
+        job: impl FnOnce(&mut Shard) + Send + 'static,
+    ) -> Result<(), Failure> {
+        let workers = &self.active().workers;
+        let owner =
+            workers.directory.shard_of_channel(key).ok_or(refused("the channel is gone"))?;
+        self.committed(workers.ask(owner, job))
+    }
+
     fn ledger<T>(
         &self,
         query: impl FnOnce(&Archive, &History) -> Result<T, picket_history::Error>,
@@ -55,7 +66,7 @@ impl Ties {
 
 impl Node for Ties {
     fn snapshot(&self) -> Result<Snapshot, Failure> {
-        self.committed(snapshot::take(&self.active().workers))
+        self.committed(snapshot::take(self.active()))
     }
 
     fn activity(&self) -> Result<Activity, Failure> {
@@ -123,7 +134,11 @@ impl Node for Ties {
             true => shard.force_close(key, "the operator closed the channel"),
             false => shard.close(key),
         };
-        self.committed(self.active().workers.ask_each(close)).map(drop)
+        self.on_owner(key, close)
+    }
+
+    fn vouch(&self, key: ChannelKey) -> Result<(), Failure> {
+        self.on_owner(key, move |shard| shard.vouch(key))
     }
 
     fn new_address(&self) -> Result<Address, Failure> {
@@ -132,7 +147,7 @@ impl Node for Ties {
     }
 
     fn withdraw(&self, to: Address, amount: Amount) -> Result<Txid, Failure> {
-        let txid = self.active().chain.withdraw(to, amount).map_err(refused)?;
+        let txid = self.active().chain.withdraw(&to, amount, None).map_err(refused)?;
         self.committed(async { txid })
     }
 

@@ -5,10 +5,11 @@ use picket_channel::{ChannelKey, Direction, NodeId};
 use picket_router::{Link, Shard};
 
 use super::CHANNELS_PER_TURN;
-use crate::workers::Workers;
+use crate::active::Active;
 
-pub async fn take(workers: &Workers) -> Snapshot {
-    let mut snapshot = workers.ask(0, |shard| begin(shard)).await;
+pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
+    let tip_time = chain.with_state(|chain| chain.tip_time());
+    let mut snapshot = workers.ask(0, move |shard| begin(shard, tip_time)).await;
     for shard in workers.shards() {
         let mut after = None;
         loop {
@@ -31,11 +32,11 @@ pub async fn take(workers: &Workers) -> Snapshot {
     snapshot
 }
 
-fn begin(shard: &Shard) -> Snapshot {
+fn begin(shard: &Shard, unix_s: u32) -> Snapshot {
     let chain = shard.chain();
     Snapshot {
         node_id: shard.settings().keys.node_id(),
-        tip: Tip { height: chain.height, hash: chain.hash, healthy: chain.is_fresh },
+        tip: Tip { height: chain.height, hash: chain.hash, unix_s, healthy: chain.is_fresh },
         channels: Vec::new(),
         peers: Default::default(),
     }

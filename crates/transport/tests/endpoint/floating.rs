@@ -17,8 +17,8 @@ use picket_transport::{Limits, Options};
 
 use crate::fixture::*;
 
-const ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 100);
-const PEERS_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 254);
+const ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 100);
+const PEERS_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 254);
 
 #[derive(Clone, Default)]
 struct MemoryLog(Arc<Mutex<Vec<Vec<u8>>>>);
@@ -57,7 +57,7 @@ fn start_host(number: u8, log: &MemoryLog) -> Node {
     let start = || {
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
         ip(&format!("link add eth0 type veth peer name port{number} netns {outside}"));
-        ip(&format!("address add 10.77.0.{number}/24 dev eth0"));
+        ip(&format!("address add 192.0.2.{number}/24 dev eth0"));
         ip("link set eth0 up");
         ip("link set lo up");
         let (gate, mut keeper) = Gate::detached();
@@ -73,7 +73,7 @@ fn start_host(number: u8, log: &MemoryLog) -> Node {
     };
     let node = std::thread::scope(|scope| scope.spawn(start).join().unwrap());
     ip(&format!("link set port{number} master lan up"));
-    wait_until("the host is reachable", || host_has(Ipv4Addr::new(10, 77, 0, number)));
+    wait_until("the host is reachable", || host_has(Ipv4Addr::new(192, 0, 2, number)));
     node
 }
 
@@ -167,7 +167,7 @@ fn the_address_lasts_no_longer_than_the_open_gate() {
 #[test]
 fn an_address_on_no_subnet_is_refused_at_start() {
     isolated(|| {
-        let error = FloatingAddress::prepare(Ipv4Addr::new(192, 0, 2, 1)).err().unwrap();
-        assert!(error.to_string().contains("192.0.2.1: no network interface"), "{error}");
+        let error = FloatingAddress::prepare(Ipv4Addr::new(198, 51, 100, 1)).err().unwrap();
+        assert!(error.to_string().contains("198.51.100.1: no network interface"), "{error}");
     });
 }
