@@ -1,5 +1,6 @@
 //! The chain, the hosts and the peers, started and joined together.
 
+use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::{Child, Command};
@@ -13,7 +14,7 @@ use picket_peers::{
     Addressing, ChannelInfo, ChannelSpec, Content, Event, Observation, PeerSpec, Received, Swarm,
 };
 use picket_simchain::Client;
-use picket_testbed::{Attach, CHAIN_ADDRESS, Fault, SentMessage, Testbed};
+use picket_testbed::{Attach, CHAIN_ADDRESS, CommittedChannel, Fault, Host, SentMessage, Testbed};
 use tempfile::TempDir;
 
 use crate::load::ledger::FEERATE_PER_KW;
@@ -120,6 +121,24 @@ impl Cluster {
             _chain_process: chain_process,
             _scratch: scratch,
         })
+    }
+
+    /// The channels as the committed log has them, in the order of [`Cluster::channels`].
+    pub fn committed(&self) -> Result<Vec<Option<CommittedChannel>>> {
+        let committed = self.testbed.committed_channels()?;
+        let by_id: HashMap<_, _> = committed.iter().map(|c| (c.channel_id, *c)).collect();
+        Ok(self.channels.iter().map(|info| by_id.get(&info.channel_id).copied()).collect())
+    }
+
+    /// `etcdctl ARGUMENTS` against one host's store member.
+    pub fn etcdctl(&self, host: Host, arguments: &[&str]) -> Command {
+        let mut command = Command::new("etcdctl");
+        command
+            .current_dir(self.testbed.config_path(host).with_file_name("."))
+            .args(["--cacert=ca.crt", "--cert=host.crt", "--key=host.key", "--command-timeout=60s"])
+            .arg(format!("--endpoints=https://{}:2379", picket_testbed::host_address(host)))
+            .args(arguments);
+        command
     }
 }
 

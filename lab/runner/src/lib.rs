@@ -22,7 +22,7 @@ pub use demo::demo;
 pub use judge::Verdict;
 pub use machine::affordable_scale;
 pub use report::Report;
-pub use run::{Options, run};
+pub use run::{Options, run, run_beside};
 pub use scenario::Scenario;
 pub use units::{Msat, Seconds};
 pub use workload::{Measure, Workload};

@@ -1,7 +1,5 @@
 //! Completes the record from the peers' audit and the lab's own view of the store.
 
-use std::collections::HashMap;
-
 use anyhow::Result;
 use picket_testbed::{Outage, Tally};
 
@@ -14,11 +12,9 @@ use crate::{Cluster, Measure, Msat};
 /// Reads every channel from the committed log and from its peer.
 pub fn read_books(cluster: &Cluster, clock: Clock) -> Result<Balances> {
     let from = clock.now();
-    let committed = cluster.testbed.committed_channels()?;
-    let committed: HashMap<_, _> = committed.iter().map(|c| (c.channel_id, c)).collect();
-    let channels = cluster.channels.iter().zip(cluster.swarm.channels()).map(|(info, report)| {
+    let both = cluster.committed()?.into_iter().zip(cluster.swarm.channels());
+    let channels = cluster.channels.iter().zip(both).map(|(info, (ours, report))| {
         let capacity = Msat::from_sat(info.capacity_sat);
-        let ours = committed.get(&info.channel_id);
         let node = ours.map_or(View::Unknown, |ours| match ours.pending_htlcs {
             _ if ours.closed => View::Closed,
             0 => View::Idle(Msat(ours.node_msat)),

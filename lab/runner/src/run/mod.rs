@@ -14,7 +14,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use cpu_time::ProcessTime;
 use picket_peers::{Event, Observation};
 use picket_testbed::Struck;
@@ -39,7 +39,16 @@ pub struct Options {
 /// Runs `workload` and judges it. Unless it attaches to other machines, the caller must be inside
 /// [`picket_testbed::enter`] or [`picket_testbed::isolated`].
 pub fn run(workload: &Workload, options: &Options) -> Report {
-    let recorded = catch_unwind(AssertUnwindSafe(|| record(workload, options)));
+    run_beside(workload, options, |_, _| {})
+}
+
+/// As [`run`], while `beside` acts on the cluster. It is told when the load starts.
+pub fn run_beside(
+    workload: &Workload,
+    options: &Options,
+    beside: impl FnOnce(&Cluster, Instant) + Send,
+) -> Report {
+    let recorded = catch_unwind(AssertUnwindSafe(|| record(workload, options, beside)));
     match recorded.unwrap_or_else(|_| Err(anyhow!("the lab panicked; see its standard error"))) {
         Ok(record) => Report::of(&record),
         Err(error) => Report::not_run(&error),
@@ -82,7 +91,15 @@ fn duration(seconds: Seconds) -> Duration {
     Duration::from_secs_f64(seconds.clamp(0.0, 365.0 * 86_400.0))
 }
 
-fn record(workload: &Workload, options: &Options) -> Result<Record> {
+fn record(
+    workload: &Workload,
+    options: &Options,
+    beside: impl FnOnce(&Cluster, Instant) + Send,
+) -> Result<Record> {
+    ensure!(
+        options.node.attach.is_none() || workload.faults.is_empty(),
+        "the lab cannot strike hosts on other machines; remove [[faults]] and strike them yourself"
+    );
     let began = Instant::now();
     let population = Population::draw(workload);
     let arrivals = arrivals::schedule(workload);
@@ -101,6 +118,7 @@ fn record(workload: &Workload, options: &Options) -> Result<Record> {
     let (clock, lab_cpu) = (Clock(Instant::now() + Duration::from_millis(100)), ProcessTime::now());
     let (cluster, population) = (&cluster, &population);
     let (readings, refused_cheats) = thread::scope(|scope| {
+        scope.spawn(|| beside(cluster, clock.0));
         let faults = scope.spawn(|| faults::strike(cluster, workload, clock, &inputs));
         let cheats =
             scope.spawn(|| cheats::broadcast(cluster, workload, population, clock, &inputs));

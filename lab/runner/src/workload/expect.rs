@@ -31,6 +31,7 @@ pub enum Measure {
     /// Seconds from a fault's clock to the first new payment settled.
     FirstForwardS,
     /// Seconds from a fault's clock until 99% of sampled channels forwarded.
+    #[strum(serialize = "resume_p99_s")]
     ResumeP99S,
     /// Longest time without a settlement while the cluster was available.
     LongestGapS,
@@ -68,5 +69,19 @@ impl Measure {
     /// Whether `measured` satisfies `limit`. Nothing measured satisfies no limit.
     pub fn holds(self, measured: Option<f64>, limit: f64) -> bool {
         measured.is_some_and(|x| if self.is_minimum() { x >= limit } else { x <= limit })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use strum::IntoEnumIterator;
+
+    use super::*;
+
+    #[test]
+    fn a_measure_is_printed_as_a_workload_spells_it() {
+        for measure in Measure::iter() {
+            assert_eq!(serde_json::to_value(measure).unwrap(), measure.to_string());
+        }
     }
 }

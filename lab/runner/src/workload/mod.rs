@@ -177,6 +177,13 @@ impl Workload {
         parsed.with_context(|| format!("cannot use the workload {}", path.display()))
     }
 
+    /// The workload in `text`, with the top-level keys in `overrides` replaced.
+    pub fn with_overrides(text: &str, overrides: &str) -> anyhow::Result<Self> {
+        let mut table: toml::Table = text.parse()?;
+        table.extend(overrides.parse::<toml::Table>()?);
+        table.to_string().parse()
+    }
+
     /// The same workload with `share` of its peers, channels, cheats and rates.
     pub fn scaled(mut self, share: f64) -> Self {
         let scale = |count: usize| (count as f64 * share).ceil() as usize;
@@ -194,6 +201,13 @@ impl Workload {
         if share < 1.0 {
             self.name += &format!(" (scaled to {share})");
         }
+        self
+    }
+
+    /// The same workload with another `limit` for `measure`, or none.
+    pub fn expecting(mut self, measure: Measure, limit: Option<f64>) -> Self {
+        self.expect.remove(&measure);
+        self.expect.extend(limit.map(|limit| (measure, limit)));
         self
     }
 
@@ -228,7 +242,5 @@ impl FromStr for Workload {
 /// A small workload for tests, with the top-level keys in `overrides` replaced.
 #[cfg(test)]
 pub(crate) fn example(overrides: &str) -> Workload {
-    let mut table: toml::Table = include_str!("example.toml").parse().unwrap();
-    table.extend(overrides.parse::<toml::Table>().unwrap());
-    table.to_string().parse().unwrap()
+    Workload::with_overrides(include_str!("example.toml"), overrides).unwrap()
 }

@@ -1,0 +1,50 @@
+//! `picket-lab run` as its users call it.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+const SMALL: &str = include_str!("small.toml");
+
+/// The exit status, the report and the page.
+fn run(workload: &str) -> (i32, Value, String) {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("workload.toml"), workload).unwrap();
+    let status = Command::new(env!("CARGO_BIN_EXE_picket-lab"))
+        .args(["run", "workload.toml", "--report", "out/report.json"])
+        .current_dir(&folder)
+        .status()
+        .unwrap();
+    let read = |name| fs::read_to_string(folder.path().join("out").join(name)).unwrap();
+    let report = serde_json::from_str(&read("report.json")).unwrap();
+    (status.code().unwrap(), report, read("report.html"))
+}
+
+#[test]
+fn an_unknown_field_is_not_run() {
+    let (status, report, _) = run(&SMALL.replace("seed = 2", "seed = 2\nweather = 'fair'"));
+    assert_eq!((status, &report["verdict"]), (2, &"not_run".into()));
+    assert!(report["reasons"][0].as_str().unwrap().contains("`weather`"));
+    assert_eq!(report["measured"]["takeovers"], Value::Null);
+}
+
+#[test]
+fn payments_that_no_channel_can_carry_make_a_run_invalid() {
+    let (status, report, _) = run(&SMALL.replace("[1, 50_000]", "[90_000_000, 99_000_000]"));
+    assert_eq!((status, &report["verdict"]), (2, &"invalid".into()));
+    assert!(report["reasons"][0].as_str().unwrap().contains("skipped"));
+}
+
+#[test]
+fn a_takeover_is_measured_and_plotted() {
+    let fault = "[[faults]]\nat_s = 4\ntarget = 'active'\naction = 'kill'\nfor_s = 1\n";
+    let (status, report, page) = run(&format!("{SMALL}takeovers = 0\n{fault}"));
+    assert_eq!((status == 0, report["measured"]["takeovers"].as_f64()), (false, Some(1.0)));
+    let measured = report["measured"].as_object().unwrap();
+    assert_eq!(measured.len(), 21);
+    assert!(measured.values().all(Value::is_number), "{measured:?}");
+    assert!(report["faults"][0]["updates_in_flight"].is_u64());
+    assert_eq!(report["faults"][0]["resume_s_by_class"]["leaf"]["sampled"], 40);
+    assert!(page.contains("<svg") && page.contains("fault 1"));
+}

@@ -1,0 +1,127 @@
+//! A store that stalls, fills or goes back in time stops the node, and harms no channel.
+
+use std::fs::{self, File};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use picket_lab::{Scenario, Setup};
+use picket_peers::{Content, Event, Outcome, Step};
+use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
+
+use crate::assert_no_error_sent;
+use crate::retransmission::{PEERS, Stopped, stop_at_every_boundary};
+
+fn wait_for_log(scenario: &Scenario, text: &str) {
+    let says = |host| scenario.testbed.log(host, Service::Node).contains(text);
+    scenario.eventually(text, || Host::ALL.into_iter().any(says).then_some(()));
+}
+
+/// Checks that no signature or revocation has reached a peer since `moment`.
+#[track_caller]
+fn assert_nothing_signed_since(scenario: &Scenario, moment: Instant) {
+    for seen in scenario.history().into_iter().filter(|seen| seen.at > moment) {
+        if let Event::Received(message) = seen.event {
+            let binding = matches!(message.content, Content::Signature { .. } | Content::Revocation { .. });
+            assert!(!binding, "{message:?}");
+        }
+    }
+}
+
+/// lnd #8049 and #10995: a passing database error became a peer error and a force close.
+#[test]
+fn a_failed_write_at_every_step_of_a_payment_sends_no_error() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(PEERS);
+        let stopped = stop_at_every_boundary(&scenario);
+        scenario.testbed.inject(&[Fault::new(Target::StoreMajority, Action::Kill, 600.0)]);
+        stopped.iter().for_each(|stopped| scenario.swarm.resume(stopped.peer));
+        wait_for_log(&scenario, "no quorum");
+
+        scenario.testbed.end_faults();
+        for Stopped { payment, expected, .. } in stopped {
+            assert_eq!(scenario.outcome(payment), expected, "{payment:?}");
+        }
+        scenario.assert_safe();
+        assert_no_error_sent(&scenario);
+    });
+}
+
+#[test]
+fn a_full_store_stops_work_until_there_is_room() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        for host in Host::ALL {
+            let path = scenario.testbed.config_path(host);
+            let config = fs::read_to_string(&path).unwrap();
+            assert!(config.contains("#quota_mb = 2048"));
+            fs::write(path, config.replace("#quota_mb = 2048", "quota_mb = 16")).unwrap();
+            scenario.testbed.restart(host, Service::Store, None).unwrap();
+            scenario.testbed.wait_for_members(Scenario::PATIENCE).unwrap();
+        }
+        let held = scenario.hold(0, 1, 10_000);
+
+        let junk = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&junk, "x".repeat(1 << 20)).unwrap();
+        let is_full = || Host::ALL.iter().any(|host| scenario.testbed.log(*host, Service::Node).contains("store is full"));
+        let mut keys = (0..).map(|n| format!("junk/{n}"));
+        scenario.eventually("the store to fill", || {
+            let mut put = scenario.etcdctl(Host::ALL[0], &["put", &keys.next()?]);
+            put.stdin(File::open(&junk).unwrap()).output().unwrap();
+            is_full().then_some(())
+        });
+        let full = Instant::now();
+        scenario.swarm.release(held);
+        let waiting = scenario.send(scenario.payment(1, 0, 10_000));
+        scenario.wait_for_step(waiting, Step::Started);
+        sleep(Duration::from_secs(2));
+        assert_nothing_signed_since(&scenario, full);
+
+        scenario.eventually("the junk to go", || {
+            let output = scenario.etcdctl(Host::ALL[0], &["del", "--prefix", "junk/"]).output();
+            output.unwrap().status.success().then_some(())
+        });
+        assert_eq!([held, waiting].map(|payment| scenario.outcome(payment)), [Outcome::Settled; 2]);
+        scenario.assert_safe();
+        assert_no_error_sent(&scenario);
+    });
+}
+
+/// Puts `target`'s disks back on every host to before some payments, and waits for the node to say
+/// `cause`. Nothing may be signed or broadcast from them.
+fn restore(target: fn(Host) -> Target, cause: &str) {
+    isolated(|| {
+        let restore = |host| Fault { at_s: 6.0, ..Fault::new(target(host), Action::OldDisk { age_s: 5.0 }, 1.0) };
+        let faults = Host::ALL.map(restore);
+        let scenario = Scenario::start(Setup { faults: faults.into(), ..Setup::with_peers(2) });
+        let start = Instant::now();
+        scenario.testbed.begin_load(start);
+        while start.elapsed() < Duration::from_secs(6) {
+            scenario.pay(0, 1, 1_000);
+            sleep(Duration::from_millis(100));
+        }
+        scenario.assert_safe();
+
+        assert!(scenario.testbed.inject(&faults).iter().all(|fault| fault.no_effect.is_none()));
+        let restored = Instant::now();
+        scenario.send(scenario.payment(0, 1, 1_000));
+        wait_for_log(&scenario, cause);
+        sleep(Duration::from_secs(3));
+
+        assert_nothing_signed_since(&scenario, restored);
+        assert_no_error_sent(&scenario);
+        for channel in &scenario.channels {
+            assert!(scenario.chain.spender(channel.funding).unwrap().is_none());
+        }
+    });
+}
+
+/// CLN #6189: a penalty followed a move to another server.
+#[test]
+fn instances_refuse_a_store_restored_from_an_old_copy() {
+    restore(Target::Member, "restored from an old copy");
+}
+
+#[test]
+fn a_peers_proof_halts_a_cluster_whose_every_disk_is_old() {
+    restore(Target::Host, "halt");
+}

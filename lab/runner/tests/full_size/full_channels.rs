@@ -1,0 +1,37 @@
+//! A load that fills channels with 483 HTLCs each way, amid bursts on all the others.
+
+use picket_lab::{Cluster, Measure, Workload, affordable_scale};
+
+/// `first-run.toml`'s peers for 40 s. Every 10 s brings a burst and a new hot channel, and half of
+/// all payments are held until the load ends. A payment that finds no slot may fail.
+pub fn workload(faults: &str) -> Workload {
+    // A channel has as many slots on a small machine, so the bursts are not scaled down.
+    let burst = (7_000.0 / affordable_scale().0) as u64;
+    let overrides = format!(
+        "duration_s = 40
+        drain_s = 90
+        faults = [{faults}]
+
+        [[phases]]
+        until_s = 40
+        rate_per_s = 400
+        burst = {{ size = {burst}, spread_ms = 3000, every_s = 10 }}
+
+        [popularity]
+        zipf = 0
+        hot_set = {{ side = 'both', share = 0.2, channels = 1, class = 'hub' }}
+        move_every_s = 10
+
+        [payments]
+        amount_sat = {{ log_uniform = [1, 2_000] }}
+        fail_share = 0.3
+        hold_ms = [{{ weight = 0.5, fixed = 600_000 }}, {{ weight = 0.5, exp = 60 }}]"
+    );
+    let workload = Workload::with_overrides(&crate::shipped("first-run"), &overrides).unwrap();
+    workload.expecting(Measure::CompleteShare, None)
+}
+
+/// How many channels the committed log has with every slot taken, both ways.
+pub fn count(cluster: &Cluster) -> usize {
+    cluster.committed().unwrap().iter().flatten().filter(|c| c.pending_htlcs >= 2 * 483).count()
+}

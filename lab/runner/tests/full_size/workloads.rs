@@ -1,0 +1,36 @@
+//! The shipped workloads, unchanged.
+
+use picket_lab::{Node, Verdict};
+use picket_testbed::isolated;
+
+fn passes(name: &str) {
+    isolated(|| {
+        let report = crate::run(crate::shipped(name).parse().unwrap(), Node::default(), |_, _| {});
+        assert_eq!(report.verdict, Verdict::Passed);
+    });
+}
+
+#[test]
+fn first_run() {
+    passes("first-run");
+}
+
+#[test]
+fn store_stalls() {
+    passes("store-stalls");
+}
+
+#[test]
+fn partitions() {
+    passes("partitions");
+}
+
+#[test]
+fn forgetful_disks() {
+    passes("forgetful-disks");
+}
+
+#[test]
+fn cheats() {
+    passes("cheats");
+}

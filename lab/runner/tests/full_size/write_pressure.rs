@@ -1,0 +1,35 @@
+//! The brief's second failure: bursts on every channel must not stall the store into a takeover.
+//!
+//! etcd runs on its stock limits for a request. Snapshots and compaction come by themselves, every
+//! few seconds at this rate.
+
+use picket_lab::{Measure, Node};
+use picket_testbed::{Host, Service, isolated};
+
+use crate::{assert_holds, full_channels, run, sleep_until};
+
+#[test]
+fn full_channels_slow_disks_and_defragmentation_cause_no_takeover() {
+    isolated(|| {
+        let slow_disks = "
+            { at_s = 10, target = 'store_majority', action = 'slow_disk', sync_ms = 200, for_s = 6 },
+            { at_s = 30, target = 'store_leader', action = 'slow_disk', sync_ms = 400, for_s = 4 }";
+        let workload = full_channels::workload(slow_disks)
+            .expecting(Measure::Takeovers, Some(0.0))
+            .expecting(Measure::NodeRssMb, Some(1_000.0))
+            .expecting(Measure::StoreMb, Some(1_000.0));
+        let report = run(workload, Node::default(), |cluster, start| {
+            sleep_until(start, 20);
+            for host in Host::ALL {
+                assert!(cluster.etcdctl(host, &["defrag"]).status().unwrap().success());
+            }
+            sleep_until(start, 39);
+            assert!(full_channels::count(cluster) > 0, "no channel was full");
+            for host in Host::ALL {
+                let logs = Service::ALL.map(|service| cluster.testbed.log(host, service)).concat();
+                assert!(!logs.contains("too large") && !logs.contains("too many operations"));
+            }
+        });
+        assert_holds(&report);
+    });
+}

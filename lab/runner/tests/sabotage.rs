@@ -1,0 +1,147 @@
+//! Each safety check can fail: a node with one deliberate fault is caught by it.
+//!
+//! `make test` builds that node, as `picket-sabotaged`.
+
+use std::fs;
+
+use picket_lab::{Measure, Node, Options, Scenario, Setup, Verdict, Workload, executable, run};
+use picket_peers::Step;
+use picket_testbed::isolated;
+
+const KILL: &str = "faults = [{ at_s = 3, target = 'active', action = 'kill', for_s = 1 }]";
+const FREEZE: &str = "faults = [{ at_s = 2, target = 'active', action = 'freeze', for_s = 4 }]";
+const SLOW_STORE: &str =
+    "faults = [{ at_s = 1, target = 'store_majority', action = 'slow_disk', sync_ms = 100, for_s = 5 }]";
+const CUT_OFF: &str = "faults = [
+    { at_s = 2, target = 'active_host', action = 'partition', from = 'cluster', for_s = 3 }]";
+const CHEAT: &str = "cheats = [{ at_s = 4, class = 'leaf', peers = 3, states_back = 2 }]";
+
+fn sabotaged(switches: &str) -> Node {
+    let picket = executable("picket-sabotaged").unwrap();
+    Node { picket: Some(picket), sabotage: Some(switches.into()), ..Node::default() }
+}
+
+fn caught(switches: &str, overrides: &str, by: Measure) {
+    isolated(|| {
+        let workload = Workload::with_overrides(include_str!("small.toml"), overrides).unwrap();
+        let report = run(&workload, &Options { node: sabotaged(switches), progress: false });
+        println!("{report}");
+        assert!(report.measured[&by] > Some(0.0), "{by} did not catch {switches}");
+        assert_eq!((report.verdict, report.exit_code()), (Verdict::Failed, 1));
+    });
+}
+
+#[test]
+fn with_no_switch_on_the_same_build_passes_every_check() {
+    isolated(|| {
+        let overrides = format!("{FREEZE}\n{CHEAT}");
+        let workload = Workload::with_overrides(include_str!("small.toml"), &overrides).unwrap();
+        let report = run(&workload, &Options { node: sabotaged(""), progress: false });
+        println!("{report}");
+        let mut safety = report.measured.iter().filter(|(measure, _)| measure.is_safety());
+        assert!(safety.all(|(_, value)| *value == Some(0.0)));
+    });
+}
+
+#[test]
+fn the_shipped_node_has_no_switches() {
+    let holds = |program: &str, text: &str| {
+        let bytes = fs::read(executable(program).unwrap()).unwrap();
+        bytes.windows(text.len()).any(|window| window == text.as_bytes())
+    };
+    for text in ["PICKET_SABOTAGE", "release_before_commit", "broadcast_revoked"] {
+        assert!(holds("picket-sabotaged", text), "{text} is not where it should be found");
+        assert!(!holds("picket", text), "the shipped node knows {text}");
+    }
+}
+
+#[test]
+fn a_revoked_broadcast_fails_the_run() {
+    caught("broadcast_revoked", "drain_s = 3", Measure::RevokedBroadcasts);
+}
+
+#[test]
+fn a_revoked_broadcast_loses_the_whole_channel_to_the_peer() {
+    isolated(|| {
+        let scenario = Scenario::start(Setup { node: sabotaged("broadcast_revoked"), ..Setup::with_peers(3) });
+        scenario.chain.set_mining(false).unwrap();
+        let payment = scenario.send(scenario.payment(0, 1, 10_000));
+        scenario.wait_for_step(payment, Step::LockedIn);
+        let funding = scenario.channels[0].funding;
+        scenario.eventually("the broadcast", || scenario.chain.spender(funding).unwrap());
+        scenario.chain.set_mining(true).unwrap();
+
+        // Half of the 10,000,000 sat were the node's. All but fees and anchors go to the peer.
+        scenario.eventually("the penalty", || {
+            scenario.chain.mine(1).unwrap();
+            (scenario.swarm.channels()[0].recovered_sat > 9_980_000).then_some(())
+        });
+        let audit = scenario.swarm.audit().unwrap();
+        assert!(audit.revoked_broadcasts.iter().any(|finding| finding.channel.0 == 0));
+        assert_eq!(audit.channels[2].closure, None);
+    });
+}
+
+/// Peers that leave while a signature is on its way to them get it a second time.
+#[test]
+fn a_second_state_at_one_height_is_a_conflict() {
+    let flaky_peers = "drain_s = 3
+        [[peers]]
+        class = 'flaky'
+        count = 40
+        channels = 40
+        capacity_sat = { fixed = 5_000_000 }
+        node_share = { fixed = 0.5 }
+        rtt_ms = 400
+        send_weight = 1
+        receive_weight = 1
+        redial_s = { fixed = 0.5 }
+        silence_timeout_s = 60
+        churn = { share = 1, up_s = { uniform = [2, 4] }, down_s = { fixed = 0.1 } }";
+    caught("resign_differently", flaky_peers, Measure::ConflictingSignatures);
+}
+
+#[test]
+fn a_wrong_revocation_secret_is_invalid() {
+    caught("wrong_secret", "drain_s = 3", Measure::InvalidSignatures);
+}
+
+#[test]
+fn a_woken_instance_that_never_checks_its_lease_is_superseded() {
+    caught("no_kernel_timer,no_send_check", FREEZE, Measure::SupersededMessages);
+}
+
+#[test]
+fn output_released_before_its_commit_is_uncommitted() {
+    caught("release_before_commit", SLOW_STORE, Measure::UncommittedMessages);
+}
+
+#[test]
+fn a_successor_one_batch_behind_is_caught() {
+    caught("resume_behind", KILL, Measure::UncommittedMessages);
+}
+
+#[test]
+fn a_write_without_the_epoch_compare_is_caught() {
+    caught("no_fence", CUT_OFF, Measure::UncommittedMessages);
+}
+
+#[test]
+fn a_payment_forwarded_twice_is_lost() {
+    caught("forward_twice", KILL, Measure::AcceptedLost);
+}
+
+#[test]
+fn one_millisatoshi_too_much_is_a_mismatch() {
+    caught("overpay", "", Measure::BalanceMismatches);
+}
+
+#[test]
+fn a_needless_force_close_is_counted() {
+    caught("close_on_reconnect", &format!("{KILL}\ndrain_s = 3"), Measure::HonestChannelsClosed);
+}
+
+#[test]
+fn a_cheat_that_gets_away_is_unpunished() {
+    caught("no_penalty", CHEAT, Measure::CheatsUnpunished);
+}
