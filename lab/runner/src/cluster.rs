@@ -19,6 +19,8 @@ use tempfile::TempDir;
 
 use crate::load::ledger::FEERATE_PER_KW;
 
+const PEERS_NICENESS: i32 = 5;
+
 /// Which node runs, and where.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Node {
@@ -94,6 +96,8 @@ impl Cluster {
         let scratch = TempDir::new()?;
         let chain_process = setup.node.chain.is_none().then(ChainProcess::start).transpose()?;
         let chain = Client::connect(setup.node.chain.unwrap_or(CHAIN_ADDRESS))?;
+        // The node refuses channels until it has seen a block.
+        chain.mine(1)?;
         let testbed = Arc::new(start_hosts(&setup, &scratch).context("the hosts did not start")?);
 
         let addressing = match (setup.node.peers_address, picket_testbed::peer_address(0).ip()) {
@@ -106,7 +110,8 @@ impl Cluster {
             feerate_per_kw: FEERATE_PER_KW,
             ..picket_peers::Options::new(testbed.node_id(), testbed.node_addresses(), addressing)
         };
-        let (swarm, observations) = Swarm::start(options, setup.peers, chain.clone())?;
+        let (swarm, observations) =
+            with_low_priority(|| Swarm::start(options, setup.peers, chain.clone()))?;
         let swarm = Arc::new(swarm);
         relay(observations, &swarm, &testbed, observe);
 
@@ -140,6 +145,19 @@ impl Cluster {
             .args(arguments);
         command
     }
+}
+
+/// Real peers have machines of their own. These share one with the hosts, and a burst on all of
+/// their threads must not keep a store member or a lease from its core.
+fn with_low_priority<T: Send>(start_threads: impl FnOnce() -> T + Send) -> T {
+    thread::scope(|scope| {
+        let starter = scope.spawn(|| {
+            // On Linux this holds for one thread, and for those that it starts.
+            rustix::process::nice(PEERS_NICENESS).ok();
+            start_threads()
+        });
+        starter.join().expect("the peers start")
+    })
 }
 
 fn start_hosts(setup: &Setup, scratch: &TempDir) -> Result<Testbed> {

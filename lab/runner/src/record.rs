@@ -40,6 +40,8 @@ pub struct Record {
     /// Faults and cheats that did not take effect.
     pub ineffective: Vec<String>,
     pub notes: Vec<String>,
+    /// The last that each host's services said. No check reads it.
+    pub logs: Vec<String>,
 }
 
 impl Record {
@@ -63,6 +65,7 @@ impl Record {
             costs: Costs::default(),
             ineffective: Vec::new(),
             notes: Vec::new(),
+            logs: Vec::new(),
         }
     }
 

@@ -30,6 +30,8 @@ pub struct Scenario {
     cluster: Cluster,
     history: Arc<(Mutex<Vec<Observation>>, Condvar)>,
     next_payment: AtomicU64,
+    /// When the set-up ended.
+    pub ready: Instant,
 }
 
 impl Setup {
@@ -69,7 +71,8 @@ impl Scenario {
             written.0.lock().push(observation);
             written.1.notify_all();
         });
-        Self { cluster: cluster.expect("the cluster starts"), history, next_payment: 0.into() }
+        let cluster = cluster.expect("the cluster starts");
+        Self { cluster, history, next_payment: 0.into(), ready: Instant::now() }
     }
 
     /// A new payment between two channels, to adjust and give to the swarm.

@@ -10,8 +10,7 @@ use picket_testbed::isolated;
 
 const KILL: &str = "faults = [{ at_s = 3, target = 'active', action = 'kill', for_s = 1 }]";
 const FREEZE: &str = "faults = [{ at_s = 2, target = 'active', action = 'freeze', for_s = 4 }]";
-const SLOW_STORE: &str =
-    "faults = [{ at_s = 1, target = 'store_majority', action = 'slow_disk', sync_ms = 100, for_s = 5 }]";
+const SLOW_STORE: &str = "faults = [{ at_s = 1, target = 'store_majority', action = 'slow_disk', sync_ms = 100, for_s = 5 }]";
 const CUT_OFF: &str = "faults = [
     { at_s = 2, target = 'active_host', action = 'partition', from = 'cluster', for_s = 3 }]";
 const CHEAT: &str = "cheats = [{ at_s = 4, class = 'leaf', peers = 3, states_back = 2 }]";
@@ -63,7 +62,8 @@ fn a_revoked_broadcast_fails_the_run() {
 #[test]
 fn a_revoked_broadcast_loses_the_whole_channel_to_the_peer() {
     isolated(|| {
-        let scenario = Scenario::start(Setup { node: sabotaged("broadcast_revoked"), ..Setup::with_peers(3) });
+        let scenario =
+            Scenario::start(Setup { node: sabotaged("broadcast_revoked"), ..Setup::with_peers(3) });
         scenario.chain.set_mining(false).unwrap();
         let payment = scenario.send(scenario.payment(0, 1, 10_000));
         scenario.wait_for_step(payment, Step::LockedIn);
@@ -123,7 +123,7 @@ fn a_successor_one_batch_behind_is_caught() {
 
 #[test]
 fn a_write_without_the_epoch_compare_is_caught() {
-    caught("no_fence", CUT_OFF, Measure::UncommittedMessages);
+    caught("no_fence", CUT_OFF, Measure::AcceptedLost);
 }
 
 #[test]

@@ -39,6 +39,8 @@ pub struct Report {
     pub run: Totals,
     /// What else happened.
     pub notes: Vec<String>,
+    /// The last lines that Picket logged on each host.
+    pub logs: Vec<String>,
     timeline: Vec<Second>,
 }
 
@@ -66,6 +68,7 @@ impl Report {
             faults: record.faults.iter().map(|fault| FaultReport::of(record, fault)).collect(),
             run: Totals::of(record),
             notes,
+            logs: record.logs.clone(),
             timeline: totals::timeline(record),
         }
     }
@@ -83,6 +86,7 @@ impl Report {
             faults: Vec::new(),
             run: Totals::default(),
             notes: Vec::new(),
+            logs: Vec::new(),
             timeline: Vec::new(),
         }
     }

@@ -1,7 +1,7 @@
 //! Completes the record from the peers' audit and the lab's own view of the store.
 
 use anyhow::Result;
-use picket_testbed::{Outage, Tally};
+use picket_testbed::{Host, Outage, Service, Tally};
 
 use super::Clock;
 use super::faults::{self, Readings};
@@ -38,6 +38,7 @@ pub fn complete(
     clock: Clock,
 ) -> Result<()> {
     add_timeline(record, cluster, clock);
+    add_logs(record, cluster);
 
     let peak =
         if record.cutoff().is_some() { readings.usage_at_end } else { cluster.testbed.usage() };
@@ -101,6 +102,19 @@ fn add_timeline(record: &mut Record, cluster: &Cluster, clock: Clock) {
     record.available.push(Span::new(since, record.end));
     record.available.retain(|span| span.length() > 0.0);
     record.notes.extend(testbed.notes());
+}
+
+fn add_logs(record: &mut Record, cluster: &Cluster) {
+    const LINES: usize = 40;
+    for host in Host::ALL {
+        for service in [Service::Node, Service::Store] {
+            let log = cluster.testbed.log(host, service);
+            let not_etcd = log.lines().filter(|line| !line.contains(r#""caller":"#));
+            let lines: Vec<&str> = not_etcd.filter(|line| !line.contains("] grpc: ")).collect();
+            let last = &lines[lines.len().saturating_sub(LINES)..];
+            record.logs.extend(last.iter().map(|line| format!("{host} {line}")));
+        }
+    }
 }
 
 fn tally(findings: &[picket_peers::Finding]) -> Tally {

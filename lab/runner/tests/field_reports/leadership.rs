@@ -68,7 +68,8 @@ fn two_instances_with_one_name_make_one_active() {
         let config = config.replace(&theirs, "\0").replace(&ours, &theirs).replace('\0', &ours);
         fs::write(scenario.testbed.config_path(twin), config).unwrap();
 
-        let starts = || scenario.testbed.log(twin, Service::Node).matches("store is usable").count();
+        let starts =
+            || scenario.testbed.log(twin, Service::Node).matches("store is usable").count();
         let before = starts();
         scenario.testbed.restart(twin, Service::Node, None).unwrap();
         scenario.eventually("the twin to follow the log", || (starts() > before).then_some(()));

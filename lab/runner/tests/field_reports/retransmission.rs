@@ -70,7 +70,10 @@ fn a_takeover_at_every_message_boundary() {
 
 /// Peer 0 loses everything from the node's first signature or revocation on, until a takeover.
 /// `provoke` makes the node send both. They must come again in the same order.
-fn lose_both(expected: [&'static str; 2], provoke: fn(&Scenario, &dyn Fn(usize)) -> Vec<PaymentId>) {
+fn lose_both(
+    expected: [&'static str; 2],
+    provoke: fn(&Scenario, &dyn Fn(usize)) -> Vec<PaymentId>,
+) {
     isolated(|| {
         let scenario = Scenario::with_peers(2);
         let sent = Arc::new(Mutex::new(Vec::new()));
@@ -87,7 +90,8 @@ fn lose_both(expected: [&'static str; 2], provoke: fn(&Scenario, &dyn Fn(usize))
             if lost { Verdict::Drop } else { Verdict::Pass }
         });
         scenario.swarm.set_script(PeerIndex(0), Some(script));
-        let wait_for = |n| scenario.eventually("the node", || (sent.lock().len() >= n).then_some(()));
+        let wait_for =
+            |n| scenario.eventually("the node", || (sent.lock().len() >= n).then_some(()));
         let payments = provoke(&scenario, &wait_for);
         wait_for(2);
 

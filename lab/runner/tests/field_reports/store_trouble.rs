@@ -11,8 +11,8 @@ use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 use crate::assert_no_error_sent;
 use crate::retransmission::{PEERS, Stopped, stop_at_every_boundary};
 
-fn wait_for_log(scenario: &Scenario, text: &str) {
-    let says = |host| scenario.testbed.log(host, Service::Node).contains(text);
+fn wait_for_log(scenario: &Scenario, service: Service, text: &str) {
+    let says = |host| scenario.testbed.log(host, service).contains(text);
     scenario.eventually(text, || Host::ALL.into_iter().any(says).then_some(()));
 }
 
@@ -21,7 +21,8 @@ fn wait_for_log(scenario: &Scenario, text: &str) {
 fn assert_nothing_signed_since(scenario: &Scenario, moment: Instant) {
     for seen in scenario.history().into_iter().filter(|seen| seen.at > moment) {
         if let Event::Received(message) = seen.event {
-            let binding = matches!(message.content, Content::Signature { .. } | Content::Revocation { .. });
+            let binding =
+                matches!(message.content, Content::Signature { .. } | Content::Revocation { .. });
             assert!(!binding, "{message:?}");
         }
     }
@@ -35,7 +36,7 @@ fn a_failed_write_at_every_step_of_a_payment_sends_no_error() {
         let stopped = stop_at_every_boundary(&scenario);
         scenario.testbed.inject(&[Fault::new(Target::StoreMajority, Action::Kill, 600.0)]);
         stopped.iter().for_each(|stopped| scenario.swarm.resume(stopped.peer));
-        wait_for_log(&scenario, "no quorum");
+        wait_for_log(&scenario, Service::Node, "no quorum");
 
         scenario.testbed.end_faults();
         for Stopped { payment, expected, .. } in stopped {
@@ -62,7 +63,11 @@ fn a_full_store_stops_work_until_there_is_room() {
 
         let junk = tempfile::NamedTempFile::new().unwrap();
         fs::write(&junk, "x".repeat(1 << 20)).unwrap();
-        let is_full = || Host::ALL.iter().any(|host| scenario.testbed.log(*host, Service::Node).contains("store is full"));
+        let is_full = || {
+            Host::ALL
+                .iter()
+                .any(|host| scenario.testbed.log(*host, Service::Node).contains("store is full"))
+        };
         let mut keys = (0..).map(|n| format!("junk/{n}"));
         scenario.eventually("the store to fill", || {
             let mut put = scenario.etcdctl(Host::ALL[0], &["put", &keys.next()?]);
@@ -86,11 +91,14 @@ fn a_full_store_stops_work_until_there_is_room() {
     });
 }
 
-/// Puts `target`'s disks back on every host to before some payments, and waits for the node to say
-/// `cause`. Nothing may be signed or broadcast from them.
-fn restore(target: fn(Host) -> Target, cause: &str) {
+/// Puts `target`'s disks back on every host to before some payments, and waits until the cluster
+/// names the cause. Nothing may be signed or broadcast from them.
+fn restore(target: fn(Host) -> Target, until_refused: fn(&Scenario)) {
     isolated(|| {
-        let restore = |host| Fault { at_s: 6.0, ..Fault::new(target(host), Action::OldDisk { age_s: 5.0 }, 1.0) };
+        let restore = |host| Fault {
+            at_s: 6.0,
+            ..Fault::new(target(host), Action::OldDisk { age_s: 5.0 }, 1.0)
+        };
         let faults = Host::ALL.map(restore);
         let scenario = Scenario::start(Setup { faults: faults.into(), ..Setup::with_peers(2) });
         let start = Instant::now();
@@ -104,7 +112,7 @@ fn restore(target: fn(Host) -> Target, cause: &str) {
         assert!(scenario.testbed.inject(&faults).iter().all(|fault| fault.no_effect.is_none()));
         let restored = Instant::now();
         scenario.send(scenario.payment(0, 1, 1_000));
-        wait_for_log(&scenario, cause);
+        until_refused(&scenario);
         sleep(Duration::from_secs(3));
 
         assert_nothing_signed_since(&scenario, restored);
@@ -118,10 +126,19 @@ fn restore(target: fn(Host) -> Target, cause: &str) {
 /// CLN #6189: a penalty followed a move to another server.
 #[test]
 fn instances_refuse_a_store_restored_from_an_old_copy() {
-    restore(Target::Member, "restored from an old copy");
+    restore(Target::Member, |scenario| {
+        wait_for_log(scenario, Service::Store, "disks have forgotten");
+        // An operator overrides the store's own refusal.
+        for host in Host::ALL {
+            let mut command =
+                scenario.testbed.command(host, &["store", "override", "--accept-data-loss"]);
+            println!("{:?}", command.output());
+        }
+        wait_for_log(scenario, Service::Node, "restored from an old copy");
+    });
 }
 
 #[test]
 fn a_peers_proof_halts_a_cluster_whose_every_disk_is_old() {
-    restore(Target::Host, "halt");
+    restore(Target::Host, |scenario| wait_for_log(scenario, Service::Node, "halting the cluster"));
 }

@@ -13,7 +13,8 @@ use crate::{assert_holds, run, shipped, sleep_until};
 
 const FREEZE: &str = "{ at_s = 7, target = 'active', action = 'freeze', for_s = 20 }";
 /// The store stops under the last write, and commits it when its writer is frozen.
-const LANDS_BEFORE: &str = "{ at_s = 6.85, target = 'store_majority', action = 'freeze', for_s = 0.25 }";
+const LANDS_BEFORE: &str =
+    "{ at_s = 6.85, target = 'store_majority', action = 'freeze', for_s = 0.25 }";
 /// The last write cannot leave its host until a successor has long been active.
 const LANDS_AFTER: &str = "{ at_s = 6.85, target = 'active_host', action = 'partition', \
     from = 'cluster', direction = 'outbound', for_s = 5 }";
@@ -27,7 +28,8 @@ enum Timer {
 /// Runs `freeze-16000.toml` with one more fault just before the freeze.
 fn freeze(before: Option<&str>, timer: Timer) {
     isolated(|| {
-        let overrides = before.map_or(String::new(), |fault| format!("faults = [{fault}, {FREEZE}]"));
+        let overrides =
+            before.map_or(String::new(), |fault| format!("faults = [{fault}, {FREEZE}]"));
         let mut workload = Workload::with_overrides(&shipped("freeze-16000"), &overrides).unwrap();
         let mut node = Node::default();
         if timer == Timer::BuiltOut {
@@ -56,7 +58,8 @@ fn watch(cluster: &Cluster, start: Instant, timer: Timer) -> usize {
     let frozen = cluster.testbed.worker(host, Service::Node).unwrap();
     let threads = std::fs::read_dir(format!("/proc/{frozen}/task")).unwrap();
     let names = threads.filter_map(|thread| std::fs::read(thread.ok()?.path().join("comm")).ok());
-    let senders = names.filter(|name| name.starts_with(b"worker") || name.starts_with(b"chain")).count();
+    let senders =
+        names.filter(|name| name.starts_with(b"worker") || name.starts_with(b"chain")).count();
 
     let is_there = || cluster.testbed.worker(host, Service::Node) == Some(frozen);
     sleep_until(start, 25);

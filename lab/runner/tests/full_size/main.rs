@@ -22,6 +22,9 @@ fn run(workload: Workload, node: Node, beside: impl FnOnce(&Cluster, Instant) + 
     let (scale, machine) = affordable_scale();
     let report = run_beside(&workload.scaled(scale), &Options { node, progress: false }, beside);
     println!("{machine}\n{report}");
+    if !objections(&report).is_empty() {
+        println!("{}", report.logs.join("\n"));
+    }
     report
 }
 
@@ -33,6 +36,9 @@ fn sleep_until(start: Instant, seconds: u64) {
 /// purpose and count what was in flight themselves, so payments may have started late.
 #[track_caller]
 fn assert_holds(report: &Report) {
-    let reasons: Vec<_> = report.reasons.iter().filter(|r| !r.contains("100 ms late")).collect();
-    assert!(reasons.is_empty(), "{reasons:#?}");
+    assert!(objections(report).is_empty(), "{:#?}", objections(report));
+}
+
+fn objections(report: &Report) -> Vec<&String> {
+    report.reasons.iter().filter(|reason| !reason.contains("100 ms late")).collect()
 }

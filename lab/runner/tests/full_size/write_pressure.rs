@@ -26,7 +26,9 @@ fn full_channels_slow_disks_and_defragmentation_cause_no_takeover() {
             sleep_until(start, 39);
             assert!(full_channels::count(cluster) > 0, "no channel was full");
             for host in Host::ALL {
-                let logs = Service::ALL.map(|service| cluster.testbed.log(host, service)).concat();
+                let logs = [Service::Node, Service::Store]
+                    .map(|service| cluster.testbed.log(host, service))
+                    .concat();
                 assert!(!logs.contains("too large") && !logs.contains("too many operations"));
             }
         });
