@@ -84,7 +84,10 @@ impl Tap {
         let access = ProtFlags::PROT_READ | ProtFlags::PROT_WRITE;
         // SAFETY: this maps the ring just made, at an address of the kernel's choice.
         let ring = unsafe { mmap(None, length, access, MapFlags::MAP_SHARED, &socket, 0) }?;
-        Ok(Self { socket, ring, next_frame: 0 })
+        let tap = Self { socket, ring, next_frame: 0 };
+        // The capture starts here. Until the ring was ready, the kernel counted packets as dropped.
+        tap.dropped()?;
+        Ok(tap)
     }
 
     /// Hands over each packet captured since the last call. Returns how many the ring had no room
