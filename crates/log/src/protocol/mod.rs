@@ -29,6 +29,7 @@ pub(crate) use self::description::Description;
 pub use self::fence::Txn;
 pub use self::holder::Holder;
 pub use self::marks::{Mark, Remembered};
+pub use self::reader::Reader;
 pub use self::standby::Standby;
 pub use self::tail::Observed;
 pub(crate) use self::tail::Tail;

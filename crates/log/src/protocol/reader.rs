@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use picket_sabotage::sabotaged;
-
 use super::Observed;
 use super::queue::{LogSize, split_record};
 use crate::format::batch::{Cipher, Link};
@@ -11,7 +9,8 @@ use crate::{Epoch, Head, Sequence};
 
 const FIRST: Sequence = Sequence(1);
 
-pub(super) struct Reader {
+/// Reads the log from one start.
+pub struct Reader {
     /// The batch to read next.
     pub next: Sequence,
     cipher: Cipher,
@@ -26,11 +25,10 @@ pub(super) struct Reader {
     read_bytes: u64,
     /// `read_bytes` before each batch that begins a checkpoint.
     anchors: BTreeMap<Sequence, u64>,
-    /// A sabotaged build keeps the newest batch's records back.
-    withheld: Vec<Observed>,
 }
 
 impl Reader {
+    /// A reader for the batch `start`, which is the first or begins a checkpoint.
     pub fn new(key: &[u8; 32], start: Sequence) -> Self {
         Self {
             next: start,
@@ -42,7 +40,6 @@ impl Reader {
             image_bytes: 0,
             read_bytes: 0,
             anchors: BTreeMap::new(),
-            withheld: Vec::new(),
         }
     }
 
@@ -66,8 +63,6 @@ impl Reader {
         self.next.0 += 1;
         self.read_bytes += value.len() as u64;
 
-        out.extend(self.withheld.drain(..));
-        let first_new = out.len();
         self.partial.extend_from_slice(&batch.payload);
         let mut rest = &self.partial[..];
         while let Some((record, after)) = split_record(rest) {
@@ -75,9 +70,6 @@ impl Reader {
             rest = after;
         }
         self.partial.drain(..self.partial.len() - rest.len());
-        if sabotaged("resume_behind") {
-            self.withheld.extend(out.drain(first_new..));
-        }
         Ok(())
     }
 
@@ -86,7 +78,7 @@ impl Reader {
         (self.next.0 - 1, self.link, self.start) == (head.sequence.0, Some(head.hash), head.start)
     }
 
-    pub fn size(&self) -> LogSize {
+    pub(super) fn size(&self) -> LogSize {
         let before_start = self.anchors.get(&self.start).copied().unwrap_or(0);
         LogSize { since_start_bytes: self.read_bytes - before_start, image_bytes: self.image_bytes }
     }

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use picket_sabotage::sabotaged;
+
 use super::description::TAKEOVERS_KEPT;
 use super::hedge::{HedgedWrite, Outcome};
 use super::holder::{Holder, Won};
@@ -85,7 +87,12 @@ impl Standby {
 
     /// The next change to the application's state. Apply them all before each `advance`.
     pub fn poll_observed(&mut self) -> Option<Observed> {
-        self.tail.observed.pop_front()
+        let newest = self.tail.sequence();
+        self.tail.observed.pop_front_if(|observed| {
+            let is_newest =
+                matches!(observed, Observed::Record { sequence, .. } if *sequence == newest);
+            !(is_newest && sabotaged("resume_behind"))
+        })
     }
 
     /// Says whether this host could serve if it took over.
@@ -254,7 +261,7 @@ impl Standby {
             && self.others.ready().any(|host| !self.eligible || named == Some(host));
         now >= free_at + if another_goes_first { TURN } else { Duration::ZERO }
             && self.is_current()
-            && self.tail.observed.is_empty()
+            && (self.tail.observed.is_empty() || sabotaged("resume_behind"))
             && self.others.have_answered_since(now, doubting_since)
             && self.marks().all(|(mark, _)| log.contains(mark))
             && self.halt().is_none()

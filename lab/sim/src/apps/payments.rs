@@ -1,0 +1,371 @@
+//! The production router and channels, forwarding payments among three peers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::constants::ChainHash;
+use bitcoin::hashes::Hash;
+use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, Txid};
+use picket_channel::{
+    ChannelKey, Effects, Env, FailureCode, Height, HtlcId, Keys, Limits, Msat, NewHtlc, NodeId,
+    Notice, Opening, Outcome, PaymentHash, Preimage, Progress, Proposal, ShortChannelId, Source,
+};
+use picket_onchain::{Finding, View};
+use picket_router::{Connection, Directory, Mail, Now, Policy, Record, Settings, Shard, State};
+use rand::Rng;
+
+use super::peer::{Peer, onion};
+use super::{App, Input, PEERS};
+use crate::links::LinkId;
+use crate::process::{Io, Stamp};
+use crate::schedule::Schedule;
+
+const TIP: Height = Height(1_000);
+const EXPIRY: Height = Height(1_500);
+const POLICY: Policy = Policy { base_msat: 1_000, rate_ppm: 100, expiry_delta: 80 };
+const PUSHED: Msat = Msat(50_000_000_000);
+
+pub struct Payments {
+    settings: Arc<Settings>,
+    chain: View,
+    /// One record that holds the open channels. The first holder appends it.
+    genesis: Record,
+    peers: Vec<Peer>,
+    payments: Vec<Payment>,
+    by_hash: BTreeMap<[u8; 32], usize>,
+}
+
+struct Payment {
+    preimage: Preimage,
+    fee: Msat,
+    /// The payee, or `None` if the route names no channel.
+    to: Option<usize>,
+    should_settle: bool,
+    arrived: bool,
+    ended: bool,
+}
+
+pub struct Node {
+    genesis: Option<Vec<u8>>,
+    workers: Vec<Worker>,
+    directory: Arc<Directory>,
+    peers: Vec<NodeId>,
+}
+
+struct Worker {
+    shard: Shard,
+    mail: VecDeque<Mail>,
+    logged: Stamp,
+    wants_turn: bool,
+    is_checkpointing: bool,
+}
+
+fn env<'a>(settings: &'a Settings, chain: &'a View) -> Env<'a> {
+    let Settings { keys, limits, chain_hash, .. } = settings;
+    let (feerate, close_script) = (chain.feerates.for_channels(), &chain.close_script);
+    Env { keys, limits, chain_hash: *chain_hash, height: chain.height, feerate, close_script }
+}
+
+fn connect(shard: &mut Shard, peer: NodeId, link: LinkId) {
+    shard.handle_connected(peer, Connection(link.0 as u64), ([192, 0, 2, 1], 9735).into(), false);
+}
+
+impl Payments {
+    fn shards(
+        &self,
+        state: State,
+        directory: &Arc<Directory>,
+        schedule: &mut Schedule,
+    ) -> Vec<Shard> {
+        let shares = picket_router::resume(state, directory, &mut schedule.rng);
+        shares
+            .into_iter()
+            .map(|share| share.start(self.settings.clone(), self.chain.clone()))
+            .collect()
+    }
+
+    /// Opens a confirmed channel from a new peer to `shard`, whose records go into the genesis.
+    fn open_channel(&mut self, shard: &mut Shard, schedule: &mut Schedule) {
+        let keys = Keys::from_seed(&schedule.rng.random());
+        let (id, env) = (keys.node_id(), Env { keys: &keys, ..env(&self.settings, &self.chain) });
+        let mut exchange = |shard: &mut Shard, effects: &mut Effects| {
+            effects.messages.drain(..).for_each(|message| shard.handle_message(id, &message));
+            let output = shard.finish_turn(|record, _| {
+                Record::decode(record).unwrap().iter().for_each(|item| self.genesis.push(item));
+            });
+            output.messages.first().map(|(_, bytes)| picket_channel::decode(bytes))
+        };
+        connect(shard, id, LinkId(0));
+        let (node, effects) = (self.settings.keys.node_id(), &mut Effects::default());
+        let proposal = Proposal { capacity: Amount::ONE_BTC, push: PUSHED, public: false };
+        let mut opening = Opening::propose(&env, ChannelKey(1), node, proposal, effects).unwrap();
+        opening.handle(&env, exchange(shard, effects).unwrap().unwrap(), effects).unwrap();
+        opening
+            .fund(&env, OutPoint::new(Txid::from_byte_array(schedule.rng.random()), 0), effects)
+            .unwrap();
+        let signed = opening.handle(&env, exchange(shard, effects).unwrap().unwrap(), effects);
+        let Ok(Progress::Funded(mut channel)) = signed else {
+            panic!("the node refused a channel")
+        };
+
+        let scid = ShortChannelId::new(Height(900), self.peers.len() as u32, 0);
+        let key =
+            shard.state().links().find(|link| link.channel.peer() == id).unwrap().channel.key();
+        channel.funding_confirmed(&env, scid, effects);
+        shard.handle_finding(key, Finding::Confirmed(scid));
+        channel.handle(&env, exchange(shard, effects).unwrap().unwrap(), effects).unwrap();
+        channel.disconnected();
+        self.peers.push(Peer { keys, channel: *channel, waiting: VecDeque::new() });
+    }
+
+    /// Plays payee and payer for what the peer's channel has noticed.
+    fn react(
+        &mut self,
+        peer: usize,
+        effects: &mut Effects,
+        schedule: &mut Schedule,
+    ) -> Result<(), String> {
+        let channel = &mut self.peers[peer].channel;
+        for notice in std::mem::take(&mut effects.notices) {
+            match notice {
+                Notice::LockedIn(id) => {
+                    let hash = channel.incoming_htlc(id).expect("it is locked in").hash;
+                    let payment = &mut self.payments[self.by_hash[&hash.0]];
+                    if std::mem::replace(&mut payment.arrived, true)
+                        || payment.ended
+                        || payment.to != Some(peer)
+                    {
+                        return Err(
+                            "a payment was forwarded twice, after it ended, or astray".into()
+                        );
+                    }
+                    let outcome = match payment.should_settle {
+                        true => Outcome::Fulfilled(payment.preimage),
+                        false => Outcome::Failed(FailureCode::TemporaryChannelFailure.into()),
+                    };
+                    channel.settle(id, outcome, effects);
+                }
+                Notice::Resolved { source, outcome, .. } => {
+                    let payment = &mut self.payments[source.htlc.0 as usize];
+                    let settled = matches!(outcome, Outcome::Fulfilled(_));
+                    if (payment.arrived, settled) != (payment.to.is_some(), payment.should_settle) {
+                        return Err("a payment did not end as its payee intended".into());
+                    }
+                    payment.ended = true;
+                    schedule.coverage.note(if settled {
+                        "payments settled"
+                    } else {
+                        "payments failed back"
+                    });
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Worker {
+    fn finish_turn(&mut self, io: &mut Io<Payments>) -> Result<Vec<(usize, Mail)>, String> {
+        let output = self.shard.finish_turn(|record, _| self.logged = io.append(record));
+        for (connection, bytes) in output.messages {
+            io.send(LinkId(connection.0 as usize), self.logged, bytes);
+        }
+        output.halt.map_or(Ok(output.mail), Err)
+    }
+}
+
+impl App for Payments {
+    type State = State;
+    type Node = Node;
+
+    const BATCH_BYTES: &[usize] = &[700, 4_000, 100_000];
+    const LOAD_GAP_MS: u64 = 600;
+
+    fn new(schedule: &mut Schedule) -> Self {
+        let settings = Settings {
+            keys: Keys::from_seed(&schedule.rng.random()),
+            limits: Limits::default(),
+            chain_hash: ChainHash::REGTEST,
+            policy: POLICY,
+            max_expiry: 2_016,
+            reconnect_wait: Duration::from_secs(90),
+        };
+        let chain = View {
+            height: TIP,
+            hash: BlockHash::all_zeros(),
+            feerates: Default::default(),
+            close_script: ScriptBuf::new_p2wpkh(&Hash::all_zeros()),
+            is_fresh: true,
+        };
+        let mut app = Self {
+            settings: Arc::new(settings),
+            chain,
+            genesis: Record::default(),
+            peers: Vec::new(),
+            payments: Vec::new(),
+            by_hash: BTreeMap::new(),
+        };
+        let mut shards = app.shards(State::default(), &Arc::new(Directory::new(1)), schedule);
+        (0..PEERS).for_each(|_| app.open_channel(&mut shards[0], schedule));
+        app
+    }
+
+    fn apply(state: &mut State, record: &[u8]) {
+        Record::decode(record)
+            .expect("records are whole")
+            .into_iter()
+            .for_each(|item| state.apply(item));
+    }
+
+    fn summary(state: &State) -> Vec<u8> {
+        let links: Vec<_> = state.links().collect();
+        postcard::to_stdvec(&(links, state.peers())).expect("writing to memory succeeds")
+    }
+
+    fn take_over(&self, mut state: State, schedule: &mut Schedule) -> Node {
+        let genesis = (state.links().len() == 0).then(|| self.genesis.bytes().to_vec());
+        genesis.iter().for_each(|genesis| Self::apply(&mut state, genesis));
+        let directory = Arc::new(Directory::new(schedule.rng.random_range(1..=3)));
+        let worker = |shard| Worker {
+            shard,
+            mail: VecDeque::new(),
+            logged: Stamp::default(),
+            wants_turn: true,
+            is_checkpointing: false,
+        };
+        let workers = self.shards(state, &directory, schedule).into_iter().map(worker).collect();
+        let peers = self.peers.iter().map(|peer| peer.keys.node_id()).collect();
+        Node { genesis, workers, directory, peers }
+    }
+
+    fn node_handle(node: &mut Node, peer: usize, link: LinkId, input: Input) {
+        let peer = node.peers[peer];
+        let worker = &mut node.workers[node.directory.shard_of_peer(&peer)];
+        worker.wants_turn = true;
+        match input {
+            Input::Connected => connect(&mut worker.shard, peer, link),
+            Input::Message(bytes) => worker.shard.handle_message(peer, &bytes),
+            Input::Disconnected => worker.shard.handle_disconnected(peer, true),
+        }
+    }
+
+    fn node_turn(node: &mut Node, io: &mut Io<Self>) -> Result<bool, String> {
+        if let Some(genesis) = node.genesis.take() {
+            let logged = io.append(&genesis);
+            node.workers.iter_mut().for_each(|worker| worker.logged = logged);
+        }
+        let index = io.schedule.rng.random_range(0..node.workers.len());
+        let worker = &mut node.workers[index];
+        if std::mem::take(&mut worker.wants_turn) {
+            let now = io.schedule.now;
+            worker
+                .shard
+                .advance(Now { online: now, unix_ms: 1_800_000_000_000 + now.as_millis() as u64 });
+            worker.mail.drain(..).for_each(|mail| worker.shard.handle_mail(mail));
+            for (to, mail) in worker.finish_turn(io)? {
+                node.workers[to].mail.push_back(mail);
+                node.workers[to].wants_turn = true;
+            }
+        }
+        Ok(node.workers.iter().any(|worker| worker.wants_turn))
+    }
+
+    fn begin_checkpoint(node: &mut Node) {
+        for worker in &mut node.workers {
+            worker.shard.begin_checkpoint();
+            worker.is_checkpointing = true;
+        }
+    }
+
+    fn continue_checkpoint(node: &mut Node, _: &mut Io<Self>) -> bool {
+        // Images join the worker's next turn, so it is done only when that has been logged.
+        for worker in node.workers.iter_mut().filter(|worker| !worker.wants_turn) {
+            worker.is_checkpointing &= worker.shard.continue_checkpoint(1) > 0;
+            worker.wants_turn = worker.is_checkpointing;
+        }
+        node.workers.iter().all(|worker| !worker.is_checkpointing)
+    }
+
+    fn add_load(&mut self, schedule: &mut Schedule) -> (usize, Vec<Vec<u8>>) {
+        let from = schedule.rng.random_range(0..PEERS);
+        let to = (from + schedule.rng.random_range(1..PEERS)) % PEERS;
+        let is_routable = !schedule.one_in(10);
+        let most_msat = if schedule.one_in(2) { 500_000 } else { 50_000_000 };
+        let amount = Msat(schedule.rng.random_range(1..most_msat));
+        let (preimage, fee) = (Preimage(schedule.rng.random()), POLICY.fee(amount));
+        let hash: PaymentHash = preimage.hash();
+        let payee = &self.peers[to];
+        let scid = payee.channel.scid().filter(|_| is_routable).unwrap_or(ShortChannelId(1));
+        let delta = POLICY.expiry_delta.into();
+        let first_hop = (self.settings.keys.node_id(), fee, delta);
+        let onion = onion(first_hop, (payee.keys.node_id(), scid, amount, EXPIRY.0), hash);
+
+        let source = Source { channel: ChannelKey(0), htlc: HtlcId(self.payments.len() as u64) };
+        self.by_hash.insert(hash.0, self.payments.len());
+        let (to, should_settle) = (is_routable.then_some(to), is_routable && !schedule.one_in(3));
+        self.payments.push(Payment {
+            preimage,
+            fee,
+            to,
+            should_settle,
+            arrived: false,
+            ended: false,
+        });
+        let (amount, expiry) = (Msat(amount.0 + fee.0), EXPIRY.plus(delta));
+        let (payer, mut effects) = (&mut self.peers[from], Effects::default());
+        payer.waiting.push_back(NewHtlc {
+            source,
+            source_amount: amount,
+            amount,
+            hash,
+            expiry,
+            onion,
+        });
+        payer.sign(&env(&self.settings, &self.chain), &mut effects);
+        (from, effects.messages)
+    }
+
+    fn peer_handle(
+        &mut self,
+        index: usize,
+        input: Input,
+        schedule: &mut Schedule,
+    ) -> Result<Vec<Vec<u8>>, String> {
+        let (peer, mut effects) = (&mut self.peers[index], Effects::default());
+        let node_env = env(&self.settings, &self.chain);
+        match input {
+            Input::Connected => {
+                peer.channel.connected(&Env { keys: &peer.keys, ..node_env }, &mut effects)
+            }
+            Input::Message(bytes) => peer.handle(&node_env, &bytes, &mut effects)?,
+            Input::Disconnected => peer.channel.disconnected(),
+        }
+        self.react(index, &mut effects, schedule)?;
+        self.peers[index].sign(&env(&self.settings, &self.chain), &mut effects);
+        self.react(index, &mut effects, schedule)?;
+        Ok(effects.messages)
+    }
+
+    fn check_finished(&self, committed: &State) -> Result<(), String> {
+        if let Some(index) = self.payments.iter().position(|payment| !payment.ended) {
+            return Err(format!("payment {index} has not ended"));
+        }
+        let mut node_total = 0;
+        for peer in &self.peers {
+            let link = committed.links().find(|link| link.channel.id() == peer.channel.id());
+            let ours = link.ok_or("the log lacks a channel")?.channel.balances();
+            let theirs = peer.channel.balances();
+            if (ours.local, ours.remote, ours.pending) != (theirs.remote, theirs.local, Msat(0)) {
+                return Err(format!("the node has {ours:?}, and its peer {theirs:?}"));
+            }
+            node_total += ours.local.0;
+        }
+        let settled = self.payments.iter().filter(|payment| payment.should_settle);
+        let due = PEERS as u64 * PUSHED.0 + settled.map(|payment| payment.fee.0).sum::<u64>();
+        (node_total == due)
+            .then_some(())
+            .ok_or(format!("the node has {node_total} msat, not {due}"))
+    }
+}

@@ -1,0 +1,112 @@
+//! A deterministic simulation of the cluster. A seed replays a run exactly.
+//!
+//! The log, the lease and the gate are the production code, and with [`Workload::Payments`] so are
+//! the router and the channels. The store, the clocks, the kernel and the network are fakes. Each
+//! run injects faults, heals them, and then demands that all work finishes.
+
+mod apps;
+mod audit;
+mod faults;
+mod kernel;
+mod links;
+mod process;
+mod schedule;
+mod store;
+mod world;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+use crate::apps::{Counters, Payments};
+use crate::world::World;
+
+/// What the node and its peers do.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Workload {
+    /// A small application with no cryptography of its own, for many seeds.
+    Counters,
+    /// Forwarding over Lightning channels.
+    Payments,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Violation {
+    /// Something left an instance after a later epoch was committed.
+    Superseded,
+    /// Something left before its record was committed.
+    Uncommitted,
+    /// The store took a write that does not continue the log.
+    BrokenLog(String),
+    /// A new holder's state differs from the committed log's.
+    StaleResume,
+    /// Leadership moved although only the store misbehaved.
+    Flapped,
+    /// An instance wrote to a store that had lost committed writes.
+    UsedOldStore,
+    /// An instance failed, halted or reported a fork without cause.
+    FalseAlarm(String),
+    /// A peer saw the node contradict itself, or a payment went wrong.
+    Peer(String),
+    /// Work was left after the faults had healed.
+    Stuck(String),
+}
+
+/// What some runs did, to show that they reached the rare branches.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage {
+    /// How often each thing happened.
+    pub counts: BTreeMap<&'static str, u64>,
+    /// Changes with any committed byte and its time.
+    pub fingerprint: u64,
+}
+
+impl Coverage {
+    fn note(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        for (what, count) in other.counts {
+            *self.counts.entry(what).or_default() += count;
+        }
+        self.fingerprint ^= other.fingerprint;
+        self
+    }
+}
+
+/// A run that broke a promise.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    /// The seed that replays it.
+    pub seed: u64,
+    /// When, in simulated time.
+    pub at_ms: u64,
+    /// What.
+    pub violation: Violation,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {} at {} ms: {:?}", self.seed, self.at_ms, self.violation)
+    }
+}
+
+/// Runs the seeds on all cores, and stops at the lowest that fails.
+pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
+    let run_one = |seed| match workload {
+        Workload::Counters => World::<Counters>::new(seed).run(),
+        Workload::Payments => World::<Payments>::new(seed).run(),
+    };
+    let mut total = Coverage::default();
+    for first in seeds.clone().step_by(1_000) {
+        let chunk = first..seeds.end.min(first.saturating_add(1_000));
+        for outcome in chunk.into_par_iter().map(run_one).collect::<Vec<_>>() {
+            total = total.merge(outcome?);
+        }
+    }
+    Ok(total)
+}

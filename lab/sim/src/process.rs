@@ -1,0 +1,225 @@
+//! One instance: the production state machines, the application, and the way out through the gate.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use picket_log::protocol::{Call, Config, Holder, Remembered, Standby};
+use picket_log::{
+    Checkpoint, GateState, Gatekeeper, Held, HolderId, Kernel, Log, Observed, Position, Report,
+};
+
+use crate::Violation;
+use crate::apps::{App, Input, PEERS};
+use crate::audit::Audit;
+use crate::kernel::FakeKernel;
+use crate::links::{LinkId, Links};
+use crate::schedule::{ProcessId, Schedule, Stimulus};
+
+pub struct Process<A: App> {
+    pub id: ProcessId,
+    pub holder: HolderId,
+    pub kernel: FakeKernel,
+    pub frozen_until: Duration,
+    /// Output that passed the gate's check just before a freeze. It leaves first on waking.
+    pub in_hand: Option<Outgoing>,
+    pub role: Role<A>,
+}
+
+pub enum Role<A: App> {
+    Standby(Box<Standby>, A::State),
+    Active(Box<Active<A>>),
+}
+
+pub struct Active<A: App> {
+    pub holder: Holder,
+    pub log: Log,
+    node: A::Node,
+    /// Each peer's connection, and the output that waits on it.
+    connections: [Option<(LinkId, VecDeque<Held<Outgoing>>)>; PEERS],
+    checkpoint: Option<Checkpoint>,
+}
+
+/// What leaves through the gate.
+pub enum Outgoing {
+    Dial { peer: usize },
+    Message { link: LinkId, appends: u64, bytes: Vec<u8> },
+}
+
+/// A point in a holder's appends, as the log counts it and as the audit does.
+#[derive(Clone, Copy, Default)]
+pub struct Stamp {
+    position: Position,
+    appends: u64,
+}
+
+/// What the application's node may do in a turn.
+pub struct Io<'a, A: App> {
+    pub schedule: &'a mut Schedule,
+    log: &'a Log,
+    audit: &'a mut Audit<A>,
+    connections: &'a mut [Option<(LinkId, VecDeque<Held<Outgoing>>)>; PEERS],
+}
+
+impl<A: App> Io<'_, A> {
+    pub fn append(&mut self, record: &[u8]) -> Stamp {
+        let appends = self.audit.appended(self.log.epoch(), record);
+        Stamp { position: self.log.append(record), appends }
+    }
+
+    /// Sends `bytes` once `after` is committed, unless the connection ends first.
+    pub fn send(&mut self, link: LinkId, after: Stamp, bytes: Vec<u8>) {
+        if let Some((_, held)) = self.connections.iter_mut().flatten().find(|(id, _)| *id == link) {
+            let message = Outgoing::Message { link, appends: after.appends, bytes };
+            held.push_back(Held::new(after.position, message));
+            self.log.hurry();
+        }
+    }
+}
+
+impl<A: App> Process<A> {
+    pub fn new(id: ProcessId, config: Config, disk: Remembered) -> Self {
+        Self {
+            id,
+            holder: config.holder,
+            kernel: FakeKernel::new(),
+            frozen_until: Duration::ZERO,
+            in_hand: None,
+            role: Role::Standby(Box::new(Standby::new(config, disk)), A::State::default()),
+        }
+    }
+
+    pub fn active(&mut self) -> Option<&mut Active<A>> {
+        match &mut self.role {
+            Role::Standby(..) => None,
+            Role::Active(active) => Some(active),
+        }
+    }
+
+    pub fn report(&self) -> Report {
+        match &self.role {
+            Role::Standby(standby, _) => standby.report(&standby.status(self.kernel.now())),
+            Role::Active(active) => active.holder.report(),
+        }
+    }
+
+    pub fn handle(&mut self, stimulus: Stimulus, links: &Links) -> Result<(), Violation> {
+        let now = self.kernel.now();
+        match (&mut self.role, stimulus) {
+            (Role::Standby(standby, state), Stimulus::Answer(call, answer)) => {
+                let handled = standby.handle_answer(now, call, answer);
+                handled.map_err(|error| Violation::FalseAlarm(error.to_string()))?;
+                while let Some(observed) = standby.poll_observed() {
+                    match observed {
+                        Observed::Reset => *state = A::State::default(),
+                        Observed::Record { bytes, .. } => A::apply(state, &bytes),
+                        Observed::Head(_) => {}
+                    }
+                }
+            }
+            (Role::Active(active), Stimulus::Answer(call, answer)) => {
+                active.holder.handle_answer(now, call, answer);
+            }
+            (Role::Active(active), Stimulus::FromPeer(link, input)) => {
+                let peer = links.peer(link);
+                if active.connections[peer].as_ref().is_some_and(|(id, _)| *id == link) {
+                    active.connections[peer].take_if(|_| matches!(input, Input::Disconnected));
+                    A::node_handle(&mut active.node, peer, link, input);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Becomes the holder, if the standby has won.
+    pub fn take_over(
+        self,
+        app: &A,
+        audit: &Audit<A>,
+        schedule: &mut Schedule,
+    ) -> Result<Self, Violation> {
+        let role = match self.role {
+            Role::Standby(standby, state) if standby.has_won() => {
+                let keeper = Gatekeeper::new(Box::new(self.kernel.clone()));
+                let (holder, log) = standby.into_holder(self.kernel.now(), keeper, Arc::new(|| ()));
+                audit.took_over(log.epoch(), &state)?;
+                let node = app.take_over(state, schedule);
+                let connections = Default::default();
+                Role::Active(Box::new(Active { holder, log, node, connections, checkpoint: None }))
+            }
+            role => role,
+        };
+        Ok(Self { role, ..self })
+    }
+
+    pub fn advance(&mut self, eligible: bool) -> Vec<Call> {
+        let now = self.kernel.now();
+        match &mut self.role {
+            Role::Standby(standby, _) => {
+                standby.set_eligible(eligible);
+                standby.advance(now);
+                std::iter::from_fn(|| standby.poll_call()).collect()
+            }
+            Role::Active(active) => {
+                active.holder.set_eligible(eligible);
+                active.holder.advance(now);
+                std::iter::from_fn(|| active.holder.poll_call()).collect()
+            }
+        }
+    }
+}
+
+impl<A: App> Active<A> {
+    /// Gives the application a turn, and says whether it wants another.
+    pub fn work(
+        &mut self,
+        audit: &mut Audit<A>,
+        schedule: &mut Schedule,
+    ) -> Result<bool, Violation> {
+        if self.checkpoint.is_none() && schedule.one_in(400) {
+            self.checkpoint = Some(self.log.begin_checkpoint());
+            A::begin_checkpoint(&mut self.node);
+        }
+        let mut io = Io { schedule, log: &self.log, audit, connections: &mut self.connections };
+        let wants_more = A::node_turn(&mut self.node, &mut io).map_err(Violation::Peer)?;
+        if self.checkpoint.is_some()
+            && io.schedule.one_in(10)
+            && !self.log.is_congested()
+            && A::continue_checkpoint(&mut self.node, &mut io)
+        {
+            self.log.finish_checkpoint(self.checkpoint.take().expect("one is running"), 0);
+        }
+        Ok(wants_more)
+    }
+
+    /// The next thing that the gate lets out now.
+    pub fn pass_gate(&mut self) -> Option<Outgoing> {
+        let gate = self.log.gate();
+        let _pass = gate.enter()?;
+        self.connections.iter_mut().enumerate().find_map(|(peer, connection)| {
+            let Some((_, waiting)) = connection else { return Some(Outgoing::Dial { peer }) };
+            let released = gate.release(waiting.pop_front()?);
+            released.map_err(|held| waiting.push_front(held)).ok().map(|output| output.into_inner())
+        })
+    }
+
+    pub fn dialled(&mut self, peer: usize, link: LinkId) {
+        self.connections[peer] = Some((link, VecDeque::new()));
+    }
+
+    pub fn is_offline(&self) -> bool {
+        self.log.gate().state() == GateState::Offline
+    }
+
+    /// Ends every connection, and returns them.
+    pub fn disconnect(&mut self) -> Vec<LinkId> {
+        let peers = self.connections.iter_mut().enumerate();
+        let ended = peers.filter_map(|(peer, connection)| {
+            let (link, _) = connection.take()?;
+            A::node_handle(&mut self.node, peer, link, Input::Disconnected);
+            Some(link)
+        });
+        ended.collect()
+    }
+}

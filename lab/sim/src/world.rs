@@ -1,0 +1,381 @@
+//! Three hosts, a store and some peers, and the course of one run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use picket_log::protocol::{Answer, Call, CallId, Config, Remembered, Request, TICK, Txn};
+use picket_log::{Ended, Epoch, HolderId, Timings, keys};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::apps::{App, Input};
+use crate::audit::{Audit, KEY};
+use crate::faults::{OPERATORS_HALT, Weather};
+use crate::kernel::Clock;
+use crate::links::Links;
+use crate::process::{Outgoing, Process};
+use crate::schedule::{Event, ProcessId, Schedule, Stimulus, ms};
+use crate::store::{self, MEMBERS, Store, StoreEvent};
+use crate::{Coverage, Failure, Violation};
+
+pub const HOSTS: usize = 3;
+const FAULTS_FROM: Duration = ms(300);
+/// Load and new faults end here. The longest fault lasts five seconds more.
+pub const FAULTS_UNTIL: Duration = ms(8_000);
+const HEALED: Duration = ms(13_000);
+/// The promise: forwarding resumes within ten seconds.
+const RECOVERY: Duration = ms(10_000);
+
+pub struct World<A: App> {
+    seed: u64,
+    pub schedule: Schedule,
+    pub weather: Weather,
+    pub hosts: [Host<A>; HOSTS],
+    pub store: Store,
+    pub links: Links,
+    pub app: A,
+    pub audit: Audit<A>,
+    batch_bytes: usize,
+    is_store_restored: bool,
+}
+
+pub struct Host<A: App> {
+    pub process: Option<Process<A>>,
+    pub clock: Clock,
+    pub disk: Remembered,
+    starts: u32,
+    /// Until these times it cannot send to the cluster, hear from it, or serve peers.
+    pub mute_until: Duration,
+    pub deaf_until: Duration,
+    pub ineligible_until: Duration,
+}
+
+impl<A: App> World<A> {
+    pub fn new(seed: u64) -> Self {
+        let mut schedule = Schedule::new(seed);
+        let weather = Weather::draw(&mut schedule);
+        let hosts = [(); HOSTS].map(|()| Host {
+            process: None,
+            clock: weather.draw_clock(&mut schedule),
+            disk: Remembered::default(),
+            starts: 0,
+            mute_until: Duration::ZERO,
+            deaf_until: Duration::ZERO,
+            ineligible_until: Duration::ZERO,
+        });
+        (0..HOSTS).for_each(|host| schedule.within(0..=50, Event::Start { host }));
+        schedule.at(FAULTS_FROM, Event::Fault);
+        schedule.at(Duration::ZERO, Event::Load);
+        Self {
+            seed,
+            weather,
+            hosts,
+            store: Store::default(),
+            links: Links::default(),
+            app: A::new(&mut schedule),
+            audit: Audit::new(),
+            batch_bytes: *A::BATCH_BYTES.choose(&mut schedule.rng).expect("there are sizes"),
+            is_store_restored: false,
+            schedule,
+        }
+    }
+
+    pub fn run(mut self) -> Result<Coverage, Failure> {
+        tracing::info!(weather = ?self.weather);
+        match self.run_phases() {
+            Ok(()) => Ok(self.schedule.coverage),
+            Err(violation) => Err(Failure {
+                seed: self.seed,
+                at_ms: self.schedule.now.as_millis() as u64,
+                violation,
+            }),
+        }
+    }
+
+    fn run_phases(&mut self) -> Result<(), Violation> {
+        self.store.is_erratic = self.weather != Weather::StoreStalls;
+        self.run_until(FAULTS_UNTIL)?;
+        self.store.is_erratic = false;
+        while let Err(unfinished) = self.check_finished() {
+            if self.schedule.now > HEALED + RECOVERY {
+                return Err(Violation::Stuck(unfinished));
+            }
+            self.store.clear_halts(&mut self.schedule);
+            self.run_until(self.schedule.now + ms(250))?;
+        }
+        if self.weather == Weather::StoreStalls && self.audit.epoch() != Epoch(1) {
+            return Err(Violation::Flapped);
+        }
+        if self.schedule.one_in(10) { self.restore_old_store() } else { Ok(()) }
+    }
+
+    fn check_finished(&mut self) -> Result<(), String> {
+        let epoch = self.audit.epoch();
+        let processes = self.hosts.iter_mut().flat_map(|host| &mut host.process);
+        let is_serving =
+            |log: &picket_log::Log| log.epoch() == epoch && log.gate().enter().is_some();
+        if !processes.filter_map(Process::active).any(|active| is_serving(&active.log)) {
+            return Err("no instance is active".into());
+        }
+        self.app.check_finished(&self.audit.state)
+    }
+
+    /// The store loses committed batches. Whichever instances restart, none may write to it.
+    fn restore_old_store(&mut self) -> Result<(), Violation> {
+        self.run_until(self.schedule.now.max(HEALED) + ms(2_000))?;
+        let Some(revision) = self.store.revision_without_a_batch(&mut self.schedule) else {
+            return Ok(());
+        };
+        self.schedule.coverage.note("stores restored from an old copy");
+        for host in &mut self.hosts {
+            if let Some(process) = &host.process {
+                let report = process.report();
+                host.disk = Remembered { mark: report.mark, halt: report.halt };
+            }
+        }
+        self.store.restore(revision, &mut self.schedule);
+        self.is_store_restored = true;
+        for host in 0..HOSTS {
+            if self.schedule.one_in(2) {
+                self.kill(host, false, 0..=1_000);
+            }
+        }
+        self.run_until(self.schedule.now + ms(3_000))
+    }
+
+    fn run_until(&mut self, end: Duration) -> Result<(), Violation> {
+        while let Some(event) = self.schedule.pop_before(end) {
+            self.handle(event)?;
+        }
+        Ok(())
+    }
+
+    fn handle(&mut self, event: Event) -> Result<(), Violation> {
+        match event {
+            Event::Tick(id) if self.is_alive(id) => {
+                self.schedule.at(self.schedule.now + TICK, Event::Tick(id));
+                return self.step(id.host, None);
+            }
+            Event::Stimulus(id, stimulus) if self.is_alive(id) => {
+                return self.step(id.host, Some(stimulus));
+            }
+            Event::Tick(_) | Event::Stimulus(..) => {}
+            Event::Store(event) => {
+                if let Some(txn) = self.store.handle(event, &mut self.schedule) {
+                    return self.audit_commit(&txn);
+                }
+            }
+            Event::Asked { host, by, call } => self.answer_with_report(host, by, call),
+            Event::AtPeer(link, input) => {
+                return self.links.arrive_at_peer(link, input, &mut self.app, &mut self.schedule);
+            }
+            Event::Reaped(id, holder) => {
+                let release = self.store.head().and_then(|head| Txn::release_dead(&head, holder));
+                if let Some(txn) =
+                    release.filter(|_| self.schedule.now >= self.hosts[id.host].mute_until)
+                {
+                    self.store.propose(None, Arc::new(txn), &mut self.schedule);
+                }
+            }
+            Event::Start { host } => self.start(host),
+            Event::Load if self.schedule.now < FAULTS_UNTIL => {
+                let (peer, messages) = self.app.add_load(&mut self.schedule);
+                self.links.send_from_peer(peer, messages, &mut self.schedule);
+                self.schedule.within(0..=A::LOAD_GAP_MS, Event::Load);
+            }
+            Event::Fault if self.schedule.now < FAULTS_UNTIL => {
+                self.schedule.within(0..=2_000, Event::Fault);
+                return self.inject_fault();
+            }
+            Event::Load | Event::Fault => {}
+        }
+        Ok(())
+    }
+
+    fn audit_commit(&mut self, txn: &Txn) -> Result<(), Violation> {
+        if !self.is_store_restored {
+            return self.audit.committed(txn, &mut self.schedule);
+        }
+        let moves_head = txn.puts.iter().any(|(key, _)| key == keys::HEAD);
+        // A parent knows no marks. Its release lets nobody act.
+        let is_release = self.store.head().is_some_and(|head| head.released.is_some());
+        if moves_head && !is_release { Err(Violation::UsedOldStore) } else { Ok(()) }
+    }
+
+    fn is_alive(&self, id: ProcessId) -> bool {
+        self.hosts[id.host].process.as_ref().is_some_and(|process| process.id == id)
+    }
+
+    fn start(&mut self, index: usize) {
+        let host = &mut self.hosts[index];
+        host.starts += 1;
+        let id = ProcessId { host: index, start: host.starts };
+        let config = Config {
+            cluster: "sim".into(),
+            key: KEY,
+            host: format!("host-{index}"),
+            holder: HolderId(self.schedule.rng.random()),
+            members: MEMBERS,
+            other_hosts: HOSTS - 1,
+            timings: Timings::default(),
+            batch_bytes: self.batch_bytes,
+            unix_ms: || 0,
+        };
+        host.process = Some(Process::new(id, config, host.disk.clone()));
+        self.schedule.within(0..=1, Event::Tick(id));
+    }
+
+    /// Ends a host's process. Unless the host goes silent, peers are reset and the parent reaps it.
+    pub fn kill(&mut self, host: usize, silently: bool, down_ms: std::ops::RangeInclusive<u64>) {
+        let Some(mut process) = self.hosts[host].process.take() else { return };
+        tracing::info!(ms = self.schedule.now.as_millis() as u64, host, silently, "process ends");
+        self.store.end_watch(process.id);
+        self.schedule.within(down_ms, Event::Start { host });
+        if !silently {
+            for link in process.active().map(|active| active.disconnect()).unwrap_or_default() {
+                self.links.send_to_peer(link, Input::Disconnected, &mut self.schedule);
+            }
+            self.schedule.within(0..=50, Event::Reaped(process.id, process.holder));
+        }
+    }
+
+    /// Lets a process run once. It may die or freeze between any two parts of this.
+    fn step(&mut self, index: usize, stimulus: Option<Stimulus>) -> Result<(), Violation> {
+        let (now, host) = (self.schedule.now, &mut self.hosts[index]);
+        let process = host.process.as_mut().expect("it is alive");
+        process.kernel.set_time(host.clock.read(now));
+        if process.kernel.has_killed() {
+            self.schedule.coverage.note("kills by the kernel timer");
+            self.kill(index, false, 100..=2_000);
+            return Ok(());
+        }
+        let is_answer = matches!(stimulus, Some(Stimulus::Answer(..)));
+        let receives_at = process.frozen_until.max(if is_answer { host.deaf_until } else { now });
+        if now < receives_at {
+            if let Some(stimulus) = stimulus {
+                self.schedule.at(receives_at, Event::Stimulus(process.id, stimulus));
+            }
+            return Ok(());
+        }
+        if let Some(outgoing) = process.in_hand.take() {
+            self.send(index, outgoing)?;
+        }
+
+        let mut process = self.hosts[index].process.take().expect("it is alive");
+        let is_tick = stimulus.is_none();
+        stimulus.map_or(Ok(()), |stimulus| process.handle(stimulus, &self.links))?;
+        let mut process = process.take_over(&self.app, &self.audit, &mut self.schedule)?;
+        let id = process.id;
+        if let Some(active) = process.active() {
+            self.store.end_watch(id);
+            if active.work(&mut self.audit, &mut self.schedule)? {
+                self.schedule.within(0..=2, Event::Stimulus(id, Stimulus::Wake));
+            }
+        }
+        let host = &mut self.hosts[index];
+        if is_tick && self.schedule.one_in(50) {
+            let report = process.report();
+            host.disk = Remembered { mark: report.mark, halt: report.halt };
+        }
+        host.process = Some(process);
+        if !is_tick && self.interrupt(index) || self.pass_gate(index)? {
+            return Ok(());
+        }
+        self.drive(index)
+    }
+
+    /// Sends what the gate lets out, and says whether the process was interrupted.
+    fn pass_gate(&mut self, host: usize) -> Result<bool, Violation> {
+        loop {
+            let process = self.hosts[host].process.as_mut().expect("it is alive");
+            let Some(outgoing) = process.active().and_then(|active| active.pass_gate()) else {
+                return Ok(false);
+            };
+            process.in_hand = Some(outgoing);
+            if self.interrupt(host) {
+                self.schedule.coverage.note("stops between the gate's check and the send");
+                return Ok(true);
+            }
+            let outgoing =
+                self.hosts[host].process.as_mut().and_then(|process| process.in_hand.take());
+            self.send(host, outgoing.expect("it is in hand"))?;
+        }
+    }
+
+    fn send(&mut self, host: usize, outgoing: Outgoing) -> Result<(), Violation> {
+        let process = self.hosts[host].process.as_mut().expect("it is alive");
+        let (id, active) = (process.id, process.active().expect("only a holder sends"));
+        let epoch = active.log.epoch();
+        if epoch < self.audit.epoch() {
+            if self.weather != Weather::LyingClocks {
+                return Err(Violation::Superseded);
+            }
+            self.schedule.coverage.note("superseded sends under lying clocks");
+        }
+        match outgoing {
+            Outgoing::Dial { peer } => {
+                active.dialled(peer, self.links.dial(id, peer, &mut self.schedule))
+            }
+            Outgoing::Message { link, appends, bytes } => {
+                self.audit.check_committed(epoch, appends)?;
+                self.links.send_to_peer(link, Input::Message(bytes), &mut self.schedule);
+            }
+        }
+        Ok(())
+    }
+
+    /// Advances the protocol, and makes its calls.
+    fn drive(&mut self, index: usize) -> Result<(), Violation> {
+        let host = &mut self.hosts[index];
+        let process = host.process.as_mut().expect("it is alive");
+        let (id, leaves) = (process.id, host.mute_until.max(self.schedule.now));
+        for call in process.advance(self.schedule.now >= host.ineligible_until) {
+            let arrives = leaves + (self.schedule.soon(0..=2) - self.schedule.now);
+            let event = match call {
+                Call { id: call, request: Request::Report } => {
+                    store::answer(
+                        Some((id, call)),
+                        Answer::Failed,
+                        self.schedule.now + ms(1_000),
+                        &mut self.schedule,
+                    );
+                    Event::Asked { host: (index + 1 + call.to) % HOSTS, by: id, call }
+                }
+                call => Event::Store(StoreEvent::Arrive(id, call)),
+            };
+            self.schedule.at(arrives, event);
+        }
+        let Some(active) = process.active() else { return Ok(()) };
+        if active.is_offline() {
+            for link in active.disconnect() {
+                self.schedule.coverage.note("connections dropped while offline");
+                self.links.send_to_peer(link, Input::Disconnected, &mut self.schedule);
+            }
+        }
+        match active.holder.ended() {
+            None => return Ok(()),
+            Some(Ended::Superseded(_)) => {
+                self.schedule.coverage.note("holders told of a successor")
+            }
+            Some(Ended::HandedOver) => {}
+            Some(Ended::Halted(reason)) if reason == OPERATORS_HALT => {
+                host.disk = active.holder.remembered()
+            }
+            Some(_) if self.is_store_restored => host.disk = active.holder.remembered(),
+            Some(ended) => return Err(Violation::FalseAlarm(ended.to_string())),
+        }
+        self.kill(index, false, 100..=1_500);
+        Ok(())
+    }
+
+    fn answer_with_report(&mut self, host: usize, by: ProcessId, call: CallId) {
+        let (now, host) = (self.schedule.now, &self.hosts[host]);
+        let answer = match &host.process {
+            _ if now < host.deaf_until.max(host.mute_until) => return,
+            Some(process) if now < process.frozen_until => return,
+            Some(process) => Answer::Report(process.report()),
+            None => Answer::Failed,
+        };
+        store::answer(Some((by, call)), answer, now, &mut self.schedule);
+    }
+}

@@ -1,0 +1,291 @@
+//! A model check of the lease and the fence: every interleaving of a small cluster.
+//!
+//! This is a model of the design and shares no code with `picket-log`. Any instance may go
+//! unscheduled for any time, which is a freeze. A write that was sent may land at any later time
+//! and any number of times, and a standby may see any head that ever was. Probes and marks are
+//! left out: they only ever hold a takeover back.
+
+use std::collections::BTreeSet;
+
+use stateright::{Checker, Model, Property};
+
+const INSTANCES: usize = 2;
+const MOST_WRITES: usize = 5;
+/// Lease lengths in ticks. The holder may move between them, as on a store that slows down.
+const LEASES: [u8; 2] = [1, 3];
+
+/// One rule of the design, left out.
+#[derive(Clone, Copy, PartialEq)]
+enum Flaw {
+    NoFence,
+    ReleaseBeforeCommit,
+    NoSendCheck,
+    NoKernelTimer,
+    DeadlineFromAnswer,
+    LeaseShorterThanDeadline,
+    ReleaseBeforeParking,
+}
+
+struct Cluster {
+    flaw: Option<Flaw>,
+    /// Whether each instance's clock ticks by itself.
+    lying_clocks: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Head {
+    epoch: u8,
+    holder: usize,
+    renewals: u8,
+    /// Zero once released.
+    lease: u8,
+    /// The author of each record. It stands for the hash chain.
+    log: Vec<usize>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Instance {
+    is_dead: bool,
+    is_holder: bool,
+    /// The head last seen or committed.
+    head: Head,
+    /// A standby's ticks until it may swap, or a holder's until its deadline.
+    ticks: u8,
+    is_open: bool,
+    /// The head that is in flight, and the ticks left of the deadline that it would give.
+    write: Option<(Head, u8)>,
+    /// The log behind output that has passed the gate's check and has not been sent.
+    in_hand: Option<Vec<usize>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    /// Every head that was committed, the current one last.
+    heads: Vec<Head>,
+    /// Every write that was sent: the head that it expects, and the next.
+    writes: BTreeSet<(Head, Head)>,
+    instances: [Instance; INSTANCES],
+    sent_uncommitted: bool,
+    sent_superseded: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Action {
+    Tick(Option<usize>),
+    Land(Head, Head),
+    Step(usize, Step),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    See(Head),
+    Swap,
+    Append { lease: u8, with_record: bool },
+    LearnOutcome,
+    Check,
+    Send,
+    Park,
+    HandOver,
+    Die,
+    ParentReleases,
+}
+
+impl State {
+    fn head(&self) -> &Head {
+        self.heads.last().unwrap()
+    }
+}
+
+impl Cluster {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn tick(&self, instance: &mut Instance) {
+        instance.ticks = instance.ticks.saturating_sub(1);
+        if let Some((_, ticks)) = &mut instance.write {
+            *ticks = ticks.saturating_sub(1);
+        }
+        if instance.is_open && instance.ticks == 0 && !self.has(Flaw::NoKernelTimer) {
+            *instance = Instance { is_dead: true, ..Instance::default() };
+        }
+    }
+
+    /// `None` if the step is not possible.
+    fn step(&self, state: &mut State, id: usize, step: Step) -> Option<()> {
+        let (stored, mut me) = (state.head().clone(), state.instances[id].clone());
+        let may_write = me.write.is_none() && state.writes.len() < MOST_WRITES;
+        let renewed = Head { renewals: me.head.renewals + 1, ..me.head.clone() };
+        let mut write = |me: &mut Instance, next: Head, ticks: u8| {
+            state.writes.insert((me.head.clone(), next.clone()));
+            me.write = Some((next, ticks));
+        };
+        match step {
+            Step::ParentReleases
+                if me.is_dead && may_write && stored.epoch > 0 && stored.holder == id =>
+            {
+                state.writes.insert((stored.clone(), Head { lease: 0, ..stored }));
+            }
+            _ if me.is_dead => return None,
+            Step::Die => me = Instance { is_dead: true, ..Instance::default() },
+            Step::See(head) if !me.is_holder && me.write.is_none() && head != me.head => {
+                (me.ticks, me.head) = (head.lease, head);
+            }
+            Step::Swap if !me.is_holder && may_write && me.ticks == 0 => {
+                let (epoch, log) = (me.head.epoch + 1, me.head.log.clone());
+                write(
+                    &mut me,
+                    Head { epoch, holder: id, renewals: 0, lease: LEASES[0], log },
+                    LEASES[0],
+                );
+            }
+            Step::Append { lease, with_record } if me.is_holder && may_write => {
+                let ticks = lease.max(me.ticks);
+                let lease = if self.has(Flaw::LeaseShorterThanDeadline) { lease } else { ticks };
+                let mut next = Head { lease, ..renewed };
+                next.log.extend(with_record.then_some(id));
+                write(&mut me, next, ticks);
+            }
+            Step::HandOver
+                if me.is_holder
+                    && may_write
+                    && (!me.is_open || self.has(Flaw::ReleaseBeforeParking)) =>
+            {
+                write(&mut me, Head { lease: 0, ..renewed }, 0);
+            }
+            Step::LearnOutcome => match me.write.take()? {
+                (next, ticks) if state.heads.contains(&next) && next.lease > 0 => {
+                    me.ticks = if self.has(Flaw::DeadlineFromAnswer) { next.lease } else { ticks };
+                    (me.head, me.is_holder) = (next, true);
+                    me.is_open |= me.ticks > 0;
+                }
+                _ if stored == me.head => return None,
+                _ if me.is_holder => me = Instance { is_dead: true, ..Instance::default() },
+                _ => {}
+            },
+            Step::Check
+                if me.is_holder && (me.is_open && me.ticks > 0 || self.has(Flaw::NoSendCheck)) =>
+            {
+                let early = me.write.as_ref().filter(|_| self.has(Flaw::ReleaseBeforeCommit));
+                me.in_hand = Some(early.map_or(&me.head, |(next, _)| next).log.clone());
+            }
+            Step::Send => {
+                state.sent_uncommitted |= !stored.log.starts_with(&me.in_hand.take()?);
+                state.sent_superseded |= stored.epoch > me.head.epoch;
+            }
+            Step::Park if me.is_open && me.in_hand.is_none() => me.is_open = false,
+            _ => return None,
+        }
+        state.instances[id] = me;
+        Some(())
+    }
+}
+
+impl Model for Cluster {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State {
+            heads: vec![Head::default()],
+            writes: BTreeSet::new(),
+            instances: Default::default(),
+            sent_uncommitted: false,
+            sent_superseded: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        use Step::*;
+        actions.push(Action::Tick(None));
+        actions.extend(state.writes.iter().cloned().map(|(from, to)| Action::Land(from, to)));
+        for id in 0..INSTANCES {
+            actions.extend(self.lying_clocks.then_some(Action::Tick(Some(id))));
+            let appends =
+                LEASES.map(|lease| [false, true].map(|with_record| Append { lease, with_record }));
+            let steps = [Swap, LearnOutcome, Check, Send, Park, HandOver, Die, ParentReleases]
+                .into_iter()
+                .chain(appends.into_iter().flatten())
+                .chain(state.heads.iter().cloned().map(See));
+            actions.extend(steps.map(|step| Action::Step(id, step)));
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        match action {
+            Action::Tick(Some(id)) => self.tick(&mut state.instances[id]),
+            Action::Tick(None) => {
+                state.instances.iter_mut().for_each(|instance| self.tick(instance))
+            }
+            Action::Land(expected, next) => {
+                let is_unfenced = self.has(Flaw::NoFence) && !state.heads.contains(&next);
+                if next == *state.head() || expected != *state.head() && !is_unfenced {
+                    return None;
+                }
+                state.heads.push(next);
+            }
+            Action::Step(id, step) => self.step(&mut state, id, step)?,
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(LOG_ONLY_GROWS, |_, state: &State| {
+                state.heads.is_sorted_by(|a, b| a.epoch <= b.epoch && b.log.starts_with(&a.log))
+            }),
+            Property::always(ONLY_COMMITTED_OUTPUT, |_, state: &State| !state.sent_uncommitted),
+            Property::always(SUPERSEDED_IS_SILENT, |_, state: &State| !state.sent_superseded),
+            Property::sometimes(BOTH_WRITE, |_, state: &State| state.head().log == [0, 1]),
+        ]
+    }
+}
+
+const LOG_ONLY_GROWS: &str = "the log only grows";
+const ONLY_COMMITTED_OUTPUT: &str = "only committed output leaves";
+const SUPERSEDED_IS_SILENT: &str = "a superseded instance is silent";
+const BOTH_WRITE: &str = "a successor continues the log";
+
+/// Explores every state, and returns the properties that some state breaks.
+fn broken(flaw: Option<Flaw>, lying_clocks: bool) -> BTreeSet<&'static str> {
+    let checker = Cluster { flaw, lying_clocks }.checker().spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    let mut found: BTreeSet<_> = checker.discoveries().into_keys().collect();
+    assert!(found.remove(BOTH_WRITE), "the model never gets as far as a takeover");
+    found
+}
+
+#[test]
+fn the_design_keeps_every_promise() {
+    assert_eq!(broken(None, false), [].into());
+}
+
+#[test]
+fn lying_clocks_cost_only_silence() {
+    assert_eq!(broken(None, true), [SUPERSEDED_IS_SILENT].into());
+}
+
+#[test]
+fn the_log_needs_the_fence() {
+    assert!(broken(Some(Flaw::NoFence), false).contains(LOG_ONLY_GROWS));
+}
+
+#[test]
+fn output_must_wait_for_its_commit() {
+    assert_eq!(broken(Some(Flaw::ReleaseBeforeCommit), false), [ONLY_COMMITTED_OUTPUT].into());
+}
+
+#[test]
+fn silence_needs_every_rule_of_the_lease() {
+    use Flaw::*;
+    for flaw in [
+        NoSendCheck,
+        NoKernelTimer,
+        DeadlineFromAnswer,
+        LeaseShorterThanDeadline,
+        ReleaseBeforeParking,
+    ] {
+        assert_eq!(broken(Some(flaw), false), [SUPERSEDED_IS_SILENT].into());
+    }
+}

@@ -1,0 +1,43 @@
+//! The simulation catches each deliberate fault. Run with `--features sabotage`.
+
+use std::process::Command;
+
+/// Each fault needs a process of its own, because the switch is read once.
+#[track_caller]
+fn assert_caught(fault: &str, workload: &str, violation: &str) {
+    let mut sim = Command::new(env!("CARGO_BIN_EXE_picket-sim"));
+    let output =
+        sim.env("PICKET_SABOTAGE", fault).args([workload, "--count=1000"]).output().unwrap();
+    let verdict = String::from_utf8_lossy(&output.stdout);
+    assert!(!output.status.success() && verdict.contains(violation), "{fault}: {verdict}");
+}
+
+#[test]
+fn a_write_with_no_fence_breaks_the_log() {
+    assert_caught("no_fence", "counters", "BrokenLog");
+}
+
+#[test]
+fn output_released_before_its_commit_is_seen() {
+    assert_caught("release_before_commit", "counters", "Uncommitted");
+}
+
+#[test]
+fn resuming_one_batch_behind_is_seen() {
+    assert_caught("resume_behind", "counters", "StaleResume");
+}
+
+#[test]
+fn with_no_check_before_sending_a_superseded_instance_speaks() {
+    assert_caught("no_send_check", "counters", "Superseded");
+}
+
+#[test]
+fn with_no_kernel_timer_a_freeze_between_check_and_send_leaks() {
+    assert_caught("no_kernel_timer", "counters", "Superseded");
+}
+
+#[test]
+fn a_payment_forwarded_twice_is_seen() {
+    assert_caught("forward_twice", "payments", "Peer");
+}

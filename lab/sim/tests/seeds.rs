@@ -1,0 +1,46 @@
+//! Thousands of seeds keep every promise. `make simulate` runs a million.
+
+use picket_sim::{Coverage, Workload, run};
+
+fn pass(workload: Workload, count: u64) -> Coverage {
+    run(workload, 0..count).unwrap_or_else(|failure| panic!("{workload:?}, {failure}"))
+}
+
+#[test]
+fn the_log_keeps_its_promises_and_the_runs_reach_its_rare_branches() {
+    let coverage = pass(Workload::Counters, 3_000);
+    for branch in [
+        "checkpoints",
+        "connections dropped while offline",
+        "halts cleared",
+        "holders told of a successor",
+        "kills by the kernel timer",
+        "stops between the gate's check and the send",
+        "stores restored from an old copy",
+        "superseded sends under lying clocks",
+        "takeovers after a handover or halt",
+        "takeovers after a parent's release",
+        "takeovers after silence",
+        "takeovers from an ineligible holder",
+        "watches that dropped events",
+        "writes refused by the fence",
+        "writes that arrived late or again",
+    ] {
+        assert!(coverage.counts.contains_key(branch), "no run reached: {branch}");
+    }
+}
+
+#[test]
+fn every_payment_ends_once_and_as_its_payee_intended() {
+    let coverage = pass(Workload::Payments, 300);
+    assert!(coverage.counts["payments settled"] > 3_000);
+    assert!(coverage.counts["takeovers after silence"] > 100);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for workload in [Workload::Counters, Workload::Payments] {
+        assert_eq!(pass(workload, 10), pass(workload, 10));
+        assert_ne!(pass(workload, 1).fingerprint, run(workload, 1..2).unwrap().fingerprint);
+    }
+}
