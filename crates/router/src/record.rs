@@ -59,15 +59,20 @@ impl Record {
         record
     }
 
-    /// Adds `item`.
-    pub fn push(&mut self, item: &Item) {
+    /// Makes this a record to log even if it gets no item.
+    pub(crate) fn begin(&mut self) {
         if self.0.is_empty() {
             self.0.push(FORMAT_VERSION);
         }
+    }
+
+    /// Adds `item`.
+    pub fn push(&mut self, item: &Item) {
+        self.begin();
         postcard::to_io(item, &mut self.0).expect("writing to memory succeeds");
     }
 
-    /// What goes into the log. Empty if there is no item.
+    /// What goes into the log. Empty if there is nothing to log.
     pub fn bytes(&self) -> &[u8] {
         &self.0
     }

@@ -13,7 +13,7 @@ use crate::schedule::{Schedule, ms};
 use crate::store::MEMBERS;
 use crate::world::{FAULTS_UNTIL, HOSTS, World};
 
-pub const OPERATORS_HALT: &str = "halted on purpose";
+pub const EXPECTED_HALT: &str = "halted on purpose";
 
 /// The kind of run, which sets the faults and the promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +80,7 @@ impl<A: App> World<A> {
                 let to = format!("host-{}", self.schedule.rng.random_range(0..=HOSTS));
                 log.hand_over(Cause::Handover, self.schedule.one_in(2).then_some(&to));
             }
-            (9, Some(log)) if self.schedule.one_in(3) => log.halt(OPERATORS_HALT),
+            (9, Some(log)) if self.schedule.one_in(3) => log.halt(EXPECTED_HALT),
             (10, _) => self.store.clear_halts(&mut self.schedule),
             _ => {
                 let peer = self.schedule.rng.random_range(0..PEERS);

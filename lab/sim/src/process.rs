@@ -12,6 +12,7 @@ use picket_log::{
 use crate::Violation;
 use crate::apps::{App, Input, PEERS};
 use crate::audit::Audit;
+use crate::faults::EXPECTED_HALT;
 use crate::kernel::FakeKernel;
 use crate::links::{LinkId, Links};
 use crate::schedule::{ProcessId, Schedule, Stimulus};
@@ -65,6 +66,17 @@ impl<A: App> Io<'_, A> {
     pub fn append(&mut self, record: &[u8]) -> Stamp {
         let appends = self.audit.appended(self.log.epoch(), record);
         Stamp { position: self.log.append(record), appends }
+    }
+
+    /// A peer has proved the state stale. That is right only for a superseded instance, which can
+    /// reach a peer if its clock lies. It cannot know that it is one, so it halts.
+    pub fn halt(&mut self, reason: String) -> Result<(), String> {
+        if self.log.epoch() == self.audit.epoch() {
+            return Err(reason);
+        }
+        self.schedule.coverage.note("halts by a superseded instance under lying clocks");
+        self.log.halt(EXPECTED_HALT);
+        Ok(())
     }
 
     /// Sends `bytes` once `after` is committed, unless the connection ends first.

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 
 use crate::apps::{App, Input};
 use crate::audit::{Audit, KEY};
-use crate::faults::{OPERATORS_HALT, Weather};
+use crate::faults::{EXPECTED_HALT, Weather};
 use crate::kernel::Clock;
 use crate::links::Links;
 use crate::process::{Outgoing, Process};
@@ -358,7 +358,7 @@ impl<A: App> World<A> {
                 self.schedule.coverage.note("holders told of a successor")
             }
             Some(Ended::HandedOver) => {}
-            Some(Ended::Halted(reason)) if reason == OPERATORS_HALT => {
+            Some(Ended::Halted(reason)) if reason == EXPECTED_HALT => {
                 host.disk = active.holder.remembered()
             }
             Some(_) if self.is_store_restored => host.disk = active.holder.remembered(),

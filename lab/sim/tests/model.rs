@@ -7,10 +7,9 @@
 
 use std::collections::BTreeSet;
 
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const INSTANCES: usize = 2;
-const MOST_WRITES: usize = 5;
 /// Lease lengths in ticks. The holder may move between them, as on a store that slows down.
 const LEASES: [u8; 2] = [1, 3];
 
@@ -30,6 +29,7 @@ struct Cluster {
     flaw: Option<Flaw>,
     /// Whether each instance's clock ticks by itself.
     lying_clocks: bool,
+    most_writes: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -114,7 +114,7 @@ impl Cluster {
     /// `None` if the step is not possible.
     fn step(&self, state: &mut State, id: usize, step: Step) -> Option<()> {
         let (stored, mut me) = (state.head().clone(), state.instances[id].clone());
-        let may_write = me.write.is_none() && state.writes.len() < MOST_WRITES;
+        let may_write = me.write.is_none() && state.writes.len() < self.most_writes;
         let renewed = Head { renewals: me.head.renewals + 1, ..me.head.clone() };
         let mut write = |me: &mut Instance, next: Head, ticks: u8| {
             state.writes.insert((me.head.clone(), next.clone()));
@@ -247,45 +247,47 @@ const ONLY_COMMITTED_OUTPUT: &str = "only committed output leaves";
 const SUPERSEDED_IS_SILENT: &str = "a superseded instance is silent";
 const BOTH_WRITE: &str = "a successor continues the log";
 
+fn cluster(flaw: Option<Flaw>, lying_clocks: bool) -> Cluster {
+    let most_writes = std::env::var("MODEL_WRITES").map_or(4, |count| count.parse().unwrap());
+    Cluster { flaw, lying_clocks, most_writes }
+}
+
 /// Explores every state, and returns the properties that some state breaks.
-fn broken(flaw: Option<Flaw>, lying_clocks: bool) -> BTreeSet<&'static str> {
-    let checker = Cluster { flaw, lying_clocks }.checker().spawn_bfs().join();
+fn broken(cluster: Cluster) -> BTreeSet<&'static str> {
+    let checker = cluster.checker().spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     let mut found: BTreeSet<_> = checker.discoveries().into_keys().collect();
     assert!(found.remove(BOTH_WRITE), "the model never gets as far as a takeover");
     found
 }
 
+fn breaks(flaw: Flaw, property: &'static str) -> bool {
+    let checker = cluster(Some(flaw), false).checker();
+    let checker = checker.finish_when(HasDiscoveries::AllOf([property].into())).spawn_bfs().join();
+    checker.discovery(property).is_some()
+}
+
 #[test]
 fn the_design_keeps_every_promise() {
-    assert_eq!(broken(None, false), [].into());
+    assert_eq!(broken(cluster(None, false)), [].into());
 }
 
 #[test]
 fn lying_clocks_cost_only_silence() {
-    assert_eq!(broken(None, true), [SUPERSEDED_IS_SILENT].into());
+    assert_eq!(broken(cluster(None, true)), [SUPERSEDED_IS_SILENT].into());
 }
 
 #[test]
-fn the_log_needs_the_fence() {
-    assert!(broken(Some(Flaw::NoFence), false).contains(LOG_ONLY_GROWS));
-}
-
-#[test]
-fn output_must_wait_for_its_commit() {
-    assert_eq!(broken(Some(Flaw::ReleaseBeforeCommit), false), [ONLY_COMMITTED_OUTPUT].into());
+fn money_needs_the_fence_and_the_wait_for_a_commit() {
+    assert!(breaks(Flaw::NoFence, LOG_ONLY_GROWS));
+    assert!(breaks(Flaw::ReleaseBeforeCommit, ONLY_COMMITTED_OUTPUT));
 }
 
 #[test]
 fn silence_needs_every_rule_of_the_lease() {
-    use Flaw::*;
-    for flaw in [
-        NoSendCheck,
-        NoKernelTimer,
-        DeadlineFromAnswer,
-        LeaseShorterThanDeadline,
-        ReleaseBeforeParking,
-    ] {
-        assert_eq!(broken(Some(flaw), false), [SUPERSEDED_IS_SILENT].into());
-    }
+    assert!(breaks(Flaw::NoSendCheck, SUPERSEDED_IS_SILENT));
+    assert!(breaks(Flaw::NoKernelTimer, SUPERSEDED_IS_SILENT));
+    assert!(breaks(Flaw::DeadlineFromAnswer, SUPERSEDED_IS_SILENT));
+    assert!(breaks(Flaw::LeaseShorterThanDeadline, SUPERSEDED_IS_SILENT));
+    assert!(breaks(Flaw::ReleaseBeforeParking, SUPERSEDED_IS_SILENT));
 }

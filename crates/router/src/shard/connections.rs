@@ -45,6 +45,9 @@ impl Shard {
         self.awaited.remove(&peer);
         self.update_peer(peer, |known| known.absent = false);
         for key in self.channels_with(peer) {
+            // `channel_reestablish` waits for a write of its own. A superseded instance whose clock
+            // has stopped would otherwise show the peer an old state, and the peer would close.
+            self.record.begin();
             self.decide(key, |channel, env, effects| channel.connected(env, effects));
         }
     }

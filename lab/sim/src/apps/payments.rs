@@ -172,7 +172,8 @@ impl Worker {
         for (connection, bytes) in output.messages {
             io.send(LinkId(connection.0 as usize), self.logged, bytes);
         }
-        output.halt.map_or(Ok(output.mail), Err)
+        output.halt.map_or(Ok(()), |reason| io.halt(reason))?;
+        Ok(output.mail)
     }
 }
 
