@@ -3,7 +3,7 @@
 SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
-.PHONY: build deb demo test bench lint tools
+.PHONY: build deb demo test simulate bench lint tools
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
@@ -29,8 +29,15 @@ test: tools
 	cargo build --locked --release -p picket
 	cargo nextest run --locked --release -p picket --no-tests=pass
 	cargo nextest run --locked --release --workspace --exclude picket
+	cargo nextest run --locked --release -p picket-sim --features sabotage --test sabotage
 	$(BIN)/picket-lab scale
 	cargo nextest run --locked --release --workspace --exclude picket --profile full-size
+
+# About three hours of one core, shared among all.
+simulate: tools
+	cargo run --locked --release -p picket-sim -- counters --count 1000000
+	cargo run --locked --release -p picket-sim -- payments --count 20000
+	MODEL_WRITES=5 cargo test --locked --release -p picket-sim --test model
 
 bench: build
 	$(BIN)/picket-lab bench --out $(TARGET)/bench all

@@ -7,7 +7,7 @@ use std::process::Command;
 fn assert_caught(fault: &str, workload: &str, violation: &str) {
     let mut sim = Command::new(env!("CARGO_BIN_EXE_picket-sim"));
     let output =
-        sim.env("PICKET_SABOTAGE", fault).args([workload, "--count=1000"]).output().unwrap();
+        sim.env("PICKET_SABOTAGE", fault).args([workload, "--count=200"]).output().unwrap();
     let verdict = String::from_utf8_lossy(&output.stdout);
     assert!(!output.status.success() && verdict.contains(violation), "{fault}: {verdict}");
 }

@@ -11,8 +11,6 @@ use std::time::Duration;
 use super::{CallId, Outbox, Request, Txn};
 use crate::{Time, Timings};
 
-const PROBES_IN_A_ROW: u32 = 3;
-
 /// The probes of one head.
 #[derive(Default)]
 pub(super) struct Probes {
@@ -22,9 +20,9 @@ pub(super) struct Probes {
 }
 
 struct Run {
-    length: u32,
-    first_answered: Time,
-    last_sent: Time,
+    /// How long the store has been seen to take writes.
+    span: Duration,
+    counted_to: Time,
     last_call: CallId,
     /// Only a probe sent after the last one's answer extends the run.
     answered_after: CallId,
@@ -49,15 +47,24 @@ impl Probes {
         self.unanswered.remove(&call)
     }
 
-    pub fn committed(&mut self, now: Time, call: CallId, sent: Time, outbox: &Outbox) {
-        let (length, first_answered) = match &self.run {
-            None => (1, now),
-            Some(run) if call > run.answered_after => (run.length + 1, run.first_answered),
+    pub fn committed(
+        &mut self,
+        now: Time,
+        call: CallId,
+        sent: Time,
+        timings: &Timings,
+        outbox: &Outbox,
+    ) {
+        let (span, counted_to) = match &self.run {
+            None => (Duration::ZERO, now),
+            // A long wait between two commits was a stall for the holder too. It counts for little,
+            // so the span always takes several probes.
+            Some(run) if call > run.answered_after => {
+                (run.span + sent.since(run.counted_to).min(2 * timings.resend), sent)
+            }
             Some(_) => return,
         };
-        let answered_after = outbox.latest();
-        self.run =
-            Some(Run { length, first_answered, last_sent: sent, last_call: call, answered_after });
+        self.run = Some(Run { span, counted_to, last_call: call, answered_after: outbox.latest() });
     }
 
     /// The store turned a write down, so it may have turned the holder's down too.
@@ -71,9 +78,6 @@ impl Probes {
     }
 
     pub fn show_holder_gone(&self, timings: &Timings) -> bool {
-        self.run.as_ref().is_some_and(|run| {
-            run.length >= PROBES_IN_A_ROW
-                && run.last_sent.since(run.first_answered) >= timings.probe_span
-        })
+        self.run.as_ref().is_some_and(|run| run.span >= timings.probe_span)
     }
 }

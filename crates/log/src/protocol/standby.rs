@@ -136,7 +136,7 @@ impl Standby {
     ) -> Result<(), Error> {
         match answer {
             Answer::Committed => {
-                self.probes.committed(now, call, sent, &self.outbox);
+                self.probes.committed(now, call, sent, &self.config.timings, &self.outbox);
                 self.saw_quorum(now, call);
             }
             Answer::Refused { head } => {
