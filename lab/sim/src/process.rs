@@ -24,6 +24,8 @@ pub struct Process<A: App> {
     pub frozen_until: Duration,
     /// Output that passed the gate's check just before a freeze. It leaves first on waking.
     pub in_hand: Option<Outgoing>,
+    /// What has arrived and is not yet handled.
+    pub backlog: VecDeque<Stimulus>,
     pub role: Role<A>,
 }
 
@@ -36,10 +38,12 @@ pub struct Active<A: App> {
     pub holder: Holder,
     pub log: Log,
     node: A::Node,
-    /// Each peer's connection, and the output that waits on it.
-    connections: [Option<(LinkId, VecDeque<Held<Outgoing>>)>; PEERS],
+    connections: Connections,
     checkpoint: Option<Checkpoint>,
 }
+
+/// Each peer's connection, and the output that waits on it.
+type Connections = [Option<(LinkId, VecDeque<Held<Outgoing>>)>; PEERS];
 
 /// What leaves through the gate.
 pub enum Outgoing {
@@ -59,7 +63,7 @@ pub struct Io<'a, A: App> {
     pub schedule: &'a mut Schedule,
     log: &'a Log,
     audit: &'a mut Audit<A>,
-    connections: &'a mut [Option<(LinkId, VecDeque<Held<Outgoing>>)>; PEERS],
+    connections: &'a mut Connections,
 }
 
 impl<A: App> Io<'_, A> {
@@ -97,6 +101,7 @@ impl<A: App> Process<A> {
             kernel: FakeKernel::new(),
             frozen_until: Duration::ZERO,
             in_hand: None,
+            backlog: VecDeque::new(),
             role: Role::Standby(Box::new(Standby::new(config, disk)), A::State::default()),
         }
     }

@@ -25,6 +25,8 @@ pub enum Event {
     Tick(ProcessId),
     /// Something for a process, which waits while it is frozen.
     Stimulus(ProcessId, Stimulus),
+    /// The process has more to do.
+    Resume(ProcessId),
     Store(StoreEvent),
     /// A host is asked for its report.
     Asked {
@@ -43,7 +45,6 @@ pub enum Event {
 }
 
 pub enum Stimulus {
-    Wake,
     Answer(CallId, Answer),
     FromPeer(LinkId, Input),
 }

@@ -159,7 +159,8 @@ impl<A: App> World<A> {
             Event::Stimulus(id, stimulus) if self.is_alive(id) => {
                 return self.step(id.host, Some(stimulus));
             }
-            Event::Tick(_) | Event::Stimulus(..) => {}
+            Event::Resume(id) if self.is_alive(id) => return self.step(id.host, None),
+            Event::Tick(_) | Event::Stimulus(..) | Event::Resume(_) => {}
             Event::Store(event) => {
                 if let Some(txn) = self.store.handle(event, &mut self.schedule) {
                     return self.audit_commit(&txn);
@@ -249,13 +250,19 @@ impl<A: App> World<A> {
             self.kill(index, false, 100..=2_000);
             return Ok(());
         }
-        let is_answer = matches!(stimulus, Some(Stimulus::Answer(..)));
-        let receives_at = process.frozen_until.max(if is_answer { host.deaf_until } else { now });
-        if now < receives_at {
-            if let Some(stimulus) = stimulus {
-                self.schedule.at(receives_at, Event::Stimulus(process.id, stimulus));
+        match stimulus {
+            Some(answer @ Stimulus::Answer(..)) if now < host.deaf_until => {
+                self.schedule.at(host.deaf_until, Event::Stimulus(process.id, answer));
+                return Ok(());
             }
+            stimulus => process.backlog.extend(stimulus),
+        }
+        if now < process.frozen_until {
             return Ok(());
+        }
+        let stimulus = process.backlog.pop_front();
+        if !process.backlog.is_empty() {
+            self.schedule.at(now, Event::Resume(process.id));
         }
         if let Some(outgoing) = process.in_hand.take() {
             self.send(index, outgoing)?;
@@ -269,7 +276,7 @@ impl<A: App> World<A> {
         if let Some(active) = process.active() {
             self.store.end_watch(id);
             if active.work(&mut self.audit, &mut self.schedule)? {
-                self.schedule.within(0..=2, Event::Stimulus(id, Stimulus::Wake));
+                self.schedule.within(0..=2, Event::Resume(id));
             }
         }
         let host = &mut self.hosts[index];
