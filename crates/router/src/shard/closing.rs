@@ -19,7 +19,11 @@ impl Shard {
         let is_overdue = |key: &ChannelKey| must_close(&self.state.links[key].channel, tip);
         let overdue: Vec<_> = self.busy.iter().copied().filter(is_overdue).collect();
         self.note_blocked(&overdue);
-        for key in overdue {
+        overdue.into_iter().for_each(|key| self.close_if_overdue(key));
+    }
+
+    pub(super) fn close_if_overdue(&mut self, key: ChannelKey) {
+        if self.channel(key).is_some_and(|channel| must_close(channel, self.chain.height)) {
             self.force_close(key, "an HTLC is about to expire");
         }
     }

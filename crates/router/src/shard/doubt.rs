@@ -34,6 +34,9 @@ impl Shard {
         if self.state.link(key).is_some_and(|link| link.in_doubt) {
             self.change(Item::Vouched(key));
         }
+        if self.blocked.remove(&key) {
+            self.close_if_overdue(key);
+        }
     }
 
     /// Raises the alert for those of the `overdue` channels that cannot be closed.

@@ -1,0 +1,100 @@
+//! HTLCs whose peers stop answering, and a chain source that does.
+
+use picket_peers::{Answer, ChannelIndex, Outcome, Presence, Step};
+use picket_simchain::{Sender, Service};
+
+use crate::stage::{DELTA, SHARE, output, with_fee, with_peers};
+
+/// CLN #4649, lnd #7683: a downstream close left the upstream HTLC open, and a second channel closed.
+#[test]
+fn a_silent_receiver_costs_its_own_channel_and_not_the_payers() {
+    with_peers(3, |stage| {
+        let payment = stage.hold_for(0, 1, 50_000, 60, Answer::Fail);
+        stage.set_presence(1, Presence::Offline);
+        stage.mine_to(payment.expiry + 1);
+        stage.take_over();
+        stage.pay(0, 2, 10_000);
+        assert!(stage.is_open(1), "the peer has one more block");
+        stage.mine(1);
+        let [commitment] = stage.confirm([stage.funding(1)]);
+        stage.confirm([output(&commitment, 50_000)]);
+        stage.mine(5);
+        stage.take_over();
+        stage.assert_failed_by_node(payment);
+        assert_eq!(stage.height(), payment.expiry + 9);
+        stage.audit(&[(1, SHARE)]);
+        stage.pay(0, 2, 10_000);
+    });
+}
+
+#[test]
+fn a_silent_payer_is_made_to_pay_on_chain_before_its_htlc_expires() {
+    with_peers(2, |stage| {
+        let payment = stage.hold_for(0, 1, 50_000, 60, Answer::Settle);
+        stage.set_presence(0, Presence::Offline);
+        stage.swarm.release(payment.id);
+        stage.wait_for_rest(1, 0);
+        stage.take_over();
+        stage.mine_to(payment.expiry + DELTA - 16);
+        let [commitment] = stage.confirm([stage.funding(0)]);
+        stage.confirm([output(&commitment, with_fee(50_000))]);
+        assert_eq!(stage.outcome(payment.id), Outcome::Settled);
+        stage.audit(&[(0, SHARE + with_fee(50_000))]);
+        assert!(stage.is_open(1));
+    });
+}
+
+/// lnd #7701: an incoming HTLC was failed while its outgoing one was live.
+#[test]
+fn a_receiver_that_claims_after_the_expiry_still_gets_the_payer_charged() {
+    with_peers(3, |stage| {
+        let payment = stage.hold_for(0, 1, 50_000, 60, Answer::Settle);
+        stage.set_presence(1, Presence::Offline);
+        stage.swarm.release(payment.id);
+        stage.wait_for_step(payment.id, Step::Answered { settled: true });
+        stage.swarm.force_close(ChannelIndex(1)).unwrap();
+        let [commitment] = stage.confirm([stage.funding(1)]);
+        let htlc = output(&commitment, 50_000);
+        let claim = stage.await_spend(htlc);
+        let coin = stage.chain.transaction(claim.input[1].previous_output.txid).unwrap().unwrap();
+
+        // Miners ignore both sides until well past the expiry, and then take the peer's claim.
+        (stage.height()..payment.expiry + 10)
+            .for_each(|_| stage.chain.mine_with(Vec::new()).unwrap());
+        stage.take_over();
+        stage.eventually("the node's timeout", || {
+            let mut sent = stage.chain.broadcasts().unwrap().into_iter();
+            sent.find(|sent| sent.from != Sender::Lab && sent.tx.input[0].previous_output == htlc)
+        });
+        stage.pay(0, 2, 10_000);
+        assert!(!stage.has_ended(payment.id));
+        let coin = coin.height.is_none().then_some(coin.tx);
+        stage.chain.mine_with(coin.into_iter().chain([claim]).collect()).unwrap();
+        stage.take_over();
+        assert_eq!(stage.outcome(payment.id), Outcome::Settled);
+        stage.audit(&[(1, SHARE - 50_000)]);
+        assert!(stage.is_open(0));
+    });
+}
+
+#[test]
+fn forwards_wait_while_the_chain_source_lags() {
+    with_peers(2, |stage| {
+        stage.pay(0, 1, 10_000);
+        stage.chain.set_service(0, Service::StuckAt(stage.height())).unwrap();
+        stage.mine(20);
+        stage.wait_for_log("new forwards stop");
+        let payment = stage.send(stage.payment(0, 1, 10_000));
+        stage.wait_for_step(payment, Step::LockedIn);
+        stage.take_over();
+        stage.eventually("both peers", || {
+            stage.swarm.channels().iter().all(|channel| channel.live).then_some(())
+        });
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        assert_eq!(stage.swarm.channels()[1].pending_htlcs, 0);
+        assert!(!stage.has_ended(payment));
+        stage.chain.set_service(0, Service::Normal).unwrap();
+        assert_eq!(stage.outcome(payment), Outcome::Settled);
+        stage.assert_safe();
+    });
+}

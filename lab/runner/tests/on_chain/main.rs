@@ -1,0 +1,11 @@
+//! Closes, claims and penalties against stock LDK peers. Blocks are mined on demand, the active is
+//! killed at each step, and the chain's own record must account for every satoshi.
+
+mod books;
+mod closes;
+mod doubt;
+mod expiry;
+mod mass_close;
+mod opening;
+mod penalties;
+mod stage;
