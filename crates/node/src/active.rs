@@ -7,7 +7,7 @@ use bitcoin::constants::ChainHash;
 use picket_channel::{Keys, Limits};
 use picket_config::Config;
 use picket_log::Log;
-use picket_router::{Directory, Item, Policy, Record, Settings};
+use picket_router::{Directory, Item, Policy, Profile, Record, Settings};
 use picket_transport::Prepared;
 use picket_transport::floating::{Floating, FloatingAddress};
 
@@ -42,6 +42,10 @@ impl Standing {
             keys: Keys::from_seed(config.seed()?.expose()),
             limits: Limits::default(),
             chain_hash: ChainHash::using_genesis_block_const(config.network.name().parse()?),
+            profile: Profile {
+                alias: config.node.alias.clone(),
+                addresses: config.peer_addresses(),
+            },
             policy: Policy {
                 base_msat: config.fees.base_msat,
                 rate_ppm: config.fees.rate_ppm,

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use parking_lot::RwLock;
 use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId};
+use picket_gossip::Catalog;
 
 /// The index of a shard and of its worker.
 pub type ShardId = usize;
@@ -13,6 +14,8 @@ pub type ShardId = usize;
 pub struct Directory {
     shards: usize,
     entries: RwLock<Entries>,
+    /// Any shard may be asked about any announced channel.
+    pub(crate) catalog: RwLock<Catalog>,
 }
 
 #[derive(Debug, Default)]
@@ -24,7 +27,7 @@ struct Entries {
 impl Directory {
     /// An empty directory for this many shards.
     pub fn new(shards: usize) -> Self {
-        Self { shards, entries: RwLock::default() }
+        Self { shards, entries: RwLock::default(), catalog: RwLock::default() }
     }
 
     /// How many shards there are.

@@ -20,6 +20,7 @@ mod state;
 pub use directory::{Directory, ShardId};
 pub use mail::Mail;
 pub use output::{Connection, Output};
+pub use picket_gossip::{Profile, Update};
 pub use policy::Policy;
 pub use record::{Item, Record, RecordError};
 pub use resume::{Share, resume};

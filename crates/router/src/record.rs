@@ -1,6 +1,7 @@
 //! The stored form of a log record: a format version, then items that take effect together.
 
 use picket_channel::{ChannelKey, Event, NodeId, Source};
+use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::{Link, Peer, Policy};
@@ -34,6 +35,12 @@ pub enum Item {
     Doubt,
     /// The peer, or the operator, has vouched for this channel's state.
     Vouched(ChannelKey),
+    /// We announced these terms for the channel.
+    Update(ChannelKey, Update),
+    /// The channel's peer announced its own.
+    PeerUpdate(ChannelKey, PeerUpdate),
+    /// Changes nothing. It makes a shard's output wait for what other shards logged before it.
+    Barrier,
 }
 
 /// Why a committed record cannot be read.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bitcoin::constants::ChainHash;
 use lightning::types::features::InitFeatures;
 use picket_channel::{Env, Keys, Limits};
+use picket_gossip::Profile;
 use picket_onchain::View;
 
 use crate::Policy;
@@ -17,6 +18,8 @@ pub struct Settings {
     pub limits: Limits,
     /// The chain that it is on.
     pub chain_hash: ChainHash,
+    /// What the node announces about itself.
+    pub profile: Profile,
     /// The policy of channels that have none of their own.
     pub policy: Policy,
     /// The furthest ahead, in blocks, that a forwarded HTLC may expire.
@@ -26,6 +29,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub(crate) fn announcer(&self) -> (&Keys, ChainHash) {
+        (&self.keys, self.chain_hash)
+    }
+
     pub(crate) fn env<'a>(&'a self, chain: &'a View) -> Env<'a> {
         Env {
             keys: &self.keys,
@@ -43,6 +50,7 @@ pub fn features() -> InitFeatures {
     let mut features = InitFeatures::empty();
     features.set_data_loss_protect_required();
     features.set_upfront_shutdown_script_optional();
+    features.set_gossip_queries_optional();
     features.set_variable_length_onion_required();
     features.set_static_remote_key_required();
     features.set_payment_secret_required();

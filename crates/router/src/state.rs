@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Bound;
 
 use picket_channel::{Channel, ChannelKey, NodeId, Notice, Outcome, Source};
+use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::policy::Policies;
@@ -32,6 +33,8 @@ pub struct Link {
     /// How forwards on this channel ended, kept until their incoming channels have logged it.
     /// Without this a successor would find an incoming HTLC with no outgoing one, and pay again.
     pub(crate) outcomes: BTreeMap<Source, Outcome>,
+    pub(crate) update: Option<Update>,
+    pub(crate) peer_update: Option<PeerUpdate>,
     pub(crate) swept: bool,
     pub(crate) in_doubt: bool,
 }
@@ -42,6 +45,8 @@ impl Link {
             channel,
             policies: Policies::default(),
             outcomes: BTreeMap::new(),
+            update: None,
+            peer_update: None,
             swept: false,
             in_doubt: false,
         }
@@ -50,6 +55,16 @@ impl Link {
     /// The channel's own policy, if the operator has set one.
     pub fn policy(&self) -> Option<Policy> {
         self.policies.current
+    }
+
+    /// The terms that the node last announced for the channel.
+    pub fn update(&self) -> Option<Update> {
+        self.update
+    }
+
+    /// The terms that the peer last announced for its end.
+    pub fn peer_update(&self) -> Option<Update> {
+        self.peer_update.as_ref().map(PeerUpdate::update)
     }
 
     /// Whether the channel's state may be old, so that the node will not broadcast its commitment.
@@ -93,13 +108,17 @@ impl State {
             Item::Policy(key, policy, unix_s) => {
                 self.change(key, |link| link.policies.replace(policy, unix_s));
             }
+            Item::Update(key, update) => self.change(key, |link| link.update = Some(update)),
+            Item::PeerUpdate(key, update) => {
+                self.change(key, |link| link.peer_update = Some(update))
+            }
             Item::Swept(key) => self.change(key, |link| link.swept = true),
             Item::Doubt => self.links.values_mut().for_each(|link| link.in_doubt = true),
             Item::Vouched(key) => self.change(key, |link| link.in_doubt = false),
             Item::Removed(key) => drop(self.links.remove(&key)),
             Item::Peer(id, Some(peer)) => drop(self.peers.insert(id, peer)),
             Item::Peer(id, None) => drop(self.peers.remove(&id)),
-            Item::History(_) | Item::Chain(_) | Item::Endpoints(_) => {}
+            Item::Barrier | Item::History(_) | Item::Chain(_) | Item::Endpoints(_) => {}
         }
     }
 

@@ -347,7 +347,6 @@ impl Network {
     /// Nothing closed, nothing stuck, and the hub, the peers and the ledger agree.
     pub fn assert_settled(&self) {
         assert_eq!(self.closes, [""; 0]);
-        assert!(self.payments.values().all(|payment| payment.status != Status::Pending));
         for link in LINKS {
             let (ours, theirs) = (self.channel(link), self.peers[link].channel().unwrap());
             assert!(ours.can_sign() && theirs.is_usable);
@@ -364,6 +363,11 @@ impl Network {
             assert_eq!(spendable(Side::Local, balances.local), theirs.inbound_capacity_msat);
             assert_eq!(spendable(Side::Remote, balances.remote), theirs.outbound_capacity_msat);
             self.hub.assert_can_punish(link);
+        }
+        for (hash, payment) in &self.payments {
+            let log = self.peers[payment.from].host.log.lock().unwrap();
+            let story = log.iter().filter(|line| line.contains(&hash.to_string()));
+            assert_ne!(payment.status, Status::Pending, "{:#?}", story.collect::<Vec<_>>());
         }
     }
 }

@@ -87,6 +87,7 @@ impl Shard {
         }
         let peer = channel.peer();
         self.directory.remove(channel);
+        self.announcing.forget(channel);
         self.openings.unconfirmed.remove(&(peer, key));
         let contact = self.contacts.get_mut(&peer).expect("a channel's peer has a contact");
         contact.channels.remove(&channel.id());

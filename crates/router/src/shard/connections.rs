@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use picket_channel::{ChannelId, ChannelKey, NodeId, Side};
+use picket_gossip::Reader;
 
 use super::Shard;
 use crate::{Connection, Item, Peer};
@@ -27,6 +28,7 @@ pub(super) struct Session {
     backed_up: bool,
     /// What a peer with no channel has announced, to be logged if it opens one.
     pub(super) introduction: Peer,
+    pub(super) reader: Reader,
 }
 
 impl Shard {
@@ -40,7 +42,14 @@ impl Shard {
     ) {
         let addresses = if inbound { Vec::new() } else { vec![address] };
         let introduction = Peer { addresses, ..Peer::default() };
-        let session = Session { connection, address, inbound, backed_up: false, introduction };
+        let session = Session {
+            connection,
+            address,
+            inbound,
+            backed_up: false,
+            reader: Reader::default(),
+            introduction,
+        };
         self.contacts.entry(peer).or_default().session = Some(session);
         self.awaited.remove(&peer);
         self.update_peer(peer, |known| known.absent = false);

@@ -1,16 +1,39 @@
-//! BOLT 7: what peers announce to the node, and what it announces to them.
+//! BOLT 7 on a connection: what a peer announces, and answering its requests between payments.
 
-use std::net::SocketAddr;
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
 
-use bitcoin::hashes::{Hash, sha256d};
-use lightning::ln::msgs::{ChannelUpdate, NodeAnnouncement, SocketAddress, UnsignedChannelUpdate};
-use lightning::util::ser::Writeable;
-use picket_channel::{ChannelKey, DecodeError, NodeId};
+use lightning::ln::msgs::NodeAnnouncement;
+use picket_channel::{DecodeError, NodeId};
+use picket_gossip::{Message, PeerProfile, Revision};
 
 use super::Shard;
-use crate::Peer;
+use crate::{Item, Peer};
 
-const MAX_ADDRESSES: usize = 4;
+/// Gossip gets a slice of a turn this often, however many peers ask for it.
+const INTERVAL: Duration = Duration::from_millis(20);
+/// A slice's size in channels. Each takes three signatures the first time, and about 700 bytes.
+const STEPS_PER_SLICE: usize = 32;
+
+/// The connections that are owed gossip.
+#[derive(Default)]
+pub(super) struct Audience {
+    waiting: BTreeSet<NodeId>,
+    /// They take turns in order of id.
+    last_served: Option<NodeId>,
+    next_slice: Duration,
+    /// This shard's latest record follows, in the log, every change up to this one.
+    logged_after: Revision,
+}
+
+impl Audience {
+    fn next(&mut self) -> Option<NodeId> {
+        let later = self.waiting.range((self.last_served.map_or(Unbounded, Excluded), Unbounded));
+        self.last_served = later.chain(&self.waiting).next().copied();
+        self.last_served
+    }
+}
 
 impl Shard {
     /// Takes a message that is not BOLT 2's. Gives `OtherType` back if it is not BOLT 7's either.
@@ -20,77 +43,79 @@ impl Shard {
         kind: u16,
         body: &[u8],
     ) -> Result<(), DecodeError> {
-        match kind {
-            257 => self.learn_announcement(peer, &picket_channel::read(body)?),
-            256..=265 => {}
-            _ => return Err(DecodeError::OtherType(kind)),
+        match picket_gossip::decode(kind, body)? {
+            Message::Signatures(signatures) => self.learn_signatures(peer, &signatures),
+            Message::Node(announcement) => self.learn_profile(peer, &announcement),
+            Message::Update(update) => self.learn_update(peer, &update),
+            Message::Request(request) => {
+                let chain_hash = self.settings.chain_hash;
+                let session = self.session_mut(peer).expect("the peer is connected");
+                session.reader.request(request, chain_hash);
+                self.audience.waiting.insert(peer);
+            }
+            Message::Unused => {}
         }
         Ok(())
     }
 
-    fn learn_announcement(&mut self, peer: NodeId, announcement: &NodeAnnouncement) {
-        let contents = &announcement.contents;
-        // The connection has authenticated the peer, and only its word about itself is used.
-        if *contents.node_id.as_array() != peer.0 {
-            return;
-        }
+    fn learn_profile(&mut self, peer: NodeId, announcement: &NodeAnnouncement) {
+        let introduction = &self.session(peer).expect("the peer is connected").introduction;
+        let last = self.state.peers.get(&peer).unwrap_or(introduction).announced_at;
+        let Some(profile) = PeerProfile::verify(announcement, peer, last) else { return };
         let learn = |known: &mut Peer| {
-            if contents.timestamp > known.announced_at {
-                known.announced_at = contents.timestamp;
-                known.alias = contents.alias.to_string();
-                let addresses = contents.addresses.iter().filter_map(dialable);
-                known.addresses = addresses.take(MAX_ADDRESSES).collect();
-            }
+            known.announced_at = profile.timestamp;
+            known.alias.clone_from(&profile.alias);
+            known.addresses.clone_from(&profile.addresses);
         };
         self.update_peer(peer, learn);
         learn(&mut self.session_mut(peer).expect("the peer is connected").introduction);
         self.keep_connected(peer);
     }
 
-    /// Both sides have sent `channel_ready`.
-    pub(super) fn channel_ready(&mut self, key: ChannelKey) {
-        self.send_policy(key);
+    /// Finds the connections that the catalog's changes have left behind.
+    pub(super) fn find_readers(&mut self) {
+        let revision = self.directory.catalog.read().revision();
+        let behind = self.contacts.iter().filter(|(_, contact)| {
+            contact.session.as_ref().is_some_and(|session| session.reader.is_behind(revision))
+        });
+        self.audience.waiting.extend(behind.map(|(peer, _)| *peer));
     }
 
-    /// The peer has agreed on the channel's state on a new connection.
-    pub(super) fn channel_reestablished(&mut self, _key: ChannelKey) {}
-
-    /// The operator has changed the channel's policy.
-    pub(super) fn policy_changed(&mut self, key: ChannelKey) {
-        self.send_policy(key);
+    /// Sends a slice of the gossip that is owed, if it is time for one.
+    pub(super) fn serve_gossip(&mut self) {
+        let is_owed = !self.audience.waiting.is_empty() || !self.announcing.untold.is_empty();
+        if !is_owed || self.now.online < self.audience.next_slice {
+            return;
+        }
+        self.audience.next_slice = self.now.online + INTERVAL;
+        for _ in 0..STEPS_PER_SLICE {
+            if let Some(peer) = self.audience.next() {
+                self.serve_reader(peer);
+            } else if let Some(&key) = self.announcing.untold.first() {
+                self.announce(key);
+                if self.announcing.untold.contains(&key) {
+                    self.tell_peer(key);
+                }
+            }
+        }
     }
 
-    /// Tells a channel's peer what a forward over it costs.
-    fn send_policy(&mut self, key: ChannelKey) {
-        let Some(link) = self.state.link(key) else { return };
-        let (channel, keys) = (&link.channel, &self.settings.keys);
-        let Some(scid) = channel.scid() else { return };
-        let policy = link.policies.current.unwrap_or(self.settings.policy);
-        let terms = channel.terms();
-        let contents = UnsignedChannelUpdate {
-            chain_hash: self.settings.chain_hash,
-            short_channel_id: scid.0,
-            timestamp: self.now.unix_s().max(link.policies.changed_unix_s),
-            message_flags: 1,
-            channel_flags: (keys.node_id().0 > channel.peer().0).into(),
-            cltv_expiry_delta: policy.expiry_delta,
-            htlc_minimum_msat: terms.remote.htlc_minimum.0,
-            htlc_maximum_msat: terms.remote.max_in_flight.min(terms.capacity.into()).0,
-            fee_base_msat: policy.base_msat,
-            fee_proportional_millionths: policy.rate_ppm,
-            excess_data: Vec::new(),
+    fn serve_reader(&mut self, peer: NodeId) {
+        let (directory, settings) = (self.directory.clone(), self.settings.clone());
+        let catalog = directory.catalog.read();
+        let revision = catalog.revision();
+        let is_reading = self.is_reading(peer);
+        let session = self.session_mut(peer).filter(|_| is_reading);
+        let Some(session) = session.filter(|session| session.reader.is_behind(revision)) else {
+            self.audience.waiting.remove(&peer);
+            return;
         };
-        let digest = sha256d::Hash::hash(&contents.encode()).to_byte_array();
-        let signature = picket_channel::curve::sign(digest, &keys.node_secret());
-        let update = picket_channel::encode(&ChannelUpdate { signature, contents });
-        self.send_all(channel.peer(), [update]);
-    }
-}
-
-fn dialable(address: &SocketAddress) -> Option<SocketAddr> {
-    match *address {
-        SocketAddress::TcpIpV4 { addr, port } => Some((addr, port).into()),
-        SocketAddress::TcpIpV6 { addr, port } => Some((addr, port).into()),
-        _ => None,
+        let messages = session.reader.step(&catalog, settings.announcer());
+        // Another shard's change is in the log by now, but our output waits only for our records.
+        if !messages.is_empty() && self.audience.logged_after < revision {
+            self.audience.logged_after = revision;
+            self.record.push(&Item::Barrier);
+        }
+        self.send_all(peer, messages);
     }
 }

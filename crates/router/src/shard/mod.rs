@@ -1,5 +1,6 @@
 //! One worker's peers and channels, and the turn in which they change.
 
+mod announcing;
 mod checkpoint;
 mod closing;
 mod connections;
@@ -22,8 +23,10 @@ use picket_history::{Change, Entry};
 use picket_onchain::{ToChain, View};
 use rand_chacha::ChaCha20Rng;
 
+use self::announcing::Announcing;
 use self::checkpoint::Checkpoint;
 use self::connections::Contact;
+use self::gossip::Audience;
 use self::opening::Openings;
 use self::outgoing::Queue;
 use self::pacing::Pacing;
@@ -59,6 +62,8 @@ pub struct Shard {
     /// At least every channel with an HTLC, so that a block need not visit the idle ones.
     busy: BTreeSet<ChannelKey>,
     pacing: Pacing,
+    announcing: Announcing,
+    audience: Audience,
     checkpoint: Checkpoint,
     stats: Stats,
     record: Record,
@@ -111,6 +116,8 @@ impl Shard {
             touched: BTreeSet::new(),
             busy: BTreeSet::new(),
             pacing: Pacing::default(),
+            announcing: Announcing::default(),
+            audience: Audience::default(),
             checkpoint: Checkpoint::default(),
             stats: Stats::default(),
             record: Record::default(),
@@ -155,6 +162,8 @@ impl Shard {
             self.next_tick = now.online + TICK;
             self.give_up_on_peers();
             self.give_up_on_forwards();
+            self.review_announcements();
+            self.find_readers();
             self.advance_proposals();
         }
     }
@@ -178,10 +187,12 @@ impl Shard {
             self.offer_and_sign(key);
             self.touched.remove(&key);
         }
+        self.serve_gossip();
         let record = mem::take(&mut self.record);
         if !record.bytes().is_empty() {
             append(record.bytes(), mem::take(&mut self.history));
         }
+        self.publish();
         mem::take(&mut self.output)
     }
 
@@ -224,7 +235,7 @@ impl Shard {
 
     fn react(&mut self, key: ChannelKey, notice: Notice) {
         match notice {
-            Notice::Ready => self.channel_ready(key),
+            Notice::Ready => self.announce(key),
             Notice::LockedIn(id) => self.route(key, id),
             Notice::Preimage { source, preimage } => self.report_preimage(key, source, preimage),
             Notice::Resolved { source, outcome, .. } => self.report_outcome(key, source, outcome),

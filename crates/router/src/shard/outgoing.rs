@@ -22,11 +22,11 @@ pub(super) type Queue = VecDeque<(Duration, Forward)>;
 impl Shard {
     /// Gives a channel its own policy. False if there is no such channel here.
     pub fn set_policy(&mut self, key: ChannelKey, policy: Policy) -> bool {
-        let Some(link) = self.state.link(key) else { return false };
-        // Gossip takes only the update with the later timestamp.
-        let unix_s = self.now.unix_s().max(link.policies.changed_unix_s + 1);
-        self.change(Item::Policy(key, policy, unix_s));
-        self.policy_changed(key);
+        if self.state.link(key).is_none() {
+            return false;
+        }
+        self.change(Item::Policy(key, policy, self.now.unix_s()));
+        self.announce(key);
         true
     }
 

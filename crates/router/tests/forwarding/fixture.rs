@@ -138,6 +138,7 @@ impl Fixture {
             keys: Keys::from_seed(&[0; 32]),
             limits: Limits::default(),
             chain_hash: ChainHash::REGTEST,
+            profile: Default::default(),
             policy: POLICY,
             max_expiry: 2016,
             reconnect_wait: Duration::from_secs(90),

@@ -1,0 +1,109 @@
+//! `channel_announcement`, and the `announcement_signatures` from which both ends build it.
+
+use bitcoin::constants::ChainHash;
+use bitcoin::secp256k1::ecdsa::Signature;
+use lightning::ln::msgs::{
+    AnnouncementSignatures, ChannelAnnouncement, UnsignedChannelAnnouncement,
+};
+use lightning::routing::gossip::NodeId;
+use lightning::types::features::ChannelFeatures;
+use picket_channel::{
+    AnnouncementProof, Channel, ChannelId, ChannelKey, Height, Keys, Point, ShortChannelId, encode,
+};
+
+use crate::signed;
+
+const CONFIRMATIONS: u32 = 6;
+
+/// Whether the channel is meant to be public, is open, and is buried deep enough at `tip`.
+pub fn is_announceable(channel: &Channel, tip: Height) -> bool {
+    let is_buried = channel.scid().is_some_and(|scid| scid.block().plus(CONFIRMATIONS - 1) <= tip);
+    channel.terms().public && channel.is_ready() && !channel.is_closed() && is_buried
+}
+
+/// What both ends of a public channel sign.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Announcement {
+    key: ChannelKey,
+    contents: UnsignedChannelAnnouncement,
+}
+
+impl Announcement {
+    /// The announcement of a public channel whose funding has confirmed.
+    pub fn of(channel: &Channel, keys: &Keys, chain_hash: ChainHash) -> Option<Announcement> {
+        let terms = channel.terms();
+        let scid = channel.scid().filter(|_| terms.public)?;
+        let ours = (keys.node_id(), terms.local.keys.funding);
+        let theirs = (channel.peer(), terms.remote.keys.funding);
+        let (first, second) = (ours.min(theirs), ours.max(theirs));
+        let contents = UnsignedChannelAnnouncement {
+            features: ChannelFeatures::empty(),
+            chain_hash,
+            short_channel_id: scid.0,
+            node_id_1: name(first.0),
+            node_id_2: name(second.0),
+            bitcoin_key_1: name(first.1),
+            bitcoin_key_2: name(second.1),
+            excess_data: Vec::new(),
+        };
+        Some(Announcement { key: channel.key(), contents })
+    }
+
+    /// The channel that it announces.
+    pub fn scid(&self) -> ShortChannelId {
+        ShortChannelId(self.contents.short_channel_id)
+    }
+
+    /// Our `announcement_signatures`.
+    pub fn signatures(&self, keys: &Keys, channel_id: ChannelId) -> Vec<u8> {
+        let (node_signature, bitcoin_signature) = self.sign(keys);
+        encode(&AnnouncementSignatures {
+            channel_id: channel_id.into(),
+            short_channel_id: self.contents.short_channel_id,
+            node_signature,
+            bitcoin_signature,
+        })
+    }
+
+    /// The signatures of `channel`'s peer, if they are valid for this announcement.
+    pub fn verify(
+        &self,
+        channel: &Channel,
+        theirs: &AnnouncementSignatures,
+    ) -> Option<AnnouncementProof> {
+        let funding_key = &channel.terms().remote.keys.funding;
+        let is_valid = signed::verify(&self.contents, &theirs.node_signature, &channel.peer())
+            && signed::verify(&self.contents, &theirs.bitcoin_signature, funding_key);
+        is_valid.then(|| AnnouncementProof {
+            node_signature: theirs.node_signature.into(),
+            funding_signature: theirs.bitcoin_signature.into(),
+        })
+    }
+
+    /// The `channel_announcement` with all four signatures.
+    pub(crate) fn complete(&self, keys: &Keys, proof: &AnnouncementProof) -> Vec<u8> {
+        let mut ends =
+            [self.sign(keys), (proof.node_signature.into(), proof.funding_signature.into())];
+        if self.contents.node_id_1 != name(keys.node_id()) {
+            ends.reverse();
+        }
+        let [(node_signature_1, bitcoin_signature_1), (node_signature_2, bitcoin_signature_2)] =
+            ends;
+        encode(&ChannelAnnouncement {
+            node_signature_1,
+            node_signature_2,
+            bitcoin_signature_1,
+            bitcoin_signature_2,
+            contents: self.contents.clone(),
+        })
+    }
+
+    fn sign(&self, keys: &Keys) -> (Signature, Signature) {
+        let sign = |secret| signed::sign(&self.contents, &secret);
+        (sign(keys.node_secret()), sign(keys.channel(self.key).funding))
+    }
+}
+
+pub(crate) fn name(key: Point) -> NodeId {
+    NodeId::from_slice(&key.0).expect("a point has the length of a node id")
+}

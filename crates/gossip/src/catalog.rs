@@ -1,0 +1,133 @@
+//! The node's announced channels, in order of their ids and in order of their last change.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeBounds;
+use std::sync::OnceLock;
+
+use bitcoin::constants::ChainHash;
+use picket_channel::{AnnouncementProof, Channel, Keys, NodeId, ShortChannelId};
+
+use crate::{Announcement, PeerUpdate, RENEW_AFTER_S, Update};
+
+/// Counts the changes to a [`Catalog`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Revision(u64);
+
+/// All the gossip about one channel.
+#[derive(Debug)]
+pub struct Listing {
+    announcement: Announcement,
+    proof: AnnouncementProof,
+    peer: NodeId,
+    ours: Update,
+    theirs: Option<PeerUpdate>,
+    /// The announcement and our update, once somebody has asked for them.
+    signed: OnceLock<[Vec<u8>; 2]>,
+}
+
+impl Listing {
+    /// The listing of a channel whose peer has signed its announcement, if `ours` is public.
+    pub fn new(
+        channel: &Channel,
+        (keys, chain_hash): (&Keys, ChainHash),
+        ours: Update,
+        theirs: Option<&PeerUpdate>,
+    ) -> Option<Listing> {
+        Some(Listing {
+            proof: channel.announcement().filter(|_| ours.public)?.clone(),
+            announcement: Announcement::of(channel, keys, chain_hash)?,
+            peer: channel.peer(),
+            ours,
+            theirs: theirs.cloned(),
+            signed: OnceLock::new(),
+        })
+    }
+
+    /// The `channel_announcement`, followed by each update whose timestamp is `wanted`. Nothing if
+    /// there is no such update.
+    pub fn messages(
+        &self,
+        (keys, chain_hash): (&Keys, ChainHash),
+        wanted: impl Fn(u32) -> bool,
+    ) -> Vec<Vec<u8>> {
+        let theirs = self.theirs.as_ref().filter(|theirs| {
+            let update = theirs.update();
+            update.public && update.scid == self.announcement.scid() && wanted(update.timestamp)
+        });
+        let wants_ours = wanted(self.ours.timestamp);
+        if !wants_ours && theirs.is_none() {
+            return Vec::new();
+        }
+        let [announcement, ours] = self.signed.get_or_init(|| {
+            let update = self.ours.sign(keys, chain_hash, self.peer);
+            [self.announcement.complete(keys, &self.proof), update]
+        });
+        let updates =
+            wants_ours.then_some(&ours[..]).into_iter().chain(theirs.map(PeerUpdate::message));
+        [&announcement[..]].into_iter().chain(updates).map(Vec::from).collect()
+    }
+}
+
+/// Everything that the node tells the network. It is rebuilt from the channels on a takeover.
+#[derive(Debug, Default)]
+pub struct Catalog {
+    revision: Revision,
+    listings: BTreeMap<ShortChannelId, (Revision, Box<Listing>)>,
+    changes: BTreeMap<Revision, ShortChannelId>,
+    /// Our `node_announcement` and its timestamp.
+    node: Option<(u32, Vec<u8>)>,
+}
+
+impl Catalog {
+    /// The latest change.
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// Lists a channel, in place of what was there, or with `None` withdraws it.
+    pub fn set(&mut self, scid: ShortChannelId, listing: Option<Listing>) {
+        if let Some((revision, _)) = self.listings.remove(&scid) {
+            self.changes.remove(&revision);
+        }
+        if let Some(listing) = listing {
+            self.revision.0 += 1;
+            self.listings.insert(scid, (self.revision, Box::new(listing)));
+            self.changes.insert(self.revision, scid);
+        }
+    }
+
+    /// Whether our `node_announcement` is missing, or old enough to be signed afresh.
+    pub fn needs_node(&self, unix_s: u32) -> bool {
+        self.node.as_ref().is_none_or(|(signed, _)| unix_s >= signed.saturating_add(RENEW_AFTER_S))
+    }
+
+    /// Replaces our `node_announcement`.
+    pub fn set_node(&mut self, timestamp: u32, announcement: Vec<u8>) {
+        self.revision.0 += 1;
+        self.node = Some((timestamp, announcement));
+    }
+
+    /// Our `node_announcement` and its timestamp. Others ignore it until they know a channel.
+    pub fn node(&self) -> Option<(u32, &[u8])> {
+        let (timestamp, announcement) = self.node.as_ref()?;
+        Some((*timestamp, announcement))
+    }
+
+    /// One channel's listing.
+    pub fn get(&self, scid: ShortChannelId) -> Option<&Listing> {
+        self.listings.get(&scid).map(|(_, listing)| &**listing)
+    }
+
+    pub(crate) fn changed_after(&self, seen: Revision) -> Option<(Revision, &Listing)> {
+        let (revision, scid) = self.changes.range((Excluded(seen), Unbounded)).next()?;
+        Some((*revision, self.get(*scid)?))
+    }
+
+    pub(crate) fn ids(
+        &self,
+        range: impl RangeBounds<ShortChannelId>,
+    ) -> impl Iterator<Item = ShortChannelId> {
+        self.listings.range(range).map(|(scid, _)| *scid)
+    }
+}

@@ -1,0 +1,87 @@
+//! `node_announcement`: a node's name, and where to reach it.
+
+use std::net::SocketAddr;
+
+use lightning::ln::msgs::{NodeAnnouncement, SocketAddress, UnsignedNodeAnnouncement};
+use lightning::routing::gossip::NodeAlias;
+use lightning::types::features::NodeFeatures;
+use picket_channel::{Keys, NodeId, encode};
+
+use crate::announcement::name;
+use crate::signed;
+
+const ALIAS_BYTES: usize = 32;
+const COLOUR: [u8; 3] = [0x2f, 0x6f, 0x4f];
+/// Each one is dialled, so a peer may not name many.
+const MAX_PEER_ADDRESSES: usize = 4;
+
+/// What this node announces about itself.
+#[derive(Clone, Debug, Default)]
+pub struct Profile {
+    /// Its name, of which 32 bytes are announced.
+    pub alias: String,
+    /// Where peers can dial it.
+    pub addresses: Vec<SocketAddr>,
+}
+
+impl Profile {
+    /// The signed `node_announcement`.
+    pub fn sign(&self, keys: &Keys, features: NodeFeatures, timestamp: u32) -> Vec<u8> {
+        let mut alias = [0; ALIAS_BYTES];
+        let length = self.alias.floor_char_boundary(ALIAS_BYTES);
+        alias[..length].copy_from_slice(&self.alias.as_bytes()[..length]);
+        let mut addresses = self.addresses.clone();
+        addresses.sort_by_key(SocketAddr::is_ipv6);
+        let contents = UnsignedNodeAnnouncement {
+            features,
+            timestamp,
+            node_id: name(keys.node_id()),
+            rgb: COLOUR,
+            alias: NodeAlias(alias),
+            addresses: addresses.into_iter().map(SocketAddress::from).collect(),
+            excess_address_data: Vec::new(),
+            excess_data: Vec::new(),
+        };
+        let signature = signed::sign(&contents, &keys.node_secret());
+        encode(&NodeAnnouncement { signature, contents })
+    }
+}
+
+/// What a peer has announced about itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerProfile {
+    /// The name that it gave itself. Untrusted text.
+    pub alias: String,
+    /// Its first few IP addresses.
+    pub addresses: Vec<SocketAddr>,
+    /// The announcement's timestamp.
+    pub timestamp: u32,
+}
+
+impl PeerProfile {
+    /// What `announcement` says, if it is `peer`'s own, signed, and later than `last_timestamp`.
+    pub fn verify(
+        announcement: &NodeAnnouncement,
+        peer: NodeId,
+        last_timestamp: u32,
+    ) -> Option<PeerProfile> {
+        let contents = &announcement.contents;
+        let is_valid = contents.node_id == name(peer)
+            && contents.timestamp > last_timestamp
+            && signed::verify(contents, &announcement.signature, &peer);
+        let addresses = contents.addresses.iter().filter_map(dialable).take(MAX_PEER_ADDRESSES);
+        is_valid.then(|| PeerProfile {
+            alias: contents.alias.to_string(),
+            addresses: addresses.collect(),
+            timestamp: contents.timestamp,
+        })
+    }
+}
+
+fn dialable(address: &SocketAddress) -> Option<SocketAddr> {
+    match *address {
+        SocketAddress::TcpIpV4 { addr, port } if port != 0 => Some((addr, port).into()),
+        SocketAddress::TcpIpV6 { addr, port } if port != 0 => Some((addr, port).into()),
+        _ => None,
+    }
+}

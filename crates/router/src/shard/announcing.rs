@@ -1,0 +1,193 @@
+//! Keeps what the node says about each of its channels true: to the channel's peer directly, and
+//! to everyone else through the catalog.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use lightning::ln::msgs::{AnnouncementSignatures, ChannelUpdate};
+use lightning::types::features::NodeFeatures;
+use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId};
+use picket_gossip::{Announcement, Listing, PeerUpdate, Update, is_announceable};
+
+use super::Shard;
+use crate::{Item, Link, features};
+
+/// Channels looked at in each tick, for what no event reports: depth, age, an absent peer.
+const REVIEWED_PER_TICK: usize = 256;
+
+/// The network passes on only so many updates of a channel. A peer that comes and goes must not
+/// use them up, so its channel is not disabled this soon after the last one.
+const DISABLE_DAMPING_S: u32 = 20 * 60;
+
+#[derive(Default)]
+pub(super) struct Announcing {
+    /// Where the last tick's review stopped.
+    reviewed: Option<ChannelKey>,
+    /// Channels whose peer has our `announcement_signatures` on its present connection.
+    signed: BTreeSet<ChannelKey>,
+    /// Channels whose peer has reconnected, and may have missed our last update.
+    pub(super) untold: BTreeSet<ChannelKey>,
+    /// Changes to the catalog, which wait until this turn's record is in the log.
+    unpublished: Vec<(ShortChannelId, Option<Listing>)>,
+}
+
+impl Announcing {
+    pub(super) fn forget(&mut self, channel: &Channel) {
+        self.signed.remove(&channel.key());
+        self.unpublished.extend(channel.scid().map(|scid| (scid, None)));
+    }
+}
+
+impl Shard {
+    /// The peer has agreed on the channel's state on a new connection. Gossip can wait: payments
+    /// are resuming on every channel at this moment.
+    pub(super) fn channel_reestablished(&mut self, key: ChannelKey) {
+        self.announcing.signed.remove(&key);
+        self.announcing.untold.insert(key);
+    }
+
+    pub(super) fn review_announcements(&mut self) {
+        let after = self.announcing.reviewed.map_or(Unbounded, Excluded);
+        let links = self.state.links.range((after, Unbounded)).take(REVIEWED_PER_TICK);
+        let keys: Vec<ChannelKey> = links.map(|(key, _)| *key).collect();
+        self.announcing.reviewed = keys.get(REVIEWED_PER_TICK - 1).copied();
+        keys.into_iter().for_each(|key| self.announce(key));
+
+        let (settings, unix_s) = (&self.settings, self.now.unix_s());
+        if self.id == 0 && self.directory.catalog.read().needs_node(unix_s) {
+            let features = NodeFeatures::from_le_bytes(features().le_flags().to_vec());
+            let announcement = settings.profile.sign(&settings.keys, features, unix_s);
+            self.directory.catalog.write().set_node(unix_s, announcement);
+        }
+    }
+
+    /// Brings what is said about a channel up to date. Does nothing if it is.
+    pub(super) fn announce(&mut self, key: ChannelKey) {
+        let Some(link) = self.state.link(key) else { return };
+        let (channel, scid) = (&link.channel, link.channel.scid());
+        let wants_proof = channel.announcement().is_none() && !channel.is_shutting_down();
+        let owes_signatures = wants_proof && is_announceable(channel, self.chain.height);
+        let is_listed = scid.is_some_and(|scid| self.directory.catalog.read().get(scid).is_some());
+        let update = self.current_update(link).and_then(|now| now.succeeding(link.update.as_ref()));
+        let is_public =
+            update.or(link.update).is_some_and(|ours| ours.public) && !channel.is_closed();
+        let moved_from = link.update.filter(|last| last.public && Some(last.scid) != scid);
+
+        self.announcing.unpublished.extend(moved_from.map(|last| (last.scid, None)));
+        if owes_signatures {
+            self.send_signatures(key);
+        }
+        if let Some(update) = update {
+            self.change(Item::Update(key, update));
+            self.tell_peer(key);
+        }
+        if update.is_some() || is_listed != is_public {
+            self.relist(key);
+        }
+    }
+
+    fn current_update(&self, link: &Link) -> Option<Update> {
+        let (channel, terms, unix_s) = (&link.channel, link.channel.terms(), self.now.unix_s());
+        let scid = if terms.alias_only { channel.peer_alias() } else { channel.scid() };
+        let policy = link.policy().unwrap_or(self.settings.policy);
+        let is_absent = self.state.peers.get(&channel.peer()).is_some_and(|peer| peer.absent);
+        let may_disable = link.update.is_none_or(|last| {
+            last.disabled || unix_s.abs_diff(last.timestamp) >= DISABLE_DAMPING_S
+        });
+        // A chain source that lags after a takeover does not make an announced channel private.
+        let was_public = link.update.is_some_and(|last| last.public);
+        Some(Update {
+            scid: scid.filter(|_| channel.is_ready() && !channel.is_closed())?,
+            timestamp: unix_s,
+            public: channel.announcement().is_some()
+                && (was_public || is_announceable(channel, self.chain.height)),
+            disabled: channel.is_shutting_down()
+                || channel.is_stopped()
+                || is_absent && may_disable,
+            expiry_delta: policy.expiry_delta,
+            htlc_minimum: terms.remote.htlc_minimum,
+            htlc_maximum: terms.remote.max_in_flight.min(terms.capacity.into()),
+            base_msat: policy.base_msat,
+            rate_ppm: policy.rate_ppm,
+        })
+    }
+
+    fn listing(&self, link: &Link) -> Option<Listing> {
+        let ours = link.update.filter(|_| !link.channel.is_closed())?;
+        Listing::new(&link.channel, self.settings.announcer(), ours, link.peer_update.as_ref())
+    }
+
+    fn relist(&mut self, key: ChannelKey) {
+        let link = &self.state.links[&key];
+        let change = link.channel.scid().map(|scid| (scid, self.listing(link)));
+        self.announcing.unpublished.extend(change);
+    }
+
+    /// Lets other shards see this turn's changes, now that its record is in the log.
+    pub(super) fn publish(&mut self) {
+        if !self.announcing.unpublished.is_empty() {
+            let mut catalog = self.directory.catalog.write();
+            for (scid, listing) in mem::take(&mut self.announcing.unpublished) {
+                catalog.set(scid, listing);
+            }
+        }
+    }
+
+    /// Sends a channel's peer our update, and for a public channel what it needs to pass that on.
+    pub(super) fn tell_peer(&mut self, key: ChannelKey) {
+        self.announcing.untold.remove(&key);
+        let Some(link) = self.state.link(key).filter(|link| link.channel.is_live()) else { return };
+        let (peer, settings) = (link.channel.peer(), &self.settings);
+        let update = link.update.map(|ours| ours.sign(&settings.keys, settings.chain_hash, peer));
+        let is_public = link.update.is_some_and(|ours| ours.public);
+        let node = self.directory.catalog.read().node().map(|(_, bytes)| bytes.to_vec());
+        self.send_all(peer, update.into_iter().chain(node.filter(|_| is_public)));
+    }
+
+    fn announcement(&self, channel: &Channel) -> Option<Announcement> {
+        Announcement::of(channel, &self.settings.keys, self.settings.chain_hash)
+    }
+
+    /// Once on each connection, so that two nodes that answer each other do not go on for ever.
+    fn send_signatures(&mut self, key: ChannelKey) {
+        let channel = &self.state.links[&key].channel;
+        if channel.is_live() && self.announcing.signed.insert(key) {
+            let signatures =
+                |ours: Announcement| ours.signatures(&self.settings.keys, channel.id());
+            self.send_all(channel.peer(), self.announcement(channel).map(signatures));
+        }
+    }
+
+    pub(super) fn learn_signatures(&mut self, peer: NodeId, theirs: &AnnouncementSignatures) {
+        let id = theirs.channel_id.into();
+        let Some(&key) = self.contacts[&peer].channels.get(&id) else { return };
+        let channel = &self.state.links[&key].channel;
+        let scid = ShortChannelId(theirs.short_channel_id);
+        let Some(ours) = self.announcement(channel).filter(|ours| ours.scid() == scid) else {
+            let text = format!("{scid} is not this channel, or it is not to be announced");
+            return self.send_all(peer, [picket_channel::warning(id, &text)]);
+        };
+        let Some(proof) = ours.verify(channel, theirs) else {
+            return self.disconnect(peer, id, "`announcement_signatures` is not validly signed");
+        };
+        self.decide(key, |channel, _, effects| channel.record_announcement(proof, effects));
+        self.send_signatures(key);
+        self.announce(key);
+    }
+
+    /// Keeps a peer's update for its own end of a channel with us, and ignores any other.
+    pub(super) fn learn_update(&mut self, peer: NodeId, update: &ChannelUpdate) {
+        let found = self.directory.find(ShortChannelId(update.contents.short_channel_id));
+        let link = found.and_then(|(_, key)| self.state.link(key));
+        let Some(link) = link.filter(|link| link.channel.peer() == peer) else { return };
+        let (key, node, last) =
+            (link.channel.key(), self.settings.announcer(), link.peer_update.as_ref());
+        if let Some(update) =
+            PeerUpdate::verify(update, &link.channel, node, last, self.now.unix_s())
+        {
+            self.change(Item::PeerUpdate(key, update));
+            self.relist(key);
+        }
+    }
+}
