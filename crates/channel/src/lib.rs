@@ -28,6 +28,8 @@ mod opening;
 mod revocations;
 mod terms;
 mod units;
+#[cfg(test)]
+mod vectors;
 
 pub use channel::{Balances, Channel, Closure, Counters, LocalCommitment};
 pub use effects::{Effects, Notice, Refusal, Violation};

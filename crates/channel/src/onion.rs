@@ -157,3 +157,52 @@ fn read_truncated(bytes: &[u8]) -> Option<u64> {
     (bytes.len() <= 8 && bytes.first() != Some(&0))
         .then(|| bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte)))
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const FORWARD: &str = "02023a98040205dc06080000000000000001";
+
+    fn read_hex(payload: &str) -> Option<(ShortChannelId, Msat, Height)> {
+        read_payload(&hex::decode(payload).unwrap())
+    }
+
+    #[test]
+    fn a_payload_is_read_strictly() {
+        let hop = Some((ShortChannelId(1), Msat(15_000), Height(1_500)));
+        assert_eq!(read_hex(FORWARD), hop);
+        assert_eq!(read_hex(&format!("{FORWARD}0901ff")), hop, "an unknown odd field");
+        for (payload, fault) in [
+            (&*format!("{FORWARD}0a01ff"), "an unknown even field"),
+            (&format!("{FORWARD}0902ff"), "a field that is cut short"),
+            (&format!("{FORWARD}06080000000000000001"), "a repeated field"),
+            ("040205dc02023a9806080000000000000001", "fields out of order"),
+            ("0203003a98040205dc06080000000000000001", "a leading zero"),
+            ("02fd00023a98040205dc06080000000000000001", "a length that is not minimal"),
+            ("02023a980405010000000006080000000000000001", "an expiry over 32 bits"),
+            ("02023a98040205dc", "no channel"),
+        ] {
+            assert_eq!(read_hex(payload), None, "{fault}");
+        }
+    }
+
+    /// A payer chooses what a layer decrypts to, so the HMAC shields none of this.
+    #[test]
+    fn damaged_layers_never_panic() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (valid, mut forwards) = (hex::decode(format!("12{FORWARD}")).unwrap(), 0);
+        for _ in 0..200_000 {
+            let mut plain = [1; 2 * PAYLOADS_LENGTH];
+            plain[..valid.len()].copy_from_slice(&valid);
+            for _ in 0..rng.random_range(1..5) {
+                let byte = [0, 4, 0xfd, 0xfe, 0xff, rng.random()][rng.random_range(0..6)];
+                plain[rng.random_range(0..valid.len())] = byte;
+            }
+            forwards += split(&plain).and_then(|layer| read_payload(layer.payload)).iter().count();
+        }
+        assert!(forwards > 0);
+    }
+}

@@ -325,13 +325,15 @@ impl Network {
 
     /// Reconnects, and runs until every payment has been accepted or has failed.
     pub fn finish(&mut self) {
-        LINKS.into_iter().for_each(|link| self.connect(link));
-        self.deliver_all();
-        while !self.held.is_empty() {
+        loop {
+            LINKS.into_iter().for_each(|link| self.connect(link));
             while !self.held.is_empty() {
                 self.answer(true);
             }
             self.deliver_all();
+            if self.held.is_empty() && self.connected == [true; 2] {
+                return;
+            }
         }
     }
 
