@@ -11,7 +11,9 @@ use bitcoin::{Amount, OutPoint, Transaction};
 use serde_json::Value;
 
 use crate::channel::{sign_commitment, verify_commitment};
-use crate::commitment::{Commitment, CommitmentKeys, Contents, Htlc, funding_digest, with_signatures};
+use crate::commitment::{
+    Commitment, CommitmentKeys, Contents, Htlc, funding_digest, with_signatures,
+};
 use crate::onion::{SharedSecret, peel};
 use crate::revocations::Revocations;
 use crate::*;
@@ -19,7 +21,8 @@ use crate::*;
 const BOLT_3: &str = "bolt03-appendices-b-to-f.md";
 
 fn load(name: &str) -> Option<String> {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/bolt-vectors").join(name);
+    let path =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/bolt-vectors").join(name);
     let text = std::fs::read_to_string(&path).ok();
     if text.is_none() {
         // Straight to the stream, which the test harness does not capture.
@@ -131,7 +134,9 @@ fn anchor_commitments_and_their_signatures_match_appendix_f() {
 
         let expected = case["HtlcDescs"].as_array().unwrap();
         assert_eq!(expected.len(), commitment.htlcs.len(), "{name}");
-        for ((output, signature), expected) in commitment.htlcs.iter().zip(&htlc_signatures).zip(expected) {
+        for ((output, signature), expected) in
+            commitment.htlcs.iter().zip(&htlc_signatures).zip(expected)
+        {
             let spend: Transaction = deserialize_hex(string(&expected["ResolutionTxHex"])).unwrap();
             assert_eq!(commitment.htlc_transaction(output).compute_txid(), spend.compute_txid());
             assert_eq!(spend.input[0].witness.last(), Some(output.script.as_bytes()));
@@ -148,7 +153,8 @@ fn anchor_commitments_and_their_signatures_match_appendix_f() {
 #[test]
 fn the_secret_store_matches_appendix_d() {
     let Some(text) = load(BOLT_3) else { return };
-    let section = text.split("## Storage Tests").nth(1).unwrap().split("# Appendix E").next().unwrap();
+    let section =
+        text.split("## Storage Tests").nth(1).unwrap().split("# Appendix E").next().unwrap();
     let cases: Vec<_> = section.split("name: ").skip(1).collect();
     assert!(cases.len() >= 9);
     for case in cases {

@@ -116,7 +116,8 @@ fn catalog() -> Catalog {
         let id = scid(100 + u32::from(peer), 1);
         catalog.set(id, listing(peer, id, now() - 60 * u32::from(peer)));
     }
-    let profile = Profile { alias: "é".repeat(20), addresses: vec!["10.0.0.1:9735".parse().unwrap()] };
+    let profile =
+        Profile { alias: "é".repeat(20), addresses: vec!["10.0.0.1:9735".parse().unwrap()] };
     let mut features = NodeFeatures::empty();
     features.set_variable_length_onion_required();
     catalog.set_node(now(), profile.sign(&keys(0), features, now()));
@@ -138,7 +139,11 @@ fn answer(catalog: &Catalog, request: Request) -> Vec<Vec<u8>> {
 }
 
 fn filter(first_timestamp: u32, timestamp_range: u32) -> Request {
-    Request::Filter(msgs::GossipTimestampFilter { chain_hash: CHAIN, first_timestamp, timestamp_range })
+    Request::Filter(msgs::GossipTimestampFilter {
+        chain_hash: CHAIN,
+        first_timestamp,
+        timestamp_range,
+    })
 }
 
 fn kinds(messages: &[Vec<u8>]) -> Vec<u16> {
@@ -169,7 +174,8 @@ fn a_payer_finds_a_route_through_the_node_from_gossip_alone() {
         let payee = PaymentParameters::from_node_id(keys(payee).node_id().key(), 40);
         let wanted = RouteParameters::from_payment_params_and_value(payee, 5_000_000);
         let (payer, scorer) = (keys(payer).node_id().key(), FixedPenaltyScorer::with_penalty(0));
-        let route = find_route(&payer, &wanted, graph, None, &Quiet, &scorer, &(), &[0; 32]).unwrap();
+        let route =
+            find_route(&payer, &wanted, graph, None, &Quiet, &scorer, &(), &[0; 32]).unwrap();
         assert_eq!(route.paths[0].hops[0].pubkey, keys(0).node_id().key());
         assert_eq!(route.get_total_fees(), 1_500);
     }
@@ -188,7 +194,8 @@ fn a_subscriber_gets_its_range_of_timestamps_and_then_each_change() {
     assert_eq!(kinds(&drain(&mut reader, &catalog)), [256, 258, 258, 257, 256, 258, 258]);
     catalog.set(scid(106, 1), listing(6, scid(106, 1), now()));
     assert_eq!(kinds(&drain(&mut reader, &catalog)), [256, 258, 258]);
-    catalog.set_node(now() + 9, Profile::default().sign(&keys(0), NodeFeatures::empty(), now() + 9));
+    catalog
+        .set_node(now() + 9, Profile::default().sign(&keys(0), NodeFeatures::empty(), now() + 9));
     assert_eq!(kinds(&drain(&mut reader, &catalog)), [257]);
 }
 
@@ -214,7 +221,8 @@ fn replies_to_a_range_query_cover_it_in_order_and_fit_in_a_message() {
 
     for (first_blocknum, number_of_blocks) in [(0, u32::MAX), (101, 4), (7, 1), (u32::MAX, 9)] {
         let query = msgs::QueryChannelRange { chain_hash: CHAIN, first_blocknum, number_of_blocks };
-        let (messages, end) = (answer(&catalog, Request::Range(query.clone())), query.end_blocknum());
+        let (messages, end) =
+            (answer(&catalog, Request::Range(query.clone())), query.end_blocknum());
         assert!(messages.iter().all(|message| message.len() <= 65_535));
         let replies: Vec<msgs::ReplyChannelRange> =
             messages.iter().map(|message| read(&message[2..]).unwrap()).collect();
@@ -282,7 +290,9 @@ fn random_requests_never_panic() {
     let mut answered = 0;
     for _ in 0..20_000 {
         let mut body = CHAIN.as_bytes().to_vec();
-        let byte = |rng: &mut rand_chacha::ChaCha8Rng| [0, 0, 1, 9, 255, rng.random()][rng.random_range(0..6)];
+        let byte = |rng: &mut rand_chacha::ChaCha8Rng| {
+            [0, 0, 1, 9, 255, rng.random()][rng.random_range(0..6)]
+        };
         body.extend((0..rng.random_range(0..20)).map(|_| byte(&mut rng)));
         if let Ok(picket_gossip::Message::Request(request)) =
             picket_gossip::decode(rng.random_range(256..266), &body)

@@ -7,7 +7,8 @@ use picket_testbed::isolated;
 /// Pays by a route from the payer's graph as soon as that has one, and returns the fee offered.
 fn pay_from_gossip(scenario: &Scenario, from: usize, to: usize) -> u64 {
     let paid = scenario.eventually("a route from gossip", || {
-        let payment = Payment { routing: Routing::FromGossip, ..scenario.payment(from, to, 50_000) };
+        let payment =
+            Payment { routing: Routing::FromGossip, ..scenario.payment(from, to, 50_000) };
         (scenario.outcome(scenario.send(payment)) == Outcome::Settled).then_some(payment.id)
     });
     scenario.wait_for("the offer", |seen| match seen.event {

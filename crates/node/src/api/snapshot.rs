@@ -99,8 +99,19 @@ fn policies(shard: &Shard, link: &Link) -> (Policy, Option<Policy>) {
         fees: link.policy().unwrap_or(shard.settings().policy),
         min_htlc: terms.remote.htlc_minimum,
         max_htlc: terms.remote.max_in_flight.min(terms.capacity.into()),
-        disabled: link.channel.is_shutting_down(),
-        updated_unix_s: 0,
+        disabled: link.update().is_some_and(|ours| ours.disabled),
+        updated_unix_s: link.update().map_or(0, |ours| ours.timestamp),
     };
-    (ours, None)
+    let theirs = link.peer_update().map(|theirs| Policy {
+        fees: picket_router::Policy {
+            base_msat: theirs.base_msat,
+            rate_ppm: theirs.rate_ppm,
+            expiry_delta: theirs.expiry_delta,
+        },
+        min_htlc: theirs.htlc_minimum,
+        max_htlc: theirs.htlc_maximum,
+        disabled: theirs.disabled,
+        updated_unix_s: theirs.timestamp,
+    });
+    (ours, theirs)
 }
