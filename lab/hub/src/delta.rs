@@ -47,7 +47,13 @@ impl Differ {
         for (range, hash, found) in chunks {
             self.starts.insert(hash, range.start);
             match (found, pieces.last_mut()) {
-                (Some(at), Some(Piece::Kept(kept))) if kept.end == at => kept.end += range.len(),
+                // Channels have many chunks in common, and `found` may be another channel's.
+                (Some(at), Some(Piece::Kept(kept)))
+                    if kept.end == at
+                        || self.previous[kept.end..].starts_with(&image[range.clone()]) =>
+                {
+                    kept.end += range.len()
+                }
                 (Some(at), _) => pieces.push(Piece::Kept(at..at + range.len())),
                 (None, _) => pieces.push(Piece::New(image[range].to_vec())),
             }
