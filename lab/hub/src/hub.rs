@@ -30,9 +30,10 @@ use crate::saver::{self, Turn};
 use crate::{Journal, Standby};
 
 const IMAGES_PER_TURN: usize = 32;
+/// A new tip costs the manager time for every channel. Real blocks are rare, so it is shown an
+/// empty one only when it is this far behind.
+const LONGEST_LAG: u32 = 600;
 const IDLE_WAIT: Duration = Duration::from_millis(20);
-/// A new tip costs the manager time for every channel. Real blocks are rare, so it sees few.
-const EMPTY_BLOCK_STRIDE: u32 = 64;
 
 /// What a hub is started with.
 pub struct Settings {
@@ -89,9 +90,10 @@ impl<J: Journal> Hub<J> {
             Arc::new(Monitors::new(None, &Host, &Host, &Host, unsaved.clone(), stock, storage_key));
         let (watch, messages) = (monitors.clone(), &NullMessageRouter {});
         let manager = if image.is_empty() {
+            let tip = settings.chain.tip()?;
             let chain = ChainParameters {
                 network: Chain::Regtest,
-                best_block: BestBlock::from_network(Chain::Regtest),
+                best_block: BestBlock::new(tip.hash, tip.height),
             };
             Manager::new(
                 &Host,
@@ -265,7 +267,9 @@ impl<J: Journal> Hub<J> {
         let mut has_seen = false;
         for (block, height) in update.blocks.iter().zip(update.fork.height + 1..) {
             let transactions: Vec<_> = block.txdata.iter().enumerate().skip(1).collect();
-            if !transactions.is_empty() || height.is_multiple_of(EMPTY_BLOCK_STRIDE) {
+            if !transactions.is_empty()
+                || self.manager.current_best_block().height + LONGEST_LAG < height
+            {
                 self.manager.transactions_confirmed(&block.header, &transactions, height);
                 self.manager.best_block_updated(&block.header, height);
                 has_seen = true;

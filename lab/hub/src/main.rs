@@ -14,6 +14,9 @@ use picket_simchain::Client;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// LDK draws channel aliases from blocks over a month old, and on a younger chain has only 2,500.
+const LEAST_HEIGHT: u32 = 4_500;
+
 /// For benchmarks only: a routing node made of LDK's ChannelManager, on Picket's fenced log
 #[derive(Parser)]
 enum Command {
@@ -70,6 +73,8 @@ fn main() -> Result<()> {
     let mut standby = Standby::new(seed.expose());
     let log = Arc::new(member.follow(&mut standby)?);
     tracing::info!(epoch = %log.epoch(), "took over");
+
+    settings.chain.mine(LEAST_HEIGHT.saturating_sub(settings.chain.tip()?.height))?;
 
     let ending = log.clone();
     std::thread::spawn(move || {
