@@ -90,6 +90,7 @@ fn timings(config: &Config) -> Result<()> {
     within("store.quota_mb", store.quota_mb, 16..=8192)?;
     within("store.heartbeat_ms", store.heartbeat_ms, 5..=1000)?;
     within("store.election_ms", store.election_ms, 25..=5000)?;
+    within("store.failover_ms", store.failover_ms, 10..=4000)?;
     within("lease.length_ms", lease.length_ms, 100..=8000)?;
     within("lease.offline_after_ms", lease.offline_after_ms, 100..=600_000)?;
     ensure!(
@@ -99,13 +100,12 @@ fn timings(config: &Config) -> Result<()> {
         store.election_ms,
         store.heartbeat_ms
     );
-    // etcd draws each election timeout from one to two times the setting.
     ensure!(
-        lease.length_ms >= 2 * store.election_ms,
-        "`lease.length_ms` ({}) must be at least twice `store.election_ms` ({}), \
-         or the lease runs out before etcd notices a lost leader",
+        lease.length_ms >= 2 * store.failover_ms,
+        "`lease.length_ms` ({}) must be at least twice `store.failover_ms` ({}), \
+         or the lease runs out before the store replaces a lost leader",
         lease.length_ms,
-        store.election_ms
+        store.failover_ms
     );
     ensure!(
         lease.offline_after_ms >= lease.length_ms,

@@ -111,7 +111,9 @@ impl Config {
         };
         let table: toml::Table = text.parse().map_err(|error| {
             let line = text.lines().nth(line_of(&error)).unwrap_or_default();
-            let key = line.split_once('=').map(|(key, _)| format!("`{}`, ", key.trim()));
+            let key = line.split_once('=').map(|(key, _)| key.trim());
+            let is_name = |key: &&str| key.chars().all(|c| c.is_alphanumeric() || "_.".contains(c));
+            let key = key.filter(is_name).map(|key| format!("`{key}`, "));
             let hint = match line.chars().find(|c| !c.is_ascii()) {
                 Some(odd) => format!(" (the line has {odd:?}; TOML needs plain spaces and quotes)"),
                 None => String::new(),

@@ -40,22 +40,23 @@ impl Network {
 }
 
 impl FromStr for Network {
-    type Err = &'static str;
+    type Err = String;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        if matches!(name, "mainnet" | "main" | "bitcoin") {
+        if matches!(name.to_ascii_lowercase().as_str(), "mainnet" | "main" | "bitcoin") {
             return Err("mainnet is refused, because Picket has not been tested with real money; \
-                        use regtest, signet, testnet or testnet4");
+                        use regtest, signet, testnet or testnet4"
+                .into());
         }
         [Network::Regtest, Network::Signet, Network::Testnet, Network::Testnet4]
             .into_iter()
-            .find(|network| network.name() == name)
-            .ok_or("expected regtest, signet, testnet or testnet4")
+            .find(|network| network.name().eq_ignore_ascii_case(name))
+            .ok_or_else(|| format!("{name:?} is not regtest, signet, testnet or testnet4"))
     }
 }
 
 impl TryFrom<String> for Network {
-    type Error = &'static str;
+    type Error = String;
 
     fn try_from(name: String) -> Result<Self, Self::Error> {
         name.parse()
@@ -250,14 +251,28 @@ pub struct Store {
     pub etcd: PathBuf,
     /// Time between the etcd leader's heartbeats.
     pub heartbeat_ms: u64,
-    /// Silence after which etcd's members elect another leader.
+    /// etcd's own election timeout, which must outlast a sync of the slowest disk.
     pub election_ms: u64,
+    pub(crate) failover_ms: u64,
     /// The size at which etcd refuses writes.
     pub quota_mb: u64,
 }
 
 impl Default for Store {
     fn default() -> Self {
-        Store { etcd: "etcd".into(), heartbeat_ms: 25, election_ms: 150, quota_mb: 2048 }
+        Store {
+            etcd: "etcd".into(),
+            heartbeat_ms: 50,
+            election_ms: 1000,
+            failover_ms: 100,
+            quota_mb: 2048,
+        }
+    }
+}
+
+impl Store {
+    /// How long etcd's leader may go without answering before the supervisors call an election.
+    pub fn failover(&self) -> Duration {
+        Duration::from_millis(self.failover_ms)
     }
 }

@@ -89,9 +89,9 @@ fn an_error_names_the_key_and_the_cause_and_quotes_no_password() {
         ("format = 1", "format = 2\nnew_key = 1", ["`format` is 2", "reads format 1"]),
         ("#workers = 0", "wokers = 2", ["`node.wokers`", "unknown field"]),
         ("#length_ms = 500", "length_ms = \"1s\"", ["`lease.length_ms`", "invalid type"]),
-        ("#length_ms = 500", "length_ms = 200", ["`lease.length_ms`", "`store.election_ms`"]),
+        ("#length_ms = 500", "length_ms = 150", ["`lease.length_ms`", "`store.failover_ms`"]),
         (
-            "#heartbeat_ms = 25",
+            "#heartbeat_ms = 50",
             "heartbeat_ms = 900",
             ["`store.election_ms`", "`store.heartbeat_ms`"],
         ),

@@ -11,7 +11,6 @@ use std::{io, iter};
 pub use axum::body::Bytes;
 use axum::extract::DefaultBodyLimit;
 pub use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use picket_config::Tls;
@@ -77,7 +76,24 @@ impl Client {
         body: impl Into<Bytes>,
         within: Duration,
     ) -> Result<Bytes, Error> {
-        send(to, self.0.post(format!("https://{to}{path}")).body(body.into()).timeout(within)).await
+        self.post_with_headers(to, path, &[], body, within).await
+    }
+
+    /// POSTs `body` to `path`, with these header names and values.
+    pub async fn post_with_headers(
+        &self,
+        to: SocketAddr,
+        path: &str,
+        headers: &[(&str, String)],
+        body: impl Into<Bytes>,
+        within: Duration,
+    ) -> Result<Bytes, Error> {
+        let request = self.0.post(format!("https://{to}{path}")).body(body.into()).timeout(within);
+        send(
+            to,
+            headers.iter().fold(request, |request, (name, value)| request.header(*name, value)),
+        )
+        .await
     }
 
     /// GETs `path` and reads the answer as JSON.
@@ -99,8 +115,8 @@ impl Client {
         within: Duration,
     ) -> Result<T, Error> {
         let body = serde_json::to_vec(body).map_err(|e| Error::Json(to, e))?;
-        let request = self.0.post(format!("https://{to}{path}")).body(body).timeout(within);
-        let answer = send(to, request.header(CONTENT_TYPE, "application/json")).await?;
+        let headers = [("content-type", "application/json".to_owned())];
+        let answer = self.post_with_headers(to, path, &headers, body, within).await?;
         serde_json::from_slice(&answer).map_err(|e| Error::Json(to, e))
     }
 }

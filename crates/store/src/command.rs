@@ -101,7 +101,7 @@ fn row(report: &Report) -> String {
     let Some(vitals) = vitals else { return format!("{version:<32}{phase}") };
     let notes = [
         (vitals.is_leader, ", leader"),
-        (!vitals.has_leader, ", no quorum"),
+        (!vitals.has_leader(), ", no quorum"),
         (vitals.is_full, ", store full"),
     ];
     let notes: String =

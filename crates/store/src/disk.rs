@@ -4,12 +4,13 @@
 //! identity    the format, cluster and host that the folder belongs to
 //! founding    left by `picket store init`, until the new cluster first serves
 //! evict       a host that must be removed from the cluster once there is a quorum
+//! sync-probe  rewritten to time the disk
 //! etcd/       the member
 //! replaced/   the member that the last replacement set aside
 //! ```
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -93,6 +94,14 @@ impl Disk {
 
     pub fn set_eviction(&self, host: Option<HostId>) -> Result<()> {
         host.map_or_else(|| self.remove(EVICT), |host| self.write(EVICT, &host.to_string()))
+    }
+
+    /// Writes and syncs a byte, for the time that it takes.
+    pub fn probe_sync(&self) -> io::Result<()> {
+        let mut options = File::options();
+        let mut file = options.write(true).create(true).open(self.folder.join("sync-probe"))?;
+        file.write_all(b"\n")?;
+        file.sync_data()
     }
 
     /// Leaves no member, keeping the last one for inspection.

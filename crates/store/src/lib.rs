@@ -2,13 +2,15 @@
 //!
 //! Raft assumes that disks remember. A member restarted from an empty or old disk can elect a
 //! lagging one and lose a committed write, with no error. So a stopped member starts again only
-//! when `admission` finds that safe. That module, `custody` and the choice in `upkeep` do no I/O.
+//! when `admission` finds that safe. That module, `custody`, `election` and `upkeep` do no I/O.
 
 mod admission;
 mod command;
 mod custody;
 mod disk;
+mod election;
 mod etcd;
+mod leadership;
 mod membership;
 mod mesh;
 mod report;

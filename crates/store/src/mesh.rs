@@ -19,7 +19,7 @@ use crate::admission::{Founding, Member};
 use crate::custody::Custody;
 use crate::disk::Disk;
 use crate::wal::Log;
-use crate::{Phase, Report};
+use crate::{Phase, Report, Vitals};
 
 /// How often a supervisor looks at its member and at the other hosts.
 pub const POLL: Duration = Duration::from_millis(100);
@@ -42,6 +42,8 @@ pub struct Memory {
     pub report: Report,
     /// The other hosts' latest reports, by host index, while they answer.
     pub others: [Option<Report>; 3],
+    /// The running member's last answer, however long ago. A slow disk holds answers up.
+    pub last_vitals: Option<Vitals>,
     pub custody: Custody,
     pub founding: Founding,
     /// How many times in a row etcd has died soon after starting.
@@ -53,6 +55,17 @@ impl Memory {
     pub fn member(&self, log: Option<Log>) -> Member {
         let failing = self.short_lives >= 2;
         Member { log, trust: self.custody.trust(), founding: self.founding, failing }
+    }
+
+    /// The host of the member that this one takes for the leader, and the answer that said so.
+    pub fn leader(&self, own_host: HostId) -> Option<(HostId, Vitals)> {
+        let own = self.last_vitals?;
+        let leads = |host: &HostId| {
+            self.report.sightings[host.index()].is_some_and(|seen| seen.member_id == own.leader_id)
+        };
+        let leader =
+            if own.is_leader { Some(own_host) } else { HostId::ALL.into_iter().find(leads) };
+        Some((leader?, own))
     }
 
     /// The other hosts whose members could commit a write.

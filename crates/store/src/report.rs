@@ -1,7 +1,9 @@
 //! What a supervisor says about its member.
 
 use std::fmt;
+use std::time::Duration;
 
+use picket_config::HostId;
 use serde::{Deserialize, Serialize};
 
 use crate::custody::Sighting;
@@ -9,6 +11,7 @@ use crate::{Grounds, Waiting};
 
 /// One host's store member, as its supervisor sees it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Report {
     /// What the member is doing.
     pub phase: Phase,
@@ -20,6 +23,14 @@ pub struct Report {
     pub pid: Option<u32>,
     /// etcd's version.
     pub version: String,
+    /// How long its disk's latest sync took, or has taken so far.
+    pub sync: Duration,
+    /// The slowest of the last few seconds' syncs.
+    pub(crate) worst_sync: Duration,
+    /// Whether this host has been running the active instance for a while.
+    pub(crate) beside_active: bool,
+    /// The host of etcd's leader, if that has stopped answering this one.
+    pub(crate) silent_leader: Option<HostId>,
     /// How far each host's member was seen to get, in host order.
     pub(crate) sightings: [Option<Sighting>; 3],
 }
@@ -27,7 +38,7 @@ pub struct Report {
 impl Report {
     /// Whether the member votes, knows a leader, and is not busy with upkeep.
     pub fn is_healthy(&self) -> bool {
-        self.phase == Phase::Voting && self.vitals.is_some_and(|vitals| vitals.has_leader)
+        self.phase == Phase::Voting && self.vitals.is_some_and(|vitals| vitals.has_leader())
     }
 }
 
@@ -75,8 +86,10 @@ pub struct Vitals {
     pub member_id: u64,
     /// Whether it has no vote yet.
     pub is_learner: bool,
-    /// Whether it knows a leader.
-    pub has_leader: bool,
+    /// etcd's id for the cluster.
+    pub cluster_id: u64,
+    /// The member that it takes for the leader, or 0.
+    pub leader_id: u64,
     /// Whether it is that leader.
     pub is_leader: bool,
     /// The last Raft index that it knows to be committed.
@@ -94,6 +107,11 @@ pub struct Vitals {
 }
 
 impl Vitals {
+    /// Whether it knows a leader.
+    pub fn has_leader(&self) -> bool {
+        self.leader_id != 0
+    }
+
     pub(crate) fn sighting(&self) -> Sighting {
         Sighting { member_id: self.member_id, index: self.committed }
     }

@@ -14,7 +14,7 @@ use crate::disk::Disk;
 use crate::membership::{self, Quorum};
 use crate::mesh::{ANSWER_DEADLINE, Host, POLL};
 use crate::upkeep::{self, Chore};
-use crate::{Phase, Vitals, survey};
+use crate::{Phase, Vitals, leadership, survey};
 
 /// After a chore, so that the reports show its effect before the next is chosen.
 const REST: Duration = Duration::from_secs(1);
@@ -26,6 +26,7 @@ pub async fn tend(host: &Host) -> Infallible {
     select! {
         never = watch(host) => never,
         never = work(host) => never,
+        never = leadership::tend(host) => never,
     }
 }
 
@@ -44,7 +45,8 @@ async fn watch(host: &Host) -> Infallible {
             Vitals {
                 member_id,
                 is_learner: status.is_learner(),
-                has_leader: status.leader() != 0,
+                cluster_id: status.header().map_or(0, |header| header.cluster_id()),
+                leader_id: status.leader(),
                 is_leader: status.leader() == member_id,
                 committed: status.raft_index(),
                 applied: status.raft_applied_index(),
@@ -57,6 +59,7 @@ async fn watch(host: &Host) -> Infallible {
         let busy = {
             let mut memory = host.memory.lock();
             memory.report.vitals = vitals;
+            memory.last_vitals = vitals.or(memory.last_vitals);
             vitals.inspect(|vitals| memory.custody.sighted(vitals.sighting()));
             memory.report.phase == Phase::Defragmenting
         };
@@ -131,27 +134,13 @@ async fn do_upkeep(host: &Host, own: Vitals) -> Result<()> {
     let Some(chore) = upkeep::choose(host.config.host, own, &others) else { return Ok(()) };
     let mut client = connect(host).await;
     match chore {
-        Chore::PassOnLeadership => pass_on_leadership(host).await,
+        Chore::PassOnLeadership => leadership::step_down(host).await,
         Chore::Defragment => defragment(host, &mut client).await.context("cannot defragment")?,
         Chore::Reclaim => reclaim(host, &mut client, own).await.context("the store is full")?,
         Chore::Disarm => disarm(&mut client).await.context("cannot clear the alarm")?,
     }
     sleep(REST).await;
     Ok(())
-}
-
-/// Spares the cluster an election, if this member leads and another could.
-pub async fn pass_on_leadership(host: &Host) {
-    let successor = {
-        let memory = host.memory.lock();
-        let leads = memory.report.vitals.is_some_and(|own| own.is_leader);
-        let others = memory.healthy_others().into_iter().filter_map(|(_, report)| report.vitals);
-        others.max_by_key(|vitals| vitals.committed).filter(|_| leads)
-    };
-    let Some(successor) = successor else { return };
-    let mut client = connect(host).await;
-    let moved = timeout(membership::COMMIT_DEADLINE, client.move_leader(successor.member_id)).await;
-    tracing::info!(moved = matches!(moved, Ok(Ok(_))), "passing on etcd's leadership");
 }
 
 async fn defragment(host: &Host, client: &mut Client) -> Result<()> {

@@ -17,7 +17,7 @@ use crate::etcd::{self, Entry};
 use crate::membership::Quorum;
 use crate::mesh::{self, ANSWER_DEADLINE, Host, POLL};
 use crate::wal::Log;
-use crate::{Grounds, Phase, running, survey, version};
+use crate::{Grounds, Phase, leadership, running, survey, version};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
@@ -44,7 +44,7 @@ pub async fn supervise(config: Config, stop: impl Future<Output = ()>) -> Result
     select! {
         served = server => Ok(served?),
         _ = async { join!(a, b, supervisor.run()) } => unreachable!("these never end"),
-        () = async { stop.await; running::pass_on_leadership(&host).await } => Ok(()),
+        () = async { stop.await; leadership::step_down(&host).await } => Ok(()),
     }
 }
 
@@ -113,7 +113,8 @@ impl Supervisor<'_> {
             let mut memory = host.memory.lock();
             memory.custody.exited(log.unwrap_or(None));
             memory.short_lives = if short { memory.short_lives + 1 } else { 0 };
-            (memory.report.vitals, memory.report.pid) = (None, None);
+            (memory.report.vitals, memory.report.pid, memory.last_vitals) = (None, None, None);
+            memory.report.silent_leader = None;
         }
         host.set_phase(Phase::Stopped);
         Ok(())

@@ -20,6 +20,8 @@ pub struct Testimony {
     pub witness: bool,
     /// If it holds that epoch: its last acknowledged head, as the store has it.
     pub held_head: Option<String>,
+    /// Whether its gate is open.
+    pub active: bool,
 }
 
 /// The route for an instance to merge into its mesh server.
@@ -31,6 +33,7 @@ pub fn router(log: Handle) -> Router {
         std::future::ready(Json(Testimony {
             epoch: epochs.into_iter().max().flatten().map_or(0, |epoch| epoch.0),
             witness: holds || log.report().witness,
+            active: status.role == Role::Active,
             held_head: status.head.filter(|_| holds).map(|head| head.to_string()),
         }))
     };
@@ -50,7 +53,7 @@ mod tests {
     use super::*;
 
     fn account(epoch: u64, witness: bool, head: Option<&str>) -> Option<Testimony> {
-        Some(Testimony { epoch, witness, held_head: head.map(str::to_owned) })
+        Some(Testimony { epoch, witness, held_head: head.map(str::to_owned), active: false })
     }
 
     #[test]

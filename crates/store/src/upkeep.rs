@@ -30,7 +30,7 @@ pub fn choose(host: HostId, own: Vitals, others: &[Option<Report>; 3]) -> Option
             Some((other, report.vitals?))
         })
         .collect();
-    if !own.has_leader {
+    if !own.has_leader() {
         return None;
     }
     if own.is_full {
@@ -53,7 +53,7 @@ pub fn has_room(vitals: Vitals) -> bool {
     vitals.size_bytes < vitals.quota_bytes / 4 * 3
 }
 
-fn is_bloated(vitals: Vitals) -> bool {
+pub fn is_bloated(vitals: Vitals) -> bool {
     let tolerated = TOLERATED_WASTE_BYTES.min(vitals.quota_bytes / 2);
     vitals.size_bytes.saturating_sub(vitals.used_bytes) > tolerated.max(3 * vitals.used_bytes)
 }
@@ -65,7 +65,7 @@ mod tests {
 
     fn sized(size_mb: u64, used_mb: u64) -> Vitals {
         let [size_bytes, used_bytes, quota_bytes] = [size_mb, used_mb, 2048].map(|mb| mb << 20);
-        Vitals { size_bytes, used_bytes, quota_bytes, has_leader: true, ..Vitals::default() }
+        Vitals { size_bytes, used_bytes, quota_bytes, leader_id: 1, ..Vitals::default() }
     }
 
     fn chores(cluster: [Option<Vitals>; 3]) -> [Option<Chore>; 3] {

@@ -89,7 +89,8 @@ fn holder(
     host: HostId,
     head: &str,
 ) -> tokio::task::JoinHandle<std::io::Result<()>> {
-    let account = Testimony { epoch: 1, witness: true, held_head: Some(head.to_owned()) };
+    let account =
+        Testimony { epoch: 1, witness: true, held_head: Some(head.to_owned()), active: false };
     let router = axum::Router::new().route(testimony::PATH, get(async || Json(account)));
     let config = cluster.config(host);
     let address = config.listen(Service::NodeMesh);

@@ -1,6 +1,7 @@
 //! Supervisors against real etcd members.
 
 mod fixture;
+mod leadership;
 mod lost_write;
 mod restarts;
 mod space;

@@ -1,0 +1,122 @@
+//! Which member should lead etcd, and which should stand when the leader is gone. No I/O.
+//!
+//! etcd's own timeout cannot tell a dead leader from one that is waiting for its disk. Set short,
+//! it also lets no election finish once a vote takes longer than that to sync. So it is set long, and
+//! the supervisors, who can tell the two apart, call the election. Raft is safe whoever stands, and when.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Deserializer};
+
+/// A sync this slow is worth an election to avoid.
+const SLOW_SYNC: Duration = Duration::from_millis(100);
+
+/// A member's Raft state, as etcd publishes it. An id of 0 is nobody.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct RaftState {
+    #[serde(deserialize_with = "hex_id")]
+    pub id: u64,
+    pub term: u64,
+    #[serde(deserialize_with = "hex_id")]
+    vote: u64,
+    #[serde(deserialize_with = "hex_id")]
+    lead: u64,
+    commit: u64,
+    applied: u64,
+    #[serde(rename = "raftState")]
+    role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+enum Role {
+    #[serde(rename = "StateFollower")]
+    Follower,
+    #[serde(rename = "StateCandidate")]
+    Candidate,
+    #[serde(other)]
+    Other,
+}
+
+fn hex_id<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
+    u64::from_str_radix(&String::deserialize(input)?, 16).map_err(serde::de::Error::custom)
+}
+
+/// Which of the two members that have lost `leader` should stand now, if either.
+pub fn candidate(leader: u64, members: [RaftState; 2]) -> Option<usize> {
+    // A member with entries left to apply could be counting votes by an old membership.
+    let may_stand = |m: RaftState| m.role == Role::Follower && m.applied >= m.commit;
+    if members.iter().all(|&member| may_stand(member) && member.lead == leader) {
+        return Some(usize::from(members[1].commit > members[0].commit));
+    }
+    // A member that has refused its vote has the longer log, so only it can win.
+    (0..2).find(|&index| {
+        let (voter, asker) = (members[index], members[1 - index]);
+        let refused = voter.term == asker.term && voter.vote == 0 && voter.lead == 0;
+        asker.role == Role::Candidate && may_stand(voter) && refused
+    })
+}
+
+/// A healthy member, as a possible leader.
+#[derive(Clone, Copy, Debug)]
+pub struct Contender {
+    /// How long its latest sync took, or has taken so far.
+    pub sync: Duration,
+    /// How long it took at worst, lately.
+    pub worst_sync: Duration,
+    /// Whether its host has been running the active instance for a while.
+    pub beside_active: bool,
+}
+
+/// Which follower the leader should make way for, if any.
+///
+/// A slow leader holds a write up twice: for its own sync, and before it can announce the commit.
+/// And a write through a follower takes one round trip more.
+pub fn better_leader(leader: Contender, followers: &[Contender]) -> Option<usize> {
+    let quick = (0..followers.len()).filter(|&index| followers[index].worst_sync < SLOW_SYNC / 2);
+    let best = quick.max_by_key(|&index| followers[index].beside_active)?;
+    (leader.sync > SLOW_SYNC || followers[best].beside_active && !leader.beside_active)
+        .then_some(best)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEADER: u64 = 9;
+
+    fn follower(commit: u64) -> RaftState {
+        let (id, role) = (1, Role::Follower);
+        RaftState { id, term: 4, vote: LEADER, lead: LEADER, commit, applied: commit, role }
+    }
+
+    #[test]
+    fn the_follower_that_is_further_on_stands() {
+        assert_eq!(candidate(LEADER, [follower(7), follower(8)]), Some(1));
+        assert_eq!(candidate(LEADER, [follower(8), follower(8)]), Some(0));
+        assert_eq!(candidate(LEADER, [follower(8), RaftState { applied: 7, ..follower(8) }]), None);
+        assert_eq!(candidate(LEADER + 1, [follower(8), follower(8)]), None);
+    }
+
+    #[test]
+    fn the_other_stands_only_after_refusing_its_vote() {
+        let asker = RaftState { term: 5, vote: 1, lead: 0, role: Role::Candidate, ..follower(8) };
+        let voter = |vote| RaftState { term: 5, vote, lead: 0, ..follower(8) };
+        assert_eq!(candidate(LEADER, [asker, follower(8)]), None, "it has not been asked yet");
+        assert_eq!(candidate(LEADER, [asker, voter(1)]), None, "its vote is still syncing");
+        assert_eq!(candidate(LEADER, [asker, voter(0)]), Some(1));
+    }
+
+    #[test]
+    fn the_lead_leaves_a_slow_disk_and_follows_the_active() {
+        let disk = |ms| {
+            let sync = Duration::from_millis(ms);
+            Contender { sync, worst_sync: sync, beside_active: false }
+        };
+        let active = |ms| Contender { beside_active: true, ..disk(ms) };
+        assert_eq!(better_leader(active(400), &[disk(1), disk(60)]), Some(0));
+        assert_eq!(better_leader(disk(300), &[active(300), disk(1)]), Some(1));
+        assert_eq!(better_leader(disk(1), &[disk(1), active(1)]), Some(1));
+        assert_eq!(better_leader(disk(1), &[disk(1), active(400)]), None);
+        assert_eq!(better_leader(active(1), &[disk(1), disk(1)]), None);
+    }
+}

@@ -1,0 +1,28 @@
+//! Elections that the supervisors call.
+
+use std::time::{Duration, Instant};
+
+use crate::fixture::Cluster;
+
+/// etcd's own timeout is set far out, so that only a supervisor can have caused the election.
+#[tokio::test]
+async fn a_stopped_leader_is_replaced_before_etcd_would_notice() {
+    let mut cluster = Cluster::new().found().await;
+    for host in picket_config::HostId::ALL {
+        cluster.kill_host(host).await;
+        cluster.configs[host.index()].store.election_ms = 50_000;
+        cluster.start(host);
+        cluster.healthy().await;
+    }
+    for _ in 0..3 {
+        let [leader, follower, _] = cluster.roles().await;
+        cluster.write(follower, "old").await;
+        let began = Instant::now();
+        cluster.signal_member(leader, libc::SIGSTOP).await;
+        cluster.write(follower, "new").await;
+        assert!(began.elapsed() < Duration::from_secs(40));
+        cluster.signal_member(leader, libc::SIGCONT).await;
+        cluster.assert_all_read("new").await;
+        cluster.until(leader, "it to follow", |r| r.vitals.is_some_and(|v| !v.is_leader)).await;
+    }
+}
