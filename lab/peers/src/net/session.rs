@@ -93,6 +93,8 @@ impl Session {
         if self.manager.read_event(&mut self.pipe, bytes).is_err() {
             self.tap.heard.borrow_mut().push(Heard::Broken);
         }
+        // LDK reads only nine messages at a time, and leaves the rest for this call.
+        self.manager.process_events();
         self.tap.heard.take()
     }
 
