@@ -102,8 +102,9 @@ impl Shard {
                 continue;
             }
             for event in &events {
+                self.obey(commands);
                 match event.token() {
-                    WAKER => commands.try_iter().for_each(|command| command(&mut self)),
+                    WAKER => {}
                     WILDCARD_LISTENER => self.accept(),
                     Token(token) => {
                         self.with(PeerIndex(token >> 32), |peer| peer.socket_ready(token as u32))
@@ -113,8 +114,14 @@ impl Shard {
             let now = Instant::now();
             while let Some((peer, timer)) = self.context.next_timer(now) {
                 self.with(peer, |peer| peer.timer_fired(timer));
+                self.obey(commands);
             }
         }
+    }
+
+    /// Commands go ahead of sockets and timers, so that payments start on time in a busy round.
+    fn obey(&mut self, commands: &Receiver<Command>) {
+        commands.try_iter().for_each(|command| command(self));
     }
 
     /// Waits for a socket, a command or a timer. `epoll_wait` would round up to a millisecond.

@@ -84,13 +84,16 @@ impl Session {
             Some(key) => manager.new_outbound_connection(key, pipe.clone(), None),
             None => manager.new_inbound_connection(pipe.clone(), None).map(|()| Vec::new()),
         };
-        *pipe.0.borrow_mut() = first_act.expect("a new manager has no other connection");
+        *pipe.0.output.borrow_mut() = first_act.expect("a new manager has no other connection");
         Self { manager, tap, pipe }
     }
 
     /// Takes bytes from the other end.
     pub fn receive(&mut self, bytes: &[u8]) -> Vec<Heard> {
-        if self.manager.read_event(&mut self.pipe, bytes).is_err() {
+        let read = self.manager.read_event(&mut self.pipe, bytes);
+        // LDK handles only a few messages on reading, and keeps the rest for this call.
+        self.manager.process_events();
+        if read.is_err() || self.pipe.0.is_closed.take() {
             self.tap.heard.borrow_mut().push(Heard::Broken);
         }
         // LDK reads only nine messages at a time, and leaves the rest for this call.
@@ -106,13 +109,19 @@ impl Session {
     /// Takes the bytes for the other end.
     pub fn take_output(&mut self) -> Vec<u8> {
         self.manager.process_events();
-        self.pipe.0.take()
+        self.pipe.0.output.take()
     }
 }
 
 /// The "socket" that LDK writes to.
 #[derive(Clone, Default)]
-struct Pipe(Rc<RefCell<Vec<u8>>>);
+struct Pipe(Rc<PipeState>);
+
+#[derive(Default)]
+struct PipeState {
+    output: RefCell<Vec<u8>>,
+    is_closed: Cell<bool>,
+}
 
 impl PartialEq for Pipe {
     fn eq(&self, other: &Self) -> bool {
@@ -130,11 +139,13 @@ impl Hash for Pipe {
 
 impl SocketDescriptor for Pipe {
     fn send_data(&mut self, bytes: &[u8], _continue_reading: bool) -> usize {
-        self.0.borrow_mut().extend_from_slice(bytes);
+        self.0.output.borrow_mut().extend_from_slice(bytes);
         bytes.len()
     }
 
-    fn disconnect_socket(&mut self) {}
+    fn disconnect_socket(&mut self) {
+        self.0.is_closed.set(true);
+    }
 }
 
 /// Stands where the channel manager would, and queues messages in both directions.
@@ -287,5 +298,28 @@ impl Logger for Tap {
                 data: text.into(),
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lightning::sign::{NodeSigner, Recipient};
+
+    use super::*;
+
+    #[test]
+    fn every_message_of_a_large_read_is_heard_at_once() {
+        let [ours, theirs] = [1, 2].map(|seed| Arc::new(KeysManager::new(&[seed; 32], 1, 1, true)));
+        let responder = theirs.get_node_id(Recipient::Node).ok();
+        let mut sender = Session::new(ours, InitFeatures::empty(), None, responder);
+        let mut receiver = Session::new(theirs, InitFeatures::empty(), None, None);
+        for _ in 0..3 {
+            receiver.receive(&sender.take_output());
+            sender.receive(&receiver.take_output());
+        }
+
+        let update = msgs::UpdateFee { channel_id: ChannelId([1; 32]), feerate_per_kw: 253 };
+        (0..1_000).for_each(|_| sender.send(update.clone().into()));
+        assert_eq!(receiver.receive(&sender.take_output()).len(), 1_000);
     }
 }
