@@ -16,7 +16,7 @@ const INCREMENT: FeeRate = Feerates::LEAST;
 /// One coin serves one claim a block. While the wallet has fewer than this, change is split.
 const WANTED_COINS: usize = 16;
 const SPLIT_INTO: u64 = 4;
-const SMALLEST_SPLIT: Amount = Amount::from_sat(100_000);
+const SMALLEST_SPLIT: Amount = Amount::from_sat(25_000);
 
 /// What became of a claim.
 pub(crate) enum Outcome {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use anyhow::Result;
 use bitcoin::{Amount, Transaction};
 use picket_channel::{Channel, ChannelKey, Closure, Height, HtlcId, Keys};
 use picket_onchain::{Claim, CloseKind, Enforcer, Feerates, Finding, Plan, Progress, Trail};
@@ -10,7 +11,7 @@ use tracing::{error, info};
 use crate::Close;
 use crate::bidder::{Bidder, Outcome};
 use crate::fundings::Fundings;
-use crate::node::Journal;
+use crate::node::{Journal, Retired};
 use crate::state::Record;
 use crate::wallet::Wallet;
 
@@ -29,6 +30,7 @@ pub(crate) struct Closes {
     cases: BTreeMap<ChannelKey, Case>,
     /// Channels whose shard has been told of a spend and has not answered yet.
     awaited: HashSet<ChannelKey>,
+    is_asking: bool,
 }
 
 /// What one review wants done.
@@ -40,7 +42,7 @@ pub(crate) struct Review {
 
 impl Closes {
     pub fn new(journal: Journal, keys: Keys) -> Closes {
-        Closes { journal, keys, cases: BTreeMap::new(), awaited: HashSet::new() }
+        Closes { journal, keys, cases: BTreeMap::new(), awaited: HashSet::new(), is_asking: false }
     }
 
     pub fn enforce(&mut self, channel: Channel) {
@@ -100,28 +102,25 @@ impl Closes {
         review
     }
 
-    /// Reads from history the HTLCs of revoked commitments. Returns whether any case learnt them.
-    pub fn consult_history(&mut self) -> bool {
+    /// The revoked commitments whose HTLCs must be looked up, unless a lookup is under way.
+    pub fn ask_history(&mut self) -> Option<Vec<ChannelKey>> {
         let waiting = self.cases.iter().filter(|(_, case)| case.enforcer.needs_history());
         let keys: Vec<_> = waiting.map(|(key, _)| *key).collect();
-        if keys.is_empty() {
-            return false;
-        }
-        match self.journal.node.retired_htlcs(&keys) {
-            Ok(mut found) => {
-                for (key, case) in self.cases.iter_mut().filter(|(key, _)| keys.contains(key)) {
-                    case.enforcer.learn_history(found.remove(key).unwrap_or_default());
-                }
-                true
-            }
-            Err(cause) => {
-                error!(
-                    "cannot punish the HTLC outputs of {} revoked commitments yet: {cause:#}",
-                    keys.len()
-                );
-                false
+        (!keys.is_empty() && !std::mem::replace(&mut self.is_asking, true)).then_some(keys)
+    }
+
+    /// Takes the answer to [`Closes::ask_history`]. Returns whether there is more to claim.
+    pub fn learn_history(&mut self, keys: &[ChannelKey], answer: Result<Retired>) -> bool {
+        self.is_asking = false;
+        let complain =
+            |cause| error!("cannot punish the HTLC outputs of revoked commitments yet: {cause:#}");
+        let Ok(mut found) = answer.map_err(complain) else { return false };
+        for key in keys {
+            if let Some(case) = self.cases.get_mut(key) {
+                case.enforcer.learn_history(found.remove(key).unwrap_or_default());
             }
         }
+        true
     }
 }
 

@@ -1,6 +1,7 @@
 //! Chooses among the chain sources, and judges whether the node's view of the chain can be trusted.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -8,13 +9,11 @@ use bitcoin::{Block, Transaction};
 use picket_channel::Height;
 use picket_log::{Held, Position};
 
-use crate::source::{Reading, Source};
+use crate::source::{NEAR, Reading, Source};
 
 /// How long the view stays trusted after it was last known to be near the tip. It rides out a
 /// dropped connection, and is a small part of one block, let alone of an expiry gap.
-const GRACE: Duration = Duration::from_secs(10);
-/// A view this few blocks behind the best known header counts as near the tip.
-const NEAR: u32 = 2;
+pub(crate) const GRACE: Duration = Duration::from_secs(10);
 /// A view further behind than this gets no grace.
 const FAR: u32 = 12;
 /// Blocks are fetched in batches that double while they stay below these limits.
@@ -23,12 +22,12 @@ const BATCH_BYTES: usize = 500_000;
 
 pub(crate) struct Follower {
     batch: u32,
-    sources: Vec<Source>,
+    sources: Arc<[Source]>,
     fresh_until: Option<Instant>,
 }
 
 impl Follower {
-    pub fn new(sources: Vec<Source>) -> Follower {
+    pub fn new(sources: Arc<[Source]>) -> Follower {
         Follower { batch: 1, sources, fresh_until: None }
     }
 
@@ -78,7 +77,7 @@ impl Follower {
 
     /// Sends `package` to every source, once the log has committed up to `position`.
     pub fn broadcast(&self, package: &[Transaction], position: Position) {
-        for source in &self.sources {
+        for source in &*self.sources {
             source.broadcast(Held::new(position, package.to_vec()));
         }
     }

@@ -14,7 +14,6 @@ struct Funding {
     watch: Watch,
     /// The tip at which this instance began to wait for it to confirm.
     missing_since: Option<Height>,
-    is_lost: bool,
 }
 
 #[derive(Default)]
@@ -31,7 +30,7 @@ impl Fundings {
         let key = watch.key;
         if !self.contains(key) {
             self.by_txid.entry(watch.outpoint.txid).or_default().push(key);
-            self.all.insert(key, Funding { watch, missing_since: None, is_lost: false });
+            self.all.insert(key, Funding { watch, missing_since: None });
             self.unsettled.insert(key);
         }
     }
@@ -87,7 +86,7 @@ impl Fundings {
             let is_missing = found.is_none() && !ours.contains(key);
             funding.missing_since = is_missing.then(|| funding.missing_since.unwrap_or(height));
             findings.extend(funding.review(found, height).map(|finding| (*key, finding)));
-            found.is_none() || funding.watch.scid.is_none()
+            found.is_none() || funding.watch.scid != found
         });
         findings
     }
@@ -101,7 +100,8 @@ impl Funding {
     fn review(&mut self, found: Option<ShortChannelId>, height: Height) -> Option<Finding> {
         let has_moved = self.watch.scid.is_some() && self.watch.scid != found;
         if has_moved || self.is_overdue(height) {
-            return (!std::mem::replace(&mut self.is_lost, true)).then_some(Finding::FundingLost);
+            // Said at every block, because a shard that is in doubt does not close at once.
+            return Some(Finding::FundingLost);
         }
         let scid = found.filter(|scid| is_buried(scid.block(), self.watch.depth, height))?;
         self.watch.scid.replace(scid).is_none().then_some(Finding::Confirmed(scid))

@@ -12,7 +12,12 @@ use picket_log::Position;
 use picket_onchain::{Finding, ToChain, View};
 
 use crate::State;
+use crate::follower::GRACE;
+use crate::source::Source;
 use crate::state::Record;
+
+/// The retired HTLCs of some channels.
+pub type Retired = HashMap<ChannelKey, Vec<RetiredHtlc>>;
 
 /// What the service needs from the node. Only [`Node::retired_htlcs`] may block.
 pub trait Node: Send + Sync {
@@ -24,8 +29,9 @@ pub trait Node: Send + Sync {
     fn show(&self, view: View);
     /// Tells the shard that owns the channel, in the order of these calls.
     fn report(&self, key: ChannelKey, finding: Finding);
-    /// Every retired HTLC of these closed channels. After an error it is asked again.
-    fn retired_htlcs(&self, keys: &[ChannelKey]) -> Result<HashMap<ChannelKey, Vec<RetiredHtlc>>>;
+    /// Every retired HTLC of these closed channels. It is called on a thread of its own,
+    /// and again at the next block after an error.
+    fn retired_htlcs(&self, keys: &[ChannelKey]) -> Result<Retired>;
 }
 
 pub(crate) enum Command {
@@ -36,6 +42,7 @@ pub(crate) enum Command {
         feerate: Option<FeeRate>,
         reply: Sender<Result<Txid>>,
     },
+    History(Vec<ChannelKey>, Result<Retired>),
     /// A source has a new tip.
     Wake,
     Stop,
@@ -69,6 +76,7 @@ impl Journal {
 pub struct Handle {
     pub(crate) commands: Sender<Command>,
     pub(crate) journal: Journal,
+    pub(crate) sources: Arc<[Source]>,
 }
 
 impl Handle {
@@ -83,6 +91,11 @@ impl Handle {
         let image = Record::Image(Box::new(state.clone())).encode();
         self.journal.node.append(&image);
         image.len() as u64
+    }
+
+    /// Whether any source has lately passed the test that [`probe`](crate::probe) makes.
+    pub fn has_good_source(&self) -> bool {
+        self.sources.iter().any(|source| source.last_good().elapsed() < GRACE)
     }
 
     /// Reads the state, which may be ahead of what the log has committed.

@@ -4,10 +4,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bitcoin::{Amount, Block, BlockHash, OutPoint, Transaction, Txid};
+use bitcoin::hashes::Hash;
+use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
 use picket_channel::{ChannelKey, Height, NodeId, ShortChannelId, Side};
 use picket_onchain::deadlines::{FINAL, is_buried};
-use picket_onchain::{Bid, Feerates, Progress, Spend, Trail};
+use picket_onchain::{Bid, Feerates, Progress, Spend, Trail, View};
 use serde::{Deserialize, Serialize};
 
 /// The deepest reorganisation that can be followed.
@@ -34,6 +35,8 @@ pub struct State {
     pub(crate) balance: Balance,
     /// Kept so that a successor does not change its channels' fee rates before it has an estimate.
     pub(crate) market: Feerates,
+    /// Kept so that a successor's shards can start before its wallet has loaded.
+    pub(crate) payout: ScriptBuf,
 }
 
 /// The wallet's money.
@@ -133,6 +136,7 @@ pub(crate) enum Record {
     Revealed(u32),
     Balance(Balance),
     Market(Feerates),
+    Payout(ScriptBuf),
 }
 
 impl Record {
@@ -151,6 +155,12 @@ impl State {
     /// The newest block examined, if the node has ever reached the chain.
     pub fn tip(&self) -> Option<(Height, BlockHash)> {
         self.recent.back().copied()
+    }
+
+    /// What the shards are told of this state.
+    pub(crate) fn view(&self, is_fresh: bool) -> View {
+        let (height, hash) = self.tip().unwrap_or((Height(0), BlockHash::all_zeros()));
+        View { height, hash, feerates: self.market, close_script: self.payout.clone(), is_fresh }
     }
 
     /// The time in the tip's header, in Unix seconds.
@@ -193,6 +203,7 @@ impl State {
             Record::Revealed(index) => self.revealed = Some(index),
             Record::Balance(balance) => self.balance = balance,
             Record::Market(market) => self.market = market,
+            Record::Payout(script) => self.payout = script,
         }
     }
 

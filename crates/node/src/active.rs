@@ -86,8 +86,7 @@ impl Standing {
         let (workers, inboxes) = Workers::new(directory, endpoints.iter().map(Prepared::waker));
         let history = instance.history.clone();
         let ties = Arc::new(Ties { journal: journal.clone(), workers: workers.clone(), history });
-        let mut service =
-            picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);
+        let service = picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);
         let view = service.last_view();
         let active = Active { journal, workers, chain: service.handle(), floating };
 

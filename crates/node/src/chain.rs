@@ -1,16 +1,16 @@
 //! Ties the chain service to the log, the shards and the history.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use picket_channel::{ChannelKey, RetiredHtlc};
+use picket_channel::ChannelKey;
 use picket_config::Config;
 use picket_log::Position;
 use picket_onchain::{Finding, View};
 use picket_router::Item;
 
 use crate::history::Historian;
+use crate::instance::Instance;
 use crate::journal::Journal;
 use crate::workers::Workers;
 
@@ -20,6 +20,20 @@ pub fn options(config: &Config) -> Result<picket_chain::Options> {
         network: config.network.name().parse()?,
         seed: *config.seed()?.expose(),
     })
+}
+
+/// Whether this host's bitcoind is of use, which a connection alone does not show. A standby
+/// knows at the first failure, and the active allows it some seconds.
+pub fn has_good_source(instance: &Instance) -> bool {
+    let config = &instance.config;
+    match instance.active.get() {
+        Some(active) => active.chain.has_good_source(),
+        None => config
+            .network
+            .name()
+            .parse()
+            .is_ok_and(|network| picket_chain::probe(&config.chain, network).is_ok()),
+    }
 }
 
 /// The node as the chain service sees it.
@@ -53,7 +67,7 @@ impl picket_chain::Node for Ties {
         }
     }
 
-    fn retired_htlcs(&self, keys: &[ChannelKey]) -> Result<HashMap<ChannelKey, Vec<RetiredHtlc>>> {
+    fn retired_htlcs(&self, keys: &[ChannelKey]) -> Result<picket_chain::Retired> {
         let (archive, history) = (&self.history.archive, self.history.snapshot());
         let found = archive.retired_htlcs(&history, keys.iter().map(|key| key.0))?;
         let decode = |(key, htlcs): (u64, Vec<Vec<u8>>)| {

@@ -91,6 +91,7 @@ fn test(instance: &Instance, targets: &Targets, gate: Option<&Gate>, round: usiz
             let resolved =
                 instance.config.chain.iter().map(|chain| chain.url.socket_addrs(|| None));
             answers(&resolved.flatten().flatten().collect::<Vec<_>>())
+                && crate::chain::has_good_source(instance)
         });
         (peers.is_empty() || answers(&peers), chain.join().expect("a panic ends the process"))
     })

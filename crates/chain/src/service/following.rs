@@ -5,17 +5,16 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use bitcoin::{Block, BlockHash};
 use picket_channel::Height;
-use picket_onchain::View;
 use picket_onchain::deadlines::FINAL;
 use tracing::{info, warn};
 
-use super::{Service, TICK};
+use super::{Running, TICK};
 use crate::State;
 use crate::scan::Scanner;
 use crate::source::Reading;
 use crate::state::{REORG_WINDOW, Record};
 
-impl Service {
+impl Running {
     /// Follows the best source for one tick at most. Returns whether that reached its tip.
     pub(super) fn catch_up(&mut self) -> Result<bool> {
         let Some(best) = self.follower.best() else { return Ok(true) };
@@ -97,7 +96,11 @@ impl Service {
 
     pub(super) fn show(&mut self) {
         let Some((height, _)) = self.tip() else { return };
-        let view = View { is_fresh: self.follower.is_fresh(height), ..self.last_view() };
+        let payout = self.wallet.payout_script();
+        if payout != self.journal.state().payout {
+            self.journal.record(Record::Payout(payout));
+        }
+        let view = self.journal.state().view(self.follower.is_fresh(height));
         if self.shown.as_ref() != Some(&view) {
             if !view.is_fresh && self.shown.as_ref().is_some_and(|shown| shown.is_fresh) {
                 warn!(%height, "the chain source is unreachable or behind, so new forwards stop");

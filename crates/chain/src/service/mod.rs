@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, Network, Transaction};
 use picket_channel::{ChannelKey, Height, Keys};
 use picket_config::ChainEndpoint;
@@ -42,6 +41,12 @@ pub struct Options {
 
 /// The active's side of the chain.
 pub struct Service {
+    options: Options,
+    handle: Handle,
+    inbox: Receiver<Command>,
+}
+
+struct Running {
     inbox: Receiver<Command>,
     commands: Sender<Command>,
     journal: Journal,
@@ -63,27 +68,49 @@ pub struct Service {
 }
 
 impl Service {
-    /// Starts polling the sources. Nothing else happens until [`Service::run`].
+    /// Starts polling the sources. All slower work waits for [`Service::run`], because a takeover
+    /// waits for this.
     pub fn new(options: Options, state: State, gate: Gate, node: Arc<dyn Node>) -> Service {
         let (commands, inbox) = mpsc::channel();
-        let sources = options.endpoints.into_iter().map(|endpoint| {
+        let start = |endpoint: &ChainEndpoint| {
             let commands = commands.clone();
-            Source::start(endpoint, options.network, gate.clone(), move || {
-                drop(commands.send(Command::Wake))
-            })
-        });
-        let follower = Follower::new(sources.collect());
-        let (scanner, wallet) =
-            (Scanner::new(&state), Wallet::load(&options.seed, options.network, &state));
+            let wake = move || drop(commands.send(Command::Wake));
+            Source::start(endpoint.clone(), options.network, gate.clone(), wake)
+        };
+        let sources = options.endpoints.iter().map(start).collect();
+        let handle = Handle { commands, journal: Journal::new(state, node), sources };
+        Service { options, handle, inbox }
+    }
+
+    /// For the shards, checkpoints and the API.
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    /// The view that the log last held, for the shards to start with. It is not fresh, and its
+    /// height is 0 if the node has never reached the chain.
+    pub fn last_view(&self) -> View {
+        self.handle.with_state(|state| state.view(false))
+    }
+
+    /// Serves until [`Handle::stop`].
+    ///
+    /// **Every channel must have been introduced with [`ToChain::introduce`] before this is
+    /// called.** The service forgets the others, and would not notice a peer cheating on one.
+    pub fn run(self) {
+        let Service { options: Options { network, seed, .. }, handle, inbox } = self;
+        let Handle { commands, journal, sources } = handle;
+        let state = journal.state();
+        let (scanner, wallet) = (Scanner::new(&state), Wallet::load(&seed, network, &state));
         let market = state.market;
-        let journal = Journal::new(state, node);
-        Service {
+        drop(state);
+        let running = Running {
             inbox,
             commands,
-            follower,
+            follower: Follower::new(sources),
             scanner,
             fundings: Fundings::default(),
-            closes: Closes::new(journal.clone(), Keys::from_seed(&options.seed)),
+            closes: Closes::new(journal.clone(), Keys::from_seed(&seed)),
             journal,
             wallet,
             market,
@@ -93,27 +120,13 @@ impl Service {
             highest: Height(0),
             last_error: None,
             is_stopped: false,
-        }
+        };
+        running.serve();
     }
+}
 
-    /// For the shards, checkpoints and the API.
-    pub fn handle(&self) -> Handle {
-        Handle { commands: self.commands.clone(), journal: self.journal.clone() }
-    }
-
-    /// The view that the log last held, for the shards to start with. It is not fresh, and its
-    /// height is 0 if the node has never reached the chain.
-    pub fn last_view(&mut self) -> View {
-        let (height, hash) = self.tip().unwrap_or((Height(0), BlockHash::all_zeros()));
-        let close_script = self.wallet.payout_script();
-        View { height, hash, feerates: self.market, close_script, is_fresh: false }
-    }
-
-    /// Serves until [`Handle::stop`].
-    ///
-    /// **Every channel must have been introduced with [`ToChain::introduce`] before this is
-    /// called.** The service forgets the others, and would not notice a peer cheating on one.
-    pub fn run(mut self) {
+impl Running {
+    fn serve(mut self) {
         self.take_commands();
         self.forget_strays();
         while !self.is_stopped {
@@ -174,6 +187,11 @@ impl Service {
             Command::Withdraw { output, feerate, reply } => {
                 (self.reviewed, self.rebroadcast) = (None, None);
                 reply.send(self.pay(None, output, feerate).map(|paid| paid.txid)).ok();
+            }
+            Command::History(keys, answer) => {
+                if self.closes.learn_history(&keys, answer) {
+                    self.reviewed = None;
+                }
             }
             Command::Shard(message) => {
                 self.reviewed = None;
@@ -243,9 +261,13 @@ impl Service {
             }
             self.journal.record(Record::Balance(balance));
         }
-        if self.closes.consult_history() {
-            self.reviewed = None;
-            self.review();
+        if let Some(keys) = self.closes.ask_history() {
+            // The whole history is read, and blocks must not wait for that.
+            let (node, commands) = (self.journal.node.clone(), self.commands.clone());
+            std::thread::spawn(move || {
+                let answer = node.retired_htlcs(&keys);
+                commands.send(Command::History(keys, answer)).ok();
+            });
         }
     }
 

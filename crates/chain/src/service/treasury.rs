@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use bitcoin::{Amount, FeeRate, OutPoint, TxOut};
 use picket_channel::ChannelKey;
 
-use super::Service;
+use super::Running;
 use crate::Balance;
 use crate::state::{Attempt, Record};
 
@@ -15,7 +15,7 @@ const FEE_RESERVE: Amount = Amount::from_sat(50_000);
 /// Above this a rate is taken for a mistake, as by Bitcoin Core.
 const MAX_RATE: FeeRate = FeeRate::from_sat_per_kwu(10_000 * 250);
 
-impl Service {
+impl Running {
     /// Signs and logs a payment of `output`: the funding of the channel `key`, or a withdrawal.
     pub(super) fn pay(
         &mut self,

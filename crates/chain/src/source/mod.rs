@@ -9,16 +9,18 @@ use std::sync::Arc;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bitcoin::{Network, Transaction};
 use parking_lot::Mutex;
 use picket_config::ChainEndpoint;
 use picket_log::{Gate, GateState, Held};
 use picket_onchain::Feerates;
-use tracing::{debug, info, warn};
+use tracing::{info, warn};
 
 pub use self::rpc::{ChainInfo, Rpc};
 
+/// This few blocks behind the best known header counts as near the tip.
+pub(crate) const NEAR: u32 = 2;
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const FEE_PERIOD: Duration = Duration::from_secs(1);
 /// A source whose newest block is older than this has probably lost the network.
@@ -26,14 +28,27 @@ const MAX_TIP_AGE: Duration = Duration::from_secs(3 * 3600);
 /// Packages that may wait for one source. Whatever is dropped is sent again at the next block.
 const MAX_QUEUED: usize = 10_000;
 
-/// Whether this host reaches a chain source. It makes one read-only call to each until one
-/// answers, so a standby may use it. The error is the last source's.
+/// Whether this host has a chain source that answers and is up to date. It makes one read-only call
+/// to each until one is, so a standby may use it. The error is the last source's.
 pub fn probe(endpoints: &[ChainEndpoint], network: Network) -> Result<()> {
     let mut outcome = None.context("no `[[chain]]` is configured");
     for endpoint in endpoints {
-        outcome = outcome.or_else(|_| Rpc::probe(endpoint.clone(), network).map(drop));
+        outcome = outcome.or_else(|_| {
+            let info = Rpc::probe(endpoint.clone(), network)?;
+            ensure!(is_synced(&info, network), "{} is behind the chain", endpoint.url);
+            Ok(())
+        });
     }
     outcome
+}
+
+/// Whether a source has no reason to think that it is cut off or still loading the chain.
+fn is_synced(info: &ChainInfo, network: Network) -> bool {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let is_recent = now.saturating_sub(Duration::from_secs(info.time)) < MAX_TIP_AGE;
+    // A private chain may stand still for days.
+    (network == Network::Regtest || is_recent && !info.initialblockdownload)
+        && info.headers.saturating_sub(info.blocks) <= NEAR
 }
 
 /// What a source said when it was last asked.
@@ -42,7 +57,6 @@ pub(crate) struct Reading {
     pub at: Instant,
     pub info: ChainInfo,
     pub feerates: Feerates,
-    /// It does not believe that it is cut off or still loading the chain.
     pub is_synced: bool,
 }
 
@@ -54,8 +68,9 @@ pub(crate) struct Source {
     thread: Thread,
 }
 
-#[derive(Default)]
 struct Shared {
+    /// When it was last found in sync, or else when polling began.
+    last_good: Mutex<Instant>,
     reading: Mutex<Option<Reading>>,
     queue: Mutex<VecDeque<Package>>,
 }
@@ -68,7 +83,12 @@ impl Source {
         gate: Gate,
         changed: impl Fn() + Send + 'static,
     ) -> Source {
-        let (rpc, shared) = (Rpc::gated(endpoint, gate.clone()), Arc::<Shared>::default());
+        let rpc = Rpc::gated(endpoint, gate.clone());
+        let shared = Arc::new(Shared {
+            last_good: Instant::now().into(),
+            reading: Mutex::default(),
+            queue: Mutex::default(),
+        });
         let poller = Poller { rpc: rpc.clone(), network, gate, shared: shared.clone() };
         let thread = thread::Builder::new().name("chain-source".into());
         let thread = thread.spawn(move || poller.run(changed)).expect("a thread can be started");
@@ -78,6 +98,10 @@ impl Source {
     /// The latest answer, or none if the latest call failed.
     pub fn reading(&self) -> Option<Reading> {
         self.shared.reading.lock().clone()
+    }
+
+    pub fn last_good(&self) -> Instant {
+        *self.shared.last_good.lock()
     }
 
     pub fn broadcast(&self, package: Package) {
@@ -120,7 +144,7 @@ impl Poller {
                     Some(Ok(package)) => {
                         // Refusals are routine: it may be mined already, or have lost a race.
                         if let Err(error) = self.rpc.broadcast(package) {
-                            debug!("a broadcast was refused: {error:#}");
+                            info!("a broadcast was refused: {error:#}");
                         }
                         continue;
                     }
@@ -151,10 +175,10 @@ impl Poller {
             Some((read_at, feerates)) if !moved && at < read_at + FEE_PERIOD => feerates,
             _ => fees.insert((at, self.feerates()?)).1,
         };
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let is_recent = now.saturating_sub(Duration::from_secs(info.time)) < MAX_TIP_AGE;
-        // A private chain may stand still for days.
-        let is_synced = self.network == Network::Regtest || is_recent && !info.initialblockdownload;
+        let is_synced = is_synced(&info, self.network);
+        if is_synced {
+            *self.shared.last_good.lock() = at;
+        }
         Ok(Reading { at, info, feerates, is_synced })
     }
 

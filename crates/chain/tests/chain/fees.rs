@@ -105,3 +105,23 @@ fn a_withdrawal_that_was_logged_is_paid_once_by_the_successor() {
     (0..2).for_each(|_| world.mine(1));
     assert_eq!(world.hosts[PEER].wallet().to_sat(), DEPOSIT + 1_000_000);
 }
+
+#[test]
+fn one_coin_gets_a_hundred_timeouts_confirmed_by_their_deadline() {
+    with_and_without_takeovers(|mut world| {
+        let payments: Vec<_> = (0..100).map(|n| world.lock_in(US, 10_000 + n, 20)).collect();
+        world.hosts[PEER].crash();
+        world.mine_to(payments[0].expiry.plus(GRACE));
+        world.hosts[US].force_close();
+        let commitment = world.confirm(world.funding);
+        for output in (0..100).map(|n| World::output(&commitment, 10_000 + n)) {
+            while world.spender(output).is_none_or(|found| found.height.is_none()) {
+                world.until("a claim", |world| !world.chain.mempool().unwrap().is_empty());
+                world.wait_for_attempts();
+                world.mine(1);
+            }
+        }
+        assert!(world.height() <= payments[0].expiry.plus(GRACE + 1 + CONFIRM));
+        world.audit(CloseKind::LocalForce, 0, 45_000);
+    });
+}

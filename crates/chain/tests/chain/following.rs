@@ -134,6 +134,8 @@ fn a_probe_names_the_cause() {
     };
     picket_chain::probe(&endpoints, Network::Regtest).unwrap();
     assert!(cause(&endpoints, Network::Signet).contains("`network` is signet"));
+    world.chain.set_service(0, Service::StuckAt(1)).unwrap();
+    assert!(cause(&endpoints, Network::Regtest).contains("behind"));
     endpoints[0].credentials_file = None;
     assert!(cause(&endpoints, Network::Regtest).contains("credentials"));
 }

@@ -47,14 +47,11 @@ impl Node for Ties {
         *self.view.lock() = Some(view);
     }
 
-    fn report(&self, _: ChannelKey, finding: Finding) {
-        self.findings.lock().push(finding);
+    fn report(&self, key: ChannelKey, finding: Finding) {
+        self.findings.lock().extend((key == KEY).then_some(finding));
     }
 
-    fn retired_htlcs(
-        &self,
-        _: &[ChannelKey],
-    ) -> anyhow::Result<HashMap<ChannelKey, Vec<RetiredHtlc>>> {
+    fn retired_htlcs(&self, _: &[ChannelKey]) -> anyhow::Result<picket_chain::Retired> {
         Ok([(KEY, self.retired.lock().clone())].into())
     }
 }

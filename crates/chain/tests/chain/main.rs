@@ -2,6 +2,7 @@
 //! The lab's tests repeat the flows against LDK.
 
 mod closes;
+mod cost;
 mod fees;
 mod following;
 mod host;

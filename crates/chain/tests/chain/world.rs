@@ -261,6 +261,18 @@ impl World {
         self.chain.spender(outpoint).unwrap()
     }
 
+    /// Waits until the mempool holds all that our unconfirmed transactions pay our wallet.
+    pub fn wait_for_attempts(&mut self) {
+        self.until("our transactions to arrive", |world| {
+            let mempool = world.chain.mempool().unwrap();
+            let outputs = mempool.iter().flat_map(|found| &found.tx.output);
+            let paid = outputs
+                .filter(|output| output.script_pubkey.is_p2wpkh())
+                .map(|output| output.value);
+            world.hosts[US].service().with_state(|state| state.balance().unconfirmed) == paid.sum()
+        });
+    }
+
     /// Waits for a spend of `outpoint`, and mines it.
     pub fn confirm(&mut self, outpoint: OutPoint) -> Transaction {
         self.until("a spend", |world| world.spender(outpoint).is_some());

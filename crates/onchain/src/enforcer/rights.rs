@@ -31,8 +31,10 @@ enum Class {
     Penalty,
     /// The peer can spend it only into an output of the class above.
     HtlcPenalty,
-    /// The peer can spend it from this expiry on.
-    Success(Height),
+    /// The peer can spend it only from its expiry on.
+    Success,
+    /// The same, once that has come.
+    LateSuccess,
     /// The peer can spend it at any time, if it has the preimage.
     Timeout(Height),
 }
@@ -41,7 +43,7 @@ impl Class {
     fn batch_size(self) -> usize {
         match self {
             // So few that the peer runs out of outputs to race before the deadline.
-            Class::Timeout(_) => deadlines::CONFIRM as usize / 2,
+            Class::Timeout(_) | Class::LateSuccess => deadlines::CONFIRM as usize / 2,
             _ => 200,
         }
     }
@@ -133,7 +135,7 @@ fn on_htlc(
         _ if is_outgoing => {
             (Class::Timeout(htlc.expiry), htlc.expiry, timeout_deadline, Vec::new())
         }
-        _ => (Class::Success(htlc.expiry), trail.height, htlc.expiry, preimage?.0.to_vec()),
+        _ => (Class::Success, trail.height, htlc.expiry, preimage?.0.to_vec()),
     };
     let (key, before, paired) = match htlc.path {
         Path::Direct(key) | Path::Penalty(key, _) => (key, Vec::new(), None),
@@ -167,7 +169,11 @@ fn on_htlc(
 pub(super) fn batch(rights: Vec<Right>, trail: &Trail, height: Height) -> Vec<Claim> {
     let mut classes = BTreeMap::<_, Vec<_>>::new();
     for right in rights.iter().filter(|right| right.from <= height) {
-        classes.entry(right.class).or_default().push(right);
+        let is_late = right.class == Class::Success && right.deadline <= Some(height);
+        classes
+            .entry(if is_late { Class::LateSuccess } else { right.class })
+            .or_default()
+            .push(right);
     }
     // Spent outputs keep their places, so that losing one does not reshuffle the other batches.
     let batches = classes.iter().flat_map(|(class, rights)| rights.chunks(class.batch_size()));

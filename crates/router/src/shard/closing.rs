@@ -53,7 +53,13 @@ impl Shard {
     pub fn handle_finding(&mut self, key: ChannelKey, finding: Finding) {
         match finding {
             Finding::Confirmed(scid) => self.funding_confirmed(key, scid),
-            Finding::FundingLost => self.force_close(key, "the funding output is gone"),
+            Finding::FundingLost => {
+                // No commitment of a channel that was never funded can have been revoked.
+                if self.channel(key).is_some_and(|channel| channel.scid().is_none()) {
+                    self.vouch(key);
+                }
+                self.force_close(key, "the funding output is gone");
+            }
             Finding::Spent => {
                 self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
                 self.enforce(key);

@@ -1,5 +1,7 @@
 //! HTLCs whose peers stop answering, and a chain source that does.
 
+use picket_config::Config;
+use picket_lab::Scenario;
 use picket_peers::{Answer, ChannelIndex, Outcome, Presence, Step};
 use picket_simchain::{Sender, Service};
 
@@ -96,5 +98,18 @@ fn forwards_wait_while_the_chain_source_lags() {
         stage.chain.set_service(0, Service::Normal).unwrap();
         assert_eq!(stage.outcome(payment), Outcome::Settled);
         stage.assert_safe();
+    });
+}
+
+#[test]
+fn an_active_whose_bitcoind_refuses_it_hands_over() {
+    with_peers(2, |stage| {
+        let (host, epoch) = (stage.testbed.active(), stage.testbed.epoch().epoch);
+        let config = Config::load(&stage.testbed.config_path(host)).unwrap();
+        std::fs::write(config.chain[0].credentials_file.as_ref().unwrap(), "wrong:wrong").unwrap();
+        stage.wait_for_log("refused the credentials");
+        stage.testbed.wait_for_epoch_after(epoch, Scenario::PATIENCE).unwrap();
+        assert_ne!(stage.testbed.active(), host);
+        stage.pay(0, 1, 10_000);
     });
 }
