@@ -78,7 +78,7 @@ pub trait Node: Send + Sync {
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     /// Nothing committed in time. A change may still take effect.
-    #[error("the active instance could not commit in time; see `picket status`")]
+    #[error("nothing committed in time (see `picket status`); a change may still take effect")]
     Uncommitted,
     /// The node will not or cannot do it, for this reason.
     #[error("{0}")]

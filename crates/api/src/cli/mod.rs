@@ -82,6 +82,13 @@ pub fn run_to(command: Command, out: &mut dyn Write) -> Result<()> {
     let outcome = runtime.block_on(execute(command, out));
     out.flush()?;
     outcome.map_err(|error| match error.downcast::<tonic::Status>() {
+        // Only an error made on this side has a source.
+        Ok(status) if std::error::Error::source(&status).is_some() => {
+            anyhow!(
+                "the host stopped answering ({}); a change may have taken effect",
+                status.message()
+            )
+        }
         Ok(status) => anyhow!(output::printable(status.message())),
         Err(other) => other,
     })

@@ -1,0 +1,109 @@
+//! The operator's commands.
+
+use picket_api::model::{Fees, Stage};
+use picket_channel::ChannelKey;
+use picket_history::Forward;
+use picket_log::Offline;
+
+use crate::fixture::*;
+
+#[track_caller]
+fn assert_fails(outcome: Result<String, String>, with: &str) {
+    let error = outcome.unwrap_err();
+    assert!(error.contains(with), "{error}");
+}
+
+#[test]
+fn a_peers_text_stays_text_in_every_format() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let [table, json, csv] =
+        ["peers", "peers --json", "peers --csv"].map(|command| cluster.picket(command).unwrap());
+    let error = cluster.picket(&format!("open {} 100000", node_id(1))).unwrap_err();
+    for output in [&table, &json, &csv, &error] {
+        assert!(!output.contains(['\u{1b}', '\u{202e}']) && output.contains('é'), "{output:?}");
+    }
+    assert_eq!(cluster.json("peers")[0]["alias"], HOSTILE);
+    let record = csv::Reader::from_reader(csv.as_bytes()).records().next().unwrap().unwrap();
+    assert_eq!(&record[6], r#"'=<img src=x id=evil>\u{1b}[2J\u{202e},"é"#);
+}
+
+#[test]
+fn status_works_without_this_hosts_instance_and_fails_with_the_reason_when_offline() {
+    let mut cluster = Cluster::start(&[]);
+    cluster.stop_api(1);
+    assert_eq!(cluster.json("status")[0]["role"], "active");
+    assert_fails(cluster.picket("status --host 2"), "no host answers");
+    cluster.world.lock().offline = Some(Offline::StoreFull);
+    assert_fails(cluster.picket("status"), "no instance is active: the store is full");
+}
+
+#[test]
+fn a_handover_goes_to_the_named_standby_and_shows_in_the_history() {
+    let cluster = Cluster::start(&[]);
+    assert_fails(cluster.picket("handover --to 1"), "host-1 is not a standby");
+    assert_eq!(cluster.json("handover --to 3")[0]["host"], "host-3");
+    assert_eq!(
+        cluster.picket("history").unwrap(),
+        "EPOCH  TIME                      HOST    CAUSE        OUTAGE_MS\n    \
+             1  1970-01-01T00:01:00.000Z  host-1  first-start          -\n    \
+             2  1970-01-01T00:02:00.000Z  host-3  handover           612\n"
+    );
+}
+
+#[test]
+fn fees_change_only_what_is_named_and_nothing_on_an_error() {
+    let cluster = Cluster::start(&[Stage::Active; 2]);
+    assert_fails(cluster.picket("fees --rate-ppm 5"), "required");
+    assert_fails(cluster.picket("fees --all"), "required");
+    assert_fails(cluster.picket("fees 100x1x0 7x7x7 --rate-ppm 5"), "there is no channel 7x7x7");
+    assert_fails(cluster.picket("fees 100x1x65536 --rate-ppm 5"), "neither");
+    assert_fails(cluster.picket("fees --all --expiry-delta 3"), "expiry delta must be");
+    assert!(cluster.world.lock().fees.is_empty());
+
+    cluster.picket("fees 101x1x0 --rate-ppm 5").unwrap();
+    cluster.picket("fees --all --base-msat 0").unwrap();
+    let fees = cluster.world.lock().fees[&ChannelKey(1)];
+    assert_eq!(fees, Fees { base_msat: 0, rate_ppm: 5, ..DEFAULT_FEES });
+    let listed = cluster.picket("fees --csv").unwrap();
+    assert!(listed.contains("\n100x1x0,0,100,80,777,") && listed.contains("\n101x1x0,0,5,80,777,"));
+}
+
+#[test]
+fn a_close_that_cannot_work_or_could_lose_the_channel_is_refused() {
+    let cluster = Cluster::start(&[Stage::Inactive, Stage::InDoubt]);
+    assert_fails(cluster.picket("close 100x1x0"), "not connected");
+    assert_fails(cluster.picket("close 101x1x0 --force"), "picket vouch");
+    assert_eq!(cluster.world.lock().count("close"), 0);
+    cluster.picket(&format!("close {} --force", funding(0))).unwrap();
+    assert_eq!(cluster.world.lock().count("close"), 1);
+}
+
+#[test]
+fn coins_go_to_no_address_of_another_network() {
+    let cluster = Cluster::start(&[]);
+    let mainnet = bitcoin::Address::p2wsh(bitcoin::Script::new(), bitcoin::Network::Bitcoin);
+    assert_fails(
+        cluster.picket(&format!("wallet send {mainnet} 5000")),
+        "not an address on regtest",
+    );
+    assert_eq!(cluster.world.lock().count("withdraw"), 0);
+}
+
+#[test]
+fn an_export_has_every_forward_of_its_period_once() {
+    let cluster = Cluster::start(&[Stage::Active; 2]);
+    let (incoming_scid, outgoing_scid) = (scid(0), scid(1));
+    let forward = |n| Forward {
+        unix_ms: n * 1000,
+        incoming_scid,
+        outgoing_scid,
+        amount_msat: n,
+        fee_msat: 1,
+    };
+    cluster.world.lock().forwards = (0..200_000).map(forward).collect();
+    let csv = cluster.picket("forwards --since 1970-01-02 --until 1970-01-03 --csv").unwrap();
+    let amounts =
+        csv.lines().skip(1).map(|line| line.split(',').nth(3).unwrap().parse::<u64>().unwrap());
+    assert!(amounts.eq(86_400..172_800));
+    assert_eq!(cluster.json("forwards --since 7d"), serde_json::json!([]));
+}

@@ -1,0 +1,123 @@
+//! Tokens, and getting a call to the active instance.
+
+use std::time::{Duration, Instant};
+
+use futures_util::future::try_join_all;
+use picket_api::model::Stage;
+use picket_api::proto::lnrpc::lightning_client::LightningClient;
+use picket_api::proto::lnrpc::*;
+use picket_config::HostId;
+use picket_log::{Cause, Offline};
+use tonic::Code;
+
+use crate::fixture::*;
+
+#[test]
+fn a_call_needs_a_token_and_a_change_the_admins() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let readonly = std::fs::read(&cluster.configs[0].files.readonly_token).unwrap();
+    let saved_by_an_editor = [b"\xef\xbb\xbf", &cluster.admin_token()[..], b"\r\n"].concat();
+    let change = PolicyUpdateRequest { global: true, time_lock_delta: 80, ..Default::default() };
+    for (token, reading, changing) in [
+        (Vec::new(), Some(Code::Unauthenticated), Some(Code::Unauthenticated)),
+        (readonly[..32].to_vec(), Some(Code::Unauthenticated), Some(Code::Unauthenticated)),
+        (readonly, None, Some(Code::PermissionDenied)),
+        (saved_by_an_editor, None, None),
+    ] {
+        assert_eq!(cluster.world.lock().count("set_fees"), 0);
+        let mut lnd = LightningClient::new(cluster.connect(1, token));
+        assert_eq!(cluster.wait(lnd.get_info(GetInfoRequest {})).err().map(|e| e.code()), reading);
+        let changed = cluster.wait(lnd.update_channel_policy(change.clone()));
+        assert_eq!(changed.err().map(|e| e.code()), changing);
+    }
+}
+
+#[test]
+fn any_other_call_is_unimplemented_and_an_oversized_one_refused() {
+    let cluster = Cluster::start(&[]);
+    let mut grpc = tonic::client::Grpc::new(cluster.connect(0, cluster.admin_token()));
+    let mut call = |path: &'static str, peer| {
+        let request = ListChannelsRequest { peer, ..Default::default() };
+        let codec = tonic_prost::ProstCodec::<_, ListChannelsResponse>::default();
+        let answer = cluster.wait(async {
+            grpc.ready().await.unwrap();
+            grpc.unary(tonic::Request::new(request), path.parse().unwrap(), codec).await
+        });
+        answer.unwrap_err().code()
+    };
+    assert_eq!(call("/lnrpc.Lightning/SendCoins", Vec::new()), Code::Unimplemented);
+    assert_eq!(call("/walletrpc.WalletKit/DeriveKey", Vec::new()), Code::Unimplemented);
+    assert_eq!(call("/lnrpc.Lightning/ListChannels", vec![0; 5 << 20]), Code::ResourceExhausted);
+}
+
+#[test]
+fn a_standby_passes_on_answers_and_errors_alike() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let ask = |chan_id| {
+        cluster
+            .wait(cluster.lnd(2).get_chan_info(ChanInfoRequest { chan_id, ..Default::default() }))
+    };
+    assert_eq!(ask(scid(0)).unwrap().capacity, 1_000_000);
+    let error = ask(1).unwrap_err();
+    assert_eq!((error.code(), error.message()), (Code::NotFound, "edge not found"));
+    assert!(cluster.world.lock().calls.iter().all(|(_, host)| *host == HostId::ALL[0]));
+}
+
+/// Lets `call` reach a node that never answers, and then has host 3 take over.
+fn across_a_takeover<T: Send>(cluster: &Cluster, call: impl FnOnce() -> T + Send) -> T {
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    std::thread::scope(|scope| {
+        let calling = scope.spawn(call);
+        while cluster.world.lock().calls.is_empty() && !calling.is_finished() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        cluster.world.lock().take_over(HostId::ALL[2], Cause::LeaseExpired);
+        calling.join().unwrap()
+    })
+}
+
+#[test]
+fn a_read_that_a_silent_active_swallowed_is_answered_by_its_successor() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let mut lnd = cluster.lnd(1);
+    let info = across_a_takeover(&cluster, || cluster.wait(lnd.get_info(GetInfoRequest {})));
+    assert_eq!(info.unwrap().num_active_channels, 1);
+    assert_eq!(cluster.world.lock().calls.last(), Some(&("snapshot", HostId::ALL[2])));
+}
+
+#[test]
+fn a_payment_of_unknown_outcome_is_not_made_again() {
+    let cluster = Cluster::start(&[]);
+    let address = cluster.json("wallet address")[0]["address"].as_str().unwrap().to_owned();
+    let send = format!("wallet send {address} 5000 --host 2");
+    let error = across_a_takeover(&cluster, || cluster.picket(&send)).unwrap_err();
+    assert!(error.contains("may have taken effect"), "{error}");
+    assert_eq!(cluster.world.lock().count("withdraw"), 1);
+}
+
+#[test]
+fn an_offline_cluster_says_why_and_serves_nothing_from_its_cache() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.wait(cluster.lnd(0).get_info(GetInfoRequest {})).unwrap();
+    cluster.world.lock().offline = Some(Offline::NoQuorum);
+    let [mut holder, mut standby] = [0, 1].map(|host| cluster.lnd(host));
+    let both = async {
+        tokio::join!(holder.get_info(GetInfoRequest {}), standby.get_info(GetInfoRequest {}))
+    };
+    for error in <[_; 2]>::from(cluster.runtime.block_on(both)).map(Result::unwrap_err) {
+        assert_eq!(error.code(), Code::Unavailable);
+        assert_eq!(error.message(), Offline::NoQuorum.to_string());
+    }
+}
+
+#[test]
+fn twelve_thousand_calls_cost_the_node_one_snapshot_a_second() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let (lnd, started) = (cluster.lnd(1), Instant::now());
+    let request = ChanInfoRequest { chan_id: scid(0), ..Default::default() };
+    let calls = (0..12_000).map(|_| async { lnd.clone().get_chan_info(request.clone()).await });
+    cluster.runtime.block_on(try_join_all(calls)).unwrap();
+    let snapshots = cluster.world.lock().count("snapshot") as u64;
+    assert!(snapshots <= started.elapsed().as_secs() + 1, "{snapshots} snapshots");
+    println!("12,000 calls through a standby took {:?}", started.elapsed());
+}

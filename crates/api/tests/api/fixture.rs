@@ -1,0 +1,375 @@
+//! A cluster whose roles and channels the test sets by hand.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::hashes::Hash;
+use bitcoin::secp256k1::{Secp256k1, SecretKey};
+use bitcoin::{Address, Amount, BlockHash, OutPoint, Txid};
+use clap::Parser;
+use parking_lot::Mutex;
+use picket_api::model::{Channel, Fees, Htlc, Peer, Policy, Snapshot, Stage, Tip};
+use picket_api::proto::lnrpc::lightning_client::LightningClient;
+use picket_api::proto::picket::Activity;
+use picket_api::{Api, Failure, Member, Node};
+use picket_chain::{Balance, Close};
+use picket_channel::*;
+use picket_config::{Config, HostId, Service, init};
+use picket_history::Forward;
+use picket_log::{Cause, Epoch, Head, Offline, Role, Status, Takeover};
+use tokio::runtime::Runtime;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::{self, Certificate, ClientTlsConfig, Endpoint};
+
+/// Markup, a formula, a terminal escape and a change of text direction.
+pub const HOSTILE: &str = "=<img src=x id=evil>\u{1b}[2J\u{202e},\"é";
+pub const DEFAULT_FEES: Fees = Fees { base_msat: 1000, rate_ppm: 100, expiry_delta: 80 };
+
+/// What the log and the node would say.
+#[derive(Default)]
+pub struct World {
+    pub takeovers: Vec<Takeover>,
+    pub offline: Option<Offline>,
+    pub stages: Vec<Stage>,
+    pub fees: BTreeMap<ChannelKey, Fees>,
+    pub closes: BTreeMap<ChannelKey, Close>,
+    pub forwards: Vec<Forward>,
+    pub alerts: Vec<String>,
+    /// A host whose node never answers.
+    pub stuck: Option<HostId>,
+    /// Each call that reached a node, and on which host.
+    pub calls: Vec<(&'static str, HostId)>,
+}
+
+pub struct Cluster {
+    pub world: Arc<Mutex<World>>,
+    pub configs: [Config; 3],
+    pub runtime: Runtime,
+    apis: [Option<Api>; 3],
+    _folder: tempfile::TempDir,
+}
+
+#[derive(Clone)]
+struct Scripted(HostId, Arc<Mutex<World>>);
+
+pub type Lnd = LightningClient<InterceptedService<transport::Channel, Macaroon>>;
+
+#[derive(Clone)]
+pub struct Macaroon(Vec<u8>);
+
+impl Interceptor for Macaroon {
+    fn call(&mut self, mut request: tonic::Request<()>) -> tonic::Result<tonic::Request<()>> {
+        request.metadata_mut().insert("macaroon", hex::encode(&self.0).parse().unwrap());
+        Ok(request)
+    }
+}
+
+pub fn node_id(number: u8) -> NodeId {
+    SecretKey::from_slice(&[number + 1; 32]).unwrap().public_key(&Secp256k1::new()).into()
+}
+
+pub fn scid(index: u64) -> u64 {
+    (100 + index) << 40 | 1 << 16
+}
+
+pub fn funding(index: u64) -> OutPoint {
+    OutPoint::new(Txid::hash(&index.to_be_bytes()), 0)
+}
+
+impl World {
+    pub fn take_over(&mut self, host: HostId, cause: Cause) {
+        let epoch = self.takeovers.len() as u64 + 1;
+        self.takeovers.push(Takeover {
+            epoch: Epoch(epoch),
+            host: host.to_string(),
+            holder: picket_log::HolderId([0; 8]),
+            after: Default::default(),
+            cause,
+            memory_survived: true,
+            at_unix_ms: epoch * 60_000,
+            outage_ms: (epoch > 1).then_some(612),
+        });
+    }
+
+    pub fn count(&self, call: &str) -> usize {
+        self.calls.iter().filter(|(name, _)| *name == call).count()
+    }
+}
+
+impl Cluster {
+    /// Host 1 is active, with one channel in each of these stages. Channel `i` is with node `i + 1`.
+    pub fn start(stages: &[Stage]) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let (b, c) = (rand::random_range(1..255), rand::random());
+        let ips = [1, 2, 3].map(|d| IpAddr::from([127, b, c, d]));
+        let args = init::Args::regtest(&folder.path().join("hosts"), ips, "http://127.0.0.1:1");
+        let configs = init::write(&args).unwrap();
+        let world = Arc::new(Mutex::new(World { stages: stages.to_vec(), ..World::default() }));
+        world.lock().take_over(HostId::ALL[0], Cause::FirstStart);
+
+        let runtime = Runtime::new().unwrap();
+        let apis = configs.each_ref().map(|config| {
+            let scripted = Scripted(config.host, world.clone());
+            let api = Api::start(config, scripted.clone()).unwrap();
+            api.attach(Arc::new(scripted));
+            let (address, tls) = (config.listen(Service::NodeMesh), config.tls().unwrap());
+            let _entered = runtime.enter();
+            runtime.spawn(picket_mesh::serve(address, &tls, api.mesh_routes()).unwrap());
+            Some(api)
+        });
+        Self { world, configs, runtime, apis, _folder: folder }
+    }
+
+    pub fn stop_api(&mut self, host: usize) {
+        self.apis[host] = None;
+    }
+
+    /// Connects to a host as LND's clients do, with these bytes as the macaroon file.
+    pub fn connect(
+        &self,
+        host: usize,
+        macaroon: Vec<u8>,
+    ) -> InterceptedService<transport::Channel, Macaroon> {
+        let config = &self.configs[host];
+        let ca = Certificate::from_pem(config.tls().unwrap().ca_pem);
+        let endpoint = Endpoint::from_shared(config.url(config.host, Service::Api)).unwrap();
+        let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(ca)).unwrap();
+        InterceptedService::new(
+            self.runtime.block_on(endpoint.connect()).unwrap(),
+            Macaroon(macaroon),
+        )
+    }
+
+    pub fn admin_token(&self) -> Vec<u8> {
+        std::fs::read(&self.configs[0].files.admin_token).unwrap()
+    }
+
+    pub fn lnd(&self, host: usize) -> Lnd {
+        LightningClient::new(self.connect(host, self.admin_token()))
+    }
+
+    pub fn wait<T>(
+        &self,
+        call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
+    ) -> tonic::Result<T> {
+        self.runtime.block_on(call).map(tonic::Response::into_inner)
+    }
+
+    /// Runs `picket ARGUMENTS` on host 2, and returns what it printed or its error.
+    pub fn picket(&self, arguments: &str) -> Result<String, String> {
+        #[derive(Parser)]
+        struct Picket {
+            #[command(subcommand)]
+            command: picket_api::cli::Command,
+        }
+        let line = format!("picket {arguments} --config {}", self.configs[1].path.display());
+        let parsed = Picket::try_parse_from(line.split(' ')).map_err(|error| error.to_string())?;
+        let mut out = Vec::new();
+        picket_api::cli::run_to(parsed.command, &mut out).map_err(|error| format!("{error:#}"))?;
+        Ok(String::from_utf8(out).unwrap())
+    }
+
+    pub fn json(&self, arguments: &str) -> serde_json::Value {
+        serde_json::from_str(&self.picket(&format!("{arguments} --json")).unwrap()).unwrap()
+    }
+
+    pub fn url(&self, host: usize, path: &str) -> String {
+        format!("http://{}{path}", self.configs[host].listen(Service::Health))
+    }
+
+    pub fn get(&self, host: usize, path: &str) -> (u16, String) {
+        let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let response = client.get(self.url(host, path)).send().unwrap();
+        (response.status().as_u16(), response.text().unwrap())
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.world.lock().stuck = None;
+    }
+}
+
+impl Member for Scripted {
+    fn status(&self) -> Status {
+        let world = self.1.lock();
+        let last = world.takeovers.last().unwrap();
+        let head = Head {
+            epoch: last.epoch,
+            host: last.host.clone(),
+            holder: last.holder,
+            sequence: Default::default(),
+            start: Default::default(),
+            lease_ms: 500,
+            renewed_ms: 0,
+            hash: Default::default(),
+            released: None,
+        };
+        let role = match (last.host == self.0.to_string(), &world.offline) {
+            (false, _) => Role::Standby,
+            (true, None) => Role::Active,
+            (true, Some(_)) => Role::Parked,
+        };
+        let (quorum, offline) = (world.offline.is_none(), world.offline.clone());
+        Status { role, head: Some(head), quorum, offline, eligible: true, ..Status::default() }
+    }
+
+    fn takeovers(&self) -> Vec<Takeover> {
+        self.1.lock().takeovers.clone()
+    }
+}
+
+impl Scripted {
+    fn call<T>(
+        &self,
+        name: &'static str,
+        answer: impl FnOnce(&mut World) -> T,
+    ) -> Result<T, Failure> {
+        self.1.lock().calls.push((name, self.0));
+        while self.1.lock().stuck == Some(self.0) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Ok(answer(&mut self.1.lock()))
+    }
+}
+
+/// 1,000,000 sat that we funded: 600,000.5 ours, 389,999.5 the peer's and 10,000 on its way to us.
+fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
+    let party = |reserve| Party {
+        keys: Keys::from_seed(&[1; 32]).channel(ChannelKey(0)).basepoints(),
+        dust_limit: Amount::from_sat(546),
+        reserve: Amount::from_sat(reserve),
+        delay: 144,
+        htlc_minimum: Msat(1),
+        max_accepted_htlcs: 483,
+        max_in_flight: Msat(u64::MAX),
+        upfront_script: None,
+    };
+    let (min_htlc, max_htlc) = (Msat(1), Msat(990_000_000));
+    let policy = |fees| Policy { fees, min_htlc, max_htlc, disabled: false, updated_unix_s: 7 };
+    let (amount, hash) = (Msat(10_000_000), PaymentHash([9; 32]));
+    Channel {
+        key: ChannelKey(index),
+        peer: node_id(index as u8 + 1),
+        terms: Terms {
+            funding: funding(index),
+            capacity: Amount::from_sat(1_000_000),
+            funder: Side::Local,
+            pushed: Msat(0),
+            public: index != 1,
+            alias_only: false,
+            minimum_depth: 3,
+            local: party(10_000),
+            remote: party(20_000),
+        },
+        scid: (stage != Stage::Opening).then_some(ShortChannelId(scid(index))),
+        alias: ShortChannelId(u64::MAX - index),
+        stage,
+        balances: Balances {
+            local: Msat(600_000_500),
+            remote: Msat(389_999_500),
+            pending: amount,
+            funder_cost: Amount::from_sat(1_000),
+            feerate: Feerate(253),
+        },
+        counters: Counters::default(),
+        updates: 5,
+        htlcs: vec![Htlc {
+            direction: Direction::Incoming,
+            id: HtlcId(3),
+            amount,
+            hash,
+            expiry: Height(900),
+        }],
+        policy: policy(fees),
+        peer_policy: Some(policy(Fees { rate_ppm: 777, ..DEFAULT_FEES })),
+    }
+}
+
+impl Node for Scripted {
+    fn snapshot(&self) -> Result<Snapshot, Failure> {
+        self.call("snapshot", |world| {
+            let fees = |index| world.fees.get(&ChannelKey(index)).copied().unwrap_or(DEFAULT_FEES);
+            let channels: Vec<_> =
+                (0..).zip(&world.stages).map(|(i, stage)| channel(i, *stage, fees(i))).collect();
+            let peer = |channel: &Channel| {
+                let address = SocketAddr::from(([192, 0, 2, 7], 9735));
+                let connection = (channel.stage == Stage::Active).then_some((address, true));
+                (channel.peer, Peer { alias: HOSTILE.into(), connection, ..Peer::default() })
+            };
+            let tip =
+                Tip { height: Height(500), hash: BlockHash::all_zeros(), unix_s: 1, healthy: true };
+            Snapshot {
+                node_id: node_id(0),
+                tip,
+                peers: channels.iter().map(peer).collect(),
+                channels,
+            }
+        })
+    }
+
+    fn activity(&self) -> Result<Activity, Failure> {
+        self.call("activity", |world| Activity {
+            channels: world.stages.len() as u64,
+            settled: world.forwards.len() as u64,
+            alerts: world.alerts.clone(),
+            ..Activity::default()
+        })
+    }
+
+    fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
+        self.call("closes", |world| world.closes.clone())
+    }
+
+    fn forwards(
+        &self,
+        unix_ms: Range<u64>,
+        skip: u64,
+        limit: usize,
+    ) -> Result<Vec<Forward>, Failure> {
+        self.call("forwards", |world| {
+            let within = world.forwards.iter().filter(|forward| unix_ms.contains(&forward.unix_ms));
+            within.skip(skip as usize).take(limit).copied().collect()
+        })
+    }
+
+    fn earned_msat(&self, unix_ms: u64) -> Result<u64, Failure> {
+        Ok(self.forwards(unix_ms..u64::MAX, 0, usize::MAX)?.iter().map(|f| f.fee_msat).sum())
+    }
+
+    fn wallet(&self) -> Result<Balance, Failure> {
+        self.call("wallet", |_| Balance::default())
+    }
+
+    fn set_fees(&self, changes: Vec<(ChannelKey, Fees)>) -> Result<(), Failure> {
+        self.call("set_fees", |world| world.fees.extend(changes))
+    }
+
+    fn open(&self, _: NodeId, _: Option<SocketAddr>, _: Proposal) -> Result<OutPoint, Failure> {
+        Err(Failure::Refused(format!("the peer said: {HOSTILE}")))
+    }
+
+    fn close(&self, _: ChannelKey, _: bool) -> Result<(), Failure> {
+        self.call("close", |_| ())
+    }
+
+    fn vouch(&self, _: ChannelKey) -> Result<(), Failure> {
+        self.call("vouch", |_| ())
+    }
+
+    fn new_address(&self) -> Result<Address, Failure> {
+        Ok(Address::p2wsh(bitcoin::Script::new(), bitcoin::Network::Regtest))
+    }
+
+    fn withdraw(&self, _: Address, _: Amount) -> Result<Txid, Failure> {
+        self.call("withdraw", |_| Txid::all_zeros())
+    }
+
+    fn hand_over(&self, to: Option<HostId>) {
+        self.1.lock().take_over(to.unwrap_or(self.0.others()[0]), Cause::Handover);
+    }
+}

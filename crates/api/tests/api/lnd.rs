@@ -1,0 +1,139 @@
+//! What LND's calls answer.
+
+use bitcoin::Amount;
+use picket_api::model::{Fees, Stage};
+use picket_api::proto::lnrpc::*;
+use picket_chain::Close;
+use picket_channel::{ChannelKey, Height, ShortChannelId, Side};
+use picket_onchain::{CloseKind, Progress};
+use tonic::Code;
+
+use crate::fixture::*;
+
+const EVERY_STAGE: [Stage; 6] =
+    [Stage::Active, Stage::Inactive, Stage::Opening, Stage::Closed, Stage::Closed, Stage::InDoubt];
+
+#[test]
+fn a_channels_parts_add_up_as_in_lnd() {
+    let cluster = Cluster::start(&EVERY_STAGE);
+    let list = |request| cluster.wait(cluster.lnd(0).list_channels(request)).unwrap().channels;
+    let all = list(ListChannelsRequest::default());
+    assert_eq!(all.iter().map(|c| c.chan_id).collect::<Vec<_>>(), [0, 1, 5].map(scid));
+    let c = &all[0];
+    let parts = (c.local_balance, c.remote_balance, c.unsettled_balance, c.commit_fee);
+    assert_eq!(parts, (599_000, 389_999, 10_000, 340));
+    assert_eq!((c.local_chan_reserve_sat, c.remote_chan_reserve_sat), (10_000, 20_000));
+
+    assert_eq!(list(ListChannelsRequest { active_only: true, ..Default::default() }), all[..1]);
+    assert_eq!(list(ListChannelsRequest { inactive_only: true, ..Default::default() }), all[1..]);
+    assert_eq!(list(ListChannelsRequest { private_only: true, ..Default::default() }), all[1..2]);
+    assert_eq!(
+        list(ListChannelsRequest { peer: node_id(6).0.to_vec(), ..Default::default() }),
+        all[2..]
+    );
+
+    let balance = cluster.wait(cluster.lnd(0).channel_balance(ChannelBalanceRequest {})).unwrap();
+    assert_eq!(balance.local_balance.unwrap().msat, 3 * 599_000_500);
+    assert_eq!(balance.unsettled_local_balance.unwrap().sat, 30_000);
+    assert_eq!(balance.pending_open_balance, 599_000);
+}
+
+#[test]
+fn a_closing_channel_is_in_exactly_one_list() {
+    let cluster = Cluster::start(&EVERY_STAGE);
+    for (index, is_resolved) in [(4, false), (9, true)] {
+        let [limbo, recovered, capacity] = [70, 30, 1_000_000].map(Amount::from_sat);
+        let close = Close {
+            peer: node_id(1),
+            funding: funding(index),
+            scid: Some(ShortChannelId(scid(index))),
+            capacity,
+            funder: Side::Local,
+            balance: limbo + recovered,
+            since: Height(480),
+            confirmed: Some((funding(99).txid, Height(490))),
+            progress: Progress {
+                kind: Some(CloseKind::Breach),
+                limbo,
+                recovered,
+                matures: Some(Height(634)),
+            },
+            is_resolved,
+        };
+        cluster.world.lock().closes.insert(ChannelKey(index), close);
+    }
+    let pending = cluster.json("channels --pending");
+    for (row, (index, stage)) in
+        [(2, "opening"), (3, "closing"), (4, "sweeping")].iter().enumerate()
+    {
+        assert_eq!(pending[row]["channel_point"], funding(*index).to_string());
+        assert_eq!(pending[row]["stage"], *stage);
+    }
+    let pending = cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest {})).unwrap();
+    assert_eq!(pending.total_limbo_balance, 599_000 + 70);
+    assert_eq!(pending.pending_force_closing_channels[0].blocks_til_maturity, 134);
+
+    let closed = |request| cluster.wait(cluster.lnd(0).closed_channels(request)).unwrap().channels;
+    let [only] = &closed(ClosedChannelsRequest::default())[..] else { panic!("one is settled") };
+    assert_eq!((only.chan_id, only.close_type()), (scid(9), ClosureType::BreachClose));
+    assert_eq!(closed(ClosedChannelsRequest { cooperative: true, ..Default::default() }), []);
+}
+
+#[test]
+fn each_policy_is_at_its_own_end_of_an_edge() {
+    let cluster = Cluster::start(&[Stage::Active; 8]);
+    let graph =
+        cluster.wait(cluster.lnd(0).describe_graph(ChannelGraphRequest::default())).unwrap();
+    assert_eq!((graph.nodes.len(), graph.edges.len()), (9, 7));
+    for edge in graph.edges {
+        assert!(edge.node1_pub < edge.node2_pub);
+        let rates = [edge.node1_policy, edge.node2_policy].map(|p| p.unwrap().fee_rate_milli_msat);
+        assert_eq!(
+            rates,
+            if edge.node1_pub == node_id(0).to_string() { [100, 777] } else { [777, 100] }
+        );
+    }
+}
+
+#[test]
+fn a_policy_change_is_checked_and_read_back_at_once() {
+    let cluster = Cluster::start(&EVERY_STAGE);
+    let update = |request| cluster.wait(cluster.lnd(1).update_channel_policy(request));
+    let good = |index| PolicyUpdateRequest {
+        chan_point: Some(ChannelPoint {
+            funding_txid_str: funding(index).txid.to_string(),
+            ..Default::default()
+        }),
+        base_fee_msat: 5,
+        fee_rate: 0.000_249,
+        time_lock_delta: 144,
+        ..Default::default()
+    };
+    for bad in [
+        PolicyUpdateRequest { time_lock_delta: 18, ..good(0) },
+        PolicyUpdateRequest { time_lock_delta: 65_536 + 80, ..good(0) },
+        PolicyUpdateRequest { base_fee_msat: -1, ..good(0) },
+        PolicyUpdateRequest { fee_rate: f64::NAN, ..good(0) },
+        PolicyUpdateRequest { fee_rate_ppm: 1, ..good(0) },
+        PolicyUpdateRequest { chan_point: None, ..good(0) },
+    ] {
+        assert_eq!(update(bad).unwrap_err().code(), Code::InvalidArgument);
+    }
+    for (request, reason) in [
+        (good(2), UpdateFailure::Pending),
+        (good(3), UpdateFailure::NotFound),
+        (PolicyUpdateRequest { max_htlc_msat: 1, ..good(0) }, UpdateFailure::InvalidParameter),
+    ] {
+        assert_eq!(update(request).unwrap().failed_updates[0].reason(), reason);
+    }
+    assert!(cluster.world.lock().fees.is_empty());
+
+    assert_eq!(update(good(0)).unwrap().failed_updates, []);
+    let set = Fees { base_msat: 5, rate_ppm: 249, expiry_delta: 144 };
+    assert_eq!(cluster.world.lock().fees, [(ChannelKey(0), set)].into());
+    let report = cluster.wait(cluster.lnd(2).fee_report(FeeReportRequest {})).unwrap();
+    assert_eq!(
+        report.channel_fees.iter().map(|c| c.fee_per_mil).collect::<Vec<_>>(),
+        [249, 100, 100]
+    );
+}

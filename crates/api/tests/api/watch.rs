@@ -1,0 +1,63 @@
+//! Health, metrics, alert rules and the page.
+
+use std::process::Command;
+
+use picket_api::model::Stage;
+use picket_config::HostId;
+use picket_log::{Cause, Offline};
+use picket_testbed::isolated;
+
+use crate::fixture::*;
+
+/// The page's document once Chromium has run its script, which must have shown `expected`.
+fn browse(url: &str, expected: &str) -> String {
+    let mut page = String::new();
+    // The page reports what answered within a second, which on a busy machine may be nobody.
+    for _ in 0..5 {
+        let profile = tempfile::tempdir().unwrap();
+        let mut chromium = Command::new("chromium");
+        chromium.args(["--headless", "--disable-gpu", "--disable-background-networking"]);
+        chromium.args(["--no-first-run", "--no-proxy-server", "--virtual-time-budget=2500"]);
+        // Inside the test's namespaces every user is root, as whom Chromium has no sandbox.
+        chromium
+            .args(["--no-sandbox", "--dump-dom", url])
+            .arg(format!("--user-data-dir={}", profile.path().display()));
+        page = String::from_utf8(chromium.output().expect("chromium is installed").stdout).unwrap();
+        if page.contains(expected) && !page.contains("class=\"bad\">unreachable") {
+            return page;
+        }
+    }
+    panic!("the page never showed {expected:?}: {page}");
+}
+
+#[test]
+fn health_is_told_by_status_code() {
+    let cluster = Cluster::start(&[]);
+    let codes = |host| {
+        ["live", "ready", "active", "standby"]
+            .map(|name| cluster.get(host, &format!("/health/{name}")).0)
+    };
+    assert_eq!([codes(0), codes(1)], [[200, 200, 200, 503], [200, 200, 503, 200]]);
+    cluster.world.lock().offline = Some(Offline::NoQuorum);
+    assert_eq!([codes(0), codes(1)], [[200, 503, 503, 503]; 2]);
+    assert!(cluster.get(1, "/health/ready").1.contains("no quorum"));
+}
+
+#[test]
+fn the_page_shows_roles_and_takeovers_and_keeps_text_as_text() {
+    isolated(|| {
+        let cluster = Cluster::start(&[Stage::Active; 2]);
+        cluster.world.lock().take_over(HostId::ALL[2], Cause::LeaseExpired);
+        cluster.world.lock().alerts.push(HOSTILE.into());
+        let page = browse(&cluster.url(0, "/"), "Active on host-3");
+        assert!(page.contains("0 of 2 channels"), "{page}");
+        assert_eq!(page.matches(">standby<").count(), 2, "{page}");
+        assert!(page.contains("<td>host-3</td><td>lease-expired</td><td>612 ms</td>"), "{page}");
+        assert_eq!(page.matches("<circle").count(), 2, "{page}");
+        assert!(page.contains("=&lt;img src=x") && !page.contains("<img"), "{page}");
+
+        cluster.world.lock().offline = Some(Offline::Halted(HOSTILE.into()));
+        let page = browse(&cluster.url(0, "/"), "No instance is active");
+        assert!(page.contains("halt: =&lt;img src=x") && !page.contains("<img"), "{page}");
+    });
+}

@@ -1,0 +1,161 @@
+//! The operator's commands and the health port, against a running cluster.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use bitcoin::{Address, Amount, TxOut};
+use picket_lab::Scenario;
+use picket_peers::{Outcome, PeerIndex};
+use picket_testbed::{Action, Fault, Host, Target, host_address, isolated};
+use serde_json::Value;
+
+/// The rows that `picket LINE --json` prints, or its error.
+fn try_picket(scenario: &Scenario, host: Host, line: &str) -> Result<Vec<Value>, String> {
+    let arguments: Vec<_> = line.split(' ').chain(["--json"]).collect();
+    let output = scenario.testbed.command(host, &arguments).output().unwrap();
+    match output.status.success() {
+        true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
+        false => Err(String::from_utf8(output.stderr).unwrap()),
+    }
+}
+
+/// Runs a command on a standby's host.
+#[track_caller]
+fn picket(scenario: &Scenario, line: &str) -> Vec<Value> {
+    try_picket(scenario, scenario.testbed.active().others()[0], line).unwrap()
+}
+
+#[track_caller]
+fn wait_for_rows(scenario: &Scenario, line: &str, holds: impl Fn(&[Value]) -> bool) -> Vec<Value> {
+    let host = scenario.testbed.active().others()[0];
+    scenario.eventually(line, || try_picket(scenario, host, line).ok().filter(|rows| holds(rows)))
+}
+
+fn wait_for_standbys(scenario: &Scenario) {
+    let is_ready =
+        |row: &&Value| row["role"] == "standby" && row["quorum"] == true && row["reach"] == true;
+    wait_for_rows(scenario, "status", |rows| rows.iter().filter(is_ready).count() == 2);
+}
+
+fn get(host: Host, path: &str) -> String {
+    let mut stream = TcpStream::connect((host_address(host), 9736)).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+#[test]
+fn a_handover_keeps_payments_fees_and_the_ledger() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        scenario.pay(0, 1, 10_000);
+        let held = scenario.hold(1, 0, 20_000);
+        picket(&scenario, "fees --all --rate-ppm 7");
+        wait_for_standbys(&scenario);
+
+        let successor = scenario.testbed.active().others()[1];
+        let takeover = picket(&scenario, &format!("handover --to {successor}"));
+        assert_eq!(takeover[0]["host"], successor.to_string());
+        assert_eq!(takeover[0]["cause"], "handover");
+        assert!(picket(&scenario, "history").contains(&takeover[0]));
+        scenario.swarm.release(held);
+        assert_eq!(scenario.outcome(held), Outcome::Settled);
+
+        let forwards = picket(&scenario, "forwards");
+        let amounts =
+            |row: &Value| ["amount_msat", "fee_msat"].map(|key| row[key].as_u64().unwrap());
+        assert_eq!(
+            forwards.iter().map(amounts).collect::<Vec<_>>(),
+            [[10_000_000, 2000], [20_000_000, 3000]]
+        );
+        assert_eq!(forwards[0]["from_alias"], "peer-0");
+        assert_eq!(picket(&scenario, "fees").iter().filter(|row| row["rate_ppm"] == 7).count(), 2);
+        wait_for_rows(&scenario, "wallet", |rows| rows[0]["in_channels_sat"] == 10_000_005);
+        scenario.assert_safe();
+    });
+}
+
+#[test]
+fn coins_are_deposited_put_in_a_channel_taken_out_and_withdrawn() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(1);
+        let address =
+            picket(&scenario, "wallet address")[0]["address"].as_str().unwrap().to_owned();
+        let script_pubkey = address.parse::<Address<_>>().unwrap().assume_checked().script_pubkey();
+        scenario
+            .chain
+            .fund(vec![TxOut { value: Amount::from_sat(5_000_000), script_pubkey }])
+            .unwrap();
+        wait_for_rows(&scenario, "wallet", |rows| rows[0]["confirmed_sat"] == 5_000_000);
+
+        let (peer, _) = scenario.swarm.identity(PeerIndex(0));
+        let too_much = try_picket(&scenario, Host::ALL[0], &format!("open {peer} 6000000"));
+        let too_much = too_much.unwrap_err();
+        assert!(too_much.contains("wallet"), "{too_much}");
+        let opened = picket(&scenario, &format!("open {peer} 2000000"));
+        let point = opened[0]["channel_point"].as_str().unwrap();
+        let both_active =
+            |rows: &[Value]| rows.iter().filter(|row| row["state"] == "active").count() == 2;
+        wait_for_rows(&scenario, "channels", both_active);
+
+        picket(&scenario, &format!("close {point}"));
+        wait_for_rows(&scenario, "channels --pending", |rows| {
+            rows.iter().any(|row| row["stage"] == "sweeping")
+        });
+        scenario.chain.mine(300).unwrap();
+        let closed = wait_for_rows(&scenario, "channels --closed", |rows| {
+            rows.iter().any(|row| row["kind"] == "cooperative_close")
+        });
+        assert!(
+            closed.iter().any(|row| row["settled_sat"].as_u64() > Some(1_990_000)),
+            "{closed:?}"
+        );
+
+        let elsewhere = Address::p2wsh(bitcoin::Script::new(), bitcoin::Network::Regtest);
+        let sent = picket(&scenario, &format!("wallet send {elsewhere} 4000000"));
+        let txid = sent[0]["txid"].as_str().unwrap().parse().unwrap();
+        scenario.eventually("the withdrawal", || scenario.chain.transaction(txid).unwrap());
+        let change = 980_000..1_000_000;
+        wait_for_rows(&scenario, "wallet", |rows| {
+            change.contains(&rows[0]["confirmed_sat"].as_u64().unwrap())
+        });
+    });
+}
+
+#[test]
+fn with_no_quorum_every_answer_is_the_reason() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let active = scenario.testbed.active();
+        scenario.testbed.inject(&[Fault::new(Target::StoreMajority, Action::Kill, 600.0)]);
+        for line in ["status", "channels", "fees --all --rate-ppm 9"] {
+            let refusal = || try_picket(&scenario, active, line).err();
+            scenario.eventually(line, || refusal().filter(|error| error.contains("no quorum")));
+        }
+        assert!(get(active, "/health/ready").starts_with("HTTP/1.0 503"));
+        scenario.testbed.end_faults();
+        scenario.pay(0, 1, 10_000);
+        assert!(picket(&scenario, "fees").iter().all(|row| row["rate_ppm"] == 100));
+    });
+}
+
+#[test]
+fn metrics_count_forwards_and_cover_every_alert_rule() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let metrics = scenario.eventually("a forward to be counted", || {
+            scenario.pay(0, 1, 1000);
+            let metrics = get(scenario.testbed.active(), "/metrics");
+            let has_all = ["picket_active_channels 2", "picket_store_voting 1"]
+                .iter()
+                .all(|line| metrics.contains(line));
+            (has_all && !metrics.contains("picket_forwards_settled_total 0")).then_some(metrics)
+        });
+        let rules = include_str!("../../../monitoring/alerts.yml");
+        let words = rules.split(|c: char| !c.is_ascii_lowercase() && c != '_');
+        for name in words.filter(|word| word.starts_with("picket_")) {
+            assert!(metrics.contains(&format!("\n{name} ")), "{name} is not exported");
+        }
+    });
+}

@@ -1,0 +1,69 @@
+# Prometheus rules for one Picket cluster, scraped as the job "picket" from port 9736 of each host.
+groups:
+  - name: picket
+    rules:
+      - alert: PicketNoActiveInstance
+        expr: max(picket_active) == 0 or absent(picket_active)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No instance is forwarding. `picket status` gives the reason.
+      - alert: PicketNeedsOperator
+        expr: picket_alerts > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A deadline or the history waits on you. `picket status` says what to do.
+      - alert: PicketChainUnhealthy
+        expr: picket_chain_healthy == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The chain source is unreachable or behind, so nothing is forwarded or claimed.
+      - alert: PicketStoreFilling
+        expr: picket_store_size_bytes / picket_store_quota_bytes > 0.8
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The store on {{ $labels.instance }} is near its quota, where work stops.
+      - alert: PicketStandbyMissing
+        expr: sum(picket_standby) < 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Fewer than two standbys are ready.
+      - alert: PicketStoreDegraded
+        expr: sum(picket_store_voting) < 3
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Fewer than three store members vote. Losing another stops the node.
+      - alert: PicketStandbyLagging
+        expr: picket_lag_batches > 1000
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is behind the log, so its takeover would be slow."
+      - alert: PicketHostCutOff
+        expr: picket_eligible == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches no peer or no chain source."
+      - alert: PicketFlapping
+        expr: max(delta(picket_epoch[15m])) > 4
+        labels: { severity: warning }
+        annotations:
+          summary: Over four takeovers in 15 minutes. `picket history` gives their causes.
+      - alert: PicketSlowCommits
+        expr: rate(picket_commit_seconds_total[5m]) / rate(picket_commits_total[5m]) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Commits take over 100 ms. Look at the store's disks and the network between hosts.
+      - alert: PicketManyChannelsInactive
+        expr: picket_active_channels / picket_channels < 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Fewer than half of the channels can forward.
