@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use mio::{Poll, Waker};
@@ -19,6 +20,8 @@ use crate::{Endpoint, Options, control};
 
 /// Ephemeral keys held ready: one for each peer of a large node.
 const SPARE_KEYS: usize = 16_384;
+/// Restocking waits until a takeover no longer needs every core.
+const RESTOCK_AFTER: Duration = Duration::from_secs(2);
 /// Descriptors left for the store, the chain, history and the API.
 const RESERVED_FILES: usize = 512;
 /// The descriptor table is grown up to this size ahead of a takeover.
@@ -96,12 +99,18 @@ impl Shared {
     }
 }
 
-/// The thread sleeps while the supply is full, and ends with the last endpoint.
+/// The thread ends with the last endpoint.
 fn keep_keys_ready() -> io::Result<Receiver<KeyPair>> {
     let (supply, keys) = bounded(SPARE_KEYS);
-    std::thread::Builder::new()
-        .name("handshake-keys".into())
-        .spawn(move || while supply.send(KeyPair::random()).is_ok() {})?;
+    std::thread::Builder::new().name("handshake-keys".into()).spawn(move || {
+        while supply.send(KeyPair::random()).is_ok() {
+            if supply.is_full() {
+                // This returns when a key is taken, which may be the start of a takeover.
+                _ = supply.send(KeyPair::random());
+                std::thread::sleep(RESTOCK_AFTER);
+            }
+        }
+    })?;
     Ok(keys)
 }
 

@@ -69,7 +69,7 @@ fn lndmanage_and_bos_show_true_values_across_a_takeover() {
         let [first, second] = [0, 1].map(|peer| scenario.swarm.identity(PeerIndex(peer)).0);
         // A payment of 1,000,000 sat enters on the first channel with its fee of 101 sat, and leaves
         // on the second. The peers funded both, so they pay 944 sat for each commitment.
-        let check = |payments: u64, second_rate: &str| {
+        let check = |payments: u64, first_rate: &str| {
             let (moved, earned) = (payments * 1_000_000, payments * 101);
             let local = [5_000_000 + moved + earned, 5_000_000 - moved];
             let remote = local.map(|local| 10_000_000 - 944 - local);
@@ -111,15 +111,15 @@ fn lndmanage_and_bos_show_true_values_across_a_takeover() {
             );
             tools.expect(
                 "bos fees",
-                &[&format!("(100) {first}"), &format!("({second_rate}) {second}")],
+                &[&format!("(100) {second}"), &format!("({first_rate}) {first}")],
             );
         };
         scenario.pay(0, 1, 1_000_000);
         check(1, "100");
 
         tools.expect(
-            &format!("bos fees --to {second} --set-fee-rate 55"),
-            &[&format!("(55) {second}")],
+            &format!("bos fees --to {first} --set-fee-rate 55"),
+            &[&format!("(55) {first}")],
         );
         let held = scenario.hold(0, 1, 1_000_000);
         scenario.take_over_by(Fault::new(Target::Active, Action::Kill, 600.0));
