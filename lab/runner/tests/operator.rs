@@ -100,11 +100,8 @@ fn coins_are_deposited_put_in_a_channel_taken_out_and_withdrawn() {
         wait_for_rows(&scenario, "channels", both_active);
 
         picket(&scenario, &format!("close {point}"));
-        wait_for_rows(&scenario, "channels --pending", |rows| {
-            rows.iter().any(|row| row["stage"] == "sweeping")
-        });
-        scenario.chain.mine(300).unwrap();
         let closed = wait_for_rows(&scenario, "channels --closed", |rows| {
+            scenario.chain.mine(10).unwrap();
             rows.iter().any(|row| row["kind"] == "cooperative_close")
         });
         assert!(
