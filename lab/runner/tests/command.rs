@@ -48,3 +48,9 @@ fn a_takeover_is_measured_and_plotted() {
     assert_eq!(report["faults"][0]["resume_s_by_class"]["leaf"]["sampled"], 40);
     assert!(page.contains("<svg") && page.contains("fault 1"));
 }
+
+#[test]
+fn churn_slow_readers_cheats_and_overlapping_faults_break_no_promise() {
+    let (_, report, _) = run(include_str!("every_field.toml"));
+    assert_eq!(report["verdict"], "passed", "{:#}", report["reasons"]);
+}

@@ -6,18 +6,47 @@
 
 use std::time::Instant;
 
-use picket_lab::{Cluster, Measure, Node, Workload, affordable_scale, executable};
+use picket_lab::{Cluster, Measure, Node, Verdict, Workload, affordable_scale, executable};
 use picket_testbed::{Service, isolated};
 
 use crate::{assert_holds, run, shipped, sleep_until};
 
-const FREEZE: &str = "{ at_s = 7, target = 'active', action = 'freeze', for_s = 20 }";
-/// The store stops under the last write, and commits it when its writer is frozen.
-const LANDS_BEFORE: &str =
-    "{ at_s = 6.85, target = 'store_majority', action = 'freeze', for_s = 0.25 }";
-/// The last write cannot leave its host until a successor has long been active.
-const LANDS_AFTER: &str = "{ at_s = 6.85, target = 'active_host', action = 'partition', \
-    from = 'cluster', direction = 'outbound', for_s = 5 }";
+const FREEZE: &str = "{ at_s = 6, target = 'active', action = 'freeze', for_s = 20 }";
+const SLOW: &str = "at_s = 3, target = 'store_majority', action = 'slow_disk', sync_ms = 500";
+
+/// What the active is doing when it freezes.
+#[derive(Clone, Copy, PartialEq)]
+enum Moment {
+    /// Whatever `freeze-16000.toml` finds it doing: nearly always, waiting for a commit.
+    AsShipped,
+    /// The disks have just recovered, and all that piled up is going out.
+    Sending,
+    /// The store stops under its last write, and commits it when the writer is frozen.
+    WriteLandsBefore,
+    /// Its last write cannot leave its host until a successor has long been active. The standbys
+    /// are held back, so that none takes over before the freeze.
+    WriteLandsAfter,
+}
+
+impl Moment {
+    fn faults(self) -> String {
+        let before = match self {
+            Self::AsShipped => return String::new(),
+            Self::Sending => format!("{{ {SLOW}, for_s = 2.4 }}"),
+            Self::WriteLandsBefore => format!(
+                "{{ {SLOW}, for_s = 2.6 }},
+                {{ at_s = 5.5, target = 'store_majority', action = 'freeze', for_s = 1 }}"
+            ),
+            Self::WriteLandsAfter => format!(
+                "{{ {SLOW}, for_s = 2.6 }},
+                {{ at_s = 5.5, target = 'active_host', action = 'partition', from = 'cluster', for_s = 8 }},
+                {{ at_s = 5.5, target = 'standby', action = 'freeze', for_s = 1.5 }},
+                {{ at_s = 5.5, target = 'standby', action = 'freeze', for_s = 1.5 }}"
+            ),
+        };
+        format!("faults = [{before}, {FREEZE}]")
+    }
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Timer {
@@ -25,17 +54,19 @@ enum Timer {
     BuiltOut,
 }
 
-/// Runs `freeze-16000.toml` with one more fault just before the freeze.
-fn freeze(before: Option<&str>, timer: Timer) {
+fn freeze(moment: Moment, timer: Timer) {
     isolated(|| {
-        let overrides =
-            before.map_or(String::new(), |fault| format!("faults = [{fault}, {FREEZE}]"));
-        let mut workload = Workload::with_overrides(&shipped("freeze-16000"), &overrides).unwrap();
+        let mut text = shipped("freeze-16000");
+        if moment == Moment::Sending {
+            // Some of the burst is completed before the freeze.
+            text = text.replace("size = 17_000", "size = 23_000");
+        }
+        let mut workload = Workload::with_overrides(&text, &moment.faults()).unwrap();
         let mut node = Node::default();
         if timer == Timer::BuiltOut {
             node.picket = Some(executable("picket-sabotaged").unwrap());
             node.sabotage = Some("no_kernel_timer".into());
-            if before.is_none() {
+            if moment == Moment::Sending {
                 // Judged below, once the number of sending threads is known.
                 workload = workload.expecting(Measure::SupersededMessages, None);
             }
@@ -43,6 +74,7 @@ fn freeze(before: Option<&str>, timer: Timer) {
         let mut senders = 0;
         let report = run(workload, node, |cluster, start| senders = watch(cluster, start, timer));
         assert_holds(&report);
+        assert!(moment != Moment::AsShipped || report.verdict == Verdict::Passed);
 
         let in_flight = report.faults.last().unwrap().updates_in_flight;
         assert!(in_flight as f64 >= 16_000.0 * affordable_scale().0, "{in_flight} were in flight");
@@ -53,7 +85,7 @@ fn freeze(before: Option<&str>, timer: Timer) {
 
 /// Checks what becomes of the frozen process, and returns how many of its threads send.
 fn watch(cluster: &Cluster, start: Instant, timer: Timer) -> usize {
-    sleep_until(start, 4);
+    sleep_until(start, 2);
     let host = cluster.testbed.active();
     let frozen = cluster.testbed.worker(host, Service::Node).unwrap();
     let threads = std::fs::read_dir(format!("/proc/{frozen}/task")).unwrap();
@@ -62,39 +94,44 @@ fn watch(cluster: &Cluster, start: Instant, timer: Timer) -> usize {
         names.filter(|name| name.starts_with(b"worker") || name.starts_with(b"chain")).count();
 
     let is_there = || cluster.testbed.worker(host, Service::Node) == Some(frozen);
-    sleep_until(start, 25);
+    sleep_until(start, 24);
     assert_eq!(is_there(), timer == Timer::BuiltOut, "only the timer kills a frozen instance");
-    sleep_until(start, 35);
+    sleep_until(start, 32);
     assert!(!is_there(), "a superseded instance must exit");
     senders
 }
 
 #[test]
+fn the_shipped_workload() {
+    freeze(Moment::AsShipped, Timer::Shipped);
+}
+
+#[test]
 fn amid_sending() {
-    freeze(None, Timer::Shipped);
+    freeze(Moment::Sending, Timer::Shipped);
 }
 
 #[test]
 fn amid_sending_without_the_kernel_timer() {
-    freeze(None, Timer::BuiltOut);
+    freeze(Moment::Sending, Timer::BuiltOut);
 }
 
 #[test]
 fn with_a_write_that_lands_before_the_takeover() {
-    freeze(Some(LANDS_BEFORE), Timer::Shipped);
+    freeze(Moment::WriteLandsBefore, Timer::Shipped);
 }
 
 #[test]
 fn with_a_write_that_lands_before_the_takeover_without_the_kernel_timer() {
-    freeze(Some(LANDS_BEFORE), Timer::BuiltOut);
+    freeze(Moment::WriteLandsBefore, Timer::BuiltOut);
 }
 
 #[test]
 fn with_a_write_that_lands_after_the_takeover() {
-    freeze(Some(LANDS_AFTER), Timer::Shipped);
+    freeze(Moment::WriteLandsAfter, Timer::Shipped);
 }
 
 #[test]
 fn with_a_write_that_lands_after_the_takeover_without_the_kernel_timer() {
-    freeze(Some(LANDS_AFTER), Timer::BuiltOut);
+    freeze(Moment::WriteLandsAfter, Timer::BuiltOut);
 }
