@@ -96,8 +96,6 @@ impl Session {
         if read.is_err() || self.pipe.0.is_closed.take() {
             self.tap.heard.borrow_mut().push(Heard::Broken);
         }
-        // LDK reads only nine messages at a time, and leaves the rest for this call.
-        self.manager.process_events();
         self.tap.heard.take()
     }
 
