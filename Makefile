@@ -7,6 +7,7 @@ SHELL := bash
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
+HUB_BENCH := $(BIN)/picket-lab bench --out $(TARGET)/bench/hub --with=--other-node=$(BIN)/picket-hub
 export PATH := $(PATH):$(TARGET)/tools/bin:/usr/sbin:/sbin
 
 # The node is built apart from the lab, so that the lab's features of LDK never reach it.
@@ -41,6 +42,9 @@ simulate: tools
 
 bench: build
 	$(BIN)/picket-lab bench --out $(TARGET)/bench all
+	cargo build --locked --release -p picket-hub
+	$(HUB_BENCH) rate --cores 16 --from 100
+	$(HUB_BENCH) workloads peak host-loss
 
 # A folder of its own lets this run beside a build.
 lint: tools

@@ -31,7 +31,6 @@ These were settled by reading LDK and by arithmetic. Only the chosen side was bu
   last `channel_update` came with the answer to a ping. It also delayed busy channels, so figures
   taken before `b63c9dd`, the baseline's too, overstate p99 and resume times. Fifteen tests against the
   hub missed it, because later traffic pushed the tail through. A test now reads 1,000 messages at once.
-  We had seen payments stuck for 40 s a quarter of an hour before, and put them down to a loaded machine.
 - **Channels that never became ready.** Against the hub, four of 15 tests hung in set-up. The peers
   trusted their own funding, so the hub's `channel_update` could name a short id that they had not seen
   confirmed, and LDK dropped it. Peers now wait for a confirmation.

@@ -67,7 +67,14 @@ impl Draft {
 impl Trials {
     pub fn run(&self, name: &str, workload: &Draft, node_cores: Option<u16>) -> Result<Trial> {
         let [file, report] = ["toml", "json"].map(|kind| self.out.join(format!("{name}.{kind}")));
-        fs::write(&file, workload.0.to_string())?;
+        let mut fields = workload.0.clone();
+        // The lab cannot read another node's books, and what is not measured never passes.
+        if self.options.iter().any(|option| option.starts_with("--other-node"))
+            && let Some(toml::Value::Table(expect)) = fields.get_mut("expect")
+        {
+            expect.remove("balance_mismatches");
+        }
+        fs::write(&file, fields.to_string())?;
         println!("\n== {name}");
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("run").arg(&file).arg("--report").arg(&report).args(&self.options);
