@@ -34,7 +34,9 @@ impl Endpoint {
         if !kept {
             self.strangers.add(connection.since, conn, address.ip());
         }
-        if !inbound {
+        if inbound {
+            self.withdraw_dial(&peer);
+        } else {
             self.plan.set_dial(&peer, None);
         }
         self.plan.cancel(&peer);

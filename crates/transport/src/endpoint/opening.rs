@@ -3,6 +3,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use bitcoin::secp256k1::PublicKey;
 use mio::Interest;
 
 use super::{Endpoint, LISTENER, token_of};
@@ -126,14 +127,19 @@ impl Endpoint {
         let connection = &mut self.connections[conn];
         let peer = connection.peer.expect("the caller is authenticated");
         connection.kept = self.plan.keeps(&peer);
-        // Our own dial would make a peer that keeps the newer connection drop this one.
-        if let Some(dial) = self.plan.dial_of(&peer)
+        self.withdraw_dial(&peer);
+        self.plan_flush(conn);
+        self.queue_turn(conn);
+    }
+
+    /// The peer has called us. If our own dial went on to act three, a peer that keeps the newer
+    /// connection would drop that call.
+    pub(super) fn withdraw_dial(&mut self, peer: &PublicKey) {
+        if let Some(dial) = self.plan.dial_of(peer)
             && !self.connections[dial].is_authenticated()
         {
             self.end(dial, Ended::Replaced);
         }
-        self.plan_flush(conn);
-        self.queue_turn(conn);
     }
 
     fn insert(&mut self, connection: Connection) -> Option<ConnId> {

@@ -67,6 +67,24 @@ fn peers_are_dialled_in_order_and_mute_ones_hold_nobody_up() {
 }
 
 #[test]
+fn a_dial_under_way_is_withdrawn_when_the_peers_own_call_succeeds() {
+    let node = Node::start();
+    let (key, (listener, address)) = (KeyPair::random(), listener());
+    node.keep(key.public(), &[address]);
+    let (first_dial, _) = listener.accept().unwrap();
+    let caller = Peer::dial(&node, &key);
+    expect_end(&first_dial);
+    // The caller is slow to send `init`, so the node has dialled again by then.
+    let (second_dial, _) = listener.accept().unwrap();
+    let _caller = caller.greet();
+    node.expect_connected();
+    second_dial.set_read_timeout(Some(PATIENCE / 2)).unwrap();
+    let ended = std::io::copy(&mut &second_dial, &mut std::io::sink()).unwrap_err();
+    assert_eq!(ended.kind(), std::io::ErrorKind::ConnectionReset);
+    node.expect_nothing();
+}
+
+#[test]
 fn two_nodes_that_dial_each_other_settle_on_one_connection() {
     for _ in 0..10 {
         let mut nodes = [Node::start(), Node::start()];
@@ -91,6 +109,7 @@ fn two_nodes_that_dial_each_other_settle_on_one_connection() {
 }
 
 /// Prints how long a fresh node takes to connect `PEERS` peers, and the memory that they take.
+/// `MUTE` more peers are listed first and never answer.
 #[test]
 #[ignore = "a measurement"]
 fn reconnect_time() {
@@ -100,8 +119,12 @@ fn reconnect_time() {
     let node = Node::open(options(workers, Limits::default()), workers, Gate::detached().1, None);
     std::thread::sleep(Duration::from_millis(setting("STANDBY_MS", 1500) as u64));
 
-    let (started, resident) = (Instant::now(), resident_kb());
-    for &(peer, address) in &peers {
+    let resident = resident_kb();
+    let (_mute, mute_address) = listener();
+    let mute = (0..setting("MUTE", 0)).map(|_| (KeyPair::random().public(), mute_address));
+    let listed: Vec<_> = mute.chain(peers).collect();
+    let started = Instant::now();
+    for (peer, address) in listed {
         node.post(&peer, Box::new(move |endpoint, _| endpoint.keep_connected(peer, vec![address])));
     }
     let times: Vec<_> =
