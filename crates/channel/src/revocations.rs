@@ -1,7 +1,8 @@
 //! The peer's revealed commitment secrets, in BOLT 3's compact form.
 //!
 //! LDK's `CounterpartyCommitmentSecrets` always takes 1,960 bytes, more than the rest of an idle
-//! channel. This holds one secret for each bit of the count: 640 bytes after a million updates.
+//! channel. This holds one secret for each set bit of the count: at most 640 bytes up to a
+//! million updates.
 
 use bitcoin::secp256k1::SecretKey;
 use lightning::ln::chan_utils::build_commitment_secret;

@@ -1,5 +1,8 @@
 //! Signing the peer's commitments and checking its signatures on ours.
 
+use std::sync::LazyLock;
+use std::thread;
+
 use bitcoin::secp256k1::PublicKey;
 use bitcoin::secp256k1::ecdsa::Signature;
 
@@ -7,6 +10,10 @@ use super::Channel;
 use crate::commitment::{Commitment, Contents, funding_digest, htlc_secret};
 use crate::effects::require;
 use crate::{ChannelSecrets, CommitmentNumber, Terms, Violation, curve};
+
+/// Starting a thread costs about as much as two signatures.
+const SIGNATURES_PER_THREAD: usize = 48;
+const MAX_THREADS: usize = 8;
 
 /// Our signature on the peer's `commitment`, and those on its HTLC transactions.
 pub(crate) fn sign_commitment(
@@ -16,8 +23,9 @@ pub(crate) fn sign_commitment(
 ) -> (Signature, Vec<Signature>) {
     let signature = curve::sign(funding_digest(terms, &commitment.transaction), &secrets.funding);
     let secret = htlc_secret(terms, secrets, &commitment.keys.point.into());
-    let sign = |output| curve::sign(commitment.htlc_digest(output), &secret);
-    (signature, commitment.htlcs.iter().map(sign).collect())
+    let sign =
+        |index: usize| curve::sign(commitment.htlc_digest(&commitment.htlcs[index]), &secret);
+    (signature, spread(commitment.htlcs.len(), sign))
 }
 
 /// Checks the peer's signature on our `commitment`, and those on its HTLC transactions.
@@ -36,19 +44,39 @@ pub(crate) fn verify_commitment(
     );
     let digest = funding_digest(terms, &commitment.transaction);
     require!(
-        curve::verify(digest, signature, &terms.remote.keys.funding.key()),
+        curve::verify(digest, signature, &curve::basepoint(&terms.remote.keys.funding)),
         "the signature on commitment {number} is invalid"
     );
     if let Some(keys) = &commitment.keys.htlc {
-        let verify = |(output, signature)| {
-            curve::verify(commitment.htlc_digest(output), signature, &keys.other)
+        let verify = |index: usize| {
+            let digest = commitment.htlc_digest(&outputs[index]);
+            curve::verify(digest, &htlc_signatures[index], &keys.other)
         };
         require!(
-            outputs.iter().zip(htlc_signatures).all(verify),
+            !spread(outputs.len(), verify).contains(&false),
             "an HTLC signature on commitment {number} is invalid"
         );
     }
     Ok(())
+}
+
+/// `work` on each index below `count`, in order. A full commitment's 966 signatures take 30 ms, for
+/// which every other channel on the worker would wait, so a large one borrows other cores.
+fn spread<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    static CORES: LazyLock<usize> =
+        LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
+    let threads = (count / SIGNATURES_PER_THREAD).clamp(1, MAX_THREADS.min(*CORES));
+    let part = &|part: usize| -> Vec<T> {
+        (count * part / threads..count * (part + 1) / threads).map(&work).collect()
+    };
+    thread::scope(|scope| {
+        let helpers: Vec<_> = (1..threads).map(|index| scope.spawn(move || part(index))).collect();
+        let mut results = part(0);
+        results.extend(
+            helpers.into_iter().flat_map(|helper| helper.join().expect("it does not panic")),
+        );
+        results
+    })
 }
 
 impl Channel {

@@ -44,7 +44,7 @@ impl CommitmentKeys {
         with_htlcs: bool,
     ) -> CommitmentKeys {
         let (ours, theirs, at) = (&terms.local.keys, &terms.remote.keys, Point::from(point));
-        let base = (theirs.revocation.key(), &theirs.revocation);
+        let base = (curve::basepoint(&theirs.revocation), &theirs.revocation);
         let revocation = revocation_key(base, (&secrets.commitment_secret(number), &at));
         let delayed = tweak_secret(&secrets.delayed_payment_base, &ours.delayed_payment, &at);
         let htlc = with_htlcs.then(|| {
@@ -93,7 +93,7 @@ fn tweak_secret(secret: &SecretKey, base: &Point, point: &Point) -> SecretKey {
 }
 
 fn tweak_point(base: &Point, point: &Point) -> PublicKey {
-    base.key().combine(&curve::public_key(&tweak(point, base))).expect(UNLIKELY)
+    curve::basepoint(base).combine(&curve::public_key(&tweak(point, base))).expect(UNLIKELY)
 }
 
 /// The formula is symmetric in the revocation basepoint and the per-commitment point. We hold the

@@ -1,12 +1,19 @@
 //! Every curve operation that channels need, in one place.
 
+mod generator;
+mod parsed;
+mod tally;
+
 use std::sync::LazyLock;
 
-use bitcoin::secp256k1::{self, All, PublicKey, Scalar, Secp256k1, SecretKey, ecdh, ecdsa};
+use bitcoin::secp256k1::{self, PublicKey, Scalar, Secp256k1, SecretKey, VerifyOnly, ecdh, ecdsa};
 use ring::digest;
 use serde::{Deserialize, Serialize};
 
-static CONTEXT: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
+pub(crate) use self::parsed::basepoint;
+pub use self::tally::Operation;
+
+static CONTEXT: LazyLock<Secp256k1<VerifyOnly>> = LazyLock::new(Secp256k1::verification_only);
 
 /// An ECDSA signature in its 64-byte wire form.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,24 +33,29 @@ impl From<Signature> for ecdsa::Signature {
 
 /// Signs `digest` with an RFC 6979 nonce, so that signing again gives the same bytes.
 pub fn sign(digest: [u8; 32], secret: &SecretKey) -> ecdsa::Signature {
-    CONTEXT.sign_ecdsa(&secp256k1::Message::from_digest(digest), secret)
+    Operation::Sign.note();
+    generator::sign(digest, secret)
 }
 
 /// Whether `signature` is `key`'s on `digest`, in the low-S form that Bitcoin relays.
 pub fn verify(digest: [u8; 32], signature: &ecdsa::Signature, key: &PublicKey) -> bool {
+    Operation::Verify.note();
     CONTEXT.verify_ecdsa(&secp256k1::Message::from_digest(digest), signature, key).is_ok()
 }
 
 /// The public key of `secret`.
 pub fn public_key(secret: &SecretKey) -> PublicKey {
-    secret.public_key(&CONTEXT)
+    Operation::PublicKey.note();
+    generator::public_key(secret)
 }
 
 pub(crate) fn multiply(point: &PublicKey, factor: [u8; 32]) -> Option<PublicKey> {
+    Operation::Multiply.note();
     point.mul_tweak(&CONTEXT, &Scalar::from_be_bytes(factor).ok()?).ok()
 }
 
 pub(crate) fn shared_secret(point: &PublicKey, secret: &SecretKey) -> [u8; 32] {
+    Operation::SharedSecret.note();
     ecdh::SharedSecret::new(point, secret).secret_bytes()
 }
 
