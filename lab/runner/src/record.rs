@@ -289,6 +289,8 @@ pub enum View {
 #[derive(Clone, Debug, Default)]
 pub struct Costs {
     pub node_cpu: Option<Seconds>,
+    /// The part of that which its curve operations account for.
+    pub crypto_floor: Option<Seconds>,
     pub node_rss_bytes: Option<u64>,
     pub store_bytes: Option<u64>,
     pub store_written_bytes: u64,

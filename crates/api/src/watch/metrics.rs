@@ -1,5 +1,6 @@
 //! This instance's state as Prometheus metrics. `monitoring/alerts.yml` holds rules for them.
 
+use picket_channel::curve::Operation;
 use picket_log::{Role, Status, Takeover};
 use picket_store::Report;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -88,6 +89,14 @@ fn add_activity(m: &mut Metrics, activity: &Activity) {
     m.gauge("block_height", "The chain's tip", activity.block_height);
     m.gauge("chain_healthy", "Whether the tip is recent enough to forward", activity.chain_healthy);
     m.gauge("alerts", "Matters that wait for an operator", activity.alerts.len() as u64);
+    for operation in Operation::ALL {
+        let name = format!("curve_{}_operations", operation.name());
+        m.counter(
+            &name,
+            "Curve operations of this kind for channels and gossip",
+            operation.count(),
+        );
+    }
     m.counter("forwards_offered", "Forwards offered to the next peer", activity.offered);
     m.seconds("forward_wait_seconds", "Time that those waited for a channel", activity.waited_us);
     m.counter("forwards_settled", "Forwards that were paid", activity.settled);

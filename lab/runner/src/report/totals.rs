@@ -38,6 +38,8 @@ pub struct Totals {
     pub messages_checked: u64,
     pub superseded_messages_on_the_wire: u64,
     pub store_bytes_per_attempt: Option<f64>,
+    /// The active instance's CPU time over that of its curve operations alone.
+    pub node_cpu_to_crypto_floor: Option<f64>,
     /// The mean number of cores that the lab's process used, its peers included.
     pub lab_cpu_cores: f64,
     pub machine_cores: usize,
@@ -66,6 +68,10 @@ impl Totals {
             superseded_messages_on_the_wire: costs.messages_on_the_wire,
             store_bytes_per_attempt: (attempts > 0)
                 .then(|| costs.store_written_bytes as f64 / attempts as f64),
+            node_cpu_to_crypto_floor: costs
+                .node_cpu
+                .zip(costs.crypto_floor)
+                .map(|(cpu, floor)| cpu / floor),
             lab_cpu_cores: costs.lab_cpu / record.end,
             machine_cores: std::thread::available_parallelism().map_or(0, usize::from),
             set_up_s: costs.set_up,

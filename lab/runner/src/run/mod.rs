@@ -4,6 +4,7 @@ mod audit;
 mod cheats;
 mod driver;
 mod faults;
+mod floor;
 mod progress;
 mod recorder;
 mod sampling;
@@ -122,8 +123,10 @@ fn record(
         let faults = scope.spawn(|| faults::strike(cluster, workload, clock, &inputs));
         let cheats =
             scope.spawn(|| cheats::broadcast(cluster, workload, population, clock, &inputs));
+        let floor = scope.spawn(|| floor::measure(cluster, workload, clock));
         let driver = Driver::new(cluster, workload, population, clock, &mut record);
         driver.play(&arrivals, &heard, options.progress);
+        record.costs.crypto_floor = floor.join().expect("the floor is timed");
         (faults.join().expect("faults strike"), cheats.join().expect("peers cheat"))
     });
     record.ineffective.extend(refused_cheats);
