@@ -7,4 +7,5 @@ mod fees;
 mod following;
 mod host;
 mod penalties;
+mod random;
 mod world;
