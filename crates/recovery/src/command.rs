@@ -172,7 +172,7 @@ impl<'a> Scan<'a> {
         for sweep in self.sweeper.sweeps(tip, rate, to) {
             let released = gate.release(Held::new(Position::default(), vec![sweep]));
             // A refusal is routine while an earlier sweep of the same outputs is in the mempool.
-            if let Err(error) = rpc.broadcast(released.expect("a detached gate is open")) {
+            if let Err(error) = rpc.broadcast(&released.expect("a detached gate is open")) {
                 tracing::info!("a sweep was refused, and will be tried again: {error:#}");
             }
         }

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::{Network, Transaction};
 use parking_lot::Mutex;
 use picket_config::ChainEndpoint;
-use picket_log::{Gate, GateState, Held};
+use picket_log::{Gate, GateState, Held, Subscription};
 use picket_onchain::Feerates;
 use tracing::{info, warn};
 
@@ -106,7 +106,7 @@ impl Source {
 
     pub fn broadcast(&self, package: Package) {
         let mut queue = self.shared.queue.lock();
-        if queue.len() == MAX_QUEUED {
+        if queue.len() >= MAX_QUEUED {
             queue.pop_front();
         }
         queue.push_back(package);
@@ -139,24 +139,37 @@ impl Poller {
                 self.publish(reading.ok(), &changed);
             }
             while let Some(left) = next_poll.checked_duration_since(Instant::now()) {
-                let package = if failing { None } else { self.shared.queue.lock().pop_front() };
-                match package.map(|held| self.gate.release(held)) {
-                    Some(Ok(package)) => {
-                        // Refusals are routine: it may be mined already, or have lost a race.
-                        if let Err(error) = self.rpc.broadcast(package) {
-                            info!("a broadcast was refused: {error:#}");
-                        }
-                        continue;
-                    }
-                    Some(Err(held)) => {
-                        subscription.wake_at(held.position());
-                        self.shared.queue.lock().push_front(held);
-                    }
-                    None => {}
+                if failing || !self.send_one(&subscription) {
+                    thread::park_timeout(left);
                 }
-                thread::park_timeout(left);
             }
         }
+    }
+
+    /// Broadcasts the oldest package if the gate lets it go. Returns whether bitcoind answered.
+    fn send_one(&self, subscription: &Subscription) -> bool {
+        let Some(held) = self.shared.queue.lock().pop_front() else { return false };
+        let position = held.position();
+        let package = match self.gate.release(held) {
+            Ok(package) => package,
+            Err(held) => {
+                subscription.wake_at(position);
+                self.shared.queue.lock().push_front(held);
+                return false;
+            }
+        };
+        match self.rpc.broadcast(&package) {
+            Ok(()) => {}
+            // Refusals are routine: it may be mined already, or have lost a race.
+            Err(error) if error.is::<rpc::Refused>() => info!("a broadcast was refused: {error:#}"),
+            // Parking cuts calls short, and the next block may be an hour away.
+            Err(error) => {
+                info!("a broadcast will be tried again: {error:#}");
+                self.shared.queue.lock().push_back(Held::new(position, package.into_inner()));
+                return false;
+            }
+        }
+        true
     }
 
     fn publish(&self, reading: Option<Reading>, changed: impl Fn()) {

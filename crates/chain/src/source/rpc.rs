@@ -18,6 +18,7 @@ use ureq::unversioned::resolver::DefaultResolver;
 
 use super::socket::GatedConnector;
 
+const IN_WARMUP: i32 = -28;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The largest block in hex, with room to spare.
@@ -38,6 +39,11 @@ pub struct ChainInfo {
     /// The tip's time, in Unix seconds.
     pub time: u64,
 }
+
+/// bitcoind's verdict on a call. After any other error, the same call may yet succeed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Refused(String);
 
 #[derive(Deserialize)]
 struct Reply {
@@ -100,7 +106,8 @@ impl Rpc {
         ensure!(replies.len() == params.len(), "a call was left unanswered");
         replies.sort_by_key(|reply| reply.id);
         let read = |reply: Reply| match reply.error {
-            Some(error) => bail!("error {}: {}", error["code"], error["message"]),
+            Some(error) if error["code"] == IN_WARMUP => bail!("{}", error["message"]),
+            Some(error) => bail!(Refused(format!("error {}: {}", error["code"], error["message"]))),
             None => Ok(serde_json::from_value(reply.result.unwrap_or_default())?),
         };
         replies.into_iter().map(read).collect()
@@ -148,14 +155,17 @@ impl Rpc {
     }
 
     /// Broadcasts one transaction, or a parent and the child that pays for it.
-    pub fn broadcast(&self, package: Released<Vec<Transaction>>) -> Result<()> {
-        let package: Vec<_> = package.into_inner().iter().map(serialize_hex).collect();
+    pub fn broadcast(&self, package: &Released<Vec<Transaction>>) -> Result<()> {
+        let package: Vec<_> = package.iter().map(serialize_hex).collect();
         // The 0 lifts bitcoind's cap on the fee rate, which a claim near its deadline may pass.
         if let [only] = &package[..] {
             return self.call::<Value>("sendrawtransaction", json!([only, 0])).map(drop);
         }
         let reply: Value = self.call("submitpackage", json!([package, 0]))?;
-        ensure!(reply["package_msg"] == "success", "submitpackage at {}: {reply}", self.url());
+        ensure!(
+            reply["package_msg"] == "success",
+            Refused(format!("submitpackage at {}: {reply}", self.url()))
+        );
         Ok(())
     }
 }

@@ -139,3 +139,20 @@ fn a_probe_names_the_cause() {
     endpoints[0].credentials_file = None;
     assert!(cause(&endpoints, Network::Regtest).contains("credentials"));
 }
+
+#[test]
+fn a_broadcast_that_got_no_answer_is_sent_again_without_waiting_for_a_block() {
+    let mut world = World::open(false);
+    let set = |world: &World, service| {
+        (0..2).for_each(|endpoint| world.chain.set_service(endpoint, service).unwrap())
+    };
+    *world.hosts[US].ties.is_store_stalled.lock() = true;
+    world.hosts[US].force_close();
+    world.mine(1);
+    set(&world, Service::WarmingUp);
+    *world.hosts[US].ties.is_store_stalled.lock() = false;
+    picket_chain::Node::flush(&*world.hosts[US].ties);
+    std::thread::sleep(Duration::from_millis(500));
+    set(&world, Service::Normal);
+    world.confirm(world.funding);
+}

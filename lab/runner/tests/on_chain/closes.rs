@@ -48,9 +48,7 @@ fn close_with_every_kind_of_htlc(stage: &Stage, close: impl FnOnce()) {
 
 #[test]
 fn the_peers_force_close_settles_every_kind_of_htlc() {
-    with_peers(3, |stage| {
-        close_with_every_kind_of_htlc(stage, || stage.swarm.force_close(ChannelIndex(1)).unwrap())
-    });
+    with_peers(3, |stage| close_with_every_kind_of_htlc(stage, || stage.peer_closes(1)));
 }
 
 #[test]
@@ -89,8 +87,7 @@ fn the_peer_may_use_either_of_its_unrevoked_commitments() {
                 .map(|(peer, direction, kind)| {
                     let payment = Payment { expiry_blocks: 60, ..stage.payment(0, peer, 50_000) };
                     withhold(stage, peer, (direction, kind), || stage.swarm.pay(payment));
-                    stage.swarm.force_close(ChannelIndex(peer)).unwrap();
-                    stage.set_presence(peer, Presence::Offline);
+                    stage.peer_closes(peer);
                     Held { id: payment.id, expiry: stage.height() + 62 }
                 });
         let [without, with] = stage.confirm([1, 2].map(|channel| stage.funding(channel)));

@@ -2,7 +2,7 @@
 
 use picket_config::Config;
 use picket_lab::Scenario;
-use picket_peers::{Answer, ChannelIndex, Outcome, Presence, Step};
+use picket_peers::{Answer, Outcome, Presence, Step};
 use picket_simchain::{Sender, Service};
 
 use crate::stage::{DELTA, SHARE, output, with_fee, with_peers};
@@ -54,7 +54,7 @@ fn a_receiver_that_claims_after_the_expiry_still_gets_the_payer_charged() {
         stage.set_presence(1, Presence::Offline);
         stage.swarm.release(payment.id);
         stage.wait_for_step(payment.id, Step::Answered { settled: true });
-        stage.swarm.force_close(ChannelIndex(1)).unwrap();
+        stage.peer_closes(1);
         let [commitment] = stage.confirm([stage.funding(1)]);
         let htlc = output(&commitment, 50_000);
         let claim = stage.await_spend(htlc);

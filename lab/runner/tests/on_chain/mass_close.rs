@@ -1,12 +1,13 @@
 //! One peer in eight force-closes in the same block, under load.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use picket_lab::Setup;
 use picket_peers::{Answer, ChannelIndex, Event, Outcome, PaymentId, Step};
+use picket_simchain::Sender;
 
 use crate::stage::{SHARE, Stage, output, with_setup};
 
@@ -39,16 +40,21 @@ fn one_in_eight_closes(peers: usize, rate_per_s: u32) {
             let stopping = StopOnDrop(&stop);
             (0..closing)
                 .for_each(|channel| stage.swarm.force_close(ChannelIndex(channel)).unwrap());
-            let commitments: Vec<_> =
-                (0..closing).map(|channel| stage.await_spend(stage.funding(channel))).collect();
+            (0..closing).for_each(|channel| drop(stage.await_spend(stage.funding(channel))));
             stage.mine(1);
-            let mined = Instant::now();
-            assert!(
-                (0..closing).all(|channel| stage.spender(stage.funding(channel)).unwrap().height
-                    == Some(stage.height()))
-            );
-            commitments.iter().for_each(|tx| drop(stage.await_spend(output(tx, SHARE - 10_000))));
-            println!("{closing} sweeps were in the mempool after {:?}", mined.elapsed());
+            let (mined, height) = (Instant::now(), stage.height());
+            let confirmed = |channel| {
+                stage.spender(stage.funding(channel)).filter(|found| found.height == Some(height))
+            };
+            let commitments: Vec<_> =
+                (0..closing).map(|channel| confirmed(channel).unwrap().tx).collect();
+            // A peer's `error` makes the node broadcast too. Where that won, its balance is locked.
+            let sent = stage.chain.broadcasts().unwrap().into_iter();
+            let nodes: HashSet<_> =
+                sent.filter(|sent| sent.from != Sender::Lab).map(|sent| sent.tx).collect();
+            let theirs: Vec<_> = commitments.iter().filter(|tx| !nodes.contains(tx)).collect();
+            theirs.iter().for_each(|tx| drop(stage.await_spend(output(tx, SHARE - 10_000))));
+            println!("{} sweeps were in the mempool after {:?}", theirs.len(), mined.elapsed());
 
             held.iter().for_each(|payment| stage.swarm.release(payment.id));
             commitments.iter().for_each(|tx| drop(stage.await_spend(output(tx, 10_000))));

@@ -168,6 +168,12 @@ impl Stage {
         self.try_picket(arguments).unwrap()
     }
 
+    /// Has a peer force-close, offline, so that no `error` makes the node race it.
+    pub fn peer_closes(&self, peer: usize) {
+        self.set_presence(peer, Presence::Offline);
+        self.swarm.force_close(ChannelIndex(peer)).unwrap();
+    }
+
     pub fn force_close(&self, channel: usize) {
         self.picket(&["close", "--force", &self.funding(channel).to_string()]);
     }
