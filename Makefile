@@ -27,8 +27,8 @@ test: tools
 	scripts/install-tools $(TARGET)/tools test
 	cargo build --locked --release -p picket --features sabotage
 	cp $(BIN)/picket $(BIN)/picket-sabotaged
-	cargo build --locked --release -p picket
 	cargo nextest run --locked --release -p picket --no-tests=pass
+	cargo build --locked --release -p picket
 	cargo nextest run --locked --release --workspace --exclude picket
 	cargo nextest run --locked --release -p picket-sim --features sabotage --test sabotage
 	$(BIN)/picket-lab scale
@@ -51,6 +51,8 @@ lint: tools
 	scripts/install-tools $(TARGET)/tools lint
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
+	$(TARGET)/tools/bin/tsc --noEmit --allowJs --checkJs --strict --noUnusedLocals --target es2022 \
+		crates/api/src/watch/page.js
 	shellcheck .ci/run scripts/install-tools packaging/{build-deb,postinst,prerm}
 
 tools:
