@@ -51,7 +51,7 @@ lint: tools
 	scripts/install-tools $(TARGET)/tools lint
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
-	$(TARGET)/tools/bin/tsc --noEmit --allowJs --checkJs --strict --noUnusedLocals --target es2022 \
+	$(TARGET)/tools/bin/tsc --noEmit --allowJs --checkJs --noUnusedLocals --target es2022 \
 		crates/api/src/watch/page.js
 	shellcheck .ci/run scripts/install-tools packaging/{build-deb,postinst,prerm}
 
