@@ -118,3 +118,19 @@ impl Timings {
         Err(Error::Options(problem))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timings_that_contradict_each_other_are_refused() {
+        let ms = Duration::from_millis;
+        let problem = |timings: Timings| timings.check().unwrap_err().to_string();
+        Timings::default().check().unwrap();
+        assert!(problem(Timings::with_lease(ms(200))).contains("at least 305ms"));
+        assert!(
+            problem(Timings { probe_span: ms(100), ..Timings::default() }).contains("probe span")
+        );
+    }
+}

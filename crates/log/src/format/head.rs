@@ -112,3 +112,41 @@ pub(crate) fn is_host_name(name: &str) -> bool {
     let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte);
     (1..=63).contains(&name.len()) && name.bytes().all(allowed)
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const STORED: &str = "v1 epoch=3 holder=host-1/5be1f0c29a7d4e68 seq=9041 from=8200 lease=500 \
+        at=61250 hash=cBVMpgmTnsBNJv32rGTMZw released=handover to=host-2";
+
+    #[test]
+    fn a_stored_head_reads_back() {
+        let head = Head::parse(STORED.as_bytes()).unwrap();
+        assert_eq!((head.epoch, head.sequence, head.lease_ms), (Epoch(3), Sequence(9041), 500));
+        let to = Some("host-2".into());
+        assert_eq!(head.released, Some(Release { cause: Cause::Handover, to }));
+    }
+
+    #[test]
+    fn a_mangled_head_is_refused_or_is_exactly_what_the_fence_will_compare() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut accepted = 0;
+        for _ in 0..200_000 {
+            let mut text = STORED.as_bytes().to_vec();
+            let at = rng.random_range(0..text.len());
+            let end = text.len().min(at + rng.random_range(0..4));
+            let odd = b"0099 =/+-a\xff";
+            let junk = vec![odd[rng.random_range(0..odd.len())]; rng.random_range(0..22)];
+            text.splice(at..end, junk);
+            if let Some(head) = Head::parse(&text) {
+                assert_eq!(head.to_string().as_bytes(), text);
+                accepted += 1;
+            }
+        }
+        assert!((1_000..100_000).contains(&accepted));
+    }
+}

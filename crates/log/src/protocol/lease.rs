@@ -102,3 +102,47 @@ impl Lease {
         now + self.timings.park_ahead >= self.deadline
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Gate;
+
+    fn at(ms: u64) -> Time {
+        Time::default() + Duration::from_millis(ms)
+    }
+
+    fn lease() -> Lease {
+        let (_, mut keeper) = Gate::detached();
+        keeper.park();
+        Lease::new(at(0), Timings::default(), keeper)
+    }
+
+    /// Commits one write, and returns its length and whether the gate is then open.
+    fn write(lease: &mut Lease, sent_ms: u64, answered_ms: u64) -> (u32, bool) {
+        let term = lease.next_term(at(sent_ms));
+        lease.advance(at(answered_ms));
+        lease.renew(at(answered_ms), at(sent_ms), term);
+        (term.length_ms, lease.state() == GateState::Open)
+    }
+
+    #[test]
+    fn one_stall_parks_the_holder_and_leaves_the_length_alone() {
+        let lease = &mut lease();
+        assert_eq!(write(lease, 0, 2), (500, true));
+        assert_eq!(write(lease, 2, 3_000), (500, false));
+        assert_eq!(write(lease, 3_000, 3_002), (500, true));
+    }
+
+    #[test]
+    fn a_slow_store_lengthens_the_lease_until_it_is_fast_again() {
+        let lease = &mut lease();
+        assert_eq!(write(lease, 0, 400), (500, false));
+        assert_eq!(write(lease, 400, 800), (500, false));
+        assert_eq!(write(lease, 800, 1_200), (1_350, true));
+        assert_eq!(write(lease, 1_200, 1_600), (1_350, true));
+        assert_eq!(write(lease, 6_500, 6_502), (1_350, true));
+        assert_eq!(write(lease, 6_800, 6_802), (1_050, true), "it covers the last deadline");
+        assert_eq!(write(lease, 7_500, 7_502), (500, true));
+    }
+}

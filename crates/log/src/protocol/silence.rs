@@ -52,3 +52,34 @@ impl Silence {
 fn with_drift(span: Duration) -> Duration {
     span + span / DRIFT_ONE_IN
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When the second of two heads expires, given `(epoch, sent_ms, seen_ms)` of each.
+    fn expiry_ms(sightings: [(u64, u64, u64); 2]) -> u128 {
+        let (mut silence, mut last) = (Silence::default(), None);
+        for (epoch, sent_ms, seen_ms) in sightings {
+            let (holder, hash) = ("0".repeat(16), "A".repeat(22));
+            let text = format!(
+                "v1 epoch={epoch} holder=a/{holder} seq=0 from=1 lease=500 at={sent_ms} hash={hash}"
+            );
+            let head = Head::parse(text.as_bytes()).unwrap();
+            silence.saw(Time::default() + Duration::from_millis(seen_ms), last.as_ref(), &head);
+            last = Some(head);
+        }
+        silence.expiry(&last.unwrap(), &Timings::default()).since(Time::default()).as_millis()
+    }
+
+    #[test]
+    fn a_head_that_an_election_held_back_is_dated_by_the_one_before() {
+        assert_eq!(expiry_ms([(1, 70, 1_000), (1, 72, 1_400)]), 1_003 + 555);
+    }
+
+    #[test]
+    fn another_holders_head_or_an_old_sighting_dates_nothing() {
+        assert_eq!(expiry_ms([(1, 70, 1_000), (2, 72, 1_400)]), 1_400 + 555);
+        assert_eq!(expiry_ms([(1, 70, 1_000), (1, 72, 3_000)]), 3_000 + 555);
+    }
+}

@@ -5,3 +5,4 @@ mod lease;
 mod records;
 mod refusals;
 mod relay;
+mod timing;
