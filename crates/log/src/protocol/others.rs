@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Answer, CallId, Outbox, Request};
-use crate::{Halt, Mark, Report, Time};
+use crate::{Halt, Head, Mark, Report, Time};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// How long a takeover waits for a host that answered the last time.
@@ -23,6 +23,15 @@ struct Host {
     reachable: Option<bool>,
     asked: Option<Time>,
     unanswered: Option<CallId>,
+}
+
+impl Host {
+    fn has_released(&self, head: &Head) -> bool {
+        let is_its_holder = |report: &Report| {
+            report.host == head.host && report.mark.is_some_and(|mark| mark.holder == head.holder)
+        };
+        head.released.is_some() && self.report.as_ref().is_some_and(is_its_holder)
+    }
 }
 
 impl Others {
@@ -60,10 +69,14 @@ impl Others {
     }
 
     /// Whether every reachable host has had its chance to answer a question asked since `time`.
-    pub fn have_answered_since(&self, now: Time, time: Time) -> bool {
+    ///
+    /// Nobody waits for a holder that has released `head`. That was its last write, so it knows of
+    /// no later one, and a process that is exiting is slow to say no.
+    pub fn have_answered_since(&self, now: Time, time: Time, head: Option<&Head>) -> bool {
         self.hosts.iter().all(|host| match (host.reachable, host.asked) {
             (None, _) | (_, None) => false,
             (Some(false), _) => true,
+            (Some(true), _) if head.is_some_and(|head| host.has_released(head)) => true,
             (Some(true), Some(asked)) => {
                 asked >= time && (host.unanswered.is_none() || now.since(asked) >= PATIENCE)
             }

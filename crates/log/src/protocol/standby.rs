@@ -262,7 +262,7 @@ impl Standby {
         now >= free_at + if another_goes_first { TURN } else { Duration::ZERO }
             && self.is_current()
             && (self.tail.observed.is_empty() || sabotaged("resume_behind"))
-            && self.others.have_answered_since(now, doubting_since)
+            && self.others.have_answered_since(now, doubting_since, self.newest.as_ref())
             && self.marks().all(|(mark, _)| log.contains(mark))
             && self.halt().is_none()
     }
