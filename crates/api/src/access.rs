@@ -29,7 +29,8 @@ impl Call {
                 | "WalletBalance" | "ChannelBalance" | "ForwardingHistory" | "FeeReport"
                 | "GetChanInfo" | "GetNodeInfo" | "DescribeGraph",
             )
-            | ("routerrpc.Router", "QueryMissionControl") => Self::Read,
+            | ("routerrpc.Router", "QueryMissionControl")
+            | ("picket.Operator", "GetEpoch") => Self::Read,
             ("lnrpc.Lightning", "UpdateChannelPolicy")
             | (
                 "picket.Operator",

@@ -89,7 +89,7 @@ impl Instance {
         Host { store, ..instance }
     }
 
-    async fn ask(&self, host: HostId) -> Host {
+    pub async fn ask(&self, host: HostId) -> Host {
         if host == self.config.host {
             return self.host().await;
         }

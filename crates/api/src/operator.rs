@@ -1,9 +1,12 @@
 //! The calls behind the commands that LND's API has no place for.
 
+use std::future::ready;
 use std::sync::Arc;
 
 use bitcoin::secp256k1::PublicKey;
 use bitcoin::{Amount, Network};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use picket_channel::{Msat, NodeId, Point, Proposal};
 use picket_config::HostId;
 use tonic::{Request, Response, Status};
@@ -17,21 +20,32 @@ use crate::short_id;
 
 pub struct Operations(pub Arc<Instance>);
 
+impl Operations {
+    fn epoch(&self) -> u64 {
+        self.0.member.status().head.map_or(0, |head| head.epoch.0)
+    }
+}
+
 #[tonic::async_trait]
 impl Operator for Operations {
     async fn status(&self, _: Request<Empty>) -> Answer<Cluster> {
         Ok(Response::new(self.0.cluster().await))
     }
 
+    async fn get_epoch(&self, _: Request<Empty>) -> Answer<CurrentEpoch> {
+        Ok(Response::new(CurrentEpoch { epoch: self.epoch() }))
+    }
+
     async fn handover(&self, request: Request<HandoverRequest>) -> Answer<Empty> {
         let HandoverRequest { epoch, to } = request.into_inner();
         let to = to.map(|to| to.parse::<HostId>()).transpose().map_err(Status::invalid_argument)?;
-        let hosts = self.0.cluster().await.hosts;
-        if hosts[self.0.config.host.index()].epoch != epoch {
+        if self.epoch() != epoch {
             return Ok(Response::new(Empty {}));
         }
-        let candidates = to.map_or(&hosts[..], |to| &hosts[to.index()..=to.index()]);
-        if !candidates.iter().any(is_ready_standby) {
+        let others = self.0.config.host.others().into_iter();
+        let candidates = others.filter(|&host| to.is_none_or(|to| to == host));
+        let answers: FuturesUnordered<_> = candidates.map(|host| self.0.ask(host)).collect();
+        if !answers.any(|host| ready(is_ready_standby(&host))).await {
             let who = to.map_or("no standby is".to_owned(), |to| format!("{to} is not a standby"));
             return Err(Status::failed_precondition(format!(
                 "{who} ready to take over; see `picket status`"

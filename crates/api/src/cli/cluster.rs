@@ -52,7 +52,7 @@ pub async fn history(mut session: Session, printer: Printer<'_>) -> Result<()> {
 
 impl Handover {
     pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
-        let epoch = active_of(&ask(&mut session).await?)?.epoch;
+        let epoch = session.operator.get_epoch(Empty {}).await?.into_inner().epoch;
         let request = HandoverRequest { epoch, to: self.to.map(|to| to.to_string()) };
         // The active may exit before its answer leaves, so only a refusal is final.
         if let Err(status) = session.operator.handover(request).await
