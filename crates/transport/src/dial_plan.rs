@@ -18,6 +18,15 @@ const REFUSED_RETRIES: i32 = 400;
 /// A connection that lasted this long was a success, whatever ended it.
 const STABLE_AFTER: Duration = Duration::from_secs(5);
 
+// After a takeover the first dials are paced, over all workers. Otherwise each step of the busiest
+// peers' handshakes and first payments queues behind thousands of other handshakes.
+/// These peers are dialled at once, and have the node to themselves for `HEAD_START`.
+const HEAD_START_PEERS: usize = 192;
+const HEAD_START: Duration = Duration::from_millis(70);
+/// The rest follow this far apart, and all that are left after `LONGEST_SPREAD` go together.
+const DIALS_APART: Duration = Duration::from_micros(80);
+const LONGEST_SPREAD: Duration = Duration::from_millis(250);
+
 /// How an attempt to be connected ended.
 #[derive(Clone, Copy)]
 pub enum Outcome {
@@ -30,11 +39,12 @@ pub enum Outcome {
 /// Earlier first, then in the order of scheduling.
 type Slot = (Instant, u64);
 
-#[derive(Default)]
 pub struct DialPlan {
     peers: HashMap<PublicKey, Kept>,
     schedule: BTreeMap<Slot, PublicKey>,
     scheduled: u64,
+    opened: Instant,
+    workers: usize,
 }
 
 #[derive(Default)]
@@ -48,6 +58,17 @@ struct Kept {
 }
 
 impl DialPlan {
+    /// The plan of one of `workers` endpoints, which opens `now`.
+    pub fn new(now: Instant, workers: usize) -> Self {
+        Self {
+            peers: HashMap::new(),
+            schedule: BTreeMap::new(),
+            scheduled: 0,
+            opened: now,
+            workers,
+        }
+    }
+
     pub fn keeps(&self, peer: &PublicKey) -> bool {
         self.peers.contains_key(peer)
     }
@@ -66,6 +87,15 @@ impl DialPlan {
     pub fn forget(&mut self, peer: &PublicKey) -> bool {
         self.cancel(peer);
         self.peers.remove(peer).is_some()
+    }
+
+    /// Plans the dial of a peer that was just kept.
+    pub fn dial_first(&mut self, peer: PublicKey, now: Instant) {
+        let rank = self.peers.len() * self.workers;
+        let wait = rank.checked_sub(HEAD_START_PEERS + 1).map_or(Duration::ZERO, |behind| {
+            HEAD_START + DIALS_APART.mul_f64(behind as f64).min(LONGEST_SPREAD)
+        });
+        self.dial_at(peer, now.max(self.opened + wait));
     }
 
     /// Plans a dial, unless one is under way or the peer has no address.
@@ -129,5 +159,27 @@ impl DialPlan {
         if let Some(kept) = self.peers.get_mut(peer) {
             kept.dial = dial;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::secp256k1::{Secp256k1, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn the_first_peers_get_a_head_start_and_the_last_wait_a_bounded_time() {
+        let (opened, curve) = (Instant::now(), Secp256k1::signing_only());
+        let mut plan = DialPlan::new(opened, 16);
+        for number in 1..=1_000_u16 {
+            let secret = SecretKey::from_slice(&number.to_be_bytes().repeat(16)).unwrap();
+            plan.keep(secret.public_key(&curve), vec![([192, 0, 2, 1], 9735).into()]);
+            plan.dial_first(secret.public_key(&curve), opened);
+        }
+        let due_by_ms = [0, 69, 195, 320].map(|ms| {
+            std::iter::from_fn(|| plan.take_due(opened + Duration::from_millis(ms))).count()
+        });
+        assert_eq!(due_by_ms, [12, 0, 97, 891]);
     }
 }

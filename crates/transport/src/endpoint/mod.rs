@@ -76,6 +76,7 @@ impl Endpoint {
         let Prepared { index, poll, arrivals, shared } = prepared;
         let mut endpoint = Self {
             index,
+            plan: DialPlan::new(Instant::now(), shared.workers.len()),
             shared,
             subscription: gate.subscribe(Arc::new(move || drop(waker.wake()))),
             gate,
@@ -90,7 +91,6 @@ impl Endpoint {
             live: HashMap::new(),
             callers: Crowd::default(),
             strangers: Crowd::default(),
-            plan: DialPlan::default(),
             turns: Turns::default(),
             to_flush: Vec::new(),
             held: BinaryHeap::new(),
@@ -131,7 +131,8 @@ impl Endpoint {
     }
 
     /// Dials `peer` now and whenever it is not connected, trying `addresses` in turn. Peers are
-    /// first dialled in the order of these calls. With no address the peer must call us.
+    /// first dialled in the order of these calls, and the earliest get a head start. With no
+    /// address the peer must call us.
     ///
     /// A kept peer is exempt from the limits on strangers. Calling again replaces the addresses.
     pub fn keep_connected(&mut self, peer: PublicKey, addresses: Vec<SocketAddr>) {
@@ -147,7 +148,7 @@ impl Endpoint {
                 connection.kept = true;
                 self.strangers.remove(connection.since, conn);
             }
-            None => self.plan.dial_at(peer, Instant::now()),
+            None => self.plan.dial_first(peer, Instant::now()),
         }
     }
 
