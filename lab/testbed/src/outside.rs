@@ -121,3 +121,22 @@ fn read(path: &Path) -> Result<Vec<(Fault, Host)>> {
     };
     parse().with_context(|| format!("cannot read the faults in {}", path.display()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fault_log_must_name_each_targets_host() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read_with = |target: &str| {
+            let entry =
+                format!("[[faults]]\nat_s = 1798000000.25\naction = 'kill'\ntarget = {target}");
+            fs::write(&file, entry).unwrap();
+            read(file.path()).map(|faults| faults[0].1).map_err(|error| format!("{error:#}"))
+        };
+        assert_eq!(read_with("{ member = 2 }"), Ok(Host::ALL[1]));
+        assert!(read_with("'active'").unwrap_err().contains("{ host = N }"));
+        assert!(read_with("{ host = 4 }").unwrap_err().contains("1, 2 or 3"));
+    }
+}

@@ -68,6 +68,7 @@ impl Past {
             (_, None) => true,
             (None, Some(last)) => now - last >= SNAPSHOT_EVERY,
             (Some(start), Some(last)) => self.wanted.iter().any(|&(at, age)| {
+                // The next call may come too late, so one is taken a round ahead.
                 let needed = (start + at).checked_sub(age + crate::hosts::TEND_EVERY);
                 needed.is_some_and(|needed| last < needed && needed <= now)
             }),
@@ -98,17 +99,18 @@ impl Past {
         Ok(())
     }
 
-    /// Refills the emptied `folder` as it was `age` before `fault`, or as first seen if that is
-    /// earlier than any snapshot. Returns the time of the snapshot.
+    /// Refills the emptied `folder` from the snapshot nearest to `age` before `fault`, and returns
+    /// that snapshot's time.
     pub(super) fn restore(
         &self,
         folder: &Path,
         fault: Instant,
         age: Duration,
     ) -> io::Result<Instant> {
-        // A snapshot is taken on the first round after it is due, so it may be slightly late.
-        let age = age.saturating_sub(crate::hosts::TEND_EVERY);
-        let index = self.snapshots.iter().rposition(|snapshot| snapshot.at + age <= fault);
+        // A snapshot from after the fault would roll nothing back.
+        let before = self.snapshots.partition_point(|snapshot| snapshot.at <= fault);
+        let error = |snapshot: &Snapshot| (fault - snapshot.at).abs_diff(age);
+        let index = (0..before).min_by_key(|&index| error(&self.snapshots[index]));
         let since = &self.snapshots[index.unwrap_or(0)..];
         let snapshot = since.first().ok_or(io::Error::other("no old_disk fault was announced"))?;
         for (path, metadata) in snapshot.entries.iter().filter(|(path, _)| path.starts_with(folder))

@@ -59,7 +59,7 @@ pub(super) fn set_offset(pid: Pid, offset_ns: i64, frozen: bool) -> Result<()> {
     let is_rewritten = padding == CLOCK;
     ensure!(is_rewritten || padding.iter().all(|&byte| byte == 0), "the vDSO has no spare room");
     memory.write_all_at(&offset_ns.to_le_bytes(), offset_at)?;
-    if is_rewritten {
+    if is_rewritten || offset_ns == 0 {
         return Ok(());
     }
     let elf = object::File::parse(&*image)?;

@@ -13,6 +13,7 @@ use nix::unistd::Pid;
 use super::network::{self, Stack};
 use super::unit::{Orders, signal};
 use super::{Hosts, process};
+use crate::patience::wait_until;
 use crate::{Action, Host, Service, Struck, tool};
 
 /// A supervisor inspects its disk when its worker dies and again, about a second later, before it
@@ -41,7 +42,10 @@ impl Hosts {
                 self.machine(host).disk.cut_power(service)?;
             }
             if let Action::ClockStep { .. } = struck.fault.action {
-                unit.set_clocks()?;
+                // It fails on a process that is just starting or ending.
+                if !wait_until(Duration::from_millis(200), || unit.set_clocks().is_ok()) {
+                    unit.set_clocks()?;
+                }
             }
             hit.extend(pids);
         }

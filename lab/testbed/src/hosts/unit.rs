@@ -1,6 +1,5 @@
 //! One service on one host, kept running as a service manager would.
 
-use std::collections::HashMap;
 use std::fs::OpenOptions;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -59,7 +58,7 @@ pub(super) struct Unit {
     leader: Option<Child>,
     may_start_at: Instant,
     stopped: Vec<Pid>,
-    clock_offsets: HashMap<Pid, i64>,
+    clocks_are_stepped: bool,
 }
 
 impl Unit {
@@ -74,7 +73,7 @@ impl Unit {
             leader: None,
             may_start_at: Instant::now(),
             stopped: Vec::new(),
-            clock_offsets: HashMap::new(),
+            clocks_are_stepped: false,
         }
     }
 
@@ -116,17 +115,13 @@ impl Unit {
 
     /// Gives every process the wall clock that the orders ask for.
     pub(super) fn set_clocks(&mut self) -> Result<()> {
-        let wanted = self.orders.clock_offset_ns;
-        if wanted == 0 && self.clock_offsets.is_empty() {
-            return Ok(());
-        }
-        let living = self.processes();
-        self.clock_offsets.retain(|pid, offset| *offset != 0 && living.contains(pid));
-        for pid in living {
-            if self.clock_offsets.get(&pid).copied().unwrap_or(0) != wanted {
-                clock::set_offset(pid, wanted, self.stopped.contains(&pid))?;
-                self.clock_offsets.insert(pid, wanted);
+        let offset_ns = self.orders.clock_offset_ns;
+        if offset_ns != 0 || self.clocks_are_stepped {
+            self.clocks_are_stepped = true;
+            for pid in self.processes() {
+                clock::set_offset(pid, offset_ns, self.stopped.contains(&pid))?;
             }
+            self.clocks_are_stepped = offset_ns != 0;
         }
         Ok(())
     }

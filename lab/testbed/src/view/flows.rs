@@ -93,3 +93,45 @@ fn is_broadcast(request: &[u8]) -> bool {
     let request = String::from_utf8_lossy(request);
     ["sendrawtransaction", "submitpackage"].iter().any(|method| request.contains(method))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use picket_config::init;
+
+    use super::super::tap::Tap;
+    use super::*;
+
+    #[test]
+    fn a_hosts_dials_messages_and_broadcasts_are_captured_with_their_times() {
+        crate::isolated(|| {
+            // Loopback dials come from 127.0.0.1, which plays the first host.
+            let hosts = [1, 2, 3].map(|last| IpAddr::from([127, 0, 0, last]));
+            let folder = std::env::temp_dir().join("cluster");
+            let arguments = init::Args::regtest(&folder, hosts, "http://a:b@127.0.0.9:18443");
+            let mut flows = Flows::new(&init::write(&arguments).unwrap()[0]);
+            let mut tap = Tap::open().unwrap();
+
+            let began = Instant::now();
+            let broadcast = r#"{"method":"sendrawtransaction"}"#;
+            for (port, data) in [(9735, "act one"), (18443, "getblockcount"), (18443, broadcast)] {
+                let listener = TcpListener::bind(("127.0.0.9", port)).unwrap();
+                let mut stream = TcpStream::connect(("127.0.0.9", port)).unwrap();
+                stream.write_all(data.as_bytes()).unwrap();
+                let (mut far_end, _) = listener.accept().unwrap();
+                far_end.read_exact(&mut vec![0; data.len()]).unwrap();
+                far_end.write_all(b"not from a host").unwrap();
+            }
+            let span = began..Instant::now();
+
+            let mut sent = Vec::new();
+            assert_eq!(tap.drain(|packet| sent.extend(flows.follow(packet))).unwrap(), 0);
+            assert!(sent.iter().all(|sent| span.contains(&sent.at) && sent.host == Host::ALL[0]));
+            let kinds: Vec<_> = sent.iter().map(|sent| sent.kind).collect();
+            let expected = [Kind::PeerData, Kind::ChainCall, Kind::Broadcast];
+            assert_eq!(kinds, expected.map(|kind| [Kind::Dial, kind]).concat());
+        });
+    }
+}

@@ -131,3 +131,48 @@ impl Timeline {
         (origin + renewed, released)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MEMBER: Host = Host::ALL[0];
+
+    fn head(epoch: u64, sequence: u64) -> Head {
+        Head {
+            epoch: picket_log::Epoch(epoch),
+            host: format!("host-{epoch}"),
+            holder: picket_log::HolderId::random(),
+            sequence: Sequence(sequence),
+            start: Sequence(1),
+            lease_ms: 500,
+            renewed_ms: 0,
+            hash: Default::default(),
+            released: None,
+        }
+    }
+
+    #[test]
+    fn a_stale_read_bounds_nothing() {
+        let start = Instant::now();
+        let mut timeline = Timeline::new(start);
+        let began = start + Duration::from_millis(1);
+        timeline.read(MEMBER, began, Some(&head(1, 9)), Some(&head(1, 8)));
+        assert!(timeline.bounds.is_empty() && timeline.members[0].served.is_none());
+        timeline.read(MEMBER, began, Some(&head(1, 9)), Some(&head(1, 9)));
+        assert_eq!(timeline.bounds[0].sequence, Sequence(9));
+    }
+
+    #[test]
+    fn an_epoch_that_the_reads_skipped_shares_the_bounds_of_the_next() {
+        let start = Instant::now();
+        let ms = |count| start + Duration::from_millis(count);
+        let mut timeline = Timeline::new(start);
+        timeline.read(MEMBER, ms(10), None, Some(&head(1, 1)));
+        timeline.saw_head(&head(3, 3), ms(900));
+        timeline.saw_head(&head(2, 2), ms(950));
+        let bounds = |seen: &EpochSeen| (seen.epoch, seen.committed_after, seen.committed_by);
+        let later: Vec<_> = timeline.epochs[1..].iter().map(bounds).collect();
+        assert_eq!(later, [(2, ms(10), ms(900)), (3, ms(10), ms(900))]);
+    }
+}
