@@ -2,8 +2,7 @@
 
 use anyhow::{Result, ensure};
 use picket_config::ConfigArg;
-
-use crate::instance::store_options;
+use picket_store::store_options;
 
 /// Let a halted cluster run again, once the cause of the halt is put right
 ///

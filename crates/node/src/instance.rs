@@ -5,7 +5,8 @@ use std::{fs, panic, thread};
 
 use anyhow::{Context, Result};
 use picket_config::{Config, ConfigArg};
-use picket_log::{Cause, HolderId, Member, StoreOptions, Timings};
+use picket_log::{Cause, HolderId, Member, Timings};
+use picket_store::store_options;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tokio::runtime::{self, Runtime};
@@ -105,23 +106,6 @@ impl Instance {
         let thread = thread::Builder::new().name(name.into());
         thread.spawn(move || job(&instance)).expect("the system can start a thread");
     }
-}
-
-/// How this host reaches the log.
-pub fn store_options(config: &Config) -> Result<StoreOptions> {
-    let mut endpoints = config.etcd_endpoints();
-    endpoints.rotate_left(config.host.index());
-    let tls = config.tls()?;
-    Ok(StoreOptions {
-        endpoints,
-        tls: Some(picket_log::Tls {
-            ca: tls.ca_pem.into(),
-            certificate: tls.certificate_pem.into(),
-            key: tls.key_pem.expose().clone().into(),
-        }),
-        cluster: config.cluster.id.clone(),
-        key: config.seed()?.log_key(),
-    })
 }
 
 /// An active instance hands over first, and waits only so long for a store that does not answer.

@@ -14,10 +14,11 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use picket_config::{Config, ConfigArg};
 use picket_log::{HolderId, Releaser};
+use picket_store::store_options;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use crate::instance::{EXIT_UNFIT, store_options};
+use crate::instance::EXIT_UNFIT;
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 

@@ -19,6 +19,7 @@ pub async fn connect(config: &Config, tls: &Tls, host: HostId) -> Result<Client>
     Ok(Client::connect([config.url(host, Service::EtcdClient)], Some(options)).await?)
 }
 
+/// How a client with this identity connects to a member.
 pub fn options(tls: &Tls) -> ConnectOptions {
     let tls = TlsOptions::new()
         .ca_certificate(Certificate::from_pem(&tls.ca_pem))

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
+use etcd_client::{Client, ConnectOptions};
 use parking_lot::Mutex;
-use picket_log::{Head, StoreOptions, keys};
+use picket_config::Config;
+use picket_log::{Head, keys};
 use tokio::runtime::Runtime;
 use tokio::time::{MissedTickBehavior, interval_at, timeout};
 
@@ -20,15 +21,11 @@ const STATUS_EVERY: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Polls until the returned runtime is dropped.
-pub(super) fn poll(store: &StoreOptions, timeline: &Arc<Mutex<Timeline>>) -> Result<Runtime> {
+pub(super) fn poll(config: &Config, timeline: &Arc<Mutex<Timeline>>) -> Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(1).thread_name("store-view").enable_all().build()?;
-    for (host, endpoint) in Host::ALL.into_iter().zip(&store.endpoints) {
-        let options = store.tls.as_ref().map(|tls| {
-            let authority = TlsOptions::new().ca_certificate(Certificate::from_pem(&tls.ca));
-            ConnectOptions::new()
-                .with_tls(authority.identity(Identity::from_pem(&tls.certificate, &tls.key)))
-        });
+    let options = Some(picket_store::connect_options(&config.tls()?));
+    for (host, endpoint) in Host::ALL.into_iter().zip(config.etcd_endpoints()) {
         for question in [Question::Head, Question::Status] {
             let (endpoint, options, timeline) =
                 (endpoint.clone(), options.clone(), timeline.clone());

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
 use picket_config::Config;
-use picket_log::{Observed, Observer, Sequence, StoreOptions};
+use picket_log::{Observed, Observer, Sequence};
 use tokio::runtime::Runtime;
 
 use self::auditor::{Auditor, Evidence};
@@ -80,7 +80,7 @@ pub(crate) struct View {
 impl View {
     /// `is_picket` says that the log's records are Picket's.
     pub(crate) fn start(config: &Config, origin: Origin, is_picket: bool) -> Result<Self> {
-        let store = store_options(config)?;
+        let store = picket_store::store_options(config)?;
         let timeline = Arc::new(Mutex::new(Timeline::new(Instant::now())));
         let (log, records) = mpsc::channel();
         let (seen, mut counted) = (timeline.clone(), Sequence::default());
@@ -98,7 +98,7 @@ impl View {
             }
             log.send(observed).ok();
         })?;
-        let pollers = members::poll(&store, &timeline)?;
+        let pollers = members::poll(config, &timeline)?;
 
         let (evidence, collected) = mpsc::channel();
         let (tap, flows) = (Tap::open()?, Flows::new(config));
@@ -164,18 +164,4 @@ impl View {
         ensure!(auditor.replica.is_readable(), "the lab cannot read another node's records");
         Ok(auditor.replica.channels())
     }
-}
-
-fn store_options(config: &Config) -> Result<StoreOptions> {
-    let tls = config.tls()?;
-    Ok(StoreOptions {
-        endpoints: config.etcd_endpoints(),
-        tls: Some(picket_log::Tls {
-            ca: tls.ca_pem.into(),
-            certificate: tls.certificate_pem.into(),
-            key: tls.key_pem.expose().clone().into(),
-        }),
-        cluster: config.cluster.id.clone(),
-        key: config.seed()?.log_key(),
-    })
 }
