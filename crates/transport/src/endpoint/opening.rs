@@ -78,6 +78,7 @@ impl Endpoint {
         let dials = if self.turns.has_waiting(Class::Kept) { 1 } else { DIALS_PER_POLL };
         for _ in 0..dials {
             let Some((peer, address)) = self.plan.take_due(now) else { return };
+            self.floating.iter().for_each(|floating| floating.free_peer_at(address, &self.gate));
             match GatedSocket::dial(Some(self.shared.options.listen.ip()), address, &self.gate) {
                 Ok(socket) => {
                     let dial = self.insert(Connection::new(socket, address, Some(peer)));

@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use picket_log::{Callback, Gate, GateState, Subscription};
 
+use super::Shared;
+use super::device::Device;
 use super::routes::{Record, RouteId};
-use super::{FloatingAddress, Shared};
 
 /// The waits between repeats of a packet, since any one can be lost. Linux answers a stray ACK at
 /// most twice a second, so only the first repeat is quick.
@@ -41,7 +42,7 @@ enum Packet {
 }
 
 pub struct Keeper {
-    address: FloatingAddress,
+    device: Device,
     gate: Gate,
     _subscription: Subscription,
     _on_park: Callback,
@@ -53,14 +54,14 @@ pub struct Keeper {
 
 impl Keeper {
     pub(super) fn new(
-        address: FloatingAddress,
+        device: Device,
         gate: Gate,
         shared: Arc<Shared>,
         notices: Sender<Notice>,
     ) -> Self {
         let now = Instant::now();
         let schedule =
-            shared.routes.lock().ids().map(|id| Reverse((now, Packet::Ack(id), 0))).collect();
+            shared.routes.lock().iter().map(|(id, _)| Reverse((now, Packet::Ack(id), 0))).collect();
         let parking = notices.clone();
         let _on_park: Callback = Arc::new(move || {
             let (done, wait) = bounded(0);
@@ -70,7 +71,7 @@ impl Keeper {
         gate.on_park(&_on_park);
         let _subscription =
             gate.subscribe(Arc::new(move || drop(notices.send(Notice::GateChanged))));
-        Self { address, gate, _subscription, _on_park, shared, schedule, forgotten: Vec::new() }
+        Self { device, gate, _subscription, _on_park, shared, schedule, forgotten: Vec::new() }
     }
 
     pub fn run(mut self, inbox: &Receiver<Notice>) {
@@ -105,7 +106,7 @@ impl Keeper {
         if wanted == was_claimed {
             return wanted;
         }
-        let device = &self.address.device;
+        let device = &self.device;
         if let Err(error) = if wanted { device.add_address() } else { device.remove_address() } {
             tracing::error!(%error, wanted, "cannot change the floating address");
             return false;
@@ -141,9 +142,12 @@ impl Keeper {
             let soon = Instant::now() + Duration::from_millis(1);
             return self.schedule.push(Reverse((soon, packet, sent)));
         };
+        if let Some(route) = route {
+            self.shared.inherited.lock().remove(&(route.remote, route.local_port));
+        }
         let outcome = match route {
-            Some(route) => self.address.packets.provoke(pass, route),
-            None => self.address.packets.announce(pass),
+            Some(route) => self.shared.packets.provoke(pass, route),
+            None => self.shared.packets.announce(pass),
         };
         if let Err(error) = outcome {
             tracing::debug!(%error, ?route, "a floating-address packet was not sent");

@@ -10,8 +10,9 @@ mod keeper;
 mod packets;
 mod routes;
 
+use std::collections::BTreeSet;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -25,6 +26,9 @@ use keeper::{Keeper, Notice};
 use packets::Packets;
 pub use routes::{BadRecord, Routes};
 use routes::{Record, Route, RouteId};
+
+/// Many peers may share an IP address. A dial to one frees at most this many.
+const FREED_PER_DIAL: usize = 4;
 
 /// Where the floating address keeps its records. A successor passes them to [`Routes::apply`].
 pub trait RouteLog: Send + Sync {
@@ -52,6 +56,9 @@ struct Owner {
 
 struct Shared {
     routes: Mutex<Routes>,
+    /// The predecessor's connections that have had no ACK yet.
+    inherited: Mutex<BTreeSet<(SocketAddrV4, u16)>>,
+    packets: Packets,
     log: Box<dyn RouteLog>,
     claimed: AtomicBool,
     wakers: Mutex<Vec<Arc<Waker>>>,
@@ -94,12 +101,16 @@ impl FloatingAddress {
     ) -> io::Result<Floating> {
         let (notices, inbox) = unbounded();
         let shared = Arc::new(Shared {
+            inherited: Mutex::new(
+                inherited.iter().map(|(_, r)| (r.remote, r.local_port)).collect(),
+            ),
             routes: Mutex::new(inherited),
+            packets: self.packets,
             log: Box::new(log),
             claimed: AtomicBool::new(false),
             wakers: Mutex::default(),
         });
-        let keeper = Keeper::new(self, gate, shared.clone(), notices.clone());
+        let keeper = Keeper::new(self.device, gate, shared.clone(), notices.clone());
         std::thread::Builder::new().name("floating".into()).spawn(move || keeper.run(&inbox))?;
         Ok(Floating(Arc::new(Owner { shared, notices })))
     }
@@ -121,6 +132,26 @@ impl Floating {
 
     pub(crate) fn wake_when_claimed(&self, waker: Arc<Waker>) {
         self.0.shared.wakers.lock().push(waker);
+    }
+
+    /// Resets the predecessor's connections with `address` ahead of their turn, so that a dial that
+    /// follows finds the peer free. A peer that called has the same IP address and another port.
+    pub(crate) fn free_peer_at(&self, address: SocketAddr, gate: &Gate) {
+        let SocketAddr::V4(address) = address else { return };
+        let on_port = |port| SocketAddrV4::new(*address.ip(), port);
+        let mut inherited = self.0.shared.inherited.lock();
+        let mut due = Vec::new();
+        for (first, last) in [(address, address), (on_port(0), on_port(u16::MAX))] {
+            let found = inherited.extract_if((first, 0)..=(last, u16::MAX), |_| true);
+            due.extend(found.take(FREED_PER_DIAL - due.len()));
+        }
+        drop(inherited);
+        for (remote, local_port) in due {
+            // The keeper repeats what is not sent here.
+            if let Some(pass) = gate.enter() {
+                _ = self.0.shared.packets.provoke(pass, Route { local_port, remote });
+            }
+        }
     }
 
     /// Returns `None` for an IPv6 peer, whose connection does not use the floating address.

@@ -92,7 +92,7 @@ impl Routes {
         self.open.get(&id).copied()
     }
 
-    pub(super) fn ids(&self) -> impl Iterator<Item = RouteId> {
-        self.open.keys().copied()
+    pub(super) fn iter(&self) -> impl Iterator<Item = (RouteId, Route)> {
+        self.open.iter().map(|(id, route)| (*id, *route))
     }
 }
