@@ -1,0 +1,46 @@
+# The API: committed answers that cost payments nothing
+
+Tools make many small calls (`bos peers` about 12,000 at 4,000 channels), may ask any host, and act on
+what they are told.
+
+## Where an answer comes from
+
+| Option | Verdict |
+|---|---|
+| Each standby answers from its replica | A replica is only a hint of the latest state, and knows nothing of connections |
+| Each call runs on the owning worker and waits for a commit | 12,000 interruptions and log records for one command |
+| The active copies its state, confirms it by a commit, and reuses it for 1 s | Chosen |
+
+Only the last was built. Workers give 128 channels between two turns of forwarding. A change made
+through the API drops the copy, because `bos fees` reads back what it has just set. A parked instance
+serves nothing, even from its copy.
+
+A standby passes calls on as undecoded HTTP/2, so no call is written twice. It reads the whole answer
+first and watches the epoch meanwhile: a silent active then costs a retry and not a hang. Calls that
+spend coins are never retried. A handover names the epoch to end, so repeating it is harmless.
+
+Measured through a standby on a loaded machine (load average near 80), 4,000 idle channels:
+
+| Command | Time |
+|---|---|
+| `picket channels` | 55 ms |
+| `picket fees --all --rate-ppm 9` | 215 ms |
+| `lndmanage status` | 1.7 s |
+| `bos peers` | 13 s |
+
+12,000 calls from a Rust client to a scripted node took 1.6 s, so most of `bos`'s time is probably its
+own. The effect of such a burst on forwarding times has not been measured.
+
+## What the tools needed
+
+Reading their source first meant that both ran at the first try. They send any file as the macaroon,
+in hex, so a plain token will do. `bos` compares the error texts `edge not found` and `unable to find
+node`, rejects a node with no colour, and sends a channel's HTLC limits back with each fee change, so
+unchanged limits must be accepted. It tries `DeriveKey` and block subscriptions, and falls back to
+`GetInfo` when they are unimplemented.
+
+`FeeReport` sums a month of fees. Paging through the ledger would read every segment, so each
+segment's summary carries its sum.
+
+A wrong guess in the first test of the tools: it lowered the fee of the channel that its next payment
+left by, and still expected the old fee to be earned. The test now changes the other channel.
