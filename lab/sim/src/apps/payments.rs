@@ -189,6 +189,7 @@ impl App for Payments {
             keys: Keys::from_seed(&schedule.rng.random()),
             limits: Limits::default(),
             chain_hash: ChainHash::REGTEST,
+            profile: Default::default(),
             policy: POLICY,
             max_expiry: 2_016,
             reconnect_wait: Duration::from_secs(90),
