@@ -72,6 +72,11 @@ impl Ledger {
         }
     }
 
+    /// Whether `channel` certainly has a free slot in both directions.
+    pub fn has_slot(&self, channel: usize) -> bool {
+        self.0[channel].pending < SLOTS as u64
+    }
+
     /// Sets aside a payment that fits.
     pub fn begin(&mut self, route: Route) {
         self.0[route.from].peer -= route.amount + route.fee;

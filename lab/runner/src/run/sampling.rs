@@ -64,7 +64,9 @@ pub fn route(
     };
     let suits = |partner: &usize| {
         let peer = population.channels[*partner].peer;
-        peer != population.channels[sampled].peer && record.healthy(peer, Span::new(now, now))
+        peer != population.channels[sampled].peer
+            && ledger.has_slot(*partner)
+            && record.healthy(peer, Span::new(now, now))
     };
     population.partners.iter().find_map(|rank| {
         let (before, after) = rank.split_at(rng.random_range(0..rank.len()));

@@ -5,8 +5,10 @@ use picket_lab::{Cluster, Measure, Workload, affordable_scale};
 /// `first-run.toml`'s peers for 40 s. Every 10 s brings a burst and a new hot channel, and half of
 /// all payments are held until the load ends. A payment that finds no slot may fail.
 pub fn workload(faults: &str) -> Workload {
-    // A channel has as many slots on a small machine, so the bursts are not scaled down.
-    let burst = (7_000.0 / affordable_scale().0) as u64;
+    // A channel has as many slots on a small machine, so more of a smaller burst must go to it.
+    let scale = affordable_scale().0;
+    let (burst, hot_share) =
+        if scale < 1.0 { ((2_600.0 / scale) as u64, 0.8) } else { (7_000, 0.2) };
     let overrides = format!(
         "duration_s = 40
         drain_s = 90
@@ -19,7 +21,7 @@ pub fn workload(faults: &str) -> Workload {
 
         [popularity]
         zipf = 0
-        hot_set = {{ side = 'both', share = 0.2, channels = 1, class = 'hub' }}
+        hot_set = {{ side = 'both', share = {hot_share}, channels = 1, class = 'hub' }}
         move_every_s = 10
 
         [payments]
@@ -28,7 +30,9 @@ pub fn workload(faults: &str) -> Workload {
         hold_ms = [{{ weight = 0.5, fixed = 600_000 }}, {{ weight = 0.5, exp = 60 }}]"
     );
     let workload = Workload::with_overrides(&crate::shipped("first-run"), &overrides).unwrap();
-    workload.expecting(Measure::CompleteShare, None)
+    // There the full channels are also over 1% of those sampled.
+    let resume = Some(10.0).filter(|_| scale == 1.0);
+    workload.expecting(Measure::CompleteShare, None).expecting(Measure::ResumeP99S, resume)
 }
 
 /// How many channels the committed log has with every slot taken, both ways.
