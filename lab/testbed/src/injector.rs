@@ -114,11 +114,15 @@ impl Injector {
         }
     }
 
-    /// The old holder serves until the handover really happens, so that is the fault's onset.
+    /// The old holder serves until its last commit, so that is the fault's onset.
     fn await_successor(&self, struck: &Struck, holder: EpochSeen) -> Result<Vec<String>> {
         let next = self.view.wait_for_epoch_after(holder.epoch, HANDOVER_PATIENCE);
         let next = next.ok_or(anyhow!("no instance took over"))?;
-        self.record.lock().faults[struck.id].onset = next.committed_after - struck.at;
+        let (released, _) = {
+            let timeline = self.view.timeline();
+            timeline.end_of(timeline.epochs.partition_point(|seen| seen.epoch < holder.epoch))
+        };
+        self.record.lock().faults[struck.id].onset = released - struck.at;
         Ok(vec![format!("{} took over", next.host)])
     }
 

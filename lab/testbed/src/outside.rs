@@ -77,7 +77,8 @@ impl Outside {
     }
 
     /// An inferred fault starts when the old holder last renewed its lease or last reached a
-    /// peer, whichever is earlier. The true fault came later, so no outage is understated.
+    /// peer, whichever is earlier. The true fault came later, so no outage is understated, and the
+    /// old holder cannot have settled a payment offered since.
     fn infer(&mut self, load_start: Instant, view: &View) {
         let epochs = view.timeline().epochs.clone();
         let takeovers = epochs.array_windows().enumerate();
@@ -97,7 +98,6 @@ impl Outside {
             let note = format!("inferred from the takeover by {}", new.host);
             self.faults.push(Struck {
                 at,
-                onset: new.committed_after.saturating_duration_since(at),
                 ended: Some(new.committed_by),
                 notes: vec![note],
                 ..Struck::new(self.faults.len(), fault, vec![old.host], old.host)
