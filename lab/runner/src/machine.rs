@@ -3,14 +3,15 @@
 use std::thread::available_parallelism;
 
 /// The cores and open files that the three hosts and 4,000 channels' peers need between them.
-const CORES: f64 = 12.0;
+const CORES: f64 = 16.0;
 const OPEN_FILES: f64 = 8_192.0;
 
 /// The share of a 4,000-channel workload to run here, and a sentence that says so.
 pub fn affordable_scale() -> (f64, String) {
     let cores = available_parallelism().map_or(1, usize::from);
     let open_files = rlimit::increase_nofile_limit(u64::MAX).unwrap_or(1_024);
-    let share = (cores as f64 / CORES).min(open_files as f64 / OPEN_FILES);
+    // One core goes to what every run has: three store members, three instances and the audit.
+    let share = ((cores as f64 - 1.0) / (CORES - 1.0)).min(open_files as f64 / OPEN_FILES);
     let share = ((share * 20.0).floor() / 20.0).clamp(0.05, 1.0);
     let machine = format!("This machine has {cores} cores and allows {open_files} open files");
     let sentence = match share < 1.0 {

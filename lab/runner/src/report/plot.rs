@@ -68,7 +68,11 @@ impl Plot {
                 .legend(move |(x, y)| PathElement::new([(x, y), (x + 16, y)], style));
         }
         let mut legend = chart.configure_series_labels();
-        legend.label_font(("sans-serif", 15)).background_style(WHITE.mix(0.8)).draw()?;
+        legend
+            .position(SeriesLabelPosition::UpperRight)
+            .label_font(("sans-serif", 15))
+            .background_style(WHITE.mix(0.8))
+            .draw()?;
         Ok(area.present()?)
     }
 }
