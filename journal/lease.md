@@ -1,0 +1,60 @@
+# The lease: short, adaptive, and not fooled by stalls
+
+## The problem
+
+A short lease wins the takeover benchmark and flaps in use. etcd's own lease is no help: in the
+starting trials it lasted at least 1 s, was extended by each election, and was revoked while being
+kept alive in 5 of 20 leader pauses. Ours is a length in the head, which every append renews.
+
+The figures below are simulated time, the median of 50 seeds, from the production code with
+`experiments/takeover/lease-variants.patch`. On the real cluster the new epoch committed 567 to
+577 ms after a power loss in 6 of 6 runs, against the simulation's 543 ms for an idle holder.
+
+## Fixed or adaptive
+
+The longest time with the gate shut, while each commit is slowed for 12 s:
+
+| Lease | +100 ms | +200 ms | +400 ms | +1,000 ms | Host loss to new epoch |
+|---|---|---|---|---|---|
+| Fixed, 500 ms | 0 | 60 ms | 11.7 s | 11.7 s | 543 ms |
+| Fixed, 1,500 ms | 0 | 0 | 0 | 660 ms | 1,555 ms |
+| Adaptive, 500 ms to 5 s | 0 | 60 ms | 910 ms | 2.7 s | 543 ms |
+
+No variant flapped, because the probes prevent that and the length does not. A fixed 500 ms never
+opens the gate on a slow store: each commit comes too late. A fixed 1,500 ms misses the 1 s target.
+We chose the adaptive one. It pays a pause of under three commit times when a disk turns slow.
+
+It grows only after a *second* slow commit. Following the slowest would turn a 3 s stall into a 5 s
+lease, just when a host may be about to fail.
+
+One trap: each head must cover what is left of the deadline, in whole milliseconds. If the deadline
+were then taken from that rounded length, 2,000 writes a second would push it out faster than time
+passes. The holder keeps the exact deadline, and only the head rounds up.
+
+## Dating a head that an election held back
+
+The starting design waits a whole lease from when a standby *saw* the last head. Under load a write
+is nearly always in flight, and if the lost host also led etcd, that write commits only after the
+election. The two waits then add up. So the renewal counter became the holder's own clock (`at`), and
+a standby dates a late head by the ones that it saw just before.
+
+| Election | From when it was seen | Dated by `at` |
+|---|---|---|
+| 150 ms | 710 ms | 497 ms |
+| 300 ms | 859 ms | 528 ms |
+| 500 ms | 1,060 ms | 715 ms |
+
+An election of up to about 350 ms is now free, wherever etcd's leader sits. The price is that after a
+stall only the probes stand between a late head and a takeover, and that a hypervisor pause of the
+holder misleads a standby for the 1.5 s that a sighting is kept.
+
+## A stall counted as probes
+
+The first rule was three probes in a row, over at least 200 ms. Seed 5182 of the simulation, as it
+then was, broke it: the store went from slow to fast, one long wait between two probes filled the whole
+span, and a standby took over from a living holder whose large write needed two commits. A gap now
+counts for at most 80 ms, so the span takes at least four probes on any store.
+
+Probes must put a key. A transaction that only deletes a missing key would leave no revision behind,
+but we expect a full store to accept it while refusing the holder (not tried), and that would pass
+for a dead holder.
