@@ -119,5 +119,5 @@ machines' clocks, so they are the node's word and leave out reconnecting:
 | Handover | 18 | 0.11 / 0.15 |
 
 An earlier, shorter run, the invalid one above, measured two crashes from outside: first forward
-after 0.44 and 0.46 s, and 99% of channels after 1.8 and 1.3 s. The baseline commit was not run on
-separate machines.
+after 0.44 and 0.46 s, and 99% of channels after 1.8 and 1.3 s. It and the mixed run predate a fix
+to the peers that had delayed some messages. The baseline commit was not run on separate machines.
