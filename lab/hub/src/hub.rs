@@ -30,9 +30,12 @@ use crate::saver::{self, Turn};
 use crate::{Journal, Standby};
 
 const IMAGES_PER_TURN: usize = 32;
+const CONNECTING_PER_TURN: Duration = Duration::from_millis(50);
 /// A new tip costs the manager time for every channel. Real blocks are rare, so it is shown an
 /// empty one only when it is this far behind.
 const LONGEST_LAG: u32 = 600;
+/// A checkpoint starts with the whole manager, which must not hold up the reconnections.
+const NO_CHECKPOINT_AFTER_TAKEOVER: Duration = Duration::from_secs(20);
 const IDLE_WAIT: Duration = Duration::from_millis(20);
 
 /// What a hub is started with.
@@ -58,11 +61,14 @@ pub struct Hub<J> {
     unsaved: Arc<Unsaved>,
     journal: Arc<J>,
     events: Receiver<Event>,
+    unheard: HashMap<PublicKey, Vec<Event>>,
+    connecting_allowed: Duration,
     turns: SyncSender<Turn>,
     spares: Receiver<Vec<u8>>,
     connections: Mutex<HashMap<PublicKey, ConnId>>,
     addresses: HashMap<PublicKey, Vec<SocketAddr>>,
     checkpoint: Option<Checkpoint>,
+    took_over: Option<Instant>,
     chain: Client,
     last_block: BlockHash,
 }
@@ -125,6 +131,7 @@ impl<J: Journal> Hub<J> {
         }
         tracing::info!(bytes = image.len(), took = ?started.elapsed(), "read the manager");
 
+        let took_over = (!image.is_empty()).then_some(started);
         let ((turns, finished), (used, spares)) = (mpsc::sync_channel(0), mpsc::channel());
         let saving = journal.clone();
         std::thread::spawn(move || saver::save(&*saving, &network, image, finished, &used));
@@ -135,11 +142,14 @@ impl<J: Journal> Hub<J> {
             unsaved,
             journal,
             events,
+            unheard: HashMap::new(),
+            connecting_allowed: Duration::MAX,
             turns,
             spares,
             connections: Mutex::default(),
             addresses,
             checkpoint: None,
+            took_over,
             chain: settings.chain,
         })
     }
@@ -147,9 +157,11 @@ impl<J: Journal> Hub<J> {
     /// Forwards until `stop` is set.
     pub fn run(mut self, stop: &AtomicBool) -> Result<()> {
         while !stop.load(Relaxed) {
-            let first = self.events.recv_timeout(IDLE_WAIT).ok();
+            let has_work = !self.unheard.is_empty() || self.checkpoint.is_some();
+            let first =
+                self.events.recv_timeout(if has_work { Duration::ZERO } else { IDLE_WAIT }).ok();
             let events: Vec<_> = first.into_iter().chain(self.events.try_iter()).collect();
-            if self.follow_chain() || !events.is_empty() || self.checkpoint.is_some() {
+            if self.follow_chain() || !events.is_empty() || has_work {
                 self.turn(events)?;
             }
         }
@@ -179,20 +191,35 @@ impl<J: Journal> Hub<J> {
     }
 
     /// The manager has a lock for each peer, so different peers' messages are handled side by side.
+    /// A connection or its end locks them all, so those go one by one. Each also lists every live
+    /// channel, so the first turn, when none is live, takes all, and later turns take only a few.
     fn hear(&mut self, events: Vec<Event>, turn: &mut Turn) {
-        let mut by_peer = HashMap::<PublicKey, Vec<Event>>::new();
         for event in events {
             let (Event::Connected { peer, .. }
             | Event::Message { peer, .. }
             | Event::BackedUp { peer, .. }
             | Event::Disconnected { peer, .. }) = event;
-            by_peer.entry(peer).or_default().push(event);
+            self.unheard.entry(peer).or_default().push(event);
         }
         let (manager, connections) = (&self.manager, &self.connections);
-        let of_peer = |(_, events): (_, Vec<Event>)| {
-            events.into_iter().filter_map(|event| hear(manager, connections, event))
-        };
-        turn.record.addresses = by_peer.into_par_iter().flat_map_iter(of_peer).collect();
+        let hear = |event| hear(manager, connections, event);
+        let (started, mut messages) = (Instant::now(), Vec::new());
+        let allowed = std::mem::replace(&mut self.connecting_allowed, CONNECTING_PER_TURN);
+        self.unheard.retain(|_, events| {
+            if let Some(last) =
+                events.iter().rposition(|event| !matches!(event, Event::Message { .. }))
+            {
+                if started.elapsed() > allowed {
+                    return true;
+                }
+
+                turn.record.addresses.extend(events.drain(..=last).filter_map(hear));
+            }
+            messages.push(std::mem::take(events));
+            false
+        });
+        let of_peer = |events: Vec<Event>| events.into_iter().filter_map(hear);
+        turn.record.addresses.par_extend(messages.into_par_iter().flat_map_iter(of_peer));
         for (peer, addresses) in &turn.record.addresses {
             self.addresses.insert(*peer, addresses.clone());
             turn.orders.push(Order(*peer, Action::Keep(addresses.clone())));
@@ -240,7 +267,9 @@ impl<J: Journal> Hub<J> {
 
     /// Adds a few monitors' images to the turn, and says whether a checkpoint is under way.
     fn continue_checkpoint(&mut self, turn: &mut Turn) -> bool {
-        if self.checkpoint.is_none() && self.journal.wants_checkpoint() {
+        let is_settled =
+            self.took_over.is_none_or(|at| at.elapsed() > NO_CHECKPOINT_AFTER_TAKEOVER);
+        if is_settled && self.checkpoint.is_none() && self.journal.wants_checkpoint() {
             self.checkpoint =
                 Some(Checkpoint { remaining: self.monitors.list_monitors(), image_bytes: 0 });
             turn.begins_checkpoint = true;

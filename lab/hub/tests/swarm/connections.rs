@@ -18,7 +18,7 @@ fn after_a_silent_loss_each_kind_of_peer_comes_back_in_its_own_way() {
     let kind = |dialable, second_connection| PeerSpec {
         dialable,
         second_connection,
-        silence_timeout: Duration::from_secs(5),
+        silence_timeout: Duration::from_secs(15),
         ..PeerSpec::default()
     };
     let (mut lab, hub) = Lab::start(vec![
