@@ -95,3 +95,16 @@ settings side by side on a quiet machine.
 With all three instances killed, 10,861 updates in flight and at least one channel at 483 HTLCs each
 way, a new process won its epoch 0.63 s after it was allowed to start. That includes loading 4,000
 channels. The first forward came after 1.2 s, and 99% of channels after 4.3 s.
+
+## Runs that did not pass
+
+These ran three at a time at a load of 100 to 155, and were not repeated on a quiet machine.
+
+| Run | Late | What else failed |
+|---|---|---|
+| `forgetful-disks.toml` | 1.8% | Nothing. |
+| `partitions.toml` | 3.0% | 99% of channels took 10.6 s after the quorum returned, behind 15 s of waiting payments. |
+| `store-stalls.toml` | 1.3% | With a majority syncing 300 ms slower and a burst, the first forward took 11.2 s and 99% took 15.2 s. |
+| `freeze-16000.toml` at 5%, on two cores shared with that load | 27% | 1,078 payments were unresolved at the end. The lab got a fifth of a core, and the store's supervisors found etcd's leader silent and called an election about once a second for 45 s. |
+
+No stale-state check found anything in them.
