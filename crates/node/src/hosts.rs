@@ -90,6 +90,7 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
             }),
         )
         .with_state(instance.clone())
+        .merge(picket_store::testimony::router(instance.member.clone()))
         .merge(instance.api.mesh_routes());
     let config = &instance.config;
     let _context = instance.runtime.enter();

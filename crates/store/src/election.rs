@@ -69,13 +69,17 @@ pub struct Contender {
 
 /// Which follower the leader should make way for, if any.
 ///
-/// A slow leader holds a write up twice: for its own sync, and before it can announce the commit.
-/// And a write through a follower takes one round trip more.
+/// A write waits for the leader's disk, and takes one round trip more through a follower. But with
+/// two slow disks every quorum has one, and an election would only add its own slow syncs.
 pub fn better_leader(leader: Contender, followers: &[Contender]) -> Option<usize> {
-    let quick = (0..followers.len()).filter(|&index| followers[index].worst_sync < SLOW_SYNC / 2);
-    let best = quick.max_by_key(|&index| followers[index].beside_active)?;
-    (leader.sync > SLOW_SYNC || followers[best].beside_active && !leader.beside_active)
-        .then_some(best)
+    if followers.len() < 2 || followers.iter().any(|follower| follower.worst_sync > SLOW_SYNC / 2) {
+        return None;
+    }
+    let beside_active = followers.iter().position(|follower| follower.beside_active);
+    if leader.sync > SLOW_SYNC {
+        return beside_active.or(Some(0));
+    }
+    beside_active.filter(|_| !leader.beside_active)
 }
 
 #[cfg(test)]
@@ -113,8 +117,8 @@ mod tests {
             Contender { sync, worst_sync: sync, beside_active: false }
         };
         let active = |ms| Contender { beside_active: true, ..disk(ms) };
-        assert_eq!(better_leader(active(400), &[disk(1), disk(60)]), Some(0));
-        assert_eq!(better_leader(disk(300), &[active(300), disk(1)]), Some(1));
+        assert_eq!(better_leader(active(400), &[disk(1), disk(1)]), Some(0));
+        assert_eq!(better_leader(disk(300), &[disk(300), active(1)]), None);
         assert_eq!(better_leader(disk(1), &[disk(1), active(1)]), Some(1));
         assert_eq!(better_leader(disk(1), &[disk(1), active(400)]), None);
         assert_eq!(better_leader(active(1), &[disk(1), disk(1)]), None);

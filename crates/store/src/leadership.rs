@@ -183,21 +183,22 @@ async fn place_leader(host: &Host) -> Infallible {
         beside_active: report.beside_active
             && !report.vitals.is_some_and(crate::upkeep::is_bloated),
     };
+    let successor = || {
+        let memory = host.memory.lock();
+        memory.last_vitals.filter(|vitals| vitals.is_leader)?;
+        let others = memory.healthy_others();
+        let followers: Vec<_> = others.iter().map(|(_, report)| contender(report)).collect();
+        others[election::better_leader(contender(&memory.report), &followers)?].1.vitals
+    };
     loop {
         sleep(PROBE_EVERY).await;
-        let (own, others) = {
-            let memory = host.memory.lock();
-            if !memory.last_vitals.is_some_and(|vitals| vitals.is_leader) {
-                continue;
+        if successor().is_some() {
+            // The followers' reports are older than ours, and may be about to show slow disks too.
+            sleep(2 * POLL).await;
+            if let Some(successor) = successor() {
+                move_leader(host, successor).await;
+                sleep(10 * POLL).await;
             }
-            (contender(&memory.report), memory.healthy_others())
-        };
-        let followers: Vec<_> = others.iter().map(|(_, report)| contender(report)).collect();
-        if let Some(index) = election::better_leader(own, &followers)
-            && let Some(successor) = others[index].1.vitals
-        {
-            move_leader(host, successor).await;
-            sleep(10 * POLL).await;
         }
     }
 }

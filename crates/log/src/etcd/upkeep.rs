@@ -16,6 +16,9 @@ const LEADER_CHECK: Duration = Duration::from_millis(250);
 /// Every append leaves an old head behind, which only compaction removes. A watch that lags by
 /// more than this has to start again from a read.
 const COMPACT_EVERY: Duration = Duration::from_secs(3);
+/// A lease this long shows a slow store, where each compaction holds the next write up by a sync.
+const SLOW_LEASE: Duration = Duration::from_secs(1);
+const COMPACT_SLOW_STORE_EVERY: Duration = Duration::from_secs(15);
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Keeps putting the index of the member that leads the store into `leader`.
@@ -42,6 +45,9 @@ pub(super) async fn keep_small(connections: Vec<Connection>, handle: Handle) {
     let (mut last_revision, mut last_head) = (None, None);
     loop {
         sleep(COMPACT_EVERY).await;
+        if handle.status().head.is_some_and(|head| head.lease() >= SLOW_LEASE) {
+            sleep(COMPACT_SLOW_STORE_EVERY - COMPACT_EVERY).await;
+        }
         let status = handle.status();
         let is_holder = matches!(status.role, Role::Active | Role::Parked);
         if std::mem::replace(&mut last_head, status.head) != last_head && !is_holder {

@@ -67,6 +67,13 @@ impl HedgedWrite {
         }
     }
 
+    /// Holds the first round of copies back until `time`. A copy that reaches a slow disk during one
+    /// sync starts another, and the next write then waits for both.
+    pub fn not_before(mut self, time: Time) -> Self {
+        self.next_round = self.next_round.max(time);
+        self
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.txn.size_bytes()
     }

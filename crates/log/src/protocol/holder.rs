@@ -115,9 +115,12 @@ impl Holder {
         self.eligible = eligible;
     }
 
-    /// Says which member leads the store. Writes sent to it skip a hop.
+    /// Says which member leads the store. Writes sent to it skip a hop. On a slow store they
+    /// stay with the member that last answered first, since the leader's may be the slow disk.
     pub fn set_store_leader(&mut self, member: usize) {
-        self.member = member;
+        if self.lease.pace().is_zero() {
+            self.member = member;
+        }
     }
 
     fn head(&self) -> &Head {
@@ -208,13 +211,21 @@ impl Holder {
     fn write_if_due(&mut self, now: Time) {
         let idle = now.since(self.last_sent);
         let must_write = idle >= self.config.timings.renew || self.leaving.is_some();
-        let limit_bytes = self.config.batch_bytes * if self.lease.is_store_slow() { 4 } else { 1 };
+        let is_slow = self.lease.is_store_slow();
+        // At the usual batch size, this is most of etcd's 1.5 MiB.
+        let limit_bytes = self.config.batch_bytes * if is_slow { 23 } else { 4 } / 4;
+        let is_full = self.log.with_queue(|queue| {
+            queue.is_store_slow = is_slow;
+            queue.waiting_bytes() >= limit_bytes
+        });
+        // On a slow store, answers to what was just released would miss this write by a moment, and
+        // wait for two. A quarter of a commit lets them join it.
+        if idle < self.lease.pace() * 5 / 4 && !is_full && self.leaving.is_none() {
+            return;
+        }
         let was_congested = self.log.is_congested();
         let piece = self.log.with_queue(|queue| {
-            let is_due = must_write
-                || idle >= LINGER
-                || queue.hurried
-                || queue.waiting_bytes() >= limit_bytes;
+            let is_due = must_write || idle >= LINGER || queue.hurried || is_full;
             (is_due && queue.has_work()).then(|| queue.take(limit_bytes))
         });
         if piece.is_none() && !must_write {
@@ -234,7 +245,8 @@ impl Holder {
         let mut txn = Txn::swap(Some(self.head()), &next, puts);
         txn.delete = self.batcher.trim(self.head().start);
         let heads = (self.committed.head.as_ref(), next);
-        let write = HedgedWrite::send(now, heads, txn, self.member, &self.config, &mut self.outbox);
+        let write = HedgedWrite::send(now, heads, txn, self.member, &self.config, &mut self.outbox)
+            .not_before(now + self.lease.pace() * 5 / 4);
         let position = piece.map(|piece| piece.to).unwrap_or_default();
         (self.in_flight, self.last_sent) = (Some(InFlight { write, term, position }), now);
 

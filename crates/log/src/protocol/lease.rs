@@ -30,12 +30,21 @@ pub(super) struct Lease {
     parked_since: Option<Time>,
     /// The end and the duration of each recent commit that was too slow for the usual length.
     slow_commits: VecDeque<(Time, Duration)>,
+    last_commit_time: Duration,
 }
 
 impl Lease {
     pub fn new(now: Time, timings: Timings, keeper: Gatekeeper) -> Self {
         let (deadline, parked_since) = (Time::default(), Some(now));
-        Self { keeper, parkings: 0, timings, deadline, parked_since, slow_commits: VecDeque::new() }
+        Self {
+            keeper,
+            parkings: 0,
+            timings,
+            deadline,
+            parked_since,
+            slow_commits: VecDeque::new(),
+            last_commit_time: Duration::ZERO,
+        }
     }
 
     pub fn state(&self) -> GateState {
@@ -45,13 +54,23 @@ impl Lease {
     /// The term for a head that is first sent now. It never ends before the current one, which
     /// the holder may still be acting on when a standby sees the new head.
     pub fn next_term(&self, now: Time) -> Term {
+        let length = self
+            .length_for(self.slow_commit_time())
+            .clamp(self.timings.lease, self.timings.longest_lease);
+        Term::new(now, self.deadline.max(now + length))
+    }
+
+    /// How long a commit takes on a slow store, and zero on a healthy one.
+    fn slow_commit_time(&self) -> Duration {
         // One slow commit is a stall that is over. Only a second one shows a slow store.
         let mut times: Vec<_> = self.slow_commits.iter().map(|&(_, time)| time).collect();
         times.sort_unstable();
-        let commit_time = times.iter().rev().nth(1).copied().unwrap_or_default();
-        let length =
-            self.length_for(commit_time).clamp(self.timings.lease, self.timings.longest_lease);
-        Term::new(now, self.deadline.max(now + length))
+        times.iter().rev().nth(1).copied().unwrap_or_default()
+    }
+
+    /// The time that the latest commit shows a slow store to need, and zero on a healthy one.
+    pub fn pace(&self) -> Duration {
+        self.last_commit_time.min(self.slow_commit_time()).min(self.timings.longest_lease / 4)
     }
 
     /// A term must outlast its own commit and the next, with one more to spare.
@@ -66,6 +85,7 @@ impl Lease {
     /// Takes up the term of a head that has committed. A late commit leaves the gate shut.
     pub fn renew(&mut self, now: Time, first_sent: Time, term: Term) {
         let commit_time = now.since(first_sent);
+        self.last_commit_time = commit_time;
         self.slow_commits.retain(|&(at, _)| now.since(at) < self.timings.longest_lease);
         if self.length_for(commit_time) > self.timings.lease {
             self.slow_commits.push_back((now, commit_time));

@@ -16,6 +16,7 @@ const SMALLEST_LOG_BYTES: u64 = 16 << 20;
 #[derive(Default)]
 pub(crate) struct Queue {
     pub hurried: bool,
+    pub is_store_slow: bool,
     pub leave: Option<Leave>,
     stream: BytesMut,
     taken: Position,
@@ -78,6 +79,8 @@ impl Queue {
 
     pub fn wants_checkpoint(&self) -> bool {
         let limit_bytes = SMALLEST_LOG_BYTES.max(self.size.image_bytes.saturating_mul(4));
+        // A slow store has no room to spare for images, so the log may grow for a while.
+        let limit_bytes = limit_bytes.saturating_mul(if self.is_store_slow { 4 } else { 1 });
         self.finish.is_none() && self.size.since_start_bytes > limit_bytes
     }
 

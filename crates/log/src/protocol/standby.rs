@@ -216,10 +216,15 @@ impl Standby {
     }
 
     /// Probes begin soon after a renewal is overdue, so that they end no later than the lease.
+    /// A longer lease means a slow store, which needless probes would slow further.
     fn doubt_at(&self) -> Time {
         let timings = &self.config.timings;
         match &self.newest {
-            Some(head) if head.released.is_none() => self.silence.sent_by + 2 * timings.renew,
+            Some(head) if head.released.is_none() => {
+                self.silence.sent_by
+                    + 2 * timings.renew
+                    + head.lease().saturating_sub(timings.lease)
+            }
             _ => Time::default(),
         }
     }
