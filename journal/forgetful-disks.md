@@ -1,0 +1,64 @@
+# A store member that forgot
+
+## The problem
+
+Raft's safety rests on disks remembering. `crates/store/tests/cluster/lost_write.rs` shows what
+happens otherwise, on etcd 3.4.23: commit "new" on two members while the third is down, restore one
+of the two from a backup, and start it with the third. They elect a leader and answer "old", with no
+error. Under the supervisors, the same disks wait for the host that remembers, and all three then
+answer "new".
+
+## What we built, and where it left the first design
+
+The first design had four rules: found only by an explicit init; replace any unvouched disk while the
+others have a quorum; with no quorum hold back the least log; otherwise wait. Working each through
+against overlapping faults changed three of them.
+
+**Reading the log without etcd.** A restarted etcd answers no client until it has been part of a
+quorum, and starting it is the very thing to be decided. `etcdctl snapshot status` gives the applied
+revision, which lags the log. So the supervisor reads the write-ahead log itself, checksums
+included: without them a torn last entry still parses, and overstates the log.
+
+**Holding back is "the running pair includes the most advanced log".** Read literally, "hold back the
+least" means stopping a healthy survivor when it happens to be one entry behind. It need not stop: the
+most advanced member may always start, and the second may start if the least stays stopped. The unit
+test walks every order of three logs, every loss of one disk, every set of surviving supervisors, every
+missing host and every order of acting. No quorum lacks a committed entry, and three reachable hosts
+always get one.
+
+**Not every unvouched disk is replaced.** Once the other two have committed a write with this member
+stopped, both hold every committed entry, and no election can lose one whatever the third disk says.
+Replacing then buys no safety, and costs a spell with two voters after every reboot and upgrade. So a
+disk keeps its seat unless something shows it to be old: it changed under its supervisor, or another
+supervisor saw the member further on. Such a disk is replaced, because the leader remembers what it
+acknowledged and etcd would panic.
+
+**The holder's word is not enough by itself.** We first took it at face value. But a holder that is cut
+off with member V does not know that U and H went on to a later epoch. If H then dies and U comes back
+old, the holder's last head is in V's log, and it would vouch for a stale state. V cannot tell that
+history from the harmless one. So an instance on U's or H's host must also have lived through it and
+seen no later epoch. That is evidence and not proof, since a watch is a hint; for a disk known to be
+old we ask all three instances, which is proof. The holder also knows only what was acknowledged. H may
+have applied one more entry, and Raft would never repair that, so H is removed once the pair commits.
+
+**Two voters are a case of their own.** During a replacement every commit is on both voters, so either
+vouches for the other. Without this rule a power cut in that window needed an operator.
+
+## Options turned down
+
+| Option | Why not |
+|---|---|
+| A "clean shutdown" note on the disk | It is rolled back with the disk. Trust lives only in a supervisor's memory. |
+| Remove a missing host at once, so that the two left vouch for each other | A partitioned host looks the same as a dead one, and would no longer make a quorum when it returned. |
+| `--force-new-cluster` for the override | It drops entries past the saved commit index, which on a follower can include the last acknowledged write. The override instead lets an empty member vote once, so that the survivor commits its whole log. |
+| etcd's own check for promotion | It passes at 90% of the leader's index, which on an old cluster is days behind. We wait until the learner has applied what was committed. |
+| `--strict-reconfig-check` | It refuses to add a member for 5 s after any other connects. Our changes follow a fresh commit. |
+
+## What went wrong on the way
+
+- A full store took 36 s to recover in the first test. We chose between compacting and defragmenting
+  by etcd's count of bytes in use, which is not refreshed while nothing commits. Doing both, always,
+  takes a few seconds.
+- The holder's vouching passed its tests against a stand-in instance, and did nothing in the real node:
+  the route was never served. `workloads/overlapping-disks.toml` found it, as a 15.7 s wait.
+
