@@ -61,4 +61,5 @@ vouches for the other. Without this rule a power cut in that window needed an op
   takes a few seconds.
 - The holder's vouching passed its tests against a stand-in instance, and did nothing in the real node:
   the route was never served. `workloads/overlapping-disks.toml` found it, as a 15.7 s wait.
-
+- Its next run removed a healthy leader: the absent member had returned just as the holder vouched, and
+  won the election. A member that leads cannot have diverged, so it now keeps its seat.

@@ -17,10 +17,10 @@ Any fixed timeout has this failure for some disk, and a long one costs every tak
 |---|---|---|---|---|
 | etcd's timeout at 150 ms (commit 9d7ec9c) | 0.31 s | 0.34 s | 0.42 s | 6.2 s |
 | etcd's timeout at 1 s, supervisors call elections (first form) | 0.25 s | 0.24 s | 1.8 s | 3.1 s |
-FINAL_ROW
+| The same as shipped, at full size | 1.0 s | 0.20 s | 1.4 s | 2.6 s |
 
 Each cell is the longest time with no payment settled. The first two rows are at a tenth of the
-workload's size. We did not build two others: a fixed 400 ms timeout, which passes this workload and
+workload's size. The last row's frozen leader was 0.13 s in an earlier run. We did not build two others: a fixed 400 ms timeout, which passes this workload and
 fails at the next slower disk, and restarting a member with a longer timeout once elections loop, which
 acts only after the outage has begun.
 
@@ -53,6 +53,9 @@ Logging each commit showed why, one cause at a time.
 - The burst is 14 MB, on top of 1.5 MB/s. At 1 MiB every 610 ms it never drained.
 - We guessed that the quick member should lead. The election cost 1.8 s of slow syncs and gained
   nothing, because every quorum still had a slow disk. It is enough to send writes through that member.
+- The first form of the pacing caused a false takeover in `overlapping-disks.toml`, as we read the logs:
+  two stalls made the store look slow, and the holder then held its resends back past the end of a
+  short lease. Pacing now ends within the lease.
 
 The margin is small, and it is bounded by the rule of one fenced write at a time: about 4 MB/s at 300 ms
 a sync.

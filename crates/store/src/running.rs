@@ -121,7 +121,12 @@ async fn promote(host: &Host, own: Vitals) -> Result<()> {
 async fn settle(host: &Host) -> Result<()> {
     if let Some(absent) = host.on_disk(Disk::eviction).await? {
         let client = membership::connect(&host.config, &host.tls, host.config.host).await?;
-        Quorum::prove(client).await?.evict(&host.config, absent).await?;
+        let mut quorum = Quorum::prove(client).await?;
+        // If it came back in time to win the election, the quorum has all that it applied.
+        let leader = host.memory.lock().leader(host.config.host).map(|(leader, _)| leader);
+        if leader != Some(absent) {
+            quorum.evict(&host.config, absent).await?;
+        }
         host.on_disk(|disk| disk.set_eviction(None)).await?;
     }
     host.on_disk(Disk::end_founding).await?;

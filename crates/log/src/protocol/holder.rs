@@ -220,7 +220,7 @@ impl Holder {
         });
         // On a slow store, answers to what was just released would miss this write by a moment, and
         // wait for two. A quarter of a commit lets them join it.
-        if idle < self.lease.pace() * 5 / 4 && !is_full && self.leaving.is_none() {
+        if now < self.lease.unhurried_until(self.last_sent) && !is_full && self.leaving.is_none() {
             return;
         }
         let was_congested = self.log.is_congested();
@@ -246,7 +246,7 @@ impl Holder {
         txn.delete = self.batcher.trim(self.head().start);
         let heads = (self.committed.head.as_ref(), next);
         let write = HedgedWrite::send(now, heads, txn, self.member, &self.config, &mut self.outbox)
-            .not_before(now + self.lease.pace() * 5 / 4);
+            .not_before(self.lease.unhurried_until(now));
         let position = piece.map(|piece| piece.to).unwrap_or_default();
         (self.in_flight, self.last_sent) = (Some(InFlight { write, term, position }), now);
 

@@ -73,6 +73,13 @@ impl Lease {
         self.last_commit_time.min(self.slow_commit_time()).min(self.timings.longest_lease / 4)
     }
 
+    /// Until when the holder may hold back what would follow a write that it sent at `sent`. This
+    /// ends within the lease: after that, only the usual resends keep a standby from taking over.
+    pub fn unhurried_until(&self, sent: Time) -> Time {
+        let spare = self.deadline.since(sent + self.timings.park_ahead);
+        sent + spare.min(self.pace() * 5 / 4)
+    }
+
     /// A term must outlast its own commit and the next, with one more to spare.
     fn length_for(&self, commit_time: Duration) -> Duration {
         3 * commit_time + self.timings.park_ahead
