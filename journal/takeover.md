@@ -49,6 +49,10 @@ have too few takeovers to rank. The spread is capped at 250 ms, so that it adds 
   connections: 26 to 126 ms. It now asks only for the epoch. From the command to the new epoch, the
   median went from about 95 ms to 65 ms, and that was under more load.
 
+A named host at first got its turn only if the other standby had heard that it was ready. The test of
+that failed once: the named host had started after the other's last question. It now always gets its
+turn, which costs a second if it dies just then.
+
 ## What is left
 
 **The teardown is the largest part of a crash.** The parent may release only after reaping, because

@@ -122,7 +122,7 @@ impl Log {
         self.with_queue(|queue| queue.finish(checkpoint.0, image_bytes));
     }
 
-    /// Parks, then releases the lease. The host named `to` has the first turn if it is ready.
+    /// Parks, then releases the lease. The host named `to` has a second to go first.
     /// Returns at once; see [`wait_ended`](Self::wait_ended).
     pub fn hand_over(&self, cause: Cause, to: Option<&str>) {
         assert_ne!(cause, Cause::Halt, "a halt needs its reason: use Log::halt");

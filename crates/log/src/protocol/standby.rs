@@ -262,8 +262,11 @@ impl Standby {
             }
             _ => return false,
         };
-        let another_goes_first = named != Some(&self.config.host)
-            && self.others.ready().any(|host| !self.eligible || named == Some(host));
+        // Our word of a named host may be older than its start, so its turn does not depend on it.
+        let another_goes_first = match named {
+            Some(host) => host != self.config.host,
+            None => !self.eligible && self.others.ready().next().is_some(),
+        };
         now >= free_at + if another_goes_first { TURN } else { Duration::ZERO }
             && self.is_current()
             && (self.tail.observed.is_empty() || sabotaged("resume_behind"))
