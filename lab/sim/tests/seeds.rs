@@ -8,7 +8,7 @@ fn pass(workload: Workload, count: u64) -> Coverage {
 
 #[test]
 fn the_log_keeps_its_promises_and_the_runs_reach_its_rare_branches() {
-    let coverage = pass(Workload::Counters, 2_000);
+    let coverage = pass(Workload::Counters, 6_000);
     for branch in [
         "checkpoints",
         "connections dropped while offline",
@@ -32,7 +32,7 @@ fn the_log_keeps_its_promises_and_the_runs_reach_its_rare_branches() {
 
 #[test]
 fn every_payment_ends_once_and_as_its_payee_intended() {
-    let coverage = pass(Workload::Payments, 150);
+    let coverage = pass(Workload::Payments, 300);
     assert!(coverage.counts["payments settled"] > 1_500);
     assert!(coverage.counts["takeovers after silence"] > 50);
 }

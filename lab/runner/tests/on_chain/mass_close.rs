@@ -79,7 +79,7 @@ fn one_in_eight_closes(peers: usize, rate_per_s: u32) {
         let (median, worst) = (waits[waits.len() / 2], waits[waits.len() - 1]);
         println!("{} other payments settled: median {median:?}, worst {worst:?}", waits.len());
         assert!(worst < Duration::from_secs(10));
-        println!("{} takeovers", stage.testbed.epochs().len() - 1);
+        assert_eq!(stage.testbed.epochs().len(), 1, "a mass close caused a takeover");
         stage.audit(&(0..closing).map(|channel| (channel, SHARE - 10_000)).collect::<Vec<_>>());
     });
 }
