@@ -41,8 +41,12 @@ fn an_expired_htlc_closes_a_channel_only_once_its_peer_or_the_operator_has_vouch
         stage.picket(&["vouch", &funding]);
 
         let commitments = stage.confirm([1, 2].map(|channel| stage.funding(channel)));
-        for commitment in commitments {
-            stage.confirm([output(&commitment, 50_000)]);
+        // The wallet may have one coin for the two timeouts, which then take a block each.
+        let mut htlcs = commitments.map(|commitment| output(&commitment, 50_000)).to_vec();
+        while !htlcs.is_empty() {
+            let is_spent = |htlc: &_| stage.spender(*htlc).is_some();
+            let next = stage.eventually("a timeout", || htlcs.iter().position(is_spent));
+            stage.confirm([htlcs.remove(next)]);
         }
         stage.mine(5);
         payments.into_iter().for_each(|payment| stage.assert_failed_by_node(payment));

@@ -1,5 +1,7 @@
 //! HTLCs whose peers stop answering, and a chain source that does.
 
+use std::io::Write;
+
 use picket_config::Config;
 use picket_lab::Scenario;
 use picket_peers::{Answer, Outcome, Presence, Step};
@@ -106,7 +108,10 @@ fn an_active_whose_bitcoind_refuses_it_hands_over() {
     with_peers(2, |stage| {
         let (host, epoch) = (stage.testbed.active(), stage.testbed.epoch().epoch);
         let config = Config::load(&stage.testbed.config_path(host)).unwrap();
-        std::fs::write(config.chain[0].credentials_file.as_ref().unwrap(), "wrong:wrong").unwrap();
+        let path = config.chain[0].credentials_file.as_ref().unwrap();
+        let mut wrong = tempfile::NamedTempFile::new_in(path.parent().unwrap()).unwrap();
+        wrong.write_all(b"wrong:wrong").unwrap();
+        wrong.persist(path).unwrap();
         stage.wait_for_log("refused the credentials");
         stage.testbed.wait_for_epoch_after(epoch, Scenario::PATIENCE).unwrap();
         assert_ne!(stage.testbed.active(), host);

@@ -64,13 +64,21 @@ fn one_in_eight_closes(peers: usize, rate_per_s: u32) {
             payer.join().unwrap()
         });
 
+        let mut open = 0;
         let ends = stage.eventually("every payment to end", || {
             let ends = stage.history().into_iter().filter_map(|seen| match seen.event {
                 Event::Payment(id, Step::Ended(outcome)) => Some((id, (outcome, seen.at))),
                 _ => None,
             });
             let ends: HashMap<_, _> = ends.collect();
-            sent.iter().all(|(id, _)| ends.contains_key(id)).then_some(ends)
+            let before = std::mem::replace(
+                &mut open,
+                sent.iter().filter(|(id, _)| !ends.contains_key(id)).count(),
+            );
+            if open != before {
+                println!("{open} of {} payments are still open", sent.len());
+            }
+            (open == 0).then_some(ends)
         });
         assert!(sent.iter().all(|(id, _)| ends[id].0 == Outcome::Settled));
         let mut waits: Vec<_> =
