@@ -50,7 +50,8 @@ impl Chain {
     /// Offers parents and their child to the mempool. As in Bitcoin Core, each is tried alone, and
     /// those that fail only for their fee, or for such a parent, are tried again together.
     pub fn submit(&mut self, package: Vec<Transaction>, from: Sender, at: Uptime) -> Vec<Verdict> {
-        let mut verdicts: Vec<_> = package.iter().map(|tx| self.admit(&[tx])).collect();
+        let mut verdicts: Vec<_> =
+            package.iter().map(|tx| self.admit(&[tx], package.len() == 1)).collect();
         let may_retry = |verdict: &Verdict| {
             use Rejection::{BelowFloor, InsufficientFee, MissingInputs};
             matches!(verdict, Err(BelowFloor | InsufficientFee | MissingInputs))
@@ -58,7 +59,7 @@ impl Chain {
         let retried = package.iter().zip(&verdicts).filter(|(_, verdict)| may_retry(verdict));
         let together: Vec<_> = retried.map(|(tx, _)| tx).collect();
         if together.len() > 1 {
-            let joint = self.admit(&together);
+            let joint = self.admit(&together, false);
             verdicts.iter_mut().filter(|old| may_retry(old)).for_each(|old| *old = joint.clone());
         }
         let height = self.ledger.tip().height;
@@ -72,10 +73,10 @@ impl Chain {
         verdicts
     }
 
-    fn admit(&mut self, txs: &[&Transaction]) -> Verdict {
+    fn admit(&mut self, txs: &[&Transaction], sent_alone: bool) -> Verdict {
         let new = txs.iter().copied().filter(|tx| self.mempool.get(&tx.compute_txid()).is_none());
         let entries = self.check(new, &self.mempool)?;
-        self.mempool.admit(entries, self.fees.relay_floor)
+        self.mempool.admit(entries, self.fees.relay_floor, sent_alone)
     }
 
     /// Checks transactions that may spend the ledger's coins, `mempool`'s, and each other's.

@@ -39,7 +39,7 @@ pub enum Rejection {
     /// It is too large to relay.
     #[error("tx-size")]
     TooLarge,
-    /// It has too many unconfirmed ancestors.
+    /// It has too many unconfirmed ancestors, or one of them has too many descendants.
     #[error("too-long-mempool-chain")]
     ChainTooLong,
     /// It pays less than the relay floor.

@@ -8,7 +8,10 @@ use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid, Weight};
 
 use crate::{Rejection, faucet};
 
+/// Both count the transaction itself.
 const MAX_ANCESTORS: usize = 25;
+const MAX_DESCENDANTS: usize = 25;
+const MAX_CARVE_OUT: Weight = Weight::from_wu(40_000);
 const INCREMENTAL_RELAY_FEE: FeeRate = FeeRate::BROADCAST_MIN;
 /// A block, less its header and coinbase.
 const BLOCK_ROOM: Weight = Weight::from_wu(3_996_000);
@@ -87,8 +90,14 @@ impl Mempool {
         package.iter().flat_map(spends).filter_map(|outpoint| self.spender(&outpoint)).collect()
     }
 
-    /// Admits all of `package` or none, judged by what it pays as a whole.
-    pub fn admit(&mut self, package: Vec<Entry>, floor: FeeRate) -> Result<(), Rejection> {
+    /// Admits all of `package` or none, judged by what it pays as a whole. A small transaction that
+    /// was `sent_alone` and has one ancestor may pass that one's limit of descendants by one.
+    pub fn admit(
+        &mut self,
+        package: Vec<Entry>,
+        floor: FeeRate,
+        sent_alone: bool,
+    ) -> Result<(), Rejection> {
         package.iter().try_for_each(|entry| check_standard(&entry.tx))?;
         if rate(&package) < floor {
             return Err(Rejection::BelowFloor);
@@ -99,8 +108,18 @@ impl Mempool {
             return Err(Rejection::ChainTooLong);
         }
         let conflicts = self.conflicts(&package);
+        let replaced = self.with_descendants(conflicts.clone());
+        let mut limited = self.sorted(ancestors.iter().copied());
+        limited.retain(|entry| !faucet::is_faucet(&entry.tx));
+        let is_carved_out = sent_alone && limited.len() == 1 && total(&package).1 <= MAX_CARVE_OUT;
+        let is_full = |entry: &&Entry| {
+            let kept = self.with_descendants(vec![entry.txid]).difference(&replaced).count();
+            kept + package.len() > MAX_DESCENDANTS + usize::from(is_carved_out)
+        };
+        if limited.iter().any(is_full) {
+            return Err(Rejection::ChainTooLong);
+        }
         if !conflicts.is_empty() {
-            let replaced = self.with_descendants(conflicts.clone());
             if !replaced.is_disjoint(&ancestors) {
                 return Err(Rejection::SpendsConflict);
             }

@@ -19,6 +19,8 @@ use ureq::unversioned::resolver::DefaultResolver;
 use super::socket::GatedConnector;
 
 const IN_WARMUP: i32 = -28;
+/// Lifts bitcoind's cap on the fee rate, which a claim near its deadline may pass.
+const ANY_RATE: u32 = 0;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The largest block in hex, with room to spare.
@@ -125,7 +127,6 @@ impl Rpc {
         Ok(info)
     }
 
-    /// The best chain's block at `height`.
     /// The blocks at `heights`. A reorganisation meanwhile may leave them unconnected.
     pub fn blocks(&self, heights: RangeInclusive<u32>) -> Result<Vec<Block>> {
         let hashes: Vec<BlockHash> =
@@ -157,11 +158,23 @@ impl Rpc {
     /// Broadcasts one transaction, or a parent and the child that pays for it.
     pub fn broadcast(&self, package: &Released<Vec<Transaction>>) -> Result<()> {
         let package: Vec<_> = package.iter().map(serialize_hex).collect();
-        // The 0 lifts bitcoind's cap on the fee rate, which a claim near its deadline may pass.
-        if let [only] = &package[..] {
-            return self.call::<Value>("sendrawtransaction", json!([only, 0])).map(drop);
+        let last = package.last().expect("a package is never empty");
+        let send_last = || self.call::<Value>("sendrawtransaction", json!([last, ANY_RATE]));
+        if package.len() == 1 {
+            return send_last().map(drop);
         }
-        let reply: Value = self.call("submitpackage", json!([package, 0]))?;
+        match self.submit(&package) {
+            // The peer can fill our commitment's limit of descendants through its own anchor.
+            // Bitcoin Core then admits one more child, but never as part of a package.
+            Err(refusal) if refusal.is::<Refused>() => {
+                send_last().map(drop).with_context(|| format!("{refusal:#}"))
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn submit(&self, package: &[String]) -> Result<()> {
+        let reply: Value = self.call("submitpackage", json!([package, ANY_RATE]))?;
         ensure!(
             reply["package_msg"] == "success",
             Refused(format!("submitpackage at {}: {reply}", self.url()))

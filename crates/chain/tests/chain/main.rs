@@ -7,5 +7,6 @@ mod fees;
 mod following;
 mod host;
 mod penalties;
+mod pinning;
 mod random;
 mod world;
