@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use bitcoin::transaction::{InputWeightPrediction, predict_weight};
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, TxOut, Txid, Weight};
 use picket_channel::{ChannelKey, Height};
-use picket_onchain::{Bid, Claim, Feerates};
+use picket_onchain::{Bid, Claim, Feerates, Parent};
 
 use crate::node::Journal;
 use crate::state::{Attempt, Record};
@@ -98,11 +98,16 @@ impl<'a> Bidder<'a> {
     }
 
     /// The coins that a claim may use, best first: its own, free ones, then a less urgent claim's.
-    fn candidates(&self, own: &BTreeSet<Txid>) -> impl Iterator<Item = &Coin> {
-        let rank = |coin: &Coin| match self.spenders.get(&coin.outpoint) {
+    fn candidates(&self, claim: &Claim, own: &BTreeSet<Txid>) -> impl Iterator<Item = &Coin> {
+        // A replacement may not add an unconfirmed input (BIP 125, rule 2), so the first child of a
+        // commitment that is in the mempool can evict nothing. Trying would strand both claims.
+        let is_in_mempool =
+            |parent: &Parent| parent.fee / billed(parent.tx.weight()) >= self.market.floor;
+        let may_evict = !own.is_empty() || !claim.parent.as_ref().is_some_and(is_in_mempool);
+        let rank = move |coin: &Coin| match self.spenders.get(&coin.outpoint) {
             Some(txid) if own.contains(txid) => Some(0),
             None => Some(1),
-            Some(txid) => (!self.protected.contains(txid)).then_some(2),
+            Some(txid) => (may_evict && !self.protected.contains(txid)).then_some(2),
         };
         (0..3).flat_map(move |wanted| {
             self.wallet.coins().iter().filter(move |coin| rank(coin) == Some(wanted))
@@ -120,7 +125,7 @@ impl<'a> Bidder<'a> {
         let paid_out: Amount = claim.outputs.iter().map(|output| output.value).sum();
         let mut spare = claim.inputs.iter().map(|input| input.value).sum::<Amount>() - paid_out;
         let (mut coins, mut replaces, mut candidates) =
-            (Vec::new(), own.clone(), self.candidates(own));
+            (Vec::new(), own.clone(), self.candidates(claim, own));
         let (pieces, piece) = loop {
             let is_scarce = !coins.is_empty() && self.wallet.coins().len() < WANTED_COINS;
             let pieces =
