@@ -1,9 +1,14 @@
 //! Honest closes, and the HTLCs that they leave to the chain.
 
-use picket_channel::Outcome;
+use bitcoin::absolute::LockTime;
+use bitcoin::transaction::Version;
+use bitcoin::{Amount, Transaction, TxIn, TxOut};
+use picket_channel::commitment::funding_digest;
+use picket_channel::{Message, Outcome, curve};
 use picket_onchain::CloseKind;
 
-use crate::world::{PEER, US, World, with_and_without_takeovers};
+use crate::host::KEY;
+use crate::world::{CAPACITY, PEER, US, World, with_and_without_takeovers};
 
 /// Covers the funding, the commitment, its anchors and a handful of claims at the lowest rate.
 pub const USUAL_FEES: u64 = 5_000;
@@ -17,6 +22,47 @@ fn a_cooperative_close_pays_the_wallet() {
         world.confirm(world.funding);
         world.audit(CloseKind::Cooperative, 70_000, 500);
     });
+}
+
+/// LND sends no fee range, and comes down by a tenth each round.
+#[test]
+fn a_peer_that_asks_fifty_times_our_closing_fee_is_haggled_down() {
+    let mut world = World::open(false);
+    let [ours, theirs] = [US, PEER].map(|host| world.hosts[host].view().unwrap().close_script);
+    let (terms, key) =
+        (world.channel(US).terms().clone(), world.hosts[PEER].keys.channel(KEY).funding);
+    let sign = |fee_sat| {
+        let output =
+            [(CAPACITY / 2 - fee_sat, &ours), (CAPACITY / 2, &theirs)].map(|(sat, script)| TxOut {
+                value: Amount::from_sat(sat),
+                script_pubkey: script.clone(),
+            });
+        let input = vec![TxIn { previous_output: terms.funding, ..TxIn::default() }];
+        let close = Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::ZERO,
+            input,
+            output: output.into(),
+        };
+        curve::sign(funding_digest(&terms, &close), &key)
+    };
+    world.hosts[US].act(|channel, env, effects| channel.shutdown(env, effects));
+    world.deliver_to(PEER);
+    world.deliver_to(US);
+    world.hosts[US].act(|channel, env, effects| channel.sign(env, effects));
+
+    let (mut asked, mut offered) = (8_500, 0);
+    while !world.channel(US).is_closed() {
+        let Message::ClosingSigned(mut offer) = world.sent_by(US) else { panic!("no offer") };
+        assert!(offer.fee_satoshis > offered, "BOLT 2 wants each offer nearer than the last");
+        offered = offer.fee_satoshis;
+        (offer.fee_satoshis, offer.signature, offer.fee_range) = (asked, sign(asked), None);
+        let answer = Message::ClosingSigned(offer);
+        world.hosts[US].act(|channel, env, effects| channel.handle(env, answer, effects).unwrap());
+        asked -= asked / 10;
+    }
+    world.confirm(world.funding);
+    world.audit(CloseKind::Cooperative, 0, 500);
 }
 
 /// Each side has one HTLC that is claimed and one that times out, and we have one of dust.

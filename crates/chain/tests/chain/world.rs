@@ -133,7 +133,7 @@ impl World {
         self.funding = funding;
     }
 
-    fn sent_by(&mut self, host: usize) -> picket_channel::Message {
+    pub fn sent_by(&mut self, host: usize) -> picket_channel::Message {
         decode(&self.hosts[host].outbox.remove(0)).unwrap()
     }
 

@@ -106,7 +106,11 @@ impl Channel {
             self.close(Closure::Cooperative(complete), effects);
             return Ok(());
         }
-        let counter = fee.clamp(*acceptable.start(), *acceptable.end());
+        // With no range, each offer must be nearer than the last, and LND yields only a tenth a
+        // round. Going straight to our limit would leave nothing to say while it comes down.
+        let haggled = last.filter(|last| signed.fee_range.is_none() && *last < fee);
+        let counter = haggled.map_or(fee, |last| last + Amount::ONE_SAT);
+        let counter = counter.clamp(*acceptable.start(), *acceptable.end());
         let suits_peer = signed.fee_range.as_ref().is_none_or(|range| {
             (range.min_fee_satoshis..=range.max_fee_satoshis).contains(&counter.to_sat())
         });
