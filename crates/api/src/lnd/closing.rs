@@ -31,7 +31,9 @@ pub fn pending(view: &View, closes: &BTreeMap<ChannelKey, Close>) -> PendingChan
             }),
             (_, None) => {
                 let limbo_balance = whole_sat(channel.spendable(Side::Local));
-                pending.total_limbo_balance += limbo_balance;
+                // A channel that was never funded can claim any balance.
+                pending.total_limbo_balance =
+                    pending.total_limbo_balance.saturating_add(limbo_balance);
                 pending.waiting_close_channels.push(WaitingCloseChannel {
                     channel: summary,
                     limbo_balance,
@@ -43,7 +45,8 @@ pub fn pending(view: &View, closes: &BTreeMap<ChannelKey, Close>) -> PendingChan
             (_, Some((close, txid))) => {
                 let matures = close.progress.matures.map(|height| height.0);
                 let to_go = matures.unwrap_or(0).saturating_sub(view.snapshot.tip.height.0);
-                pending.total_limbo_balance += sat(close.progress.limbo);
+                pending.total_limbo_balance =
+                    pending.total_limbo_balance.saturating_add(sat(close.progress.limbo));
                 pending.pending_force_closing_channels.push(ForceClosedChannel {
                     channel: summary,
                     closing_txid: txid.to_string(),
