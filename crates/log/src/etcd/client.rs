@@ -152,6 +152,14 @@ impl Connection {
     }
 }
 
+/// Whether etcd found the request too large, or its operations too many. Resending cannot help.
+pub(super) fn is_over_a_limit(error: &etcd_client::Error) -> bool {
+    let etcd_client::Error::GRpcStatus(status) = error else { return false };
+    ["too large", "larger than max", "too many operations"]
+        .iter()
+        .any(|text| status.message().contains(text))
+}
+
 fn pair(stored: &KeyValue) -> Pair {
     (String::from_utf8_lossy(stored.key()).into_owned(), stored.value().to_vec())
 }

@@ -7,7 +7,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 
-use super::client::{Connection, EtcdResult};
+use super::client::{Connection, EtcdResult, is_over_a_limit};
 use crate::OtherHost;
 use crate::protocol::{Answer, Call, CallId, Request, TICK};
 
@@ -98,7 +98,11 @@ impl Driver {
         let task = tokio::spawn(async move {
             let answer = timeout(limit, call).await.unwrap_or(Ok(Answer::Failed));
             let answer = answer.unwrap_or_else(|error| {
-                tracing::debug!(member = id.to, %error, "a call to the store failed");
+                if is_over_a_limit(&error) {
+                    tracing::error!(member = id.to, %error, "the store refuses a call; restore etcd's stock limits");
+                } else {
+                    tracing::debug!(member = id.to, %error, "a call to the store failed");
+                }
                 Answer::Failed
             });
             // The receiver is gone only when the runtime is about to go too.
