@@ -77,6 +77,11 @@ fn a_closing_channel_is_in_exactly_one_list() {
     let [only] = &closed(ClosedChannelsRequest::default())[..] else { panic!("one is settled") };
     assert_eq!((only.chan_id, only.close_type()), (scid(9), ClosureType::BreachClose));
     assert_eq!(closed(ClosedChannelsRequest { cooperative: true, ..Default::default() }), []);
+
+    // Unfunded channels can claim more between them than the total can hold.
+    cluster.world.lock().closes.values_mut().for_each(|close| close.progress.limbo = Amount::MAX);
+    let pending = cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest {})).unwrap();
+    assert_eq!(pending.total_limbo_balance, i64::MAX);
 }
 
 #[test]
