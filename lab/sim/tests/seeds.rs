@@ -33,8 +33,8 @@ fn the_log_keeps_its_promises_and_the_runs_reach_its_rare_branches() {
 #[test]
 fn every_payment_ends_once_and_as_its_payee_intended() {
     let coverage = pass(Workload::Payments, 300);
-    assert!(coverage.counts["payments settled"] > 1_500);
-    assert!(coverage.counts["takeovers after silence"] > 50);
+    assert!(coverage.counts["payments settled"] > 3_000);
+    assert!(coverage.counts["takeovers after silence"] > 100);
 }
 
 #[test]
