@@ -188,11 +188,6 @@ impl Endpoint {
         }
     }
 
-    /// Whether the peer has fallen behind in reading. See also [`Event::BackedUp`].
-    pub fn is_backed_up(&self, conn: ConnId) -> bool {
-        self.connections.get(conn).is_some_and(|connection| connection.backed_up)
-    }
-
     fn is_open(&self) -> bool {
         self.state == GateState::Open
     }
