@@ -157,9 +157,12 @@ impl Shard {
     /// Sets the time. Call it before each turn.
     pub fn advance(&mut self, now: Now) {
         self.now = now;
-        self.touched.extend(std::iter::from_fn(|| self.pacing.pop_rested(now.online)));
+        while let Some((key, kept)) = self.pacing.pop_rested(now.online) {
+            self.decide(key, |_, _, effects| effects.messages = kept);
+        }
         if now.online >= self.next_tick {
             self.next_tick = now.online + TICK;
+            self.pacing.forget_idle(now.online);
             self.give_up_on_peers();
             self.give_up_on_forwards();
             self.review_announcements();
@@ -228,6 +231,7 @@ impl Shard {
         for event in effects.events {
             self.record.push(&Item::Channel(key, event));
         }
+        self.pacing.keep_back(key, &mut effects.messages);
         self.send_all(peer, effects.messages);
         effects.notices.into_iter().for_each(|notice| self.react(key, notice));
         Some(result)
