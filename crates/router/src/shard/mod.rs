@@ -162,7 +162,7 @@ impl Shard {
         }
         if now.online >= self.next_tick {
             self.next_tick = now.online + TICK;
-            self.pacing.forget_idle(now.online);
+            self.pacing.tick(now.online);
             self.give_up_on_peers();
             self.give_up_on_forwards();
             self.review_announcements();

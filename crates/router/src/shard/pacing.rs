@@ -4,7 +4,7 @@
 //! Without a rest, a hot channel signs as fast as the peer answers and takes a whole core at each
 //! end, and the delay that this causes leaves still more HTLCs pending.
 //!
-//! So each channel has an allowance of HTLCs signed a second, and rests once it has used that up.
+//! So each channel has an allowance of signing a second, and rests once it has used that up.
 //! A resting channel also keeps its revocation back, which makes the peer gather its updates too.
 
 use std::collections::{BTreeSet, HashMap};
@@ -12,10 +12,15 @@ use std::time::Duration;
 
 use picket_channel::ChannelKey;
 
-/// The allowance is one HTLC in this time, and this much of it may be used ahead.
-const TIME_PER_HTLC: Duration = Duration::from_micros(2_500);
-const CREDIT: Duration = Duration::from_millis(1_000);
-const LONGEST_REST: Duration = Duration::from_millis(80);
+/// What a commitment takes from the allowance: so much for each HTLC, and on a busy shard so much
+/// for itself. A shard with time to spare answers at once instead.
+const TIME_PER_HTLC: Duration = Duration::from_micros(1_500);
+const TIME_PER_COMMITMENT_IF_BUSY: Duration = Duration::from_millis(100);
+/// About a fifth of a core.
+const BUSY_COMMITMENTS_PER_TICK: usize = 400;
+/// How much of its allowance a channel may use ahead.
+const CREDIT: Duration = Duration::from_millis(500);
+const LONGEST_REST: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Pacing {
@@ -24,12 +29,16 @@ pub(super) struct Pacing {
     /// What each resting channel has kept back.
     resting: HashMap<ChannelKey, Vec<Vec<u8>>>,
     ends: BTreeSet<(Duration, ChannelKey)>,
+    commitments_this_tick: usize,
+    time_per_commitment: Duration,
 }
 
 impl Pacing {
     pub(super) fn signed(&mut self, key: ChannelKey, htlcs: usize, now: Duration) {
         let repaid_at = self.repaid_at.entry(key).or_default();
-        let debt = repaid_at.saturating_sub(now) + TIME_PER_HTLC * htlcs as u32;
+        let cost = self.time_per_commitment + TIME_PER_HTLC * htlcs as u32;
+        let debt = repaid_at.saturating_sub(now) + cost;
+        self.commitments_this_tick += 1;
         let rest = debt.saturating_sub(CREDIT).min(LONGEST_REST);
         *repaid_at = now + debt.min(CREDIT + rest);
         if !rest.is_zero() {
@@ -67,7 +76,56 @@ impl Pacing {
         self.resting.remove_entry(&key)
     }
 
-    pub(super) fn forget_idle(&mut self, now: Duration) {
+    pub(super) fn tick(&mut self, now: Duration) {
+        let is_busy = std::mem::take(&mut self.commitments_this_tick) >= BUSY_COMMITMENTS_PER_TICK;
+        self.time_per_commitment = TIME_PER_COMMITMENT_IF_BUSY * u32::from(is_busy);
         self.repaid_at.retain(|_, repaid_at| *repaid_at > now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOT: ChannelKey = ChannelKey(0);
+
+    /// How often `HOT` signs in ten seconds if it wants to every 5 ms, beside `others` a second.
+    fn signatures(htlcs: usize, others: u64) -> usize {
+        let (mut pacing, mut count) = (Pacing::default(), 0);
+        for step in 0..2_000 {
+            let now = Duration::from_millis(5 * step);
+            if step % 200 == 0 {
+                (1..=others).for_each(|key| pacing.signed(ChannelKey(key), 1, now));
+                pacing.tick(now);
+            }
+            while pacing.pop_rested(now).is_some() {}
+            if !pacing.is_resting(HOT) {
+                pacing.signed(HOT, htlcs, now);
+                count += 1;
+            }
+        }
+        count
+    }
+
+    #[test]
+    fn a_small_commitment_rests_only_on_a_busy_shard() {
+        assert_eq!(signatures(2, 10), 2_000);
+        assert!((100..110).contains(&signatures(2, 500)));
+    }
+
+    #[test]
+    fn a_full_channel_still_signs_ten_times_a_second() {
+        assert_eq!(signatures(966, 0), 100);
+    }
+
+    #[test]
+    fn what_is_kept_back_leaves_in_order_or_dies_with_its_connection() {
+        let mut pacing = Pacing::default();
+        pacing.signed(HOT, 966, Duration::ZERO);
+        pacing.keep_back(HOT, &mut vec![vec![1]]);
+        pacing.disconnected(HOT);
+        pacing.keep_back(HOT, &mut vec![vec![2]]);
+        pacing.keep_back(HOT, &mut vec![vec![3]]);
+        assert_eq!(pacing.pop_rested(LONGEST_REST), Some((HOT, vec![vec![2], vec![3]])));
     }
 }
