@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::Instant;
 
-use crate::{ChannelIndex, PaymentId, PeerIndex};
+use crate::{ChannelIndex, Direction, PaymentId, PeerIndex};
 
 /// Names one TCP connection for the life of the swarm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -28,6 +28,17 @@ pub enum Event {
     /// Something came from the node, on any connection, replaced ones too. The time is the
     /// kernel's, at the socket.
     Received(Received),
+    /// A message as it is on the wire, if [`crate::Options::reports_wire`] asks for it.
+    Wire {
+        /// The connection.
+        connection: ConnectionId,
+        /// The node's end.
+        host: IpAddr,
+        /// Which way it went. One from the node has the kernel's time, at the socket.
+        direction: Direction,
+        /// Its type and body. Empty for bytes that completed no message.
+        bytes: Vec<u8>,
+    },
     /// A connection became the peer's current one.
     Connected {
         /// The connection.

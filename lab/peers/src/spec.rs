@@ -36,6 +36,8 @@ pub struct Options {
     pub feerate_per_kw: u32,
     /// How long a payer waits for a connection or a free slot.
     pub patience: Duration,
+    /// Whether to report every message's bytes, as [`crate::Event::Wire`].
+    pub reports_wire: bool,
 }
 
 impl Options {
@@ -53,6 +55,7 @@ impl Options {
             threads: std::thread::available_parallelism().map_or(1, usize::from),
             feerate_per_kw: 253,
             patience: Duration::from_secs(60),
+            reports_wire: false,
         }
     }
 }

@@ -72,6 +72,8 @@ pub struct Setup {
     pub faults: Vec<Fault>,
     /// Seeds the peers and the choice among a fault's candidates.
     pub seed: u64,
+    /// Whether the peers report every message's bytes.
+    pub reports_wire: bool,
 }
 
 /// Three hosts, their peers and their chain. Dropping it stops them all.
@@ -108,6 +110,7 @@ impl Cluster {
         let options = picket_peers::Options {
             seed: setup.seed,
             feerate_per_kw: FEERATE_PER_KW,
+            reports_wire: setup.reports_wire,
             ..picket_peers::Options::new(testbed.node_id(), testbed.node_addresses(), addressing)
         };
         let (swarm, observations) =

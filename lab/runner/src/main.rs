@@ -15,7 +15,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "picket-lab", version)]
 enum Command {
     /// Run one workload. Exits with 0 if it passed, 1 if it failed, 2 if invalid or not run
-    Run(RunArgs),
+    Run(Box<RunArgs>),
     /// Open 4,000 channels, forward 400 payments a second, kill and freeze the active, and judge
     Demo {
         /// Write the report here as JSON, and a page with plots beside it
@@ -50,7 +50,7 @@ fn share(text: &str) -> Result<f64> {
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
-        Command::Run(args) => run(args),
+        Command::Run(args) => run(*args),
         Command::Demo { report } => demo(report),
         Command::Bench(args) => picket_lab::bench::bench(args).map(|()| 0),
         Command::Scale => {

@@ -23,7 +23,7 @@ fn sabotaged(switches: &str) -> Node {
 fn caught(switches: &str, overrides: &str, by: Measure) {
     isolated(|| {
         let workload = Workload::with_overrides(include_str!("small.toml"), overrides).unwrap();
-        let report = run(&workload, &Options { node: sabotaged(switches), progress: false });
+        let report = run(&workload, &Options { node: sabotaged(switches), ..Options::default() });
         println!("{report}");
         assert!(report.measured[&by] > Some(0.0), "{by} did not catch {switches}");
         assert_eq!((report.verdict, report.exit_code()), (Verdict::Failed, 1));
@@ -35,7 +35,7 @@ fn with_no_switch_on_the_same_build_passes_every_check() {
     isolated(|| {
         let overrides = format!("{FREEZE}\n{CHEAT}");
         let workload = Workload::with_overrides(include_str!("small.toml"), &overrides).unwrap();
-        let report = run(&workload, &Options { node: sabotaged(""), progress: false });
+        let report = run(&workload, &Options { node: sabotaged(""), ..Options::default() });
         println!("{report}");
         let mut safety = report.measured.iter().filter(|(measure, _)| measure.is_safety());
         assert!(safety.all(|(_, value)| *value == Some(0.0)));

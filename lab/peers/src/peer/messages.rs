@@ -31,8 +31,17 @@ impl Peer {
         self.by_id.get(&message.channel_id()?).copied()
     }
 
+    fn report_wire(&self, serial: u32, direction: Direction, said: Option<&Message>, at: Instant) {
+        if self.shared().options.reports_wire {
+            let (connection, host) = (self.connection_id(serial), self.connections[&serial].host);
+            let bytes = said.map(Message::to_wire).unwrap_or_default();
+            self.observe_at(at, Event::Wire { connection, host, direction, bytes });
+        }
+    }
+
     /// Reports a message from the node, or bytes that made none, on any connection.
     pub(super) fn record(&mut self, serial: u32, message: Option<&Message>, arrived: Instant) {
+        self.report_wire(serial, Direction::FromNode, message, arrived);
         let channel = message.and_then(|message| self.channel_of(message));
         let connection = self.connections.get_mut(&serial).expect("it is being read");
         let numbered = channel.and_then(|index| {
@@ -188,6 +197,9 @@ impl Peer {
 
     /// Sends a message on the current connection, past the script.
     pub fn transmit(&mut self, message: Message) {
+        if let Some(serial) = self.current {
+            self.report_wire(serial, Direction::ToNode, Some(&message), Instant::now());
+        }
         let revocation = matches!(message, Message::RevokeAndACK(_)).then(|| {
             let channel = self.channel_of(&message)?;
             Some(Revocation { channel, signatures: self.channels[&channel].offers.signatures() })

@@ -9,8 +9,10 @@ mod progress;
 mod recorder;
 mod sampling;
 mod setup;
+mod transcript;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -21,10 +23,11 @@ use picket_peers::{Event, Observation};
 use picket_testbed::Struck;
 
 use self::driver::Driver;
+use self::transcript::Transcript;
 use crate::load::arrivals;
 use crate::load::population::Population;
 use crate::record::{Cheat, Record};
-use crate::{Cluster, Node, Report, Seconds, Workload};
+use crate::{Cluster, Node, Report, Seconds, Setup, Workload};
 
 /// How to run a workload.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -35,6 +38,12 @@ pub struct Options {
     /// Print the rate and the faults every second
     #[arg(long)]
     pub progress: bool,
+    /// Write what the peers and the chain saw, unjudged, into this folder
+    #[arg(long, value_name = "FOLDER")]
+    pub transcript: Option<PathBuf>,
+    /// Run this shell command in the lab's network, from the load's start to the drain's end
+    #[arg(long, value_name = "COMMAND", requires = "transcript")]
+    pub client: Option<String>,
 }
 
 /// Runs `workload` and judges it. Unless it attaches to other machines, the caller must be inside
@@ -107,8 +116,11 @@ fn record(
     let (inputs, heard) = mpsc::channel();
     let observations = inputs.clone();
     let setup = setup::describe(workload, &population, options.node.clone());
+    let transcript = options.transcript.as_deref().map(Transcript::create).transpose()?;
+    let (setup, wire) = (Setup { reports_wire: transcript.is_some(), ..setup }, transcript.clone());
     let cluster = Cluster::start(setup, move |seen| {
-        if !matches!(seen.event, Event::Received(_)) {
+        wire.iter().for_each(|transcript| transcript.observe(&seen));
+        if !matches!(seen.event, Event::Received(_) | Event::Wire { .. }) {
             observations.send(Input::Seen(seen)).ok();
         }
     })?;
@@ -118,6 +130,10 @@ fn record(
     record.costs.set_up = began.elapsed().as_secs_f64();
     let (clock, lab_cpu) = (Clock(Instant::now() + Duration::from_millis(100)), ProcessTime::now());
     let (cluster, population) = (&cluster, &population);
+    let client = match &transcript {
+        Some(transcript) => transcript.begin(cluster, &record, clock, options.client.as_deref())?,
+        None => None,
+    };
     let (readings, refused_cheats) = thread::scope(|scope| {
         scope.spawn(|| beside(cluster, clock.0));
         let faults = scope.spawn(|| faults::strike(cluster, workload, clock, &inputs));
@@ -131,6 +147,7 @@ fn record(
     });
     record.ineffective.extend(refused_cheats);
     record.costs.lab_cpu = lab_cpu.elapsed().as_secs_f64();
+    transcript.map(|transcript| transcript.end(cluster, &record, clock, client)).transpose()?;
     audit::complete(&mut record, cluster, readings, clock)?;
     record.costs.audit = clock.now() - record.end;
     Ok(record)

@@ -27,6 +27,7 @@ pub fn describe(workload: &Workload, population: &Population, node: Node) -> Set
         floating_address: workload.floating_address,
         faults: workload.faults.clone(),
         seed: workload.seed.0 as u64,
+        ..Setup::default()
     }
 }
 

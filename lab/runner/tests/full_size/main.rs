@@ -20,7 +20,8 @@ fn shipped(name: &str) -> String {
 /// Runs `workload` at this machine's size, and prints the report.
 fn run(workload: Workload, node: Node, beside: impl FnOnce(&Cluster, Instant) + Send) -> Report {
     let (scale, machine) = affordable_scale();
-    let report = run_beside(&workload.scaled(scale), &Options { node, progress: false }, beside);
+    let report =
+        run_beside(&workload.scaled(scale), &Options { node, ..Options::default() }, beside);
     println!("{machine}\n{report}");
     if !objections(&report).is_empty() {
         println!("{}", report.logs.join("\n"));
