@@ -3,7 +3,7 @@
 SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
-.PHONY: build deb demo test simulate bench lint tools
+.PHONY: build deb demo test check simulate bench lint tools
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
@@ -25,6 +25,7 @@ demo: build
 # The sabotaged node comes first, so that the shipped one is what stays in $(BIN).
 test: tools
 	scripts/install-tools $(TARGET)/tools test
+	python3 -m unittest discover lab/check
 	cargo build --locked --release -p picket --features sabotage
 	cp $(BIN)/picket $(BIN)/picket-sabotaged
 	cargo nextest run --locked --release -p picket --no-tests=pass
@@ -33,6 +34,13 @@ test: tools
 	cargo nextest run --locked --release -p picket-sim --features sabotage --test sabotage
 	$(BIN)/picket-lab scale
 	cargo nextest run --locked --release --workspace --exclude picket --profile full-size
+
+# Random faults under full load, judged from outside the lab. `make check SEED=7` repeats a plan.
+DURATION := 600
+SEED := $(shell date +%s)
+check: build
+	python3 lab/check run $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
+		--seed $(SEED) --seconds $(DURATION)
 
 # About three hours of one core, shared among all.
 simulate: tools
@@ -53,6 +61,9 @@ lint: tools
 	cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
 	$(TARGET)/tools/bin/tsc --noEmit --allowJs --checkJs --noUnusedLocals --target es2022 \
 		crates/api/src/watch/page.js
+	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check
+	$(TARGET)/tools/python/bin/ruff check --no-cache lab/check
+	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy lab/check
 	shellcheck .ci/run scripts/install-tools packaging/{build-deb,postinst,prerm}
 
 tools:

@@ -1,0 +1,80 @@
+"""Checks Picket's promises from outside. docs/check.md says how."""
+
+import argparse
+import json
+import shlex
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import plan
+import promises
+import record
+from client import Client
+
+
+def run(options: argparse.Namespace) -> int:
+    folder: Path = options.folder.resolve()
+    folder.mkdir(parents=True)
+    is_attached = "--attach" in options.lab_options
+    workload = folder / "workload.toml"
+    workload.write_text(plan.workload(options.seed, options.seconds, with_faults=not is_attached))
+    picket, lab = (str(options.programs.resolve() / name) for name in ("picket", "picket-lab"))
+    client = [sys.executable, str(Path(__file__).resolve().parent), "client", str(folder), picket]
+    command = [lab, "run", str(workload), "--report", str(folder / "lab.json"), "--progress"]
+    command += ["--transcript", str(folder), "--client", shlex.join(client)]
+    command += [] if is_attached else ["--keep", str(folder / "hosts")]
+    print(f"Seed {options.seed}, {options.seconds} s. See {folder}/lab.log.", flush=True)
+    with (folder / "lab.log").open("w") as log:
+        subprocess.run(command + options.lab_options, check=False, stdout=log, stderr=log)
+    for data in folder.glob("hosts/*/data"):
+        shutil.rmtree(data)
+    if not (folder / "end.json").exists():
+        print(f"The run did not finish. See {folder}/lab.log.")
+        return 2
+    return max(judge(options), second_opinion(json.loads((folder / "lab.json").read_text())))
+
+
+def second_opinion(report: record.Json) -> int:
+    """Adds what only the lab can see: the packets, the store, and whether it kept up itself."""
+    audits = {name: report["measured"].get(name) for name in report["expected"]}
+    print(f"\nThe lab's own audits: {audits}", *report["reasons"], sep="\n")
+    return 0 if all(count == 0 for count in audits.values()) else 1
+
+
+def judge(options: argparse.Namespace) -> int:
+    taken = record.read(options.folder)
+    if options.faults:
+        taken.end["faults"] = [json.loads(line) for line in options.faults.read_text().splitlines()]
+    return 0 if promises.report(taken) else 1
+
+
+def client(options: argparse.Namespace) -> int:
+    Client(options.folder, options.picket).run()
+    return 0
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="check", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    running = commands.add_parser("run", help="record a run into a new folder, and judge it")
+    judging = commands.add_parser("judge", help="judge a record, waiting for its run to end")
+    calling = commands.add_parser("client", help="call the API and the health ports, for `run`")
+    for command, act in ((running, run), (judging, judge), (calling, client)):
+        command.add_argument("folder", type=Path)
+        command.set_defaults(act=act)
+    for command in (running, judging):
+        command.add_argument("--faults", type=Path, help="the faults that struck attached hosts")
+    running.add_argument("--seed", type=int, required=True)
+    running.add_argument("--seconds", type=int, required=True)
+    running.add_argument("--programs", type=Path, required=True, help="holds picket, picket-lab")
+    running.add_argument(
+        "--lab", dest="lab_options", type=shlex.split, default=[], metavar="OPTIONS"
+    )
+    calling.add_argument("picket")
+    options = parser.parse_args()
+    return int(options.act(options))
+
+
+sys.exit(main())

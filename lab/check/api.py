@@ -1,0 +1,63 @@
+"""Checks what the API's callers were told."""
+
+from availability import faults, spans
+from finding import Result
+from record import Record
+from service import LIMIT_S
+from state import commitments
+
+FIRST_BASE_MSAT = 1000
+
+
+def fee_changes_hold(record: Record) -> Result:
+    """A read shows the last confirmed change, a later one, or one whose caller got no answer."""
+    result = Result(figure=f"{len(record.answered('set fee')):,} confirmed changes")
+    for channel in {call.asked[0] for call in record.calls["set fee"]}:
+        writes = {
+            call.asked[1]: call for call in record.calls["set fee"] if call.asked[0] == channel
+        }
+        reads = record.answered("fees")
+        for read in reads:
+            value = read.answer.get(channel)
+            write = writes.get(value)
+            confirmed = [v for v, w in writes.items() if not w.error and w.end < read.start]
+            is_known = write.start < read.end if write else value == FIRST_BASE_MSAT
+            # Each change lowers the fee.
+            is_fresh = is_known and value <= min(confirmed, default=FIRST_BASE_MSAT)
+            result.expect(
+                is_fresh or bool(is_known and write and write.error),
+                f"{channel} charged {value} at {record.when(read.start)}, after {confirmed[-1:]}",
+            )
+    return result
+
+
+def addresses_are_new(record: Record) -> Result:
+    given, result = set(), Result()
+    for call in record.answered("address"):
+        address = call.answer[0]["address"]
+        result.expect(address not in given, f"{address} again at {record.when(call.end)}")
+        given.add(address)
+    return result
+
+
+def closes_happen(record: Record) -> Result:
+    closed = {c.channel.name for c in commitments(record) if c.transaction.height is not None}
+    result = Result()
+    for call in record.answered("close"):
+        result.expect(call.asked in closed, f"{call.asked}, closed at {record.when(call.end)}")
+    return result
+
+
+def any_host_answers(record: Record) -> Result:
+    """Every call succeeds once the last fault has been over for ten seconds."""
+    whole = spans(record, lambda stretch: stretch.faults == 0)
+    starts = [fault.start for fault in faults(record)]
+    result = Result()
+    for what in ("fees", "set fee", "address", "forwards", "history"):
+        for call in record.calls[what]:
+            since = call.start - LIMIT_S
+            is_whole = any(start <= since and call.end <= end for start, end in whole)
+            if is_whole and not any(since <= at <= call.end for at in starts):
+                failure = f"{what} on {call.host} at {record.when(call.start)}: {call.error}"
+                result.expect(call.error is None, failure)
+    return result

@@ -1,0 +1,144 @@
+"""An operator and a load balancer, who call every host and write down what they hear.
+
+They run until standard input closes, and then read the books a last time.
+"""
+
+import csv
+import http.client
+import io
+import itertools
+import json
+import os
+import random
+import subprocess
+import sys
+import threading
+import time
+import tomllib
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from record import short_id
+
+HOSTS = (1, 2, 3)
+HEALTH_PORT = 9736
+FEE_WRITERS = 4
+CLOSE_EVERY_S = 90
+ALL_TIME = ("--since", "2000-01-01", "--until", "2100-01-01")
+
+Rows = list[dict[str, str]]
+
+
+class Client:
+    def __init__(self, folder: Path, picket: str) -> None:
+        self.picket = picket
+        self.log = (folder / "calls").open("x", buffering=1)
+        self.writing = threading.Lock()
+        self.stopped = threading.Event()
+        config = tomllib.loads(Path(os.environ["PICKET_CONFIG"]).read_text())
+        self.addresses = dict(zip(HOSTS, config["cluster"]["hosts"], strict=True))
+        start = json.loads((folder / "start.json").read_text())
+        self.load_end: float = start["load"][1]
+        routers = [short_id(c["short_id"]) for c in start["channels"] if c["class"] == "router"]
+        self.priced, self.spare = routers[:FEE_WRITERS], routers[FEE_WRITERS:]
+
+    def note(self, what: str, host: int, start: float, **rest: object) -> None:
+        entry = {"what": what, "host": self.addresses[host], "start": start, "end": time.time()}
+        with self.writing:
+            print(json.dumps(entry | rest), file=self.log)
+
+    def call(
+        self, what: str, *words: str, keep: Callable[[Rows], Any] = list, asked: object = None
+    ) -> bool:
+        host, start = random.choice(HOSTS), time.time()
+        command = [self.picket, *words, "--csv", "--host", str(host)]
+        try:
+            done = subprocess.run(command, check=False, capture_output=True, text=True, timeout=60)
+            error = (done.stderr.strip() or "failed") if done.returncode else None
+        except subprocess.TimeoutExpired:
+            error = "no answer in 60 s"
+        answer = None if error else keep(list(csv.DictReader(io.StringIO(done.stdout))))
+        self.note(what, host, start, asked=asked, answer=answer, error=error)
+        return error is None
+
+    def fetch(self, what: str, host: int, path: str, read: Callable[[int, str], object]) -> None:
+        start = time.time()
+        connection = http.client.HTTPConnection(self.addresses[host], HEALTH_PORT, timeout=0.5)
+        try:
+            connection.request("GET", path)
+            reply = connection.getresponse()
+            self.note(what, host, start, answer=read(reply.status, reply.read().decode()))
+        except (OSError, http.client.HTTPException):
+            pass
+        finally:
+            connection.close()
+
+    def watch(self, host: int) -> None:
+        self.fetch("epoch", host, "/metrics", lambda _, text: role_in(text))
+        self.fetch("health", host, "/health/active", lambda status, _: status == 200)
+
+    def lower_fee(self, channel: str, steps: "itertools.count[int]") -> None:
+        """Fees only fall, so a payer that missed a change still pays enough."""
+        base = 1000 - next(steps)
+        if base >= 0:
+            self.call("set fee", "fees", channel, "--base-msat", str(base), asked=[channel, base])
+        self.call("fees", "fees", keep=self.own_fees)
+
+    def own_fees(self, rows: Rows) -> dict[str, int]:
+        return {r["channel"]: int(r["base_msat"]) for r in rows if r["channel"] in self.priced}
+
+    def force_close(self) -> None:
+        if self.spare and time.time() < self.load_end - 10:
+            channel = self.spare.pop(random.randrange(len(self.spare)))
+            self.call("close", "close", channel, "--force", asked=channel)
+
+    def read_forwards(self, what: str, *span: str) -> bool:
+        columns = ("time", "from", "to", "amount_msat", "fee_msat")
+        return self.call(
+            what, "forwards", *span, keep=lambda rows: [[r[c] for c in columns] for r in rows]
+        )
+
+    def read_books(self) -> bool:
+        columns = ("local_sat", "htlcs")
+        return (
+            self.call("history", "history")
+            and self.call("fees", "fees", keep=self.own_fees)
+            and self.call(
+                "last channels",
+                "channels",
+                keep=lambda rows: {r["channel"]: [int(r[c]) for c in columns] for r in rows},
+            )
+            and self.read_forwards("last forwards", *ALL_TIME)
+        )
+
+    def repeat(self, pause_s: float, act: Callable[[], object]) -> None:
+        while not self.stopped.wait(pause_s * random.uniform(0.5, 1.5)):
+            act()
+
+    def run(self) -> None:
+        fee_pause_s = max(1.5, (self.load_end - time.time()) / 900)
+        chores: list[tuple[float, Callable[[], object]]] = [
+            *((0.05, partial(self.watch, host)) for host in HOSTS),
+            *((fee_pause_s, partial(self.lower_fee, c, itertools.count(1))) for c in self.priced),
+            (2, partial(self.call, "address", "wallet", "address")),
+            (3, partial(self.read_forwards, "forwards", "--since", "2s")),
+            (20, partial(self.call, "history", "history")),
+            (min(CLOSE_EVERY_S, (self.load_end - time.time()) / 3), self.force_close),
+        ]
+        threads = [threading.Thread(target=self.repeat, args=chore) for chore in chores]
+        for thread in threads:
+            thread.start()
+        sys.stdin.read()
+        self.stopped.set()
+        for thread in threads:
+            thread.join()
+        # An answer may be a second old.
+        time.sleep(1)
+        any(self.read_books() for _ in range(3))
+
+
+def role_in(metrics: str) -> dict[str, int]:
+    values = dict(line.rsplit(" ", 1) for line in metrics.splitlines() if " " in line)
+    return {name: int(float(values.get(f"picket_{name}", 0))) for name in ("epoch", "active")}

@@ -1,0 +1,82 @@
+"""Checks that only the holder of the newest epoch speaks."""
+
+from collections import defaultdict
+from math import inf
+
+from finding import Result
+from record import Record
+
+# A packet that was on the wire at the takeover still arrives.
+WIRE_S = 0.05
+
+
+def holders(record: Record) -> dict[int, set[str]]:
+    """The hosts that claimed each epoch, or that the history names for it."""
+    addresses = sorted({call.host for call in record.calls["epoch"]})
+    hosts = defaultdict(set)
+    for call in record.calls["epoch"]:
+        if call.answer["active"]:
+            hosts[call.answer["epoch"]].add(call.host)
+    for call in record.answered("history"):
+        for row in call.answer:
+            hosts[int(row["epoch"])].add(addresses[int(row["host"].removeprefix("host-")) - 1])
+    return hosts
+
+
+def terms(record: Record) -> dict[str, list[tuple[float, float]]]:
+    """For each host, spans that certainly contain its epochs.
+
+    An epoch had not begun while an earlier one was active, and was over once any host knew of a
+    later one.
+    """
+    last_active: dict[int, float] = {}
+    first_known: dict[int, float] = {}
+    for call in record.calls["epoch"]:
+        epoch = call.answer["epoch"]
+        first_known[epoch] = min(call.end, first_known.get(epoch, inf))
+        if call.answer["active"]:
+            last_active[epoch] = max(call.start, last_active.get(epoch, -inf))
+    spans = defaultdict(list)
+    for epoch, hosts in holders(record).items():
+        start = max((at for other, at in last_active.items() if other < epoch), default=-inf)
+        end = min((at for other, at in first_known.items() if other > epoch), default=inf)
+        for host in hosts:
+            spans[host].append((start, end))
+    return spans
+
+
+def one_holder(record: Record) -> Result:
+    result = Result()
+    for epoch, hosts in holders(record).items():
+        result.expect(len(hosts) == 1, f"epoch {epoch} was held by {sorted(hosts)}")
+    return result
+
+
+def superseded_is_silent(record: Record) -> Result:
+    """All that a connection or a broadcast brought from the node falls within one term.
+
+    A slow reader's bytes lose their arrival times while they wait, so they prove nothing.
+    """
+    slow = {channel.facts["peer"] for channel in record.channels if channel.facts["slow"]}
+    spans, result = terms(record), Result()
+    heard = [
+        (c.host, c.first, c.last) for c in record.wire.connections.values() if c.peer not in slow
+    ]
+    heard += [(tx.host, tx.at, tx.at) for tx in record.transactions if tx.host]
+    for host, first, last in heard:
+        result.expect(
+            any(start <= first and last <= end + WIRE_S for start, end in spans[host]),
+            f"{host} spoke from {record.when(first)} to {record.when(last)}, outside its epochs",
+        )
+    return result
+
+
+def health_is_true(record: Record) -> Result:
+    spans, result = terms(record), Result()
+    for call in record.calls["health"]:
+        if call.answer:
+            result.expect(
+                any(start <= call.end and call.start <= end for start, end in spans[call.host]),
+                f"{call.host} said that it was active at {record.when(call.start)}",
+            )
+    return result

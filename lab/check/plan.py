@@ -1,0 +1,87 @@
+"""Draws a workload from a seed: the check's load, its cheats, and faults that overlap."""
+
+import json
+import random
+from collections.abc import Iterator
+from pathlib import Path
+from string import Template
+
+Table = dict[str, float | str]
+
+MEAN_GAP_S = 12
+CHEAT_EVERY_S = 70
+# The last cheat leaves the node its whole contest delay.
+CONTEST_DELAY_S = 72
+# Two disks that forget at once are outside the promises.
+FORGETTING_GAP_S = 60
+
+ANYTHING = ["active", "active_host", "active_host", "standby", "store_leader", "store_follower"]
+TARGETS = {
+    "kill": [*ANYTHING, "store_majority"],
+    "freeze": [*ANYTHING, "store_majority"],
+    "power_loss": [*ANYTHING, "store_majority"],
+    "partition": ["active", "active_host", "active_host", "standby"],
+    "wipe_disk": ANYTHING,
+    "old_disk": ANYTHING,
+    "slow_disk": ["active_host", "store_leader", "store_follower", "store_majority"],
+    "handover": ["active"],
+    "clock_step": ANYTHING,
+}
+
+
+def actions(rng: random.Random) -> Iterator[str]:
+    """Deals from a shuffled deck, so that even a short run has every kind."""
+    while True:
+        deck = [*TARGETS, "partition", "power_loss", "freeze"]
+        rng.shuffle(deck)
+        yield from deck
+
+
+def details(action: str, rng: random.Random) -> Table:
+    lasting: Table = {"for_s": round(rng.choice([0.4, 2, 5, 8, 20]) * rng.uniform(0.7, 1.3), 2)}
+    match action:
+        case "handover":
+            return {}
+        case "partition":
+            side = rng.choice(["cluster", "peers", "all"])
+            direction = rng.choice(["both", "both", "inbound", "outbound"])
+            return lasting | {"from": side, "direction": direction}
+        case "old_disk":
+            return lasting | {"age_s": rng.randint(1, 15)}
+        case "slow_disk":
+            return lasting | {"sync_ms": rng.choice([30, 150, 400])}
+        case "clock_step":
+            return lasting | {"step_s": rng.choice([-86_400, -30, 30, 86_400])}
+    return lasting
+
+
+def faults(seconds: int, rng: random.Random) -> Iterator[Table]:
+    at, last_forgetting = 5.0, -float(FORGETTING_GAP_S)
+    for action in actions(rng):
+        if action in ("wipe_disk", "old_disk"):
+            if at - last_forgetting < FORGETTING_GAP_S:
+                continue
+            last_forgetting = at
+        fault: Table = {"at_s": round(at, 2), "target": rng.choice(TARGETS[action])}
+        yield fault | {"action": action} | details(action, rng)
+        # Four in ten follow at once, while the cluster still deals with the last.
+        at += rng.uniform(0.1, 3) if rng.random() < 0.4 else rng.uniform(1, 2.2) * MEAN_GAP_S
+        if at > seconds - 10:
+            return
+
+
+def cheats(seconds: int, rng: random.Random) -> Iterator[Table]:
+    for at in range(20, seconds - CONTEST_DELAY_S + 45, CHEAT_EVERY_S):
+        back = rng.choice([1, 2, 10, 1000])
+        yield {"at_s": at + rng.randrange(10), "class": "rogue", "peers": 2, "states_back": back}
+
+
+def workload(seed: int, seconds: int, with_faults: bool) -> str:
+    rng = random.Random(seed)
+    tables = [("cheats", cheat) for cheat in cheats(seconds, rng)]
+    tables += [("faults", fault) for fault in faults(seconds, rng) if with_faults]
+    text = Template(Path(__file__).with_name("workload.toml").read_text())
+    lines = [text.substitute(seed=seed, seconds=seconds)]
+    for name, table in tables:
+        lines += [f"[[{name}]]", *(f"{key} = {json.dumps(v)}" for key, v in table.items()), ""]
+    return "\n".join(lines)

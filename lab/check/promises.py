@@ -1,0 +1,71 @@
+"""The promises, the check of each, and the report."""
+
+from collections import Counter
+from collections.abc import Callable
+
+import api
+import availability
+import epochs
+import money
+import service
+import state
+from finding import Result
+from record import Record
+
+EXAMPLES = 8
+
+CHECKS: dict[str, Callable[[Record], Result]] = {
+    "A successor knows all that was signed and revoked": state.remembers,
+    "A superseded instance is silent": epochs.superseded_is_silent,
+    "Each epoch has one holder": epochs.one_holder,
+    "No revoked state is broadcast": state.broadcasts_latest,
+    "No height is signed twice": state.signs_once,
+    "Every secret is of its chain": state.reveals_true_secrets,
+    "No honest channel closes": state.closes_only_when_told,
+    "Balances agree": money.balances_agree,
+    "With no quorum, work is refused": service.refuses_without_quorum,
+    "A new payment settles within 10 s": service.first_payment_settles,
+    "99% of new payments pass within 10 s": service.most_payments_pass,
+    "No 10 s pass without a settlement": service.never_stalls,
+    "No accepted payment is lost": money.loses_no_payment,
+    "The node fails no payment of healthy peers": money.fails_no_payment,
+    "A cheat is punished": state.punishes,
+    "A confirmed fee change holds": api.fee_changes_hold,
+    "A confirmed force close happens": api.closes_happen,
+    "Each deposit address is new": api.addresses_are_new,
+    "The forwarding ledger is exact": money.ledger_is_exact,
+    "Any host answers": api.any_host_answers,
+    "Only the holder is healthy as the active": epochs.health_is_true,
+}
+
+
+def describe(record: Record) -> None:
+    start, end = record.start["load"]
+    struck = availability.faults(record)
+    overlapping = sum(any(o.start < f.start < o.end for o in struck) for f in struck)
+    kinds = ", ".join(f"{n} {kind}" for kind, n in Counter(f.action for f in struck).most_common())
+    served = availability.spans(record, lambda stretch: stretch.is_available)
+    rate = len(record.wire.incoming) / (end - start)
+    print(f"{end - start:.0f} s, {len(record.channels):,} channels, {rate:.0f} payments a second.")
+    print(f"{len(struck)} faults, {overlapping} of them during another: {kinds}.")
+    print(f"Service was due for {sum(b - a for a, b in served):.0f} s.")
+    for fault in record.end["faults"]:
+        if fault["no_effect"]:
+            print(f"The fault at {record.when(fault['start'])} had no effect: {fault['no_effect']}")
+
+
+def report(record: Record) -> bool:
+    """Prints a table. Returns whether every promise held and the last books could be read."""
+    describe(record)
+    results = {promise: check(record) for promise, check in CHECKS.items()}
+    print("\n| Promise | Cases | Breaches | |\n|---|---|---|---|")
+    for promise, result in results.items():
+        verdict = f"{len(result.breaches):,}" if result.examined or result.breaches else "untested"
+        print(f"| {promise} | {result.examined:,} | {verdict} | {result.figure} |")
+    for promise, result in results.items():
+        if result.breaches:
+            print(f"\nBROKEN: {promise}", *result.breaches[:EXAMPLES], sep="\n  ")
+    has_books = bool(record.answered("last forwards"))
+    if not has_books:
+        print("\nBROKEN: no host would show the books after the drain")
+    return has_books and not any(result.breaches for result in results.values())

@@ -1,0 +1,80 @@
+"""A run's record: the lab's transcript and the clients' calls."""
+
+import json
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from chain import parse
+from wire import Channel, Wire
+
+FORMAT = 1
+
+Json = Any
+
+
+def short_id(number: int) -> str:
+    return f"{number >> 40}x{number >> 16 & 0xFFFFFF}x{number & 0xFFFF}"
+
+
+@dataclass(frozen=True)
+class Call:
+    what: str
+    host: str
+    start: float
+    end: float
+    answer: Json
+    asked: Json = None
+    error: str | None = None
+
+
+@dataclass
+class Record:
+    start: Json
+    end: Json
+    wire: Wire
+    calls: dict[str, list[Call]]
+
+    def __post_init__(self) -> None:
+        """Puts the channels in the lab's order, with what the lab and its peers say of each."""
+        self.channels: list[Channel] = []
+        for first, last in zip(self.start["channels"], self.end["channels"], strict=True):
+            channel = self.wire.channels[first["id"]]
+            channel.name, channel.facts = short_id(first["short_id"]), first | last
+            self.channels.append(channel)
+        self.transactions = [parse(broadcast) for broadcast in self.end["broadcasts"]]
+
+    def answered(self, what: str) -> list[Call]:
+        return [call for call in self.calls[what] if call.error is None]
+
+    def when(self, at: float) -> str:
+        return f"{at - self.start['load'][0]:.2f} s"
+
+
+def follow(folder: Path) -> Iterator[str]:
+    """The lines of the wire, as the lab writes them, until the run has ended."""
+    with (folder / "wire").open() as file:
+        rest = ""
+        while True:
+            has_ended = (folder / "end.json").exists()
+            *lines, rest = (rest + file.read(1 << 22)).split("\n")
+            yield from lines
+            if not lines:
+                if has_ended:
+                    return
+                time.sleep(0.2)
+
+
+def read(folder: Path) -> Record:
+    wire = Wire(follow(folder))
+    start, end = (json.loads((folder / name).read_text()) for name in ("start.json", "end.json"))
+    if start["format"] != FORMAT:
+        raise SystemExit(f"{folder} has format {start['format']}; this checker reads {FORMAT}")
+    calls = defaultdict(list)
+    for line in (folder / "calls").read_text().splitlines():
+        call = Call(**json.loads(line))
+        calls[call.what].append(call)
+    return Record(start, end, wire, calls)

@@ -1,0 +1,119 @@
+"""Checks that the node never acts on a stale state, and that it punishes a peer who does."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from hashlib import sha256
+
+from chain import Transaction
+from finding import Result
+from record import Record
+from wire import NODE, OTHER, PEER, Channel
+
+ANCHOR_SAT = 330
+CONTEST_DELAY = 144
+
+
+def from_wire(record: Record, kind: str) -> Result:
+    found = record.wire.breaches[kind]
+    breaches = [f"{record.when(at)}, {channel.name}: {what}" for at, channel, what in found]
+    return Result(record.wire.seen[kind], breaches)
+
+
+def remembers(record: Record) -> Result:
+    return from_wire(record, "stale")
+
+
+def signs_once(record: Record) -> Result:
+    result = from_wire(record, "conflict")
+    result.figure = f"{record.wire.seen['retransmitted']:,} sent again"
+    return result
+
+
+def reveals_true_secrets(record: Record) -> Result:
+    return from_wire(record, "secret")
+
+
+@dataclass(frozen=True)
+class Commitment:
+    channel: Channel
+    owner: str
+    number: int
+    transaction: Transaction
+
+    @property
+    def is_revoked(self) -> bool:
+        return self.number < self.channel.sides[self.owner].revoked
+
+
+def balance_script(channel: Channel, side: str) -> bytes:
+    """Where `side` is paid on the other side's commitment: BOLT 3's `to_remote` with anchors."""
+    script = b"\x21" + channel.sides[side].payment_basepoint + b"\xad\x51\xb2"
+    return b"\x00\x20" + sha256(script).digest()
+
+
+def commitments(record: Record) -> Iterator[Commitment]:
+    by_funding = {channel.facts["funding"]: channel for channel in record.channels}
+    for transaction in record.transactions:
+        if channel := by_funding.get(transaction.inputs[0]):
+            scripts = [script for _, script in transaction.outputs]
+            paid = [side for side in OTHER if balance_script(channel, side) in scripts]
+            owner = OTHER[paid[0]] if paid else NODE if transaction.host else PEER
+            points = b"".join(channel.sides[side].payment_basepoint for side in (PEER, NODE))
+            number = transaction.obscured_number ^ int.from_bytes(sha256(points).digest()[-6:])
+            yield Commitment(channel, owner, number, transaction)
+
+
+def cheats(record: Record) -> list[Commitment]:
+    return [c for c in commitments(record) if c.owner == PEER and c.is_revoked]
+
+
+def broadcasts_latest(record: Record) -> Result:
+    result = Result()
+    for sent in commitments(record):
+        if sent.owner == NODE:
+            latest = sent.channel.sides[PEER].signed
+            result.expect(
+                not sent.is_revoked and sent.number <= latest,
+                f"{sent.channel.name}: broadcast commitment {sent.number} of {latest}",
+            )
+    return result
+
+
+def closes_only_when_told(record: Record) -> Result:
+    excused = {cheat.channel.name for cheat in cheats(record)}
+    excused |= {call.asked for call in record.calls["close"]}
+    spent = {commitment.channel for commitment in commitments(record)}
+    result = Result()
+    for channel in record.channels:
+        if channel.name not in excused:
+            is_open = channel.is_open and channel not in spent
+            result.expect(is_open, f"{channel.name} closed: {channel.facts['closure']}")
+    return result
+
+
+def punishes(record: Record) -> Result:
+    spenders = {i: tx for tx in record.transactions if tx.height is not None for i in tx.inputs}
+    by_node = {tx.txid for tx in record.transactions if tx.host}
+
+    def taken_after(parent: Transaction, index: int) -> float:
+        """Blocks until the node had an output, or what the cheater's second stage made of it."""
+        outpoint = f"{parent.txid}:{index}"
+        spender = spenders.get(outpoint)
+        if spender is None or spender.height is None or parent.height is None:
+            return float("inf")
+        if spender.txid in by_node:
+            return spender.height - parent.height
+        return spender.height - parent.height + taken_after(spender, spender.inputs.index(outpoint))
+
+    delays: dict[Channel, float] = defaultdict(float)
+    for cheat in cheats(record):
+        for index, (sat, script) in enumerate(cheat.transaction.outputs):
+            is_owed = sat != ANCHOR_SAT and script != balance_script(cheat.channel, NODE)
+            if is_owed and cheat.transaction.height is not None:
+                delay = taken_after(cheat.transaction, index)
+                delays[cheat.channel] = max(delays[cheat.channel], delay)
+    result = Result(figure=f"worst {max(delays.values(), default=0):.0f} blocks")
+    for channel, delay in delays.items():
+        result.expect(delay < CONTEST_DELAY, f"{channel.name}: the penalty took {delay} blocks")
+    return result

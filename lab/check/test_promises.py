@@ -1,0 +1,201 @@
+"""Each check passes on a true record, and fails on the same record with one breach written in.
+
+`sample.tar.xz` is the record of `run --seed 3 --seconds 100 --lab "--scale 0.02"`, less
+pings, gossip, and the peers' own signatures and secrets.
+"""
+
+import json
+import tarfile
+import tempfile
+import unittest
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import api
+import availability
+import epochs
+import money
+import record
+import service
+import state
+from finding import Result
+from promises import CHECKS
+from record import Call, Json, Record
+from wire import FAIL, FULFILL, NODE, PEER, REESTABLISH, REVOKE, SIGNED, Wire
+
+Check = Callable[[Record], Result]
+Line = list[str]
+TIME, LINK, HOST, SENDER, KIND, CHANNEL, BODY = range(7)
+
+
+def read_sample() -> tuple[Record, list[Line]]:
+    with tempfile.TemporaryDirectory() as name:
+        with tarfile.open(Path(__file__).with_name("sample.tar.xz")) as archive:
+            archive.extractall(name)
+        return record.read(Path(name)), [line.split() for line in record.follow(Path(name))]
+
+
+TRUE, LINES = read_sample()
+QUIET = {channel.facts["id"] for channel in TRUE.channels if channel.is_open}
+START, END = TRUE.start["load"]
+
+
+class Doctored(unittest.TestCase):
+    def setUp(self) -> None:
+        self.lines = [list(line) for line in LINES]
+        self.end: Json = json.loads(json.dumps(TRUE.end))
+        self.calls = {what: list(calls) for what, calls in TRUE.calls.items()}
+
+    def caught_by(self, check: Check) -> None:
+        wire = Wire(" ".join(line) for line in self.lines)
+        self.assertTrue(check(Record(TRUE.start, self.end, wire, self.calls)).breaches)
+
+    def said(self, sender: str, kind: str) -> list[Line]:
+        wanted = (line for line in self.lines if line[SENDER : KIND + 1] == [sender, kind])
+        return [line for line in wanted if line[CHANNEL] in QUIET]
+
+    def forward(self) -> tuple[Line, Line]:
+        """The node's `update_add_htlc` and `update_fulfill_htlc` for a payment in a calm moment."""
+        incoming, [outgoing], _ = next(
+            (incoming, outgoing, to)
+            for incoming, outgoing, to in money.payments(TRUE)
+            if incoming.settled and incoming.channel.facts["steady"] and to.facts["steady"]
+        )
+        add = next(line for line in self.said(NODE, "128") if outgoing.hash in line[BODY])
+        fulfill = next(x for x in self.said(NODE, FULFILL) if float(x[TIME]) == incoming.ended)
+        return add, fulfill
+
+    def change_call(self, what: str, **changes: Json) -> None:
+        last = TRUE.answered(what)[-1]
+        self.calls[what][self.calls[what].index(last)] = replace(last, **changes)
+
+    def delay(self, kind: str) -> None:
+        for line in self.said(NODE, kind):
+            line[TIME] = str(float(line[TIME]) + END - START)
+
+    def test_the_true_record_passes_and_exercises_every_check(self) -> None:
+        for promise, check in CHECKS.items():
+            with self.subTest(promise):
+                result = check(TRUE)
+                self.assertEqual(result.breaches, [])
+                self.assertGreater(result.examined, 0)
+
+    def test_a_successor_one_revocation_behind(self) -> None:
+        line = self.said(NODE, REESTABLISH)[-1]
+        line[BODY] = f"x{int(line[BODY][1:17], 16) - 1:016x}{line[BODY][17:]}"
+        self.caught_by(state.remembers)
+
+    def test_a_retransmission_of_another_state(self) -> None:
+        signed = self.said(NODE, SIGNED)[0]
+        resume = [signed[TIME], "ff", signed[HOST], PEER, REESTABLISH, signed[CHANNEL]]
+        self.lines.append([*resume, f"x{1:016x}{0:016x}"])
+        self.lines.append([signed[TIME], "ff", *signed[HOST:BODY], "x" + "00" * 16])
+        self.caught_by(state.signs_once)
+
+    def test_a_wrong_secret(self) -> None:
+        self.said(NODE, REVOKE)[0][BODY] = "x" + "07" * 32
+        self.caught_by(state.reveals_true_secrets)
+
+    def test_a_revocation_of_what_was_broadcast(self) -> None:
+        closed = next(c.channel for c in state.commitments(TRUE) if c.owner == NODE)
+        resume = f"x{1:016x}{closed.sides[NODE].revoked:016x}"
+        link = [str(END), "ff", LINES[0][HOST]]
+        self.lines.append([*link, PEER, REESTABLISH, closed.facts["id"], resume])
+        self.lines.append([*link, NODE, REVOKE, closed.facts["id"], "x" + "07" * 32])
+        self.caught_by(state.broadcasts_latest)
+
+    def test_a_close_that_nobody_asked_for(self) -> None:
+        self.calls["close"] = []
+        self.caught_by(state.closes_only_when_told)
+
+    def test_a_penalty_that_never_confirms(self) -> None:
+        for broadcast in self.end["broadcasts"]:
+            if broadcast["host"]:
+                broadcast["confirmed_height"] = None
+        self.caught_by(state.punishes)
+
+    def test_a_byte_from_the_first_holder_after_its_epoch(self) -> None:
+        first = next(line for line in self.lines if line[SENDER] == NODE)
+        over = min(call.end for call in TRUE.calls["epoch"] if call.answer["epoch"] > 1)
+        self.lines.append([str(over + 0.1), *first[LINK:KIND], "0", "00", "x"])
+        self.caught_by(epochs.superseded_is_silent)
+
+    def test_three_holders_of_one_epoch(self) -> None:
+        self.calls["epoch"] = [
+            replace(call, answer=call.answer | {"active": 1}) for call in self.calls["epoch"]
+        ]
+        self.caught_by(epochs.one_holder)
+
+    def test_a_standby_that_is_healthy_as_the_active(self) -> None:
+        self.calls["health"] = [replace(call, answer=True) for call in self.calls["health"]]
+        self.caught_by(epochs.health_is_true)
+
+    def test_a_payment_settled_outwards_and_failed_inwards(self) -> None:
+        self.forward()[1][KIND] = FAIL
+        self.caught_by(money.loses_no_payment)
+
+    def test_a_payment_left_pending(self) -> None:
+        self.lines.remove(self.forward()[1])
+        self.caught_by(money.loses_no_payment)
+
+    def test_a_payment_forwarded_twice(self) -> None:
+        add, _ = self.forward()
+        self.lines.insert(self.lines.index(add), [*add[:BODY], "xff" + add[BODY][3:]])
+        self.caught_by(money.loses_no_payment)
+
+    def test_a_payment_that_the_node_failed(self) -> None:
+        add, fulfill = self.forward()
+        self.lines.remove(add)
+        fulfill[KIND] = FAIL
+        self.caught_by(money.fails_no_payment)
+
+    def test_a_balance_one_satoshi_off(self) -> None:
+        told = TRUE.answered("last channels")[-1].answer
+        self.change_call("last channels", answer={c: [sat + 1, n] for c, (sat, n) in told.items()})
+        self.caught_by(money.balances_agree)
+
+    def test_a_ledger_that_lacks_a_forward(self) -> None:
+        self.change_call("last forwards", answer=TRUE.answered("last forwards")[-1].answer[:-1])
+        self.caught_by(money.ledger_is_exact)
+
+    def test_a_ledger_with_a_forward_twice(self) -> None:
+        rows = TRUE.answered("last forwards")[-1].answer
+        self.change_call("last forwards", answer=rows + rows[-1:])
+        self.caught_by(money.ledger_is_exact)
+
+    def test_a_forward_that_was_listed_and_is_gone(self) -> None:
+        self.change_call("forwards", answer=[["2030-01-01T00:00:00Z", "1x1x0", "1x2x0", "1", "1"]])
+        self.caught_by(money.ledger_is_exact)
+
+    def test_work_with_no_quorum(self) -> None:
+        asked = {"action": "kill", "target": "store_majority"}
+        self.end["faults"] = [{"asked": asked, "hosts": [1, 2], "start": START, "end": START + 4}]
+        self.caught_by(service.refuses_without_quorum)
+
+    def test_late_settlements(self) -> None:
+        self.delay(FULFILL)
+        self.caught_by(service.first_payment_settles)
+        self.caught_by(service.never_stalls)
+
+    def test_late_forwards(self) -> None:
+        self.delay("128")
+        self.caught_by(service.most_payments_pass)
+
+    def test_a_fee_change_that_is_undone(self) -> None:
+        told = TRUE.answered("fees")[-1].answer
+        self.change_call("fees", answer={channel: base + 1 for channel, base in told.items()})
+        self.caught_by(api.fee_changes_hold)
+
+    def test_an_address_given_twice(self) -> None:
+        self.change_call("address", answer=TRUE.answered("address")[0].answer)
+        self.caught_by(api.addresses_are_new)
+
+    def test_a_confirmed_close_that_never_happens(self) -> None:
+        self.change_call("close", asked=next(c.name for c in TRUE.channels if c.is_open))
+        self.caught_by(api.closes_happen)
+
+    def test_a_refusal_in_a_calm(self) -> None:
+        _, end = max(availability.spans(TRUE, lambda s: s.faults == 0), key=lambda s: s[1] - s[0])
+        self.calls["fees"].append(Call("fees", "", end - 0.2, end - 0.1, None, error="unavailable"))
+        self.caught_by(api.any_host_answers)

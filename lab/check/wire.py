@@ -1,0 +1,205 @@
+"""Follows every channel and payment through the messages of both sides, by BOLT 2 and 3."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from hashlib import sha256
+from typing import Any
+
+NODE, PEER = "node", "peer"
+OTHER = {NODE: PEER, PEER: NODE}
+OPEN, ACCEPT, FUNDING_CREATED, FUNDING_SIGNED = "32", "33", "34", "35"
+ADD, FULFILL, FAIL, SIGNED, REVOKE, MALFORMED, REESTABLISH = (
+    "128", "130", "131", "132", "133", "135", "136",
+)  # fmt: skip
+
+Update = tuple[str, str, float]
+
+
+@dataclass(slots=True)
+class Htlc:
+    """An HTLC that its offerer has signed for, and so must keep offering."""
+
+    channel: "Channel"
+    hash: str
+    msat: int
+    offered: float
+    settled: bool | None = None
+    ended: float = 0
+
+
+@dataclass(slots=True)
+class Side:
+    """What one side of a channel has ever said, on any connection."""
+
+    payment_basepoint: bytes = b""
+    signed: int = 0  # The highest commitment of the other side's that it has signed.
+    revoked: int = 0  # How many of its own it has revoked.
+    htlcs: dict[str, Htlc] = field(default_factory=dict)
+
+
+@dataclass(eq=False)
+class Channel:
+    capacity_msat: int
+    node_msat: int
+    sides: dict[str, Side] = field(default_factory=lambda: {NODE: Side(), PEER: Side()})
+    signatures: dict[int, int] = field(default_factory=dict)
+    secrets: dict[int, bytes] = field(default_factory=dict)
+    promise_times: list[float] = field(default_factory=list)  # Of new signatures and secrets.
+    name: str = ""
+    facts: dict[str, Any] = field(default_factory=dict)
+
+    @property
+    def is_open(self) -> bool:
+        return self.facts["closure"] is None
+
+    @property
+    def pending(self) -> list[Htlc]:
+        return [htlc for side in self.sides.values() for htlc in side.htlcs.values()]
+
+
+@dataclass(slots=True)
+class Stream:
+    """One side's messages about one channel on one connection."""
+
+    next_signature: int
+    next_revocation: int
+    unsigned: list[Update] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class Connection:
+    """When the node's bytes arrived on it."""
+
+    peer: int
+    host: str
+    first: float
+    last: float
+
+
+class Wire:
+    def __init__(self, lines: Iterable[str]) -> None:
+        self.channels: dict[str, Channel] = {}
+        self.connections: dict[str, Connection] = {}
+        self.incoming: dict[str, Htlc] = {}
+        self.outgoing: dict[str, list[Htlc]] = defaultdict(list)
+        self.breaches: dict[str, list[tuple[float, Channel, str]]] = defaultdict(list)
+        self.seen: Counter[str] = Counter()
+        self._opening: dict[str, Channel] = {}
+        self._streams: dict[tuple[str, str, str], Stream] = {}
+        for line in lines:
+            self._hear(*line.split())
+
+    def _hear(
+        self, time: str, link: str, host: str, sender: str, kind: str, name: str, body: str
+    ) -> None:
+        at, body = float(time), body[1:]
+        if sender == NODE:
+            if link not in self.connections:
+                self.connections[link] = Connection(int(link, 16) >> 32, host, at, at)
+            self.connections[link].last = max(at, self.connections[link].last)
+        channel, stream = self.channels.get(name), self._streams.get((link, name, sender))
+        if channel is None:
+            self._open(kind, name, bytes.fromhex(body))
+        elif kind == REESTABLISH:
+            self._reestablish(at, link, name, sender, int(body[:16], 16), int(body[16:], 16))
+        elif kind == FUNDING_SIGNED:
+            self._streams |= {(link, name, side): Stream(1, 0) for side in OTHER}
+        elif kind in (ADD, FULFILL, FAIL, MALFORMED, SIGNED, REVOKE):
+            if stream is None:
+                self.breaches["stale"].append((at, channel, f"{kind} before reestablishing"))
+            elif kind == SIGNED:
+                self._sign(at, channel, sender, stream, body)
+            elif kind == REVOKE:
+                self._revoke(at, channel, sender, stream, body)
+            else:
+                stream.unsigned.append((kind, body, at))
+
+    def _open(self, kind: str, name: str, body: bytes) -> None:
+        if kind == OPEN:
+            channel = Channel(int.from_bytes(body[32:40]) * 1000, int.from_bytes(body[40:48]))
+            channel.sides[PEER].payment_basepoint = body[154:187]
+            self._opening[body[24:32].hex()] = channel
+        elif kind == ACCEPT:
+            self._opening[name].sides[NODE].payment_basepoint = body[106:139]
+        elif kind == FUNDING_CREATED:
+            funded = int.from_bytes(body[24:32]) ^ int.from_bytes(body[32:34])
+            self.channels[f"{funded:016x}"] = self._opening[name]
+
+    def _reestablish(
+        self, at: float, link: str, name: str, sender: str, commitment: int, revocation: int
+    ) -> None:
+        """Each side's numbers say where the other resumes. Zero asks for a close."""
+        if commitment == 0:
+            return
+        self._streams[link, name, OTHER[sender]] = Stream(commitment, revocation)
+        if sender == PEER:
+            return
+        channel = self.channels[name]
+        node = channel.sides[NODE]
+        self.seen["stale"] += 1
+        # Revoking n takes commitment n + 1, and signing n takes the revocation of n - 2.
+        if commitment < node.revoked + 1 or revocation < node.signed - 1:
+            said = f"resumes at {commitment} and {revocation}"
+            done = f"revoked {node.revoked} and signed {node.signed}"
+            self.breaches["stale"].append((at, channel, f"{said}, but had {done}"))
+
+    def _sign(self, at: float, channel: Channel, sender: str, stream: Stream, body: str) -> None:
+        number, updates, side = stream.next_signature, stream.unsigned, channel.sides[sender]
+        stream.next_signature, stream.unsigned = number + 1, []
+        if sender == NODE:
+            state = hash((body, *sorted(update[:2] for update in updates)))
+            self.seen["conflict"] += 1
+            self.seen["retransmitted"] += number in channel.signatures
+            if channel.signatures.setdefault(number, state) != state:
+                self.breaches["conflict"].append((at, channel, f"two states at height {number}"))
+        if number > side.signed:
+            side.signed = number
+            if sender == NODE:
+                channel.promise_times.append(at)
+            for update in updates:
+                self._apply(channel, sender, *update)
+
+    def _apply(self, channel: Channel, sender: str, kind: str, body: str, at: float) -> None:
+        number = body[:16]
+        if kind == ADD:
+            htlc = Htlc(channel, body[32:48], int(body[16:32], 16), at)
+            channel.sides[sender].htlcs[number] = htlc
+            if sender == NODE:
+                self.outgoing[htlc.hash].append(htlc)
+            else:
+                self.incoming[htlc.hash] = htlc
+            return
+        ended = channel.sides[OTHER[sender]].htlcs.pop(number, None)
+        if ended is None:
+            self.breaches["stale"].append((at, channel, f"{sender} ends no HTLC: {number}"))
+            return
+        ended.settled, ended.ended = kind == FULFILL, at
+        if ended.settled:
+            channel.node_msat += ended.msat if sender == NODE else -ended.msat
+
+    def _revoke(self, at: float, channel: Channel, sender: str, stream: Stream, body: str) -> None:
+        number, side = stream.next_revocation, channel.sides[sender]
+        stream.next_revocation += 1
+        side.revoked = max(side.revoked, number + 1)
+        if sender == PEER:
+            return
+        secret = bytes.fromhex(body)
+        self.seen["secret"] += 1
+        if number not in channel.secrets:
+            channel.promise_times.append(at)
+        known = channel.secrets.setdefault(number, secret)
+        if known != secret or not derives_earlier(secret, number, channel.secrets):
+            self.breaches["secret"].append((at, channel, f"secret {number} is not of its chain"))
+
+
+def derives_earlier(secret: bytes, number: int, earlier: dict[int, bytes]) -> bool:
+    """BOLT 3: for each trailing one of its number, a secret yields one before it."""
+    bit = 0
+    while number >> bit & 1:
+        flipped = bytearray(secret)
+        flipped[bit // 8] ^= 1 << bit % 8
+        if sha256(flipped).digest() != earlier.get(number - (1 << bit)):
+            return False
+        bit += 1
+    return True
