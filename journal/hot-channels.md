@@ -1,0 +1,62 @@
+# Hot channels: signing less often
+
+## The problem
+
+`capacity.toml` completed 3,300 to 3,800 of its 5,000 attempts a second, with a p99 of 1.4 to 2 s.
+The machine was out of CPU, and two thirds of both the node's and the peers' time was in
+libsecp256k1. The peers checked 7.7 of our signatures for each attempt, where an attempt by itself
+needs about 5.3. The rest is HTLCs that are signed again in other payments' commitments.
+
+The busiest channel carries 185 payments a second, so about 30 HTLCs are pending on it. It signed
+again as soon as the peer answered, every few milliseconds, with one or two new updates under 20
+signatures. Delay anywhere leaves more HTLCs pending, which makes each commitment dearer, which adds
+delay. So the rate fell over a cliff instead of levelling off.
+
+## Options
+
+| Design | Commit | Result |
+|---|---|---|
+| No rest | `608b5be` | Three runs on a quiet machine: 2,367, 3,122 and 3,191 a second |
+| Rest 0.25 ms for each HTLC, from 8 HTLCs up | `8c293b7` | Alternating with those: 2,604, 2,905 and 3,124. No gain. |
+
+Both rows were spoiled by a bug in the lab's peers that stalled large reads, found afterwards. But
+the second design had faults of its own. Its rests, about 7 ms on the busiest channel, were too short
+to matter. Longer ones would have slowed a quiet channel that merely holds many payments. And it
+slowed only our signatures: the peer signs whenever it has our revocation.
+
+The next design gives each channel an allowance, and keeps the revocation back during a rest. We tried
+four settings at 3,000 a second, below the cliff, one run each with other work on the machine. That
+work ended during the series, so trust the count of signatures more than the CPU times.
+
+| Cost of a commitment; credit; longest rest | Signatures an attempt | Peers' cores | Node's ms an attempt | p50 / p99 ms |
+|---|---|---|---|---|
+| No rest | 7.65 | 12.2 | 2.56 | 17 / 90 |
+| 2.5 ms an HTLC; 1 s; 80 ms | 7.50 | 11.5 | 2.40 | 13 / 85 |
+| 70 ms + 2.5 ms an HTLC; 0.4 s; 100 ms | 6.76 | 8.3 | 1.74 | 17 / 115 |
+| 120 ms; 0.4 s; 120 ms | 6.32 | 8.7 | 1.76 | 12 / 125 |
+
+We had guessed that the few hottest channels were the whole cost, which is the second row. Most of
+the gain is in the hundreds of warm ones, and needs a charge for the commitment itself.
+
+That charge would break the 25 ms p99 at 400 a second, where the busiest channel signs 30 times a
+second. So it applies only while the shard signed 400 commitments in the last second. What ships is
+100 ms (if busy) + 1.5 ms an HTLC, with 0.5 s of credit and rests of at most 100 ms. The credit keeps
+a lone payment from ever resting. By arithmetic, resting every channel would cost more than it saves,
+since HTLCs would live longer and overlap; we did not run that.
+
+The price is time through the node under heavy load: up to 100 ms more on a hot channel.
+
+## Result
+
+`capacity.toml`, unchanged, passed on the first run with this design: 5,017 a second, p99 189 ms.
+
+## Memory
+
+The active took 281 to 310 MB on `peak.toml`, against a target of 250, although 4,000 channels are
+under 10 MB. 125 MB of it was transparent huge pages, which mimalloc asks for and each of 16 workers
+touched in part. With them off it takes about 100 MB. We did not measure a change in CPU time.
+
+## A wrong turn in measuring
+
+For an hour, figures came from a machine with a load average above 100, and `nice` seemed to do
+nothing. The kernel's automatic grouping gave each shell an equal share whatever its niceness.
