@@ -7,6 +7,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,11 @@ use crate::{Addressing, PeerIndex, PeerSpec, net};
 
 pub(crate) const WAKER: Token = Token(usize::MAX);
 const WILDCARD_LISTENER: Token = Token(usize::MAX - 1);
+
+/// Above this many sockets, callers wait in the backlog until replaced connections have closed. A
+/// process may have 20,000 open files, and the hosts' simulated disks need some.
+const NO_ROOM: usize = 19_000;
+const ROOM_CHECK: Duration = Duration::from_millis(2);
 
 pub(crate) type Command = Box<dyn FnOnce(&mut Shard) + Send>;
 
@@ -61,6 +67,7 @@ pub(crate) struct Shard {
     poll: Poll,
     context: Rc<Context>,
     wildcard: Option<Socket>,
+    callers_wait: bool,
     pub peers: BTreeMap<PeerIndex, Peer>,
     pub stopped: bool,
 }
@@ -91,7 +98,7 @@ impl Shard {
         };
         let peer = |(index, spec)| Ok((index, Peer::new(context.clone(), index, spec, port, tip)?));
         let peers = specs.into_iter().map(peer).collect::<io::Result<_>>()?;
-        Ok(Self { poll, context, wildcard, peers, stopped: false })
+        Ok(Self { poll, context, wildcard, callers_wait: false, peers, stopped: false })
     }
 
     pub fn run(mut self, commands: &Receiver<Command>) {
@@ -105,12 +112,13 @@ impl Shard {
                 self.obey(commands);
                 match event.token() {
                     WAKER => {}
-                    WILDCARD_LISTENER => self.accept(),
+                    WILDCARD_LISTENER => self.callers_wait = true,
                     Token(token) => {
                         self.with(PeerIndex(token >> 32), |peer| peer.socket_ready(token as u32))
                     }
                 }
             }
+            self.accept();
             let now = Instant::now();
             while let Some((peer, timer)) = self.context.next_timer(now) {
                 self.with(peer, |peer| peer.timer_fired(timer));
@@ -128,6 +136,7 @@ impl Shard {
     fn sleep(&self) {
         let next = self.context.timers.borrow().first_key_value().map(|((at, _), _)| *at);
         let wait = next.map_or(Duration::from_secs(60), |at| at.duration_since(Instant::now()));
+        let wait = if self.callers_wait { wait.min(ROOM_CHECK) } else { wait };
         let timeout =
             libc::timespec { tv_sec: wait.as_secs() as _, tv_nsec: wait.subsec_nanos().into() };
         let mut epoll =
@@ -148,7 +157,11 @@ impl Shard {
         let Addressing::AddressEach { first } = self.context.shared.options.addressing else {
             return;
         };
-        while let Some(Ok((socket, from))) = self.wildcard.as_ref().map(accept) {
+        while self.callers_wait && self.context.shared.open_sockets.load(Relaxed) <= NO_ROOM {
+            let Some(Ok((socket, from))) = self.wildcard.as_ref().map(accept) else {
+                self.callers_wait = false;
+                return;
+            };
             let local = socket.local_addr().ok().and_then(|local| local.as_socket_ipv4());
             let index = local.map(|local| local.ip().to_bits().wrapping_sub(first.to_bits()));
             let peer = index.map(|index| PeerIndex(index as usize));
