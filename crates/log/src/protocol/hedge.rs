@@ -48,7 +48,8 @@ impl HedgedWrite {
         config: &Config,
         outbox: &mut Outbox,
     ) -> Self {
-        let probe = (txn.size_bytes() > SMALL_WRITE_BYTES).then(|| Arc::new(Txn::probe(previous)));
+        let probe = (txn.size_bytes() > SMALL_WRITE_BYTES && txn.is_fenced())
+            .then(|| Arc::new(Txn::probe(previous)));
         let txn = Arc::new(txn);
         let first_copy = outbox.send(member, Request::Write(txn.clone()));
         Self {
