@@ -1,4 +1,4 @@
-//! Runs of 4,000 channels, or of as many as this machine carries. `make test` runs them last, a few
+//! Runs of 4,000 channels, or of as many as this machine carries. `make test` runs them last, one
 //! at a time.
 
 mod cold_takeover;
