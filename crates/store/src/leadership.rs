@@ -40,6 +40,14 @@ pub async fn tend(host: &Host) -> Infallible {
 }
 
 /// The probe touches no disk and no lock, so only a process that is not running fails it.
+async fn is_running(host: &Host, member: HostId) -> bool {
+    let address = host.config.address(member, Service::EtcdPeer);
+    let probe = || host.client.get(address, "/raft/probing", ANSWER_DEADLINE);
+    // The first try may fail only because a kept connection was closed.
+    let answers = async { probe().await.is_ok() || probe().await.is_ok() };
+    timeout(host.config.store.failover(), answers).await.unwrap_or(false)
+}
+
 async fn probe_leader(host: &Host) -> Infallible {
     loop {
         sleep(PROBE_EVERY).await;
@@ -50,12 +58,7 @@ async fn probe_leader(host: &Host) -> Infallible {
             .filter(|(leader, _)| *leader != host.config.host);
         let mut silent = None;
         if let Some((leader, _)) = leader {
-            let address = host.config.address(leader, Service::EtcdPeer);
-            let probe = || host.client.get(address, "/raft/probing", ANSWER_DEADLINE);
-            // The first try may fail only because a kept connection was closed.
-            let answers = async { probe().await.is_ok() || probe().await.is_ok() };
-            let answered = timeout(host.config.store.failover(), answers).await.unwrap_or(false);
-            silent = (!answered).then_some(leader);
+            silent = (!is_running(host, leader).await).then_some(leader);
         }
         host.memory.lock().report.silent_leader = silent;
     }
@@ -188,7 +191,8 @@ async fn place_leader(host: &Host) -> Infallible {
         memory.last_vitals.filter(|vitals| vitals.is_leader)?;
         let others = memory.healthy_others();
         let followers: Vec<_> = others.iter().map(|(_, report)| contender(report)).collect();
-        others[election::better_leader(contender(&memory.report), &followers)?].1.vitals
+        let (id, report) = &others[election::better_leader(contender(&memory.report), &followers)?];
+        Some((*id, report.vitals?))
     };
     loop {
         sleep(PROBE_EVERY).await;
@@ -209,14 +213,21 @@ pub async fn step_down(host: &Host) {
         let memory = host.memory.lock();
         let leads = memory.last_vitals.is_some_and(|vitals| vitals.is_leader);
         let others = memory.healthy_others().into_iter().filter(|_| leads);
-        others.max_by_key(|(_, report)| report.beside_active).and_then(|(_, report)| report.vitals)
+        others
+            .max_by_key(|(_, report)| report.beside_active)
+            .and_then(|(id, report)| Some((id, report.vitals?)))
     };
     if let Some(successor) = successor {
         move_leader(host, successor).await;
     }
 }
 
-async fn move_leader(host: &Host, successor: Vitals) {
+async fn move_leader(host: &Host, (successor_host, successor): (HostId, Vitals)) {
+    // A report outlives its host for a moment, and a leader that is passing the lead to a silent
+    // member drops every write for an election timeout.
+    if !is_running(host, successor_host).await {
+        return;
+    }
     let moved = async {
         let mut client = membership::connect(&host.config, &host.tls, host.config.host).await?;
         anyhow::Ok(client.move_leader(successor.member_id).await?)
