@@ -34,3 +34,10 @@ segments sealed before the channel opened, or pruning closed channels, would be 
 A cold start replays from a trimmed log, which begins some records before the history's image. If
 those records were applied to an empty history, it could seal a "segment 1" of its own and overwrite
 the real one on disk. So the history is `None` until an image arrives, and ignores changes until then.
+
+## End to end
+
+`lab/runner/tests/full_size/history.rs` forwards until a segment is on all three disks and the log is
+trimmed past it, which takes about 15,000 payments. It then wipes one standby, flips a bit on the
+other, and has the wiped host punish the first HTLC's commitment. It passed as first written and found
+no fault: 33 s on a loaded machine, and 67 s on two of its cores.

@@ -127,3 +127,21 @@ fn changes_before_the_first_image_are_ignored() {
     History::apply(&mut replayed, Change::Image(history(3)));
     assert_eq!(replayed, Some(history(3)));
 }
+
+/// A segment is too large to keep as a fixture, so the digests stand for what 0.1.0 wrote.
+#[test]
+fn the_stored_forms_are_those_of_0_1_0() {
+    let digest = |bytes: &[u8]| format!("{:?}", ring::digest::digest(&ring::digest::SHA256, bytes));
+    let root = TempDir::new().unwrap();
+    saved(&root);
+    let segment = fs::read(folder(&root, 0).join(name(3))).unwrap();
+    let changes = [Change::Image(history(60_000)), Change::Saved(3)];
+    let logged = postcard::to_io(&changes, Vec::new()).unwrap();
+    assert_eq!(
+        [digest(&segment), digest(&logged)],
+        [
+            "SHA256:87069a4f1e05a9de25ee879137db80bb02eb5b318016adcb8e390c9a2902aeb3",
+            "SHA256:dfdd8d70a6caef12b810dc30ec6865ea6fd76eeeffe120fb367ab044c59c2275",
+        ]
+    );
+}

@@ -11,7 +11,7 @@
 //! });
 //! ```
 
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -21,7 +21,7 @@ use picket_peers::{
     ChannelIndex, ChannelSpec, ClosureKind, Event, Observation, Outcome, Payment, PaymentId,
     PeerIndex, PeerSpec, Step,
 };
-use picket_testbed::{Action, EpochSeen, Fault, Target};
+use picket_testbed::{Action, EpochSeen, Fault, Host, Target};
 
 use crate::{Cluster, Msat, Setup};
 
@@ -149,6 +149,17 @@ impl Scenario {
     /// Everything that the peers have seen so far.
     pub fn history(&self) -> Vec<Observation> {
         self.history.0.lock().clone()
+    }
+
+    /// The keys of the first and the last batch in the store. They sort in the log's order.
+    #[track_caller]
+    pub fn log_keys(&self) -> Range<String> {
+        let key = |order| {
+            let get = ["get", "--prefix", "picket/log/", "--keys-only", "--limit=1", order];
+            let output = self.etcdctl(Host::ALL[0], &get).output().expect("etcdctl is installed");
+            String::from_utf8(output.stdout).ok().filter(|key| !key.is_empty())
+        };
+        self.eventually("the log", || Some(key("--order=ASCEND")?..key("--order=DESCEND")?))
     }
 
     /// Kills the active instance for a second, and waits for its successor.

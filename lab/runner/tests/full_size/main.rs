@@ -4,6 +4,7 @@
 mod cold_takeover;
 mod freeze;
 mod full_channels;
+mod history;
 mod workloads;
 mod write_pressure;
 
