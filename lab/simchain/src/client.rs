@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
+use anyhow::{Context, Result, ensure};
+use bitcoin::{Block, BlockHash, OutPoint, Transaction, TxOut, Txid};
 use serde::de::DeserializeOwned;
 
 use crate::protocol::{Call, Uptime};
@@ -102,6 +102,14 @@ impl Client {
     /// Mines one block of exactly `txs`, whatever they pay. The error may be a [`Rejection`].
     pub fn mine_with(&self, txs: Vec<Transaction>) -> Result<()> {
         Ok(self.call::<Result<(), Rejection>>(Call::MineWith(txs))??)
+    }
+
+    /// Mines again the next block of an earlier chain, which had no reorganisation.
+    pub fn replay(&self, block: Block) -> Result<()> {
+        self.call::<Option<u32>>(Call::SetNextTime(block.header.time))?;
+        self.mine_with(block.txdata[1..].to_vec())?;
+        ensure!(self.tip()?.hash == block.block_hash(), "the block came out differently");
+        Ok(())
     }
 
     /// Replaces the newest `depth` blocks with `depth + 1` others: the first holds `with`, the rest

@@ -26,6 +26,8 @@ pub(crate) struct Ledger {
     best: Vec<BlockHash>,
     places: HashMap<Txid, Place>,
     spenders: HashMap<OutPoint, Txid>,
+    /// The time of the next block, in place of the clock's.
+    pub next_time: Option<u32>,
 }
 
 impl Ledger {
@@ -36,6 +38,7 @@ impl Ledger {
             blocks: HashMap::from([(genesis.block_hash(), (0, genesis))]),
             places: HashMap::new(),
             spenders: HashMap::new(),
+            next_time: None,
         }
     }
 
@@ -109,7 +112,11 @@ impl Ledger {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let header = Header {
             prev_blockhash: parent.hash,
-            time: (now as u32).max(self.median_time(parent.height) + 1),
+            time: self
+                .next_time
+                .take()
+                .unwrap_or(now as u32)
+                .max(self.median_time(parent.height) + 1),
             ..self.block_at(0).header
         };
         let mut block = Block { header, txdata };

@@ -26,6 +26,7 @@ pub(crate) enum Call {
     SetService(usize, Service),
     Requests,
     Broadcasts,
+    SetNextTime(u32),
 }
 
 /// The newest block.

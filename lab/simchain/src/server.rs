@@ -182,6 +182,7 @@ fn answer_lab(chain: &mut Chain, call: Call, at: Uptime) -> Response {
         Call::SetFees(fees) => reply(std::mem::replace(&mut chain.fees, fees)),
         Call::SetMining(mining) => reply(std::mem::replace(&mut chain.mining, mining)),
         Call::SetService(endpoint, service) => reply(chain.services.insert(endpoint, service)),
+        Call::SetNextTime(time) => reply(chain.ledger.next_time.replace(time)),
         Call::Requests => reply(&chain.requests),
         Call::Broadcasts => reply(&chain.broadcasts),
     }

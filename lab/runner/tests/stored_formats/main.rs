@@ -1,0 +1,51 @@
+//! Today's `picket` must open the clusters that earlier releases left on disk.
+//!
+//! A fixture is an archive of the three hosts' folders, the chain's blocks, and what the node
+//! answered before it was stopped. Its seed, keys and tokens are throwaways of a simulated regtest.
+
+mod make;
+mod open;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use bitcoin::OutPoint;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+const BLOCKS: &str = "blocks.json";
+const RECORDED: &str = "recorded.json";
+
+type Rows = Vec<Map<String, Value>>;
+
+/// What was true when a fixture was made.
+#[derive(Serialize, Deserialize)]
+struct Recorded {
+    node_id: String,
+    /// The funding outputs of the open channels.
+    open: Vec<OutPoint>,
+    /// What each command line printed.
+    answers: BTreeMap<String, Rows>,
+}
+
+fn fixture(name: &str) -> PathBuf {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored_formats/fixtures");
+    folder.join(format!("{name}.tar.xz"))
+}
+
+/// The rows that `picket LINE --json` prints on host 1 of the cluster in `folder`, or its error.
+fn ask(folder: &Path, line: &str) -> Result<Rows, String> {
+    let mut command = Command::new(picket_lab::executable("picket").unwrap());
+    command.args(line.split(' ')).arg("--json").arg("--config");
+    let output = command.arg(folder.join("host-1/picket.toml")).output().unwrap();
+    match output.status.success() {
+        true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
+        false => Err(String::from_utf8(output.stderr).unwrap()),
+    }
+}
+
+#[track_caller]
+fn run(command: &mut Command) {
+    assert!(command.status().unwrap().success(), "{command:?}");
+}
