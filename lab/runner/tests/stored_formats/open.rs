@@ -32,8 +32,6 @@ fn opens_whole(name: &str) {
     let chain = server.client();
     let blocks: Vec<Block> = serde_json::from_slice(&read(BLOCKS)).unwrap();
     blocks.into_iter().for_each(|block| chain.replay(block).unwrap());
-    // The node takes a chain with an old tip for one that lags.
-    chain.mine(1).unwrap();
     let mut local = Command::new(executable("picket").unwrap());
     let mut local = local.args(["local", "--dir"]).arg(folder).spawn().unwrap();
 
