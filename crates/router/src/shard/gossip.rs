@@ -15,6 +15,8 @@ use crate::{Item, Peer};
 const INTERVAL: Duration = Duration::from_millis(20);
 /// A slice's size in channels. Each takes three signatures the first time, and about 700 bytes.
 const STEPS_PER_SLICE: usize = 32;
+/// Every peer reconnects after a takeover, and few have missed an update. Payments go first.
+const RETELL_AFTER_TAKEOVER: Duration = Duration::from_secs(5);
 
 /// The connections that are owed gossip.
 #[derive(Default)]
@@ -83,7 +85,8 @@ impl Shard {
 
     /// Sends a slice of the gossip that is owed, if it is time for one.
     pub(super) fn serve_gossip(&mut self) {
-        let is_owed = !self.audience.waiting.is_empty() || !self.announcing.untold.is_empty();
+        let retell = self.now.online >= RETELL_AFTER_TAKEOVER && !self.announcing.untold.is_empty();
+        let is_owed = retell || !self.audience.waiting.is_empty();
         if !is_owed || self.now.online < self.audience.next_slice {
             return;
         }
@@ -91,7 +94,7 @@ impl Shard {
         for _ in 0..STEPS_PER_SLICE {
             if let Some(peer) = self.audience.next() {
                 self.serve_reader(peer);
-            } else if let Some(&key) = self.announcing.untold.first() {
+            } else if let Some(&key) = self.announcing.untold.first().filter(|_| retell) {
                 self.announce(key);
                 if self.announcing.untold.contains(&key) {
                     self.tell_peer(key);
