@@ -83,18 +83,26 @@ impl Shard {
         self.audience.waiting.extend(behind.map(|(peer, _)| *peer));
     }
 
+    fn may_retell(&self) -> bool {
+        self.now.online >= RETELL_AFTER_TAKEOVER && !self.announcing.untold.is_empty()
+    }
+
+    /// When the next slice is due, if any gossip is owed.
+    pub(super) fn gossip_due(&self) -> Option<Duration> {
+        (self.may_retell() || !self.audience.waiting.is_empty()).then_some(self.audience.next_slice)
+    }
+
     /// Sends a slice of the gossip that is owed, if it is time for one.
     pub(super) fn serve_gossip(&mut self) {
-        let retell = self.now.online >= RETELL_AFTER_TAKEOVER && !self.announcing.untold.is_empty();
-        let is_owed = retell || !self.audience.waiting.is_empty();
-        if !is_owed || self.now.online < self.audience.next_slice {
+        if self.gossip_due().is_none_or(|due| self.now.online < due) {
             return;
         }
         self.audience.next_slice = self.now.online + INTERVAL;
         for _ in 0..STEPS_PER_SLICE {
             if let Some(peer) = self.audience.next() {
                 self.serve_reader(peer);
-            } else if let Some(&key) = self.announcing.untold.first().filter(|_| retell) {
+            } else if let Some(&key) = self.announcing.untold.first().filter(|_| self.may_retell())
+            {
                 self.announce(key);
                 if self.announcing.untold.contains(&key) {
                     self.tell_peer(key);

@@ -150,8 +150,8 @@ impl Shard {
 
     /// How long the next turn may wait if there is no input.
     pub fn patience(&self) -> Duration {
-        let due = self.pacing.next_end().map_or(self.next_tick, |end| end.min(self.next_tick));
-        due.saturating_sub(self.now.online)
+        let others = [self.pacing.next_end(), self.gossip_due()].into_iter().flatten();
+        others.fold(self.next_tick, Duration::min).saturating_sub(self.now.online)
     }
 
     /// Sets the time. Call it before each turn.
