@@ -67,3 +67,16 @@ first forwards of 0.49 to 0.52 s and of 0.15 to 0.78 s. In the calmer comparison
 crash came to about 0.27 s and the median handover to about 0.23 s. `host-loss.toml` passed before the
 changes (0.77 to 0.82 s, and 0.88 to 0.93 s for 99%), and so did a shortened `refusing-peers.toml`
 (0.84 to 0.96 s). `docs/performance.md` has the figures from a quiet machine.
+
+## Two faults that only long series found
+
+- **A host loss took 1.6 s in most of 42 tries, twice the baseline.** Single runs had passed before
+  etcd's lead was made to follow the active. The new etcd leader still held the lost host's last
+  report, which said "the active is here", and began to pass the lead to it. Raft drops every write
+  during a transfer, for one election timeout. We first suspected a lagging standby and then a failed
+  early election; "raft proposal dropped" in a debug log settled it. A leader now probes its successor
+  first.
+- **An active cut off from everything but its own store member kept its lease** for the whole 21 s of
+  a partition, in the independent check. It handed over only on hearing that a standby had reach, and
+  it could hear nobody. It now also releases when no other instance answers. The price is that a last
+  surviving instance with no reach restarts every few seconds.

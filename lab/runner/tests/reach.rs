@@ -23,6 +23,18 @@ fn an_active_that_is_cut_off_hands_over_to_the_standby_that_is_not() {
 }
 
 #[test]
+fn an_active_that_reaches_only_its_own_store_member_gives_up_the_lease() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let cut = Action::Partition { from: Side::All, direction: Direction::Outbound };
+        let isolated = scenario.testbed.active();
+        assert_ne!(scenario.take_over_by(Fault::new(Target::Active, cut, 600.0)).host, isolated);
+        scenario.pay(0, 1, 10_000);
+        scenario.assert_safe();
+    });
+}
+
+#[test]
 fn leadership_stays_put_when_every_host_is_cut_off() {
     isolated(|| {
         let scenario = Scenario::with_peers(2);

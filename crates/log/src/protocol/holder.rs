@@ -17,7 +17,7 @@ use crate::{
 const LINGER: Duration = Duration::from_millis(15);
 /// How long a holder that is leaving tries to say so. Its lease runs out anyway.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a holder is ineligible, while a standby is ready, before it hands over.
+/// How long a holder is ineligible, while a standby is or may be ready, before it hands over.
 const INELIGIBLE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What a standby brings along from its swap.
@@ -46,7 +46,7 @@ pub struct Holder {
     member: usize,
     in_flight: Option<InFlight>,
     eligible: bool,
-    /// Since when this host is ineligible and another is ready.
+    /// Since when this host is ineligible and another is or may be ready.
     outdone_since: Option<Time>,
     leaving: Option<(Leave, Time)>,
     ended: Option<Ended>,
@@ -189,14 +189,10 @@ impl Holder {
         if let Some(halt) = self.others.halts().find(|halt| !self.committed.is_cleared(halt.by)) {
             self.log.halt(&halt.reason);
         }
-        match self.others.ready().next().filter(|_| !self.eligible) {
-            Some(host)
-                if now.since(*self.outdone_since.get_or_insert(now)) > INELIGIBLE_PATIENCE =>
-            {
-                self.log.hand_over(Cause::Unreachable, Some(host));
-            }
-            Some(_) => {}
-            None => self.outdone_since = None,
+        if self.eligible || !self.others.one_may_be_ready() {
+            self.outdone_since = None;
+        } else if now.since(*self.outdone_since.get_or_insert(now)) > INELIGIBLE_PATIENCE {
+            self.log.hand_over(Cause::Unreachable, self.others.ready().next());
         }
     }
 

@@ -265,7 +265,7 @@ impl Standby {
         // Our word of a named host may be older than its start, so its turn does not depend on it.
         let another_goes_first = match named {
             Some(host) => host != self.config.host,
-            None => !self.eligible && self.others.ready().next().is_some(),
+            None => !self.eligible && self.others.one_may_be_ready(),
         };
         now >= free_at + if another_goes_first { TURN } else { Duration::ZERO }
             && self.is_current()
