@@ -92,6 +92,9 @@ impl Cluster {
     }
 
     pub async fn back_up(&self, host: HostId) {
+        // The supervisor removes this just after its member first votes, perhaps under the copy.
+        let founding = self.config(host).store_dir().join("founding");
+        self.until(host, "the founding to end", |_| !founding.exists()).await;
         self.signal_member(host, libc::SIGSTOP).await;
         copy(&self.config(host).store_dir(), &self.folder.path().join(format!("{host}.backup")));
         self.signal_member(host, libc::SIGCONT).await;
