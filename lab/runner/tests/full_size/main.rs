@@ -1,6 +1,7 @@
 //! Runs of 4,000 channels, or of as many as this machine carries. `make test` runs them last, one
 //! at a time.
 
+mod aged_store;
 mod cold_takeover;
 mod freeze;
 mod full_channels;
