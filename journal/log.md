@@ -55,9 +55,10 @@ product, described in `lease.md` (a stall counted as probes) and `gate.md` (rees
 stopped clock), and one in itself (a frozen process's inputs could be reordered). Neither fault lost a
 committed record.
 
-A run of a million seeds was stopped early to free the machine. It had used 2,900 s of CPU, which
-at the 5 to 7 ms a seed of shorter runs is some 400,000 to 600,000 seeds, with no failure. The full
-million (`make simulate`) has not been run.
+The first run of a million seeds found a third: seed 423,042 moved the lease although only the store
+misbehaved. On a slow store the holder kept its resends back until 150 ms before its deadline, while
+standbys began to count probes 350 ms before it. One swallowed write and a stall just then left a
+standby with enough probes. The holder now stops holding back when probing begins.
 
 The model check covers two instances and four writes in CI. With five writes it explored 1,206,041
 states and found no violation, and each of seven rules left out broke the promise that it serves.

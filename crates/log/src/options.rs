@@ -99,6 +99,11 @@ impl Timings {
         Self { lease, longest_lease: default.longest_lease.max(lease), ..default }
     }
 
+    /// How long before a lease ends the standbys begin to probe, if it has not been renewed.
+    pub(crate) fn probed_before_deadline(&self) -> Duration {
+        self.lease.saturating_sub(2 * self.renew)
+    }
+
     /// Checks the timings against each other.
     pub fn check(&self) -> Result<(), Error> {
         let shortest_lease = self.park_ahead + self.renew + 2 * self.resend;

@@ -38,6 +38,11 @@ fn every_payment_ends_once_and_as_its_payee_intended() {
 }
 
 #[test]
+fn a_holder_that_paces_a_slow_store_is_not_taken_for_dead() {
+    run(Workload::Counters, 423_042..423_043).unwrap();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for workload in [Workload::Counters, Workload::Payments] {
         assert_eq!(pass(workload, 10), pass(workload, 10));

@@ -74,9 +74,9 @@ impl Lease {
     }
 
     /// Until when the holder may hold back what would follow a write that it sent at `sent`. This
-    /// ends within the lease: after that, only the usual resends keep a standby from taking over.
+    /// ends before standbys begin to probe, because they count on the usual resends.
     pub fn unhurried_until(&self, sent: Time) -> Time {
-        let spare = self.deadline.since(sent + self.timings.park_ahead);
+        let spare = self.deadline.since(sent + self.timings.probed_before_deadline());
         sent + spare.min(self.pace() * 5 / 4)
     }
 
