@@ -50,6 +50,16 @@ The price is time through the node under heavy load: up to 100 ms more on a hot 
 
 `capacity.toml`, unchanged, passed on the first run with this design: 5,017 a second, p99 189 ms.
 
+That result did not repeat on a second, quiet machine of 32 cores. Both runs there were invalid, because
+the lab, at nearly 16 cores, started payments late. One run each:
+
+| Commit | Completed a second | p50 / p99 ms | Node's ms an attempt | To the crypto floor | Signatures an attempt | Memory / store, MB |
+|---|---|---|---|---|---|---|
+| `595c74e`, no rest | 4,800 | 230 / 1,137 | 1.79 | 1.32 | 7.77 | 255 / 312 |
+| `09db98c`, with the allowance | 4,797 | 166 / 906 | 1.83 | 1.31 | 7.77 | 231 / 245 |
+
+So on a machine that is out of CPU, these runs show no saving from the allowance.
+
 ## Memory
 
 The active took 281 to 310 MB on `peak.toml`, against a target of 250, although 4,000 channels are

@@ -80,3 +80,18 @@ changes (0.77 to 0.82 s, and 0.88 to 0.93 s for 99%), and so did a shortened `re
   a partition, in the independent check. It handed over only on hearing that a standby had reach, and
   it could hear nobody. It now also releases when no other instance answers. The price is that a last
   surviving instance with no reach restarts every few seconds.
+
+## Many takeovers on a quiet machine
+
+Series of 21 showed what runs of three had not. Host losses, with and without refusing peers, by the
+time to the new epoch:
+
+| Commit | Under 0.75 s | 1.35 to 2.55 s | Median first forward |
+|---|---|---|---|
+| `baseline` | 5 | 0 | 0.78 s |
+| `0a7d383` | 6 | 36 | 1.6 s |
+| `09db98c` | 30 | 12 | 0.7 s |
+
+Between the last two, `874ad4e` stopped etcd's new leader from passing the lead to the lost host. The
+remaining twelve were not traced. Their times fit etcd's own election timeout of 1 to 2 s, as if the
+election that the supervisors call had not taken place or not been won.
