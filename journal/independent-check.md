@@ -34,3 +34,7 @@ reads the wire while the lab writes it: the verdict on 620 s came 13 s after the
 
 Seed 8103 cut what the active instance sent, to peers and to the other hosts, for 21 s. Its own store
 member stayed connected, so it kept renewing, and nothing settled until the cut healed.
+With the fix, the same fault cost 4.4 s.
+
+On separate machines, 99% of new payments twice took almost 11 s after a long loss of quorum, behind
+the backlog. That is not fixed, and the check was left as it is.
