@@ -58,7 +58,8 @@ committed record.
 The first run of a million seeds found a third: seed 423,042 moved the lease although only the store
 misbehaved. On a slow store the holder kept its resends back until 150 ms before its deadline, while
 standbys began to count probes 350 ms before it. One swallowed write and a stall just then left a
-standby with enough probes. The holder now stops holding back when probing begins.
+standby with enough probes. The holder now stops holding back when probing begins. With that, all
+1,000,000 seeds pass.
 
 The model check covers two instances and four writes in CI. With five writes it explored 1,206,041
 states and found no violation, and each of seven rules left out broke the promise that it serves.
