@@ -19,7 +19,7 @@ pub struct Options {
     pub other_node: Option<PathBuf>,
     /// Extra environment variables for everything on the hosts.
     pub environment: Vec<(String, String)>,
-    /// The CPUs that the node may use. Empty means all.
+    /// The CPUs that the node may use, counted among those that the lab may. Empty means all.
     pub node_cpus: Vec<usize>,
     /// Whether the cluster is given [`crate::FLOATING_ADDRESS`].
     pub floating_address: bool,

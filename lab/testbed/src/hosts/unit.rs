@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{mem, thread};
 
 use anyhow::{Context, Result};
-use nix::sched::{CpuSet, sched_setaffinity};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
@@ -172,8 +172,10 @@ impl Unit {
             })
         });
         if !cpus.is_empty() {
-            let mut set = CpuSet::new();
-            cpus.iter().try_for_each(|&cpu| set.set(cpu))?;
+            let (ours, mut set) = (sched_getaffinity(Pid::this())?, CpuSet::new());
+            let allowed = (0..CpuSet::count()).filter(|&cpu| ours.is_set(cpu) == Ok(true));
+            let mut chosen = allowed.enumerate().filter(|(rank, _)| cpus.contains(rank));
+            chosen.try_for_each(|(_, cpu)| set.set(cpu))?;
             sched_setaffinity(Pid::from_raw(0), &set).context("cannot use the given CPUs")?;
         }
         let log = OpenOptions::new().create(true).append(true).open(log)?;
