@@ -183,6 +183,18 @@ impl Channel {
         Ok(contents)
     }
 
+    /// A funder that is short pays what it has, and bitcoind takes no commitment below the lowest
+    /// rate, whatever its child pays. Revoking the one before would leave us no way to the chain.
+    /// Updates that cross can each be affordable and still add up to that.
+    fn check_relays(&self, contents: &Contents) -> Result<(), Violation> {
+        let least = funder_cost(Feerate::FLOOR, contents.untrimmed(&self.terms).count());
+        require!(
+            contents.balance(self.terms.funder) >= least.into(),
+            "the funder cannot pay enough for the commitment to relay"
+        );
+        Ok(())
+    }
+
     fn on_signed(
         &mut self,
         env: &Env,
@@ -191,6 +203,7 @@ impl Channel {
     ) -> Result<(), Violation> {
         let secrets = env.keys.channel(self.key);
         let contents = self.proposed_contents()?;
+        self.check_relays(&contents)?;
         let commitment = self.commitment(&secrets, &contents);
         verify_commitment(&self.terms, &commitment, &signed.signature, &signed.htlc_signatures)?;
 

@@ -1,13 +1,16 @@
 //! Messages that break the protocol get the BOLTs' answer, change nothing and never panic.
 
+use std::sync::Arc;
+
+use bitcoin::Amount;
 use lightning::ln::msgs;
 use picket_channel::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::hub::Settings;
-use crate::network::{ACCEPTED, LINKS, Network, OPENED};
-use crate::peer::{ADD, FULFILL, Peer, REVOKE, SIGNED};
+use crate::network::{ACCEPTED, LINKS, Network, OPENED, Setup};
+use crate::peer::{ADD, FULFILL, Peer, REVOKE, SIGNED, START};
 use crate::random::{act, seeds};
 
 /// The reason for which the hub fails the channel when `change` is made to one message.
@@ -82,6 +85,31 @@ fn a_bad_fee_rate_fails_the_channel() {
     assert_fails!(OPENED, FULFILL, message => *message = fee(message, 600), "only the funder");
     assert_fails!(ACCEPTED, ADD, message => *message = fee(message, 252), "too low");
     assert_fails!(ACCEPTED, ADD, message => *message = fee(message, u32::MAX), "cannot afford");
+}
+
+/// With no commitment that relays, the hub could never take its large HTLC back.
+#[test]
+fn htlcs_that_leave_our_commitment_too_little_fee_to_relay_fail_the_channel() {
+    let (capacity, push) = (Amount::from_sat(1_000_000), Msat(400_000_000));
+    let mut network = Network::with(Setup { capacity, push, ..Setup::default() });
+    let (hash, expiry) = (PaymentHash([1; 32]), START.plus(100));
+    let (amount, onion) = (Msat(587_000_000), Arc::new(Onion([0; Onion::LENGTH])));
+    let source = Source { channel: ChannelKey(7), htlc: HtlcId(0) };
+    let large =
+        NewHtlc { source, source_amount: amount, amount, hash, expiry, onion: onion.clone() };
+    network.hub.with(OPENED, |channel, env, effects| {
+        channel.offer(env, large).unwrap();
+        channel.sign(env, effects);
+    });
+
+    let signed = decode(&network.intercept(OPENED, SIGNED)).unwrap();
+    for id in (0..400).map(HtlcId) {
+        let (channel_id, amount, onion) = (signed.channel_id(), Msat(600_000), onion.clone());
+        let add = AddHtlc { channel_id, id, amount, hash, expiry, onion, blinded: false };
+        network.hub.receive(OPENED, Message::AddHtlc(add)).unwrap();
+    }
+    let refusal = network.hub.receive(OPENED, signed).unwrap_err();
+    assert!(matches!(&refusal, Violation::Fail(why) if why.contains("to relay")), "{refusal}");
 }
 
 fn open_channel(settings: &Settings) -> Vec<u8> {
