@@ -16,10 +16,18 @@ pub struct Env<'a> {
     pub chain_hash: ChainHash,
     /// The chain's tip.
     pub height: Height,
-    /// The rate for commitments that we fund and for cooperative closes.
+    /// The estimate, which cooperative closes and the commitments that we fund follow.
     pub feerate: Feerate,
     /// Where a cooperative close pays us: a segwit script of the node's wallet.
     pub close_script: &'a Script,
+}
+
+impl Env<'_> {
+    /// The rate for commitments that we fund. Eclair closes a channel whose funder asks for more
+    /// than 100 sat/vB, and an anchor can pay the rest.
+    pub(crate) fn commitment_feerate(&self) -> Feerate {
+        self.feerate.clamp(Feerate::FLOOR, Feerate(25_000))
+    }
 }
 
 /// The terms that the node asks for and the worst that it accepts.

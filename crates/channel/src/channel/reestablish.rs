@@ -43,14 +43,15 @@ impl Channel {
     }
 
     /// Stops the channel after [`Violation::ClaimedBehind`]. It then signs nothing and refuses to
-    /// force-close, until the peer agrees with our state or an operator calls [`Channel::resume`].
+    /// force-close, until the peer agrees with our state or [`Channel::resume`] is called.
     pub fn stop(&mut self, effects: &mut Effects) {
         if !self.stopped && !self.is_closed() {
             self.emit(Event::Stopped(true), effects);
         }
     }
 
-    /// Undoes [`Channel::stop`]. If the peer's claim was true, a force close now loses the channel.
+    /// Undoes [`Channel::stop`]. If the peer holds the secret of our commitment and did not show
+    /// it, a force close now loses the channel.
     pub fn resume(&mut self, effects: &mut Effects) {
         if self.stopped {
             self.emit(Event::Stopped(false), effects);

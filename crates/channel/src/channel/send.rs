@@ -144,7 +144,7 @@ impl Channel {
         if self.terms.funder == Side::Remote {
             return self.local.feerate;
         }
-        let (current, target) = (self.remote.feerate, env.feerate.max(Feerate::FLOOR));
+        let (current, target) = (self.remote.feerate, env.commitment_feerate());
         let near_enough = (current.0 / 2..=current.0).contains(&target.0);
         if near_enough || self.local.feerate != current || self.is_shutting_down() {
             return current;

@@ -176,6 +176,16 @@ fn each_funder_changes_the_fee_rate() {
     }
 }
 
+/// Eclair #2840: two channels closed over a rate of 25,174 sat/kw.
+#[test]
+fn a_fee_spike_raises_our_commitments_only_as_far_as_peers_bear() {
+    let mut network = Network::new();
+    network.hub.settings.feerate = Feerate(200_000);
+    network.deliver_all();
+    assert_eq!(network.channel(OPENED).balances().feerate, Feerate(25_000));
+    network.assert_settled();
+}
+
 #[test]
 fn a_forward_and_an_idle_channel_stay_within_their_budgets() {
     const FORWARDS: usize = 100;

@@ -1,0 +1,102 @@
+//! The terms that the node asks of a new channel, and the worst that it accepts.
+
+use bitcoin::{Amount, OutPoint};
+
+use super::{Opening, Proposal, Step};
+use crate::channel::is_close_script;
+use crate::commitment::funder_cost;
+use crate::effects::require;
+use crate::{ChannelKey, Env, Feerate, Msat, NodeId, Party, Side, Terms, Violation};
+
+/// BOLT 2's cap, which keeps a commitment's signatures in one message.
+const MAX_HTLCS: u16 = 483;
+/// BOLT 3's least dust limit, below which a segwit output may not relay.
+const MIN_DUST_LIMIT: Amount = Amount::from_sat(354);
+/// Keeps the reserve above any usual dust limit.
+const MIN_RESERVE: Amount = Amount::from_sat(1_000);
+
+impl Opening {
+    /// An opening with our terms on both sides, for the peer's messages to overwrite.
+    pub(super) fn new(
+        env: &Env,
+        (key, peer): (ChannelKey, NodeId),
+        funder: Side,
+        Proposal { capacity, push, public }: Proposal,
+        feerate: Feerate,
+    ) -> Result<Opening, Violation> {
+        let limits = env.limits;
+        require!(
+            (limits.min_capacity..=Amount::MAX_MONEY).contains(&capacity),
+            "a channel must hold at least {} sat, and no more than exist",
+            limits.min_capacity.to_sat()
+        );
+        require!(feerate >= Feerate::FLOOR, "a fee rate of {feerate} is too low to relay");
+        require!(
+            Msat::from(capacity).saturating_sub(push) >= funder_cost(feerate, 0).into(),
+            "after the amount pushed, the funder cannot pay the commitment fee"
+        );
+        let share = u128::from(capacity.to_sat()) * u128::from(limits.reserve_ppm) / 1_000_000;
+        let ours = Party {
+            keys: env.keys.channel(key).basepoints(),
+            dust_limit: limits.dust_limit,
+            reserve: Amount::from_sat(share as u64).max(MIN_RESERVE).max(limits.dust_limit),
+            delay: limits.to_self_delay,
+            htlc_minimum: limits.htlc_minimum,
+            max_accepted_htlcs: limits.max_accepted_htlcs.min(MAX_HTLCS),
+            max_in_flight: capacity.into(),
+            upfront_script: None,
+        };
+        let terms = Terms {
+            funding: OutPoint::null(),
+            capacity,
+            funder,
+            pushed: push,
+            public,
+            alias_only: false,
+            minimum_depth: limits.minimum_depth,
+            local: ours.clone(),
+            remote: ours,
+        };
+        let awaiting = if funder == Side::Local { Step::Accept } else { Step::FundingCreated };
+        let id = env.keys.temporary_id(key);
+        Ok(Opening { key, peer, id, feerate, terms, peer_point: peer, awaiting })
+    }
+
+    pub(super) fn check_peer(&self, env: &Env) -> Result<(), Violation> {
+        let (terms, limits) = (&self.terms, env.limits);
+        let (ours, theirs) = (&terms.local, &terms.remote);
+        require!(
+            (MIN_DUST_LIMIT..=limits.max_peer_dust_limit).contains(&theirs.dust_limit),
+            "the dust limit must be {} to {} sat",
+            MIN_DUST_LIMIT.to_sat(),
+            limits.max_peer_dust_limit.to_sat()
+        );
+        let dust_limit = ours.dust_limit.max(theirs.dust_limit);
+        require!(
+            ours.reserve.min(theirs.reserve) >= dust_limit,
+            "each reserve must be at least both dust limits"
+        );
+        require!(ours.reserve <= terms.capacity / 5, "the reserve is over a fifth of the capacity");
+        require!(
+            ours.delay <= limits.max_to_self_delay,
+            "`to_self_delay` must be at most {} blocks",
+            limits.max_to_self_delay
+        );
+        require!(
+            (1..=MAX_HTLCS).contains(&theirs.max_accepted_htlcs),
+            "`max_accepted_htlcs` must be 1 to {MAX_HTLCS}"
+        );
+        require!(theirs.htlc_minimum < terms.capacity.into(), "`htlc_minimum_msat` is too high");
+        require!(
+            theirs.upfront_script.as_deref().is_none_or(is_close_script),
+            "the upfront shutdown script is not a segwit script"
+        );
+        let first = self.first_contents(Side::Local);
+        require!(
+            first.payout(terms, Side::Local) > ours.reserve
+                || first.payout(terms, Side::Remote) > theirs.reserve,
+            "neither side would start above its reserve"
+        );
+        Ok(())
+    }
+}

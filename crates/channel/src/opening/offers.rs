@@ -1,0 +1,158 @@
+//! `open_channel` and `accept_channel`, in which each side gives its keys and limits.
+
+use bitcoin::{Amount, ScriptBuf};
+use lightning::ln::msgs;
+use lightning::types::features::ChannelTypeFeatures;
+
+use super::{FIRST, Opening, Progress, Proposal, Step};
+use crate::effects::require;
+use crate::message::encode;
+use crate::{
+    Basepoints, ChannelKey, Effects, Env, Feerate, Msat, NodeId, Party, Side, Violation, curve,
+};
+
+/// The longest that a peer may have us wait for our funding to be buried.
+const MAX_MINIMUM_DEPTH: u32 = 144;
+const ANNOUNCE: u8 = 1;
+
+/// Reads the peer's keys and limits from the fields that both of its first messages have.
+macro_rules! peer_party {
+    ($fields:expr, $reserve:expr, $delay:expr) => {
+        Party {
+            keys: Basepoints {
+                funding: $fields.funding_pubkey.into(),
+                revocation: $fields.revocation_basepoint.into(),
+                payment: $fields.payment_basepoint.into(),
+                delayed_payment: $fields.delayed_payment_basepoint.into(),
+                htlc: $fields.htlc_basepoint.into(),
+            },
+            dust_limit: Amount::from_sat($fields.dust_limit_satoshis),
+            reserve: $reserve,
+            delay: $delay,
+            htlc_minimum: Msat($fields.htlc_minimum_msat),
+            max_accepted_htlcs: $fields.max_accepted_htlcs,
+            max_in_flight: Msat($fields.max_htlc_value_in_flight_msat),
+            upfront_script: $fields.shutdown_scriptpubkey.clone().filter(|s| !s.is_empty()),
+        }
+    };
+}
+
+/// Writes ours into the same fields.
+macro_rules! our_fields {
+    ($fields:ident, $opening:expr, $env:expr, { $($rest:tt)* }) => {{
+        let (ours, secrets) = (&$opening.terms.local, $env.keys.channel($opening.key));
+        msgs::$fields {
+            temporary_channel_id: $opening.id.into(),
+            dust_limit_satoshis: ours.dust_limit.to_sat(),
+            max_htlc_value_in_flight_msat: ours.max_in_flight.0,
+            htlc_minimum_msat: ours.htlc_minimum.0,
+            to_self_delay: $opening.terms.remote.delay,
+            max_accepted_htlcs: ours.max_accepted_htlcs,
+            funding_pubkey: ours.keys.funding.key(),
+            revocation_basepoint: ours.keys.revocation.key(),
+            payment_basepoint: ours.keys.payment.key(),
+            delayed_payment_basepoint: ours.keys.delayed_payment.key(),
+            htlc_basepoint: ours.keys.htlc.key(),
+            first_per_commitment_point: curve::public_key(&secrets.commitment_secret(FIRST)),
+            shutdown_scriptpubkey: Some(ScriptBuf::new()),
+            channel_type: Some(channel_type($opening.terms.alias_only)),
+            $($rest)*
+        }
+    }};
+}
+
+impl Opening {
+    /// Answers a peer's `open_channel` with `accept_channel`, if its terms are acceptable.
+    pub fn accept(
+        env: &Env,
+        key: ChannelKey,
+        peer: NodeId,
+        open: &msgs::OpenChannel,
+        effects: &mut Effects,
+    ) -> Result<Opening, Violation> {
+        let fields = &open.common_fields;
+        let proposal = Proposal {
+            capacity: Amount::from_sat(fields.funding_satoshis),
+            push: Msat(open.push_msat),
+            public: fields.channel_flags & ANNOUNCE != 0,
+        };
+        let feerate = Feerate(fields.commitment_feerate_sat_per_1000_weight);
+        require!(fields.chain_hash == env.chain_hash, "this node is on another chain");
+        let alias_only = !proposal.public && fields.channel_type == Some(channel_type(true));
+        require!(
+            fields.channel_type == Some(channel_type(alias_only)),
+            "this node accepts only anchor channels that wait for confirmation"
+        );
+
+        let mut opening = Opening::new(env, (key, peer), Side::Remote, proposal, feerate)?;
+        opening.id = fields.temporary_channel_id.into();
+        opening.peer_point = fields.first_per_commitment_point.into();
+        let terms = &mut opening.terms;
+        terms.alias_only = alias_only;
+        terms.remote = peer_party!(fields, terms.remote.reserve, terms.remote.delay);
+        terms.remote.reserve = terms.remote.reserve.max(terms.remote.dust_limit);
+        terms.local.reserve = Amount::from_sat(open.channel_reserve_satoshis);
+        terms.local.delay = fields.to_self_delay;
+        terms.local.dust_limit = terms.local.dust_limit.min(terms.local.reserve);
+        opening.check_peer(env)?;
+
+        let minimum_depth = opening.terms.minimum_depth;
+        effects.messages.push(encode(&msgs::AcceptChannel {
+            common_fields: our_fields!(CommonAcceptChannelFields, opening, env, { minimum_depth }),
+            channel_reserve_satoshis: opening.terms.remote.reserve.to_sat(),
+        }));
+        Ok(opening)
+    }
+
+    /// Sends `open_channel`. An error says what is wrong with the proposal, and is not for the peer.
+    pub fn propose(
+        env: &Env,
+        key: ChannelKey,
+        peer: NodeId,
+        proposal: Proposal,
+        effects: &mut Effects,
+    ) -> Result<Opening, Violation> {
+        let feerate = env.commitment_feerate();
+        let opening = Opening::new(env, (key, peer), Side::Local, proposal, feerate)?;
+        effects.messages.push(encode(&msgs::OpenChannel {
+            common_fields: our_fields!(CommonOpenChannelFields, opening, env, {
+                chain_hash: env.chain_hash,
+                funding_satoshis: proposal.capacity.to_sat(),
+                commitment_feerate_sat_per_1000_weight: feerate.0,
+                channel_flags: if proposal.public { ANNOUNCE } else { 0 },
+            }),
+            push_msat: proposal.push.0,
+            channel_reserve_satoshis: opening.terms.remote.reserve.to_sat(),
+        }));
+        Ok(opening)
+    }
+
+    pub(super) fn on_accept(
+        &mut self,
+        env: &Env,
+        accept: &msgs::AcceptChannel,
+    ) -> Result<Progress, Violation> {
+        let (fields, terms) = (&accept.common_fields, &mut self.terms);
+        require!(fields.channel_type == Some(channel_type(false)), "the channel type was changed");
+        require!(
+            fields.minimum_depth <= MAX_MINIMUM_DEPTH,
+            "`minimum_depth` must be at most {MAX_MINIMUM_DEPTH}"
+        );
+        terms.remote = peer_party!(fields, terms.remote.reserve, terms.remote.delay);
+        terms.local.reserve = Amount::from_sat(accept.channel_reserve_satoshis);
+        terms.local.delay = fields.to_self_delay;
+        terms.minimum_depth = terms.minimum_depth.max(fields.minimum_depth);
+        self.peer_point = fields.first_per_commitment_point.into();
+        self.check_peer(env)?;
+        self.awaiting = Step::Wallet;
+        Ok(Progress::NeedsFunding(self.terms.funding_output()))
+    }
+}
+
+fn channel_type(alias_only: bool) -> ChannelTypeFeatures {
+    let mut features = ChannelTypeFeatures::anchors_zero_htlc_fee_and_dependencies();
+    if alias_only {
+        features.set_scid_privacy_required();
+    }
+    features
+}
