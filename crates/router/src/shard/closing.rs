@@ -24,6 +24,7 @@ impl Shard {
 
     pub(super) fn close_if_overdue(&mut self, key: ChannelKey) {
         if self.channel(key).is_some_and(|channel| must_close(channel, self.chain.height)) {
+            self.overrule_claim(key);
             self.force_close(key, "an HTLC is about to expire");
         }
     }

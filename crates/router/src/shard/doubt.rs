@@ -30,6 +30,16 @@ impl Shard {
         }
     }
 
+    /// A peer's unproven claim that we are behind does not outlast an HTLC's deadline, unless the
+    /// node has its own reason to doubt. A liar would otherwise keep the HTLC until its source had
+    /// expired, and then claim it. Waiting guards against nobody: an honest peer that holds our
+    /// secret shows it, and a dishonest one can lift the stop by agreeing.
+    pub(super) fn overrule_claim(&mut self, key: ChannelKey) {
+        if self.state.link(key).is_some_and(|link| !link.in_doubt) {
+            self.decide(key, |channel, _, effects| channel.resume(effects));
+        }
+    }
+
     fn lift_doubt(&mut self, key: ChannelKey) {
         if self.state.link(key).is_some_and(|link| link.in_doubt) {
             self.change(Item::Vouched(key));
@@ -42,7 +52,7 @@ impl Shard {
     /// Raises the alert for those of the `overdue` channels that cannot be closed.
     pub(super) fn note_blocked(&mut self, overdue: &[ChannelKey]) {
         let before = std::mem::take(&mut self.blocked);
-        self.blocked.extend(overdue.iter().filter(|key| self.state.links[key].is_in_doubt()));
+        self.blocked.extend(overdue.iter().filter(|key| self.state.links[key].in_doubt));
         for key in self.blocked.difference(&before) {
             tracing::error!(
                 channel = %self.state.links[key].channel.terms().funding,

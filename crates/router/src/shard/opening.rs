@@ -15,6 +15,8 @@ use crate::{Item, Link};
 /// Channels that are opening or unconfirmed cost their peers nothing, so they are limited.
 const MAX_UNFUNDED_PER_PEER: usize = 128;
 const MAX_UNFUNDED: usize = 16_384;
+/// What a peer that has a confirmed channel may open however many strangers are waiting.
+const RESERVED_PER_PARTNER: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Openings {
@@ -44,11 +46,15 @@ impl Openings {
         Some(opening)
     }
 
-    fn has_room(&self, peer: NodeId, shards: usize) -> bool {
+    fn has_room(&self, peer: NodeId, is_partner: bool, shards: usize) -> bool {
         let unconfirmed = self.unconfirmed.range((peer, ChannelKey(0))..=(peer, ChannelKey(!0)));
         let of_peer = unconfirmed.count() + self.negotiating.get(&peer).map_or(0, BTreeMap::len);
-        of_peer < MAX_UNFUNDED_PER_PEER
-            && self.negotiating_count + self.unconfirmed.len() < MAX_UNFUNDED / shards
+        let is_full = self.negotiating_count + self.unconfirmed.len() >= MAX_UNFUNDED / shards;
+        match (is_full, is_partner) {
+            (false, _) => of_peer < MAX_UNFUNDED_PER_PEER,
+            (true, true) => of_peer < RESERVED_PER_PARTNER,
+            (true, false) => false,
+        }
     }
 }
 
@@ -70,7 +76,9 @@ impl Shard {
         if !self.chain.is_fresh {
             return self.refuse_opening(peer, id, "not in step with the chain; try again later");
         }
-        if !self.openings.has_room(peer, self.directory.shards()) {
+        let mut channels = self.channels_with(peer).into_iter().filter_map(|key| self.channel(key));
+        let is_partner = channels.any(|channel| channel.scid().is_some());
+        if !self.openings.has_room(peer, is_partner, self.directory.shards()) {
             return self.refuse_opening(peer, id, "too many channels are waiting for funding");
         }
         let (key, mut effects) = (ChannelKey(self.rng.random()), Effects::default());

@@ -34,6 +34,11 @@ pub fn view(height: Height, is_fresh: bool) -> View {
     View { height, hash, feerates, close_script, is_fresh }
 }
 
+fn env<'a>(keys: &'a Keys, limits: &'a Limits, view: &'a View) -> Env<'a> {
+    let (chain_hash, close_script) = (ChainHash::REGTEST, &*view.close_script);
+    Env { keys, limits, chain_hash, height: TIP, feerate: Feerate::FLOOR, close_script }
+}
+
 #[derive(Clone, Copy)]
 pub struct Payment {
     pub preimage: Preimage,
@@ -69,14 +74,7 @@ pub struct Peer {
 impl Peer {
     fn act(&mut self, action: impl FnOnce(&mut Self, &Env, &mut Effects)) {
         let (keys, limits, view) = (self.keys.clone(), Limits::default(), view(TIP, true));
-        let env = Env {
-            keys: &keys,
-            limits: &limits,
-            chain_hash: ChainHash::REGTEST,
-            height: TIP,
-            feerate: Feerate::FLOOR,
-            close_script: &view.close_script,
-        };
+        let env = env(&keys, &limits, &view);
         let mut effects = Effects::default();
         action(self, &env, &mut effects);
         if let Some(channel) = &mut self.channel {
@@ -254,6 +252,48 @@ impl Fixture {
 
     pub fn send_raw(&mut self, index: usize, bytes: Vec<u8>) {
         self.peers[index].outbox.push_back(bytes);
+    }
+
+    /// Whether the node answers an `open_channel` from `peer` with `accept_channel`.
+    pub fn accepts_opening(&mut self, peer: NodeId, open: &[u8]) -> bool {
+        let shard = &mut self.shards[self.directory.shard_of_peer(&peer)];
+        if !shard.connected_peers().any(|(connected, ..)| connected == peer) {
+            self.connections += 1;
+            let address = ([127, 0, 0, 1], 9735).into();
+            shard.handle_connected(peer, Connection(self.connections), address, true);
+        }
+        shard.handle_message(peer, open);
+        let sent = shard.finish_turn(|record, _| self.log.push(record.to_vec())).messages;
+        sent.iter().any(|(_, bytes)| matches!(decode(bytes), Ok(Message::AcceptChannel(_))))
+    }
+
+    /// An `open_channel` with a temporary id made from `number`.
+    pub fn open_channel(&self, number: u64) -> Vec<u8> {
+        let (view, mut effects) = (view(TIP, true), Effects::default());
+        let (keys, limits) = (&self.peers[PAYER].keys, &self.settings.limits);
+        let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: false };
+        let node = self.settings.keys.node_id();
+        Opening::propose(
+            &env(keys, limits, &view),
+            ChannelKey(number),
+            node,
+            proposal,
+            &mut effects,
+        )
+        .unwrap();
+        effects.messages.remove(0)
+    }
+
+    /// Reconnects with a `channel_reestablish` that claims a revocation which was never sent.
+    pub fn claim_that_the_node_is_behind(&mut self, index: usize) {
+        self.hang_up(index);
+        self.connect(index);
+        let bytes = self.peers[index].outbox.pop_front().unwrap();
+        let Ok(Message::Reestablish(mut claim)) = decode(&bytes) else { panic!("no reestablish") };
+        claim.next_remote_commitment_number += 5;
+        let id = self.channel(index).peer();
+        self.turn(index, |shard| shard.handle_message(id, &encode(&*claim)));
+        self.hang_up(index);
     }
 
     pub fn pay(&mut self, payment: Payment) {

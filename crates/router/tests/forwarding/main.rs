@@ -1,6 +1,7 @@
 //! Forwarding between two channels, with takeovers, absent peers and bad offers.
 
 mod fixture;
+mod hostile;
 
 use fixture::*;
 use picket_channel::{FailureCode, Height, Msat, Outcome, ShortChannelId};

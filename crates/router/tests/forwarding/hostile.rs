@@ -1,0 +1,64 @@
+//! Peers that lie, and strangers that take up room.
+
+use picket_channel::{Closure, Keys};
+use picket_onchain::deadlines::GRACE;
+use picket_router::{Item, Record};
+
+use crate::fixture::*;
+
+/// The receiver has been offered an HTLC, and has stopped its channel with a false claim.
+fn stopped_with_an_htlc() -> Fixture {
+    let mut node = Fixture::new();
+    node.pay(Payment::new(2));
+    while node.channel(RECEIVER).outgoing().len() == 0 {
+        assert!(node.step());
+    }
+    node.claim_that_the_node_is_behind(RECEIVER);
+    assert!(node.channel(RECEIVER).is_stopped());
+    node
+}
+
+fn reach(node: &mut Fixture, blocks_past_expiry: u32) {
+    let tip = TIP.plus(Payment::new(2).final_blocks + blocks_past_expiry);
+    node.turn(RECEIVER, |shard| shard.set_chain(view(tip, true)));
+}
+
+#[test]
+fn a_false_claim_that_the_node_is_behind_holds_a_channel_only_until_an_htlcs_deadline() {
+    let mut node = stopped_with_an_htlc();
+    node.take_over();
+    reach(&mut node, GRACE - 1);
+    assert!(node.channel(RECEIVER).is_stopped() && !node.channel(RECEIVER).is_closed());
+    reach(&mut node, GRACE);
+    assert_eq!(node.shards[RECEIVER].blocked_closes().count(), 0);
+    node.take_over();
+    assert_eq!(node.channel(RECEIVER).closure(), Some(&Closure::Forced));
+    assert!(node.channel(RECEIVER).local_commitment(&node.shards[0].settings().keys).is_some());
+}
+
+#[test]
+fn a_node_that_has_its_own_doubts_heeds_the_claim_past_the_deadline() {
+    let mut node = stopped_with_an_htlc();
+    node.log.push(Record::of(&Item::Doubt).bytes().to_vec());
+    node.take_over();
+    reach(&mut node, GRACE);
+    assert!(node.channel(RECEIVER).is_stopped() && !node.channel(RECEIVER).is_closed());
+    assert_eq!(node.shards[RECEIVER].blocked_closes().count(), 1);
+}
+
+#[test]
+fn strangers_that_fill_the_places_for_new_channels_leave_room_for_a_channel_peer() {
+    let mut node = Fixture::new();
+    let opens: Vec<_> = (100..228).map(|number| node.open_channel(number)).collect();
+    let directory = picket_router::Directory::new(2);
+    let strangers =
+        (0..=255).map(|n| Keys::from_seed(&std::array::from_fn(|at| n ^ at as u8)).node_id());
+    let mut strangers = strangers.filter(|id| directory.shard_of_peer(id) == PAYER);
+    // Each of the two shards has half of the 16,384 places.
+    for stranger in strangers.by_ref().take(64) {
+        assert!(opens.iter().all(|open| node.accepts_opening(stranger, open)));
+    }
+    assert!(!node.accepts_opening(strangers.next().unwrap(), &opens[0]));
+    let partner = node.channel(PAYER).peer();
+    assert_eq!(opens.iter().take_while(|open| node.accepts_opening(partner, open)).count(), 4);
+}
