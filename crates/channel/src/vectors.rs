@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::channel::{sign_commitment, verify_commitment};
 use crate::commitment::{
-    Commitment, CommitmentKeys, Contents, Htlc, funding_digest, with_signatures,
+    Commitment, CommitmentKeys, Contents, Htlc, Keyring, funding_digest, with_signatures,
 };
 use crate::onion::{SharedSecret, peel};
 use crate::revocations::Revocations;
@@ -122,7 +122,8 @@ fn anchor_commitments_and_their_signatures_match_appendix_f() {
             htlcs,
         };
         let point = Point(bytes(field(&text, "local_per_commitment_point"))).key();
-        let commitment = Commitment::derive(&terms, &secrets, &contents, point);
+        let commitment =
+            Commitment::derive(&terms, &Keyring::new(&terms, &secrets), &contents, point);
         let (ours, htlc_signatures) = sign_commitment(&terms, &secrets, &commitment);
 
         let funder_key = SecretKey::from_slice(&bytes::<32>(field(&text, "local_funding_privkey")));
@@ -146,7 +147,8 @@ fn anchor_commitments_and_their_signatures_match_appendix_f() {
         // The other side builds the same transaction from the same keys, and accepts them all.
         let (local, remote) = (terms.remote.clone(), terms.local.clone());
         let mirrored = Terms { funder: Side::Local, local, remote, ..terms };
-        verify_commitment(&mirrored, &commitment, &ours, &htlc_signatures).unwrap();
+        let keyring = Keyring::new(&mirrored, &secrets);
+        verify_commitment(&mirrored, &keyring, &commitment, &ours, &htlc_signatures).unwrap();
     }
 }
 
@@ -172,6 +174,21 @@ fn the_secret_store_matches_appendix_d() {
 }
 
 #[test]
+fn a_keyring_gives_the_same_commitment_secrets_near_and_far() {
+    let Some(text) = load(BOLT_3) else { return };
+    let (terms, mut secrets) = signing_side(&text, 546);
+    secrets.commitment_seed = [7; 32];
+    let numbers = (0..130).chain(4_090..4_100).map(CommitmentNumber).chain([CommitmentNumber::MAX]);
+    for near in numbers.clone() {
+        let keyring = Keyring::near(&terms, &secrets, near);
+        assert!(keyring.is_near(near));
+        for number in numbers.clone() {
+            assert_eq!(keyring.commitment_secret(number), secrets.commitment_secret(number));
+        }
+    }
+}
+
+#[test]
 fn keys_derived_from_either_sides_secrets_match_appendix_e() {
     let Some(text) = load(BOLT_3) else { return };
     let (mut terms, mut secrets) = signing_side(&text, 546);
@@ -182,9 +199,10 @@ fn keys_derived_from_either_sides_secrets_match_appendix_e() {
     secrets.commitment_seed = bytes(field(&text, "per_commitment_secret"));
     let key = |name| Point(bytes(field(&text, name))).key();
     let point = key("per_commitment_point");
+    let keyring = Keyring::new(&terms, &secrets);
     for keys in [
-        CommitmentKeys::local(&terms, &secrets, CommitmentNumber::MAX, point, true),
-        CommitmentKeys::remote(&terms, &secrets, point, true),
+        CommitmentKeys::local(&keyring, CommitmentNumber::MAX, point, true),
+        CommitmentKeys::remote(&keyring, point, true),
     ] {
         let htlc = keys.htlc.unwrap();
         assert_eq!([keys.delayed, htlc.owner, htlc.other], [key("localpubkey"); 3]);

@@ -66,6 +66,7 @@ fn live(args: Args) -> Result<()> {
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let hosts = Hosts::new(&config, runtime.handle().clone())?;
     let standing = Standing::prepare(&config)?;
+    runtime.spawn_blocking(picket_channel::curve::prepare);
     let member = Member::start(picket_log::Options {
         store: store_options(&config)?,
         host: config.host.to_string(),

@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, ScriptBuf, Sequence, Transaction};
 use lightning::ln::chan_utils::derive_private_key;
-use picket_channel::commitment::{CommitmentKeys, to_local_script, to_remote_script};
+use picket_channel::commitment::{CommitmentKeys, Keyring, to_local_script, to_remote_script};
 use picket_channel::{ChannelSecrets, Terms, curve};
 
 use crate::Input;
@@ -29,7 +29,7 @@ impl Input {
     ) -> Option<Input> {
         let number = terms.commitment_number(tx)?;
         let point = curve::public_key(&secrets.commitment_secret(number));
-        let keys = CommitmentKeys::local(terms, secrets, number, point, false);
+        let keys = CommitmentKeys::local(&Keyring::new(terms, secrets), number, point, false);
         let script = to_local_script(&keys, terms.local.delay);
         let (outpoint, value) = find(tx, &script)?;
         let context = bitcoin::secp256k1::Secp256k1::signing_only();

@@ -7,7 +7,7 @@ use bitcoin::secp256k1::{PublicKey, Secp256k1, SecretKey};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Txid};
 use lightning::ln::chan_utils::{derive_private_key, derive_private_revocation_key};
 use picket_channel::commitment::{
-    Commitment, CommitmentKeys, anchor_script, htlc_script, htlc_secret, to_local_script,
+    Commitment, CommitmentKeys, Keyring, anchor_script, htlc_script, htlc_secret, to_local_script,
     to_remote_script,
 };
 use picket_channel::{
@@ -105,7 +105,8 @@ impl Layout {
         retired: &[RetiredHtlc],
     ) -> Layout {
         let terms = channel.terms();
-        let keys = CommitmentKeys::remote(terms, secrets, curve::public_key(&secret), true);
+        let keyring = Keyring::new(terms, secrets);
+        let keys = CommitmentKeys::remote(&keyring, curve::public_key(&secret), true);
         let key =
             derive_private_revocation_key(&Secp256k1::new(), &secret, &secrets.revocation_base);
         let delayed = Delayed::new(to_local_script(&keys, terms.remote.delay), key);

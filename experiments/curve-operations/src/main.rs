@@ -10,7 +10,7 @@ use bitcoin::secp256k1 as old;
 use bitcoin::{Amount, OutPoint, Txid};
 use lightning::ln::chan_utils as ldk;
 use lightning::types::features::ChannelTypeFeatures;
-use picket_channel::commitment::{Commitment, Contents, Htlc};
+use picket_channel::commitment::{Commitment, Contents, Htlc, Keyring};
 use picket_channel::*;
 use secp256k1::{self as new, ffi, ffi::CPtr};
 
@@ -199,6 +199,7 @@ fn builders() {
             i as u64, &points[i], 7_000_000, 7_000_000, 253, htlcs, &theirs, &context,
         )
     };
+    let keyring = Keyring::new(&terms, &secrets[0]);
     let by_us = |i: usize, htlcs| {
         let htlc = |j| Htlc {
             direction: Direction::Incoming,
@@ -215,7 +216,7 @@ fn builders() {
             remote: balance,
             htlcs: (0..htlcs).map(htlc).collect(),
         };
-        Commitment::derive(&terms, &secrets[0], &contents, points[i])
+        Commitment::derive(&terms, &keyring, &contents, points[i])
     };
     let pair = |htlcs| {
         [

@@ -9,7 +9,7 @@ use crate::message::encode;
 use crate::revocations::Revocations;
 use crate::{
     AnnouncementProof, ChannelKey, ChannelSecrets, CommitmentNumber, Effects, Env, Event, Keys,
-    NodeId, Point, ShortChannelId, Terms,
+    NodeId, Point, ShortChannelId, Terms, curve,
 };
 
 impl Channel {
@@ -74,9 +74,10 @@ impl Channel {
 
     pub(super) fn send_channel_ready(&self, secrets: &ChannelSecrets, effects: &mut Effects) {
         if self.scid.is_some() {
+            let secret = secrets.commitment_secret(CommitmentNumber(1));
             effects.messages.push(encode(&ChannelReady {
                 channel_id: self.id().into(),
-                next_per_commitment_point: self.local_point(secrets, CommitmentNumber(1)),
+                next_per_commitment_point: curve::public_key(&secret),
                 short_channel_id_alias: Some(self.alias.0),
             }));
         }

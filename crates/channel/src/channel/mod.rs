@@ -10,11 +10,13 @@ mod send;
 mod signatures;
 mod view;
 
+use std::sync::Arc;
+
 use bitcoin::secp256k1::PublicKey;
 use bitcoin::{Amount, ScriptBuf, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::commitment::Commitment;
+use crate::commitment::{Commitment, Keyring};
 use crate::curve::Signature;
 use crate::revocations::Revocations;
 use crate::{
@@ -91,6 +93,9 @@ struct Session {
     closing_fee: Option<Amount>,
     /// Our per-commitment point that the peer was last sent, which its next signature uses.
     next_point: Option<(CommitmentNumber, PublicKey)>,
+    /// The per-commitment point that the peer last sent, parsed.
+    peer_point: Option<PublicKey>,
+    keyring: Option<Arc<Keyring>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

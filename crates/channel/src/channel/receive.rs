@@ -13,7 +13,7 @@ use crate::failure::BAD_ONION;
 use crate::htlc::OutgoingStage;
 use crate::{
     AddHtlc, Direction, Effects, Env, Event, Failure, FailureCode, Feerate, HtlcId, Message, Msat,
-    Notice, Outcome, ReceivedHtlc, Route, Side, Violation, curve, onion,
+    Notice, Outcome, Point, ReceivedHtlc, Route, Side, Violation, curve, onion,
 };
 
 /// Lock times from here up are timestamps.
@@ -201,11 +201,12 @@ impl Channel {
         signed: &msgs::CommitmentSigned,
         effects: &mut Effects,
     ) -> Result<(), Violation> {
-        let secrets = env.keys.channel(self.key);
+        let keyring = self.keyring(env);
         let contents = self.proposed_contents()?;
         self.check_relays(&contents)?;
-        let commitment = self.commitment(&secrets, &contents);
-        verify_commitment(&self.terms, &commitment, &signed.signature, &signed.htlc_signatures)?;
+        let commitment = self.commitment(&keyring, &contents);
+        let msgs::CommitmentSigned { signature, htlc_signatures, .. } = signed;
+        verify_commitment(&self.terms, &keyring, &commitment, signature, htlc_signatures)?;
 
         let adds = mem::take(&mut self.session.adds);
         let older = &contents.htlcs[..contents.htlcs.len() - adds.len()];
@@ -220,7 +221,7 @@ impl Channel {
             htlc_signatures: signed.htlc_signatures.iter().map(|&each| each.into()).collect(),
         };
         self.emit(event, effects);
-        self.send_revocation(&secrets, effects);
+        self.send_revocation(env, effects);
         Ok(())
     }
 
@@ -245,11 +246,14 @@ impl Channel {
     ) -> Result<(), Violation> {
         let (number, secret) = (self.remote.revocations.next(), revoke.per_commitment_secret);
         require!(self.awaits_revocation(), "`revoke_and_ack` came with no signature to answer");
-        let point = SecretKey::from_slice(&secret).map(|key| curve::public_key(&key).into());
+        // The peer has given this secret up, and it spends nothing without our revocation base.
+        let point = SecretKey::from_slice(&secret).ok().and_then(|key| curve::tweak(None, &key));
         require!(
-            point == Ok(self.remote.point) && self.remote.revocations.accepts(&secret),
+            point.map(Point::from) == Some(self.remote.point)
+                && self.remote.revocations.accepts(&secret),
             "the secret for commitment {number} is wrong"
         );
+        self.session.peer_point = Some(revoke.next_per_commitment_point);
         let next_point = revoke.next_per_commitment_point.into();
         self.emit(Event::PeerRevoked { number, secret, next_point }, effects);
         Ok(())

@@ -89,13 +89,13 @@ impl Channel {
         }
         // A signature covers what was acknowledged before it, so the two must keep their order.
         if missed.revocation && !self.revoked_last {
-            self.send_revocation(&secrets, effects);
+            self.send_revocation(env, effects);
         }
         if missed.commitment {
-            self.send_commitment(&secrets, effects);
+            self.send_commitment(env, effects);
         }
         if missed.revocation && self.revoked_last {
-            self.send_revocation(&secrets, effects);
+            self.send_revocation(env, effects);
         }
         self.send_shutdown(effects);
         Ok(())

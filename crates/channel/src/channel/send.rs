@@ -14,8 +14,8 @@ use crate::commitment::{Contents, Htlc, funder_cost};
 use crate::htlc::{Fate, IncomingStage as In, OutgoingStage as Out};
 use crate::message::{encode, encode_add, encode_fail, encode_fulfill, encode_malformed};
 use crate::{
-    AddHtlc, AddedHtlc, ChannelSecrets, CommitmentNumber, Direction, Effects, Env, Event, Failure,
-    Feerate, HtlcId, IncomingHtlc, Msat, NewHtlc, Onion, Outcome, Refusal, Route, Side,
+    AddHtlc, AddedHtlc, CommitmentNumber, Direction, Effects, Env, Event, Failure, Feerate, HtlcId,
+    IncomingHtlc, Msat, NewHtlc, Onion, Outcome, Refusal, Route, Side,
 };
 
 impl Channel {
@@ -170,11 +170,12 @@ impl Channel {
         for (htlc, offer) in self.outgoing.iter_mut().rev().zip(offers.into_iter().rev()) {
             htlc.onion = Some(offer.onion);
         }
-        self.send_commitment(&env.keys.channel(self.key), effects);
+        self.send_commitment(env, effects);
     }
 
     /// Sends the updates of our last signature, and the signature.
-    pub(super) fn send_commitment(&self, secrets: &ChannelSecrets, effects: &mut Effects) {
+    pub(super) fn send_commitment(&mut self, env: &Env, effects: &mut Effects) {
+        let keyring = self.keyring(env);
         let (id, messages) = (self.id(), &mut effects.messages);
         let removed = self.incoming.iter().filter(|htlc| htlc.stage == In::RemovalSigned);
         messages.extend(removed.map(|htlc| self.removal(htlc)));
@@ -187,8 +188,9 @@ impl Channel {
             let feerate_per_kw = contents.feerate.0;
             messages.push(encode(&msgs::UpdateFee { channel_id: id.into(), feerate_per_kw }));
         }
-        let commitment = self.commitment(secrets, &contents);
-        let (signature, htlc_signatures) = sign_commitment(&self.terms, secrets, &commitment);
+        let commitment = self.commitment(&keyring, &contents);
+        let (signature, htlc_signatures) =
+            sign_commitment(&self.terms, &keyring.secrets, &commitment);
         messages.push(encode(&msgs::CommitmentSigned {
             channel_id: id.into(),
             signature,
@@ -213,14 +215,15 @@ impl Channel {
     }
 
     /// Revokes the commitment before our current one.
-    pub(super) fn send_revocation(&mut self, secrets: &ChannelSecrets, effects: &mut Effects) {
+    pub(super) fn send_revocation(&mut self, env: &Env, effects: &mut Effects) {
+        let keyring = self.keyring(env);
         let (revoked, next) = (CommitmentNumber(self.local.number.0 - 1), self.local.number.next());
         let revoked = if picket_sabotage::sabotaged("wrong_secret") { next } else { revoked };
-        let point = self.local_point(secrets, next);
+        let point = self.local_point(&keyring, next);
         self.session.next_point = Some((next, point));
         effects.messages.push(encode(&msgs::RevokeAndACK {
             channel_id: self.id().into(),
-            per_commitment_secret: secrets.commitment_secret(revoked).secret_bytes(),
+            per_commitment_secret: keyring.commitment_secret(revoked).secret_bytes(),
             next_per_commitment_point: point,
             release_htlc_message_paths: Vec::new(),
         }));

@@ -1,15 +1,15 @@
 //! Signing the peer's commitments and checking its signatures on ours.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::thread;
 
 use bitcoin::secp256k1::PublicKey;
 use bitcoin::secp256k1::ecdsa::Signature;
 
 use super::Channel;
-use crate::commitment::{Commitment, Contents, funding_digest, htlc_secret};
+use crate::commitment::{Commitment, Contents, Keyring, funding_digest, htlc_secret};
 use crate::effects::require;
-use crate::{ChannelSecrets, CommitmentNumber, Terms, Violation, curve};
+use crate::{ChannelSecrets, CommitmentNumber, Env, Point, Terms, Violation, curve};
 
 /// Starting a thread costs about as much as two signatures.
 const SIGNATURES_PER_THREAD: usize = 48;
@@ -31,6 +31,7 @@ pub(crate) fn sign_commitment(
 /// Checks the peer's signature on our `commitment`, and those on its HTLC transactions.
 pub(crate) fn verify_commitment(
     terms: &Terms,
+    keyring: &Keyring,
     commitment: &Commitment,
     signature: &Signature,
     htlc_signatures: &[Signature],
@@ -44,7 +45,7 @@ pub(crate) fn verify_commitment(
     );
     let digest = funding_digest(terms, &commitment.transaction);
     require!(
-        curve::verify(digest, signature, &curve::basepoint(&terms.remote.keys.funding)),
+        curve::verify(digest, signature, &keyring.remote_funding),
         "the signature on commitment {number} is invalid"
     );
     if let Some(keys) = &commitment.keys.htlc {
@@ -80,25 +81,37 @@ fn spread<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
 }
 
 impl Channel {
+    /// The channel's keyring, which is kept for the rest of the connection.
+    pub(super) fn keyring(&mut self, env: &Env) -> Arc<Keyring> {
+        let (kept, number) = (&mut self.session.keyring, self.local.number);
+        kept.take_if(|keyring| !keyring.is_near(number));
+        let make = || Arc::new(Keyring::near(&self.terms, &env.keys.channel(self.key), number));
+        kept.get_or_insert_with(make).clone()
+    }
+
     /// Our per-commitment point for `number`.
-    pub(super) fn local_point(
-        &self,
-        secrets: &ChannelSecrets,
-        number: CommitmentNumber,
-    ) -> PublicKey {
+    pub(super) fn local_point(&self, keyring: &Keyring, number: CommitmentNumber) -> PublicKey {
         match self.session.next_point {
             Some((cached, point)) if cached == number => point,
-            _ => curve::public_key(&secrets.commitment_secret(number)),
+            _ => curve::public_key(&keyring.commitment_secret(number)),
         }
     }
 
+    /// The peer's per-commitment point for `number`, which is not revoked.
+    fn remote_point(&self, number: CommitmentNumber) -> PublicKey {
+        let is_oldest = number == self.remote.revocations.next();
+        let point = if is_oldest { Some(self.remote.point) } else { self.remote.next_point };
+        let point = point.expect("we sign only after `channel_ready`");
+        let parsed = self.session.peer_point.filter(|&key| Point::from(key) == point);
+        parsed.unwrap_or_else(|| point.key())
+    }
+
     /// Builds the commitment of either side that has these contents.
-    pub(super) fn commitment(&self, secrets: &ChannelSecrets, contents: &Contents) -> Commitment {
+    pub(super) fn commitment(&self, keyring: &Keyring, contents: &Contents) -> Commitment {
         let point = match contents.owner {
-            crate::Side::Local => self.local_point(secrets, contents.number),
-            _ if contents.number == self.remote.revocations.next() => self.remote.point.key(),
-            _ => self.remote.next_point.expect("we sign only after `channel_ready`").key(),
+            crate::Side::Local => self.local_point(keyring, contents.number),
+            crate::Side::Remote => self.remote_point(contents.number),
         };
-        Commitment::derive(&self.terms, secrets, contents, point)
+        Commitment::derive(&self.terms, keyring, contents, point)
     }
 }

@@ -1,11 +1,12 @@
 //! The keys that change with every commitment (BOLT 3, "Key Derivation").
 //!
-//! Multiplying the generator is about twice as fast as multiplying another point, so wherever we
-//! hold the secret behind a point, the tweak goes on the secret.
+//! Multiplying the generator is about twice as fast as multiplying another point, so our half of
+//! the revocation key is worked out from the secret behind it.
 
 use bitcoin::hashes::{Hash, hash160};
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 
+use super::keyring::{Base, Bases, Keyring};
 use crate::{ChannelSecrets, CommitmentNumber, Point, Terms, curve};
 
 const UNLIKELY: &str = "hashed tweaks cancel out with a chance of 2^-128";
@@ -37,69 +38,55 @@ pub struct HtlcKeys {
 impl CommitmentKeys {
     /// The keys of our commitment `number`, whose per-commitment point is `point`.
     pub fn local(
-        terms: &Terms,
-        secrets: &ChannelSecrets,
+        keyring: &Keyring,
         number: CommitmentNumber,
         point: PublicKey,
         with_htlcs: bool,
     ) -> CommitmentKeys {
-        let (ours, theirs, at) = (&terms.local.keys, &terms.remote.keys, Point::from(point));
-        let base = (curve::basepoint(&theirs.revocation), &theirs.revocation);
-        let revocation = revocation_key(base, (&secrets.commitment_secret(number), &at));
-        let delayed = tweak_secret(&secrets.delayed_payment_base, &ours.delayed_payment, &at);
-        let htlc = with_htlcs.then(|| {
-            let owner = curve::public_key(&htlc_secret(terms, secrets, &at));
-            HtlcKeys::new(owner, tweak_point(&theirs.htlc, &at), &revocation)
-        });
-        CommitmentKeys { point, revocation, delayed: curve::public_key(&delayed), htlc }
+        let (point, secret) = (Base::from(point), keyring.commitment_secret(number));
+        let revocation = revocation_key(&keyring.remote_revocation, (&secret, &point.bytes));
+        CommitmentKeys::new(&point, revocation, [&keyring.local, &keyring.remote], with_htlcs)
     }
 
     /// The keys of the peer's commitment with the per-commitment point `point`.
-    pub fn remote(
-        terms: &Terms,
-        secrets: &ChannelSecrets,
-        point: PublicKey,
+    pub fn remote(keyring: &Keyring, point: PublicKey, with_htlcs: bool) -> CommitmentKeys {
+        let (point, secret) = (Base::from(point), &keyring.secrets.revocation_base);
+        let revocation = revocation_key(&point, (secret, &keyring.local_revocation));
+        CommitmentKeys::new(&point, revocation, [&keyring.remote, &keyring.local], with_htlcs)
+    }
+
+    fn new(
+        point: &Base,
+        revocation: PublicKey,
+        [owner, other]: [&Bases; 2],
         with_htlcs: bool,
     ) -> CommitmentKeys {
-        let (ours, theirs, at) = (&terms.local.keys, &terms.remote.keys, Point::from(point));
-        let revocation = revocation_key((point, &at), (&secrets.revocation_base, &ours.revocation));
-        let htlc = with_htlcs.then(|| {
-            let other = curve::public_key(&htlc_secret(terms, secrets, &at));
-            HtlcKeys::new(tweak_point(&theirs.htlc, &at), other, &revocation)
+        let derive = |base: &Base| {
+            curve::tweak(Some(&base.key), &tweak(&point.bytes, &base.bytes)).expect(UNLIKELY)
+        };
+        let htlc = with_htlcs.then(|| HtlcKeys {
+            owner: derive(&owner.htlc),
+            other: derive(&other.htlc),
+            revocation_hash: hash160::Hash::hash(&revocation.serialize()).to_byte_array(),
         });
-        let delayed = tweak_point(&theirs.delayed_payment, &at);
-        CommitmentKeys { point, revocation, delayed, htlc }
-    }
-}
-
-impl HtlcKeys {
-    fn new(owner: PublicKey, other: PublicKey, revocation: &PublicKey) -> HtlcKeys {
-        let revocation_hash = hash160::Hash::hash(&revocation.serialize()).to_byte_array();
-        HtlcKeys { owner, other, revocation_hash }
+        let delayed = derive(&owner.delayed_payment);
+        CommitmentKeys { point: point.key, revocation, delayed, htlc }
     }
 }
 
 /// Our secret for the HTLC outputs of either side's commitment with this per-commitment point.
 pub fn htlc_secret(terms: &Terms, secrets: &ChannelSecrets, point: &Point) -> SecretKey {
-    tweak_secret(&secrets.htlc_base, &terms.local.keys.htlc, point)
+    secrets.htlc_base.add_tweak(&tweak(point, &terms.local.keys.htlc).into()).expect(UNLIKELY)
 }
 
 fn tweak(first: &Point, second: &Point) -> SecretKey {
     curve::secret(curve::hash_pair(&first.0, &second.0))
 }
 
-fn tweak_secret(secret: &SecretKey, base: &Point, point: &Point) -> SecretKey {
-    secret.add_tweak(&tweak(point, base).into()).expect(UNLIKELY)
-}
-
-fn tweak_point(base: &Point, point: &Point) -> PublicKey {
-    curve::basepoint(base).combine(&curve::public_key(&tweak(point, base))).expect(UNLIKELY)
-}
-
 /// The formula is symmetric in the revocation basepoint and the per-commitment point. We hold the
 /// secret of one of them, and the peer that of the other.
-fn revocation_key(theirs: (PublicKey, &Point), ours: (&SecretKey, &Point)) -> PublicKey {
-    let their_part = curve::multiply(&theirs.0, tweak(theirs.1, ours.1).secret_bytes());
-    let our_part = ours.0.mul_tweak(&tweak(ours.1, theirs.1).into()).expect(UNLIKELY);
+fn revocation_key(theirs: &Base, ours: (&SecretKey, &Point)) -> PublicKey {
+    let their_part = curve::multiply(&theirs.key, tweak(&theirs.bytes, ours.1).secret_bytes());
+    let our_part = ours.0.mul_tweak(&tweak(ours.1, &theirs.bytes).into()).expect(UNLIKELY);
     their_part.expect(UNLIKELY).combine(&curve::public_key(&our_part)).expect(UNLIKELY)
 }

@@ -1,9 +1,10 @@
 //! Commitment transactions and their scripts (BOLT 3, `option_anchors`).
 //!
 //! LDK's `CommitmentTransaction` derives four keys from public points for every commitment. Here
-//! the HTLC keys are derived only if there is an HTLC output, and from secrets where we hold them.
+//! the HTLC keys are derived only if there is an HTLC output, and by faster means.
 //! The tests compare the result with LDK's and with the BOLT's vectors.
 
+mod keyring;
 mod keys;
 mod scripts;
 
@@ -18,13 +19,11 @@ use bitcoin::{
     Txid, Witness,
 };
 
+pub use keyring::Keyring;
 pub use keys::{CommitmentKeys, HtlcKeys, htlc_secret};
 pub use scripts::{anchor_script, funding_script, htlc_script, to_local_script, to_remote_script};
 
-use crate::{
-    ChannelSecrets, CommitmentNumber, Direction, Feerate, Height, HtlcId, Msat, PaymentHash, Side,
-    Terms,
-};
+use crate::{CommitmentNumber, Direction, Feerate, Height, HtlcId, Msat, PaymentHash, Side, Terms};
 
 /// The value of each of a commitment's two anchor outputs.
 pub const ANCHOR: Amount = Amount::from_sat(330);
@@ -143,16 +142,14 @@ impl Commitment {
     /// Builds the transaction with the keys that it needs, given its per-commitment point.
     pub fn derive(
         terms: &Terms,
-        secrets: &ChannelSecrets,
+        keyring: &Keyring,
         contents: &Contents,
         point: PublicKey,
     ) -> Commitment {
         let with_htlcs = contents.untrimmed(terms).next().is_some();
         let keys = match contents.owner {
-            Side::Local => {
-                CommitmentKeys::local(terms, secrets, contents.number, point, with_htlcs)
-            }
-            Side::Remote => CommitmentKeys::remote(terms, secrets, point, with_htlcs),
+            Side::Local => CommitmentKeys::local(keyring, contents.number, point, with_htlcs),
+            Side::Remote => CommitmentKeys::remote(keyring, point, with_htlcs),
         };
         Commitment::build(terms, contents, keys)
     }

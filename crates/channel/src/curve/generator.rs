@@ -1,8 +1,8 @@
-//! Signing and public keys, from a newer libsecp256k1 than the one under `bitcoin`.
+//! Signing, public keys and sums, from a newer libsecp256k1 than the one under `bitcoin`.
 //!
-//! Both multiply the generator, which the newer one does a quarter faster, and together they are
-//! half of a commitment's cost. Its Rust wrapper blinds the context afresh after every call, at
-//! more than the cost of the call, so these two functions go to the C library, blinded once.
+//! The newer one does them a quarter faster or more, and together they are half of a commitment's
+//! cost. Its Rust wrapper blinds the context afresh after every call, at more than the cost of the
+//! call, so these functions go to the C library, blinded once.
 
 use std::ptr::{self, NonNull};
 use std::sync::LazyLock;
@@ -48,17 +48,58 @@ pub(super) fn sign(digest: [u8; 32], secret: &SecretKey) -> Signature {
 }
 
 pub(super) fn public_key(secret: &SecretKey) -> PublicKey {
-    // Uncompressed, so that parsing it takes no square root.
-    let (context, mut bytes) = (CONTEXT.0.as_ptr(), [0; 65]);
-    let (mut length, form) = (bytes.len(), ffi::SECP256K1_SER_UNCOMPRESSED);
-    // SAFETY: the secret has 32 bytes and the output `length`, and the key is read only after the
-    // first call has written it.
+    // SAFETY: the secret has 32 bytes, and the key is read only after the call has written it.
     unsafe {
-        let mut key = ffi::PublicKey::new();
+        let (context, mut key) = (CONTEXT.0.as_ptr(), ffi::PublicKey::new());
         assert_eq!(ffi::secp256k1_ec_pubkey_create(context, &mut key, secret.as_ref().as_ptr()), 1);
-        ffi::secp256k1_ec_pubkey_serialize(context, bytes.as_mut_ptr(), &mut length, &key, form);
+        Summand(key).into()
     }
-    PublicKey::from_slice(&bytes).expect("the library's own key parses")
+}
+
+/// A point as this version of the library holds it. Points pass between the versions
+/// uncompressed, so that parsing them takes no square root.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
+pub(super) struct Summand(ffi::PublicKey);
+
+impl Summand {
+    /// `None` if the points cancel out.
+    pub(super) fn sum(points: &[&Summand]) -> Option<Summand> {
+        assert!(!points.is_empty());
+        // SAFETY: a reference to a transparent wrapper is a pointer to a valid key, there are
+        // as many as are said, and the sum is read only if the call has written it.
+        unsafe {
+            let (context, mut sum) = (CONTEXT.0.as_ptr(), ffi::PublicKey::new());
+            let (first, count) = (points.as_ptr().cast(), points.len());
+            (ffi::secp256k1_ec_pubkey_combine(context, &mut sum, first, count) == 1)
+                .then_some(Summand(sum))
+        }
+    }
+}
+
+impl From<&PublicKey> for Summand {
+    fn from(key: &PublicKey) -> Summand {
+        let bytes = key.serialize_uncompressed();
+        // SAFETY: the input has the length given, and the key is read only after the call has
+        // written it.
+        unsafe {
+            let (context, mut key) = (CONTEXT.0.as_ptr(), ffi::PublicKey::new());
+            let (first, length) = (bytes.as_ptr(), bytes.len());
+            assert_eq!(ffi::secp256k1_ec_pubkey_parse(context, &mut key, first, length), 1);
+            Summand(key)
+        }
+    }
+}
+
+impl From<Summand> for PublicKey {
+    fn from(Summand(key): Summand) -> PublicKey {
+        let (context, mut bytes) = (CONTEXT.0.as_ptr(), [0; 65]);
+        let (mut length, form) = (bytes.len(), ffi::SECP256K1_SER_UNCOMPRESSED);
+        let output = bytes.as_mut_ptr();
+        // SAFETY: the key is one that the library wrote, and the output has `length` bytes.
+        unsafe { ffi::secp256k1_ec_pubkey_serialize(context, output, &mut length, &key, form) };
+        PublicKey::from_slice(&bytes).expect("the library's own key parses")
+    }
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Every curve operation that channels need, in one place.
 
 mod generator;
-mod parsed;
+mod multiples;
 mod tally;
 
 use std::sync::LazyLock;
@@ -10,7 +10,7 @@ use bitcoin::secp256k1::{self, PublicKey, Scalar, Secp256k1, SecretKey, VerifyOn
 use ring::digest;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::parsed::basepoint;
+pub use self::multiples::prepare;
 pub use self::tally::Operation;
 
 static CONTEXT: LazyLock<Secp256k1<VerifyOnly>> = LazyLock::new(Secp256k1::verification_only);
@@ -47,6 +47,13 @@ pub fn verify(digest: [u8; 32], signature: &ecdsa::Signature, key: &PublicKey) -
 pub fn public_key(secret: &SecretKey) -> PublicKey {
     Operation::PublicKey.note();
     generator::public_key(secret)
+}
+
+/// `base`, if any, plus `factor` times the generator. Its timing gives `factor` away, so that must
+/// be a number which the peer knows and which spends nothing.
+pub(crate) fn tweak(base: Option<&PublicKey>, factor: &SecretKey) -> Option<PublicKey> {
+    Operation::Tweak.note();
+    multiples::add_to(base, factor)
 }
 
 pub(crate) fn multiply(point: &PublicKey, factor: [u8; 32]) -> Option<PublicKey> {

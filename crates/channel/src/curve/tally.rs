@@ -8,15 +8,17 @@ use crate::curve;
 
 static COUNTS: [AtomicU64; Operation::ALL.len()] = [const { AtomicU64::new(0) }; _];
 
-/// The curve operations that take 10 µs or more. Adding and parsing points are left out.
+/// The curve operations that multiply a point. Adding two points and parsing one are left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation {
     /// Making an ECDSA signature.
     Sign,
     /// Checking one.
     Verify,
-    /// Multiplying the generator.
+    /// Multiplying the generator by a secret.
     PublicKey,
+    /// Multiplying it by a public number, and adding a point.
+    Tweak,
     /// Multiplying another point by a public number.
     Multiply,
     /// Multiplying another point by a secret, for an onion.
@@ -25,8 +27,14 @@ pub enum Operation {
 
 impl Operation {
     /// Every kind.
-    pub const ALL: [Operation; 5] =
-        [Self::Sign, Self::Verify, Self::PublicKey, Self::Multiply, Self::SharedSecret];
+    pub const ALL: [Operation; 6] = [
+        Self::Sign,
+        Self::Verify,
+        Self::PublicKey,
+        Self::Tweak,
+        Self::Multiply,
+        Self::SharedSecret,
+    ];
 
     /// Its name in metrics.
     pub fn name(self) -> &'static str {
@@ -34,6 +42,7 @@ impl Operation {
             Self::Sign => "sign",
             Self::Verify => "verify",
             Self::PublicKey => "public_key",
+            Self::Tweak => "tweak",
             Self::Multiply => "multiply",
             Self::SharedSecret => "shared_secret",
         }
@@ -51,6 +60,7 @@ impl Operation {
     /// Returns a function that does this operation once and nothing else, on the next of a set of
     /// prepared inputs, for the caller to time by its own clock.
     pub fn sample(self) -> impl FnMut() {
+        curve::prepare();
         let input = |index| {
             let digest = curve::hash_pair(b"digest", &[index]);
             let secret = curve::secret(curve::hash_pair(b"secret", &[index]));
@@ -63,6 +73,7 @@ impl Operation {
                 Self::Sign => _ = black_box(curve::sign(digest, &secret)),
                 Self::Verify => assert!(curve::verify(digest, &signature, &key)),
                 Self::PublicKey => _ = black_box(curve::public_key(&secret)),
+                Self::Tweak => _ = black_box(curve::tweak(Some(&key), &secret)),
                 Self::Multiply => _ = black_box(curve::multiply(&key, digest)),
                 Self::SharedSecret => _ = black_box(curve::shared_secret(&key, &secret)),
             }

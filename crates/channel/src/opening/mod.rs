@@ -10,7 +10,7 @@ use bitcoin::{Amount, OutPoint, TxOut};
 use lightning::ln::msgs;
 
 use crate::channel::{sign_commitment, verify_commitment};
-use crate::commitment::{Commitment, Contents};
+use crate::commitment::{Commitment, Contents, Keyring};
 use crate::effects::require;
 use crate::message::encode;
 use crate::{
@@ -135,16 +135,18 @@ impl Opening {
 
     fn sign_first(&self, env: &Env) -> Signature {
         let (secrets, contents) = (env.keys.channel(self.key), self.first_contents(Side::Remote));
+        let keyring = Keyring::new(&self.terms, &secrets);
         let commitment =
-            Commitment::derive(&self.terms, &secrets, &contents, self.peer_point.key());
+            Commitment::derive(&self.terms, &keyring, &contents, self.peer_point.key());
         sign_commitment(&self.terms, &secrets, &commitment).0
     }
 
     fn funded(&self, env: &Env, signature: &Signature) -> Result<Box<Channel>, Violation> {
         let (secrets, contents) = (env.keys.channel(self.key), self.first_contents(Side::Local));
         let point = curve::public_key(&secrets.commitment_secret(FIRST));
-        let commitment = Commitment::derive(&self.terms, &secrets, &contents, point);
-        verify_commitment(&self.terms, &commitment, signature, &[])?;
+        let keyring = Keyring::new(&self.terms, &secrets);
+        let commitment = Commitment::derive(&self.terms, &keyring, &contents, point);
+        verify_commitment(&self.terms, &keyring, &commitment, signature, &[])?;
         let (names, terms) = ((self.key, self.peer), self.terms.clone());
         let signature = (*signature).into();
         Ok(Box::new(Channel::funded(env.keys, names, terms, &contents, self.peer_point, signature)))

@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use bitcoin::constants::ChainHash;
 use bitcoin::hashes::Hash;
 use bitcoin::{ScriptBuf, WPubkeyHash};
-use picket_channel::commitment::{Commitment, CommitmentKeys, htlc_script};
+use picket_channel::commitment::{Commitment, CommitmentKeys, Keyring, htlc_script};
 use picket_channel::*;
 
 use crate::peer::START;
@@ -229,7 +229,8 @@ impl Hub {
             let secret = channel.revocation_secret(number);
             assert_eq!(secret.is_some(), number < unrevoked);
             let Some(point) = secret.as_ref().map(curve::public_key) else { continue };
-            let keys = CommitmentKeys::remote(channel.terms(), &secrets, point, true);
+            let keys =
+                CommitmentKeys::remote(&Keyring::new(channel.terms(), &secrets), point, true);
             let mut rebuilt: Vec<_> = (records.iter())
                 .filter(|record| (record.first..=record.last).contains(&number))
                 .map(|record| {

@@ -1,0 +1,93 @@
+//! What a channel's commitments need again and again, worked out once.
+//!
+//! Parsing a point takes a square root, and a commitment secret takes up to 48 hashes. A channel
+//! makes its keyring when it first needs one, so idle channels and standbys pay for neither.
+
+use std::fmt;
+
+use bitcoin::secp256k1::{PublicKey, SecretKey};
+use lightning::ln::chan_utils::build_commitment_secret;
+
+use crate::{ChannelSecrets, CommitmentNumber, Point, Terms, curve};
+
+/// The commitment secrets whose indices differ only in these bits derive from one root.
+const RUN_BITS: u64 = 0b11_1111;
+
+/// One channel's secrets, and its basepoints in parsed form.
+pub struct Keyring {
+    pub(crate) secrets: ChannelSecrets,
+    pub(super) local: Bases,
+    pub(super) remote: Bases,
+    pub(super) local_revocation: Point,
+    pub(super) remote_revocation: Base,
+    pub(crate) remote_funding: PublicKey,
+    /// The index and the root of one run of our commitment secrets.
+    run: (u64, [u8; 32]),
+}
+
+/// One side's basepoints that every commitment tweaks.
+pub(super) struct Bases {
+    pub delayed_payment: Base,
+    pub htlc: Base,
+}
+
+/// A point as hashes take it, and as the curve does.
+pub(super) struct Base {
+    pub bytes: Point,
+    pub key: PublicKey,
+}
+
+impl Keyring {
+    /// The keyring of the channel with these terms and secrets.
+    pub fn new(terms: &Terms, secrets: &ChannelSecrets) -> Keyring {
+        Keyring::near(terms, secrets, CommitmentNumber(0))
+    }
+
+    /// As [`Keyring::new`], and quick to give the secrets of our commitments near `number`.
+    pub(crate) fn near(
+        terms: &Terms,
+        secrets: &ChannelSecrets,
+        number: CommitmentNumber,
+    ) -> Keyring {
+        let base = |bytes: Point| Base { bytes, key: bytes.key() };
+        let [local, remote] = [&terms.local.keys, &terms.remote.keys].map(|keys| Bases {
+            delayed_payment: base(keys.delayed_payment),
+            htlc: base(keys.htlc),
+        });
+        let run = number.secret_index() & !RUN_BITS;
+        Keyring {
+            secrets: secrets.clone(),
+            local,
+            remote,
+            local_revocation: terms.local.keys.revocation,
+            remote_revocation: base(terms.remote.keys.revocation),
+            remote_funding: terms.remote.keys.funding.key(),
+            run: (run, build_commitment_secret(&secrets.commitment_seed, run)),
+        }
+    }
+
+    pub(crate) fn is_near(&self, number: CommitmentNumber) -> bool {
+        number.secret_index() & !RUN_BITS == self.run.0
+    }
+
+    /// The same as [`ChannelSecrets::commitment_secret`].
+    pub(crate) fn commitment_secret(&self, number: CommitmentNumber) -> SecretKey {
+        if self.is_near(number) {
+            curve::secret(build_commitment_secret(&self.run.1, number.secret_index() & RUN_BITS))
+        } else {
+            self.secrets.commitment_secret(number)
+        }
+    }
+}
+
+impl From<PublicKey> for Base {
+    fn from(key: PublicKey) -> Base {
+        Base { bytes: key.into(), key }
+    }
+}
+
+impl fmt::Debug for Keyring {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Keyring")
+    }
+}
