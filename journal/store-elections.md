@@ -34,6 +34,32 @@ database holds while it syncs.
 What the short timeout did for free was to depose a leader with a slow disk. The supervisors now time a
 sync ten times a second and move the lead. That is slower than before, and is the price.
 
+## A member that has just returned
+
+In series of host losses 13 s apart, 12 of 42 waited for etcd's own timeout. We had guessed at a stale
+report, a learner, or a lead in transit. Merging the six logs by time showed none of those: in each slow
+case the host that was lost before had been back for 5 s, and its member still served no client.
+
+etcd's leader was the cause. Its stream to the lost member fills and blocks, the appends move to the
+second stream, and that blocks too, until a write timeout of 5 s or TCP's next retransmission. So the
+returned member hears no heartbeat, names no leader and shows no Raft state, and our election needed all
+three from both followers. It can vote, though.
+
+| Option | Outcome |
+|---|---|
+| Set `TCP_USER_TIMEOUT` on etcd's listener through `pidfd_getfd` | Not built: it needs ptrace rights, which the service's hardening takes away |
+| Have the returned host provoke a reset on each old connection | Not built: it needs the ports and raw sockets |
+| **Let the supervisor take the leader's name from another's report, and the one member with a state stand** | 12 of 12 new epochs in 0.56 to 0.62 s, five of them with the third member still catching up. Before: 0.55 to 1.63 s |
+
+The returned member is still late by up to 5 s. Only the election no longer waits for it.
+
+## Starved hosts
+
+On two overloaded cores, supervisors deposed a leader that was only slow, every 1 to 4 s for 45 s. The
+probe used to be dropped at 100 ms, which also cost the next one a TLS handshake. It now runs on after the
+leader has been reported silent, and late answers lengthen the patience. As with the lease, one late answer
+counts for nothing, so a single freeze does not slow the next real failover.
+
 ## Two slow disks
 
 Ending the election loop did not pass the workload: 99% of channels still took 12 to 16 s, against 10.

@@ -93,5 +93,4 @@ time to the new epoch:
 | `09db98c` | 30 | 12 | 0.7 s |
 
 Between the last two, `874ad4e` stopped etcd's new leader from passing the lead to the lost host. The
-remaining twelve were not traced. Their times fit etcd's own election timeout of 1 to 2 s, as if the
-election that the supervisors call had not taken place or not been won.
+remaining twelve came from a member that had just returned: see `store-elections.md`.

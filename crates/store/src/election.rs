@@ -4,6 +4,7 @@
 //! it also lets no election finish once a vote takes longer than that to sync. So it is set long, and
 //! the supervisors, who can tell the two apart, call the election. Raft is safe whoever stands, and when.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer};
@@ -41,19 +42,51 @@ fn hex_id<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
     u64::from_str_radix(&String::deserialize(input)?, 16).map_err(serde::de::Error::custom)
 }
 
-/// Which of the two members that have lost `leader` should stand now, if either.
-pub fn candidate(leader: u64, members: [RaftState; 2]) -> Option<usize> {
+/// Which of the two members that have lost `leader` should stand now, if either. One that is
+/// starting has no state to show.
+pub fn candidate(leader: u64, members: [Option<RaftState>; 2]) -> Option<(usize, RaftState)> {
     // A member with entries left to apply could be counting votes by an old membership.
     let may_stand = |m: RaftState| m.role == Role::Follower && m.applied >= m.commit;
-    if members.iter().all(|&member| may_stand(member) && member.lead == leader) {
-        return Some(usize::from(members[1].commit > members[0].commit));
+    let known = || (0..2).filter_map(|index| Some((index, members[index]?)));
+    let (index, furthest) = known().rev().max_by_key(|&(_, m)| (m.commit, may_stand(m)))?;
+    let has_begun = known().any(|(_, other)| other.term > furthest.term);
+    if furthest.lead == leader && may_stand(furthest) && !has_begun {
+        return Some((index, furthest));
     }
     // A member that has refused its vote has the longer log, so only it can win.
-    (0..2).find(|&index| {
-        let (voter, asker) = (members[index], members[1 - index]);
-        let refused = voter.term == asker.term && voter.vote == 0 && voter.lead == 0;
-        asker.role == Role::Candidate && may_stand(voter) && refused
+    known().find(|&(index, voter)| {
+        members[1 - index].is_some_and(|asker| {
+            let refused = voter.term == asker.term && voter.vote == 0 && voter.lead == 0;
+            asker.role == Role::Candidate && may_stand(voter) && refused
+        })
     })
+}
+
+/// How long the leader may leave a probe unanswered. On starved hosts every answer is late, and
+/// elections would follow one another.
+pub struct Patience {
+    least: Duration,
+    answer_times: VecDeque<Duration>,
+}
+
+impl Patience {
+    const ANSWERS_REMEMBERED: usize = 200;
+
+    pub fn new(least: Duration) -> Self {
+        Self { least, answer_times: VecDeque::from([Duration::ZERO; Self::ANSWERS_REMEMBERED]) }
+    }
+
+    pub fn answered_in(&mut self, time: Duration) {
+        self.answer_times.pop_front();
+        self.answer_times.push_back(time);
+    }
+
+    pub fn get(&self) -> Duration {
+        // One late answer is a stall that is over. Only a second one shows a slow host.
+        let mut times = Vec::from(self.answer_times.clone());
+        let (_, second_slowest, _) = times.select_nth_unstable(Self::ANSWERS_REMEMBERED - 2);
+        self.least.max(3 * *second_slowest)
+    }
 }
 
 /// A healthy member, as a possible leader.
@@ -93,12 +126,37 @@ mod tests {
         RaftState { id, term: 4, vote: LEADER, lead: LEADER, commit, applied: commit, role }
     }
 
+    fn candidate(leader: u64, members: [impl Into<Option<RaftState>>; 2]) -> Option<usize> {
+        super::candidate(leader, members.map(Into::into)).map(|(index, _)| index)
+    }
+
     #[test]
     fn the_follower_that_is_further_on_stands() {
         assert_eq!(candidate(LEADER, [follower(7), follower(8)]), Some(1));
         assert_eq!(candidate(LEADER, [follower(8), follower(8)]), Some(0));
-        assert_eq!(candidate(LEADER, [follower(8), RaftState { applied: 7, ..follower(8) }]), None);
+        assert_eq!(candidate(LEADER, [follower(7), RaftState { applied: 7, ..follower(8) }]), None);
         assert_eq!(candidate(LEADER + 1, [follower(8), follower(8)]), None);
+    }
+
+    #[test]
+    fn a_member_that_is_catching_up_does_not_hold_the_other_back() {
+        let cut_off = RaftState { term: 3, lead: 0, role: Role::Other, ..follower(2) };
+        let applying = RaftState { applied: 2, ..follower(8) };
+        for behind in [None, Some(cut_off), Some(applying)] {
+            assert_eq!(candidate(LEADER, [behind, Some(follower(8))]), Some(1));
+        }
+    }
+
+    #[test]
+    fn patience_grows_with_the_second_late_answer_and_shrinks_again() {
+        let ms = Duration::from_millis;
+        let mut patience = Patience::new(ms(100));
+        patience.answered_in(ms(400));
+        assert_eq!(patience.get(), ms(100));
+        patience.answered_in(ms(80));
+        assert_eq!(patience.get(), ms(240));
+        (0..Patience::ANSWERS_REMEMBERED).for_each(|_| patience.answered_in(ms(1)));
+        assert_eq!(patience.get(), ms(100));
     }
 
     #[test]

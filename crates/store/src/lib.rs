@@ -10,6 +10,7 @@ mod custody;
 mod disk;
 mod election;
 mod etcd;
+mod failover;
 mod leadership;
 mod log_access;
 mod membership;

@@ -57,15 +57,24 @@ impl Memory {
         Member { log, trust: self.custody.trust(), founding: self.founding, failing }
     }
 
-    /// The host of the member that this one takes for the leader, and the answer that said so.
+    /// The host of etcd's leader, and the answer that named it. A member that is catching up may
+    /// know none, and then another's word counts.
     pub fn leader(&self, own_host: HostId) -> Option<(HostId, Vitals)> {
-        let own = self.last_vitals?;
+        if let Some(own) = self.last_vitals.filter(|own| own.is_leader) {
+            return Some((own_host, own));
+        }
+        let others = self.others.iter().flatten().filter_map(|report| report.vitals);
+        let known = self.last_vitals.into_iter().chain(others).find(Vitals::has_leader)?;
         let leads = |host: &HostId| {
-            self.report.sightings[host.index()].is_some_and(|seen| seen.member_id == own.leader_id)
+            let seen = self.report.sightings[host.index()];
+            seen.is_some_and(|seen| seen.member_id == known.leader_id)
         };
-        let leader =
-            if own.is_leader { Some(own_host) } else { HostId::ALL.into_iter().find(leads) };
-        Some((leader?, own))
+        Some((HostId::ALL.into_iter().find(leads)?, known))
+    }
+
+    /// The latest report of any host that answers.
+    pub fn report_of(&self, host: HostId, own_host: HostId) -> Option<&Report> {
+        if host == own_host { Some(&self.report) } else { self.others[host.index()].as_ref() }
     }
 
     /// The other hosts whose members could commit a write.

@@ -14,7 +14,7 @@ use crate::disk::Disk;
 use crate::membership::{self, Quorum};
 use crate::mesh::{ANSWER_DEADLINE, Host, POLL};
 use crate::upkeep::{self, Chore};
-use crate::{Phase, Vitals, leadership, survey};
+use crate::{Phase, Vitals, failover, leadership, survey};
 
 /// After a chore, so that the reports show its effect before the next is chosen.
 const REST: Duration = Duration::from_secs(1);
@@ -26,6 +26,7 @@ pub async fn tend(host: &Host) -> Infallible {
     select! {
         never = watch(host) => never,
         never = work(host) => never,
+        never = failover::tend(host) => never,
         never = leadership::tend(host) => never,
     }
 }
