@@ -43,6 +43,13 @@ impl Call {
     }
 }
 
+/// What a token allows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Admin,
+}
+
 pub struct Tokens {
     admin: Secret<String>,
     readonly: Secret<String>,
@@ -53,20 +60,24 @@ impl Tokens {
         Ok(Self { admin: config.admin_token()?, readonly: config.readonly_token()? })
     }
 
-    /// Says what kind of call `path` is, if the token in `headers` may make it.
-    pub fn admit(&self, path: &str, headers: &HeaderMap) -> Result<Call, Status> {
+    /// Which token `headers` hold, if either.
+    pub fn access(&self, headers: &HeaderMap) -> Option<Access> {
         let file = headers.get(TOKEN_HEADER).and_then(|value| hex::decode(value).ok());
         let file = file.unwrap_or_default();
         let presented = file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&file).trim_ascii();
         let is = |token: &Secret<String>| bool::from(presented.ct_eq(token.expose().as_bytes()));
-        let is_admin = is(&self.admin);
-        if !is_admin && !is(&self.readonly) {
-            return Err(Status::unauthenticated(
+        is(&self.admin).then_some(Access::Admin).or(is(&self.readonly).then_some(Access::Read))
+    }
+
+    /// Says what kind of call `path` is, if the token in `headers` may make it.
+    pub fn admit(&self, path: &str, headers: &HeaderMap) -> Result<Call, Status> {
+        let access = self.access(headers).ok_or_else(|| {
+            Status::unauthenticated(
                 "give this cluster's admin.token or readonly.token file as the macaroon",
-            ));
-        }
+            )
+        })?;
         match Call::of(path)? {
-            Call::Set | Call::Spend if !is_admin => {
+            Call::Set | Call::Spend if access != Access::Admin => {
                 Err(Status::permission_denied("this call needs admin.token"))
             }
             call => Ok(call),

@@ -32,7 +32,7 @@ const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Dispatcher {
     instance: Arc<Instance>,
-    tokens: Tokens,
+    pub tokens: Tokens,
     local: Routes,
     hosts: Vec<Channel>,
 }

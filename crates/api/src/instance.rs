@@ -114,7 +114,16 @@ pub fn role_name(role: Role) -> &'static str {
     }
 }
 
-/// Whether an instance could take over now.
-pub fn is_ready_standby(host: &Host) -> bool {
-    host.role == role_name(Role::Standby) && host.quorum && host.eligible && host.reason.is_empty()
+/// Says why an instance could not take over now.
+pub fn check_ready(host: &Host) -> Result<(), String> {
+    let obstacle = if !host.reason.is_empty() {
+        &host.reason
+    } else if host.role != role_name(Role::Standby) || !host.quorum {
+        "it is not a standby yet; try again in a moment"
+    } else if !host.eligible {
+        "it reaches no peer or no chain source"
+    } else {
+        return Ok(());
+    };
+    Err(format!("{} cannot take over: {obstacle}", host.name))
 }

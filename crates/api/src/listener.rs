@@ -1,4 +1,6 @@
 //! HTTP listeners with a cap on connections, so that their callers cannot use up the peers' files.
+//!
+//! A full listener makes room for each new caller, so idle connections lock nobody out.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -6,51 +8,103 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use axum::Router;
+use axum::http::{HeaderMap, Request};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
+use tower::ServiceExt;
 
-const MAX_CONNECTIONS: usize = 128;
+const MAX_CONNECTIONS: usize = 256;
+/// How long a new connection is safe from making room, so that a burst of callers takes turns.
+const GRACE: Duration = Duration::from_millis(100);
 /// For a TLS handshake, or a request's headers.
 const SPEAK_WITHIN: Duration = Duration::from_secs(10);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Binds now, and serves gRPC if there is `tls` and plain HTTP/1 if not. Call it in a runtime.
-pub fn serve(address: SocketAddr, tls: Option<TlsAcceptor>, router: Router) -> anyhow::Result<()> {
+/// What a port serves.
+#[derive(Clone)]
+pub struct Port {
+    /// With TLS it speaks HTTP/2, and without it HTTP/1.
+    pub tls: Option<TlsAcceptor>,
+    pub router: Router,
+    /// Whether a request with these headers is welcome. Until it sends one, a caller is a stranger.
+    pub welcomes: Arc<dyn Fn(&HeaderMap) -> bool + Send + Sync>,
+}
+
+struct Connection {
+    accepted: Instant,
+    last_welcomed: Arc<Mutex<Option<Instant>>>,
+    task: JoinHandle<()>,
+}
+
+/// Binds now, and serves in the background. Call it in a runtime.
+pub fn serve(address: SocketAddr, port: Port) -> anyhow::Result<()> {
     let listener = std::net::TcpListener::bind(address)
         .with_context(|| format!("cannot listen on {address}"))?;
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     tokio::spawn(async move {
-        while let Ok(place) = places.clone().acquire_owned().await {
+        let mut connections = Vec::new();
+        loop {
             let Ok((stream, caller)) = listener.accept().await else {
                 sleep(ACCEPT_PAUSE).await;
                 continue;
             };
-            let conversation = converse(stream, tls.clone(), router.clone());
-            tokio::spawn(async move {
+            make_room(&mut connections).await;
+            let last_welcomed = Arc::default();
+            let conversation = converse(stream, port.clone(), Arc::clone(&last_welcomed));
+            let task = tokio::spawn(async move {
                 if let Err(error) = conversation.await {
                     tracing::debug!(%caller, %error, "an HTTP connection failed");
                 }
-                drop(place);
             });
+            connections.push(Connection { accepted: Instant::now(), last_welcomed, task });
         }
     });
     Ok(())
 }
 
+async fn make_room(connections: &mut Vec<Connection>) {
+    loop {
+        connections.retain(|connection| !connection.task.is_finished());
+        if connections.len() < MAX_CONNECTIONS {
+            return;
+        }
+        let index = least_needed(connections);
+        let safe_until = connections[index].accepted + GRACE;
+        if Instant::now() >= safe_until {
+            return connections.remove(index).task.abort();
+        }
+        sleep_until(safe_until).await;
+    }
+}
+
+/// The oldest stranger, while strangers hold half the places, and otherwise the welcome caller that
+/// has been idle longest. So neither kind can crowd out the other.
+fn least_needed(oldest_first: &[Connection]) -> usize {
+    let callers = oldest_first.iter().map(|connection| *connection.last_welcomed.lock()).zip(0..);
+    let (strangers, welcome): (Vec<_>, Vec<_>) = callers.partition(|(last, _)| last.is_none());
+    let larger = if strangers.len() >= welcome.len() { strangers } else { welcome };
+    larger.into_iter().min().expect("a full listener has connections").1
+}
+
 async fn converse(
     stream: TcpStream,
-    tls: Option<TlsAcceptor>,
-    router: Router,
+    Port { tls, router, welcomes }: Port,
+    last_welcomed: Arc<Mutex<Option<Instant>>>,
 ) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
-    let service = TowerToHyperService::new(router);
+    let service = TowerToHyperService::new(router.map_request(move |request: Request<_>| {
+        if welcomes(request.headers()) {
+            *last_welcomed.lock() = Some(Instant::now());
+        }
+        request
+    }));
     let mut http = auto::Builder::new(TokioExecutor::new());
     http.http1().timer(TokioTimer::new()).header_read_timeout(SPEAK_WITHIN);
     // gRPC clients may go minutes without reading, so only a long silence counts.

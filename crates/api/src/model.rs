@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 
 use bitcoin::{BlockHash, OutPoint};
+pub use picket_channel::commitment::Htlc;
 use picket_channel::{
-    Balances, ChannelKey, Counters, Direction, Height, HtlcId, Msat, NodeId, PaymentHash,
-    ShortChannelId, Side, Terms,
+    Balances, ChannelKey, Counters, Height, Msat, NodeId, ShortChannelId, Side, Terms,
 };
 pub use picket_router::Policy as Fees;
 
@@ -79,20 +79,6 @@ pub enum Stage {
     ShuttingDown,
     /// Closed, and waiting for the chain.
     Closed,
-}
-
-/// A payment in flight on one channel.
-pub struct Htlc {
-    /// Who offered it.
-    pub direction: Direction,
-    /// Its id on this channel.
-    pub id: HtlcId,
-    /// Its amount.
-    pub amount: Msat,
-    /// The hash that locks it.
-    pub hash: PaymentHash,
-    /// When it can be taken back.
-    pub expiry: Height,
 }
 
 /// One direction of a channel, as gossip describes it.

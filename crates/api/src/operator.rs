@@ -1,17 +1,15 @@
 //! The calls behind the commands that LND's API has no place for.
 
-use std::future::ready;
 use std::sync::Arc;
 
 use bitcoin::secp256k1::PublicKey;
 use bitcoin::{Amount, Network};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::future::select_ok;
 use picket_channel::{Msat, NodeId, Point, Proposal};
 use picket_config::HostId;
 use tonic::{Request, Response, Status};
 
-use crate::instance::{Instance, is_ready_standby};
+use crate::instance::{Instance, check_ready};
 use crate::lnd::{Answer, check_expiry_delta};
 use crate::model::{Channel, Fees, Stage, View};
 use crate::proto::picket::operator_server::Operator;
@@ -33,23 +31,24 @@ impl Operator for Operations {
     }
 
     async fn get_epoch(&self, _: Request<Empty>) -> Answer<CurrentEpoch> {
-        Ok(Response::new(CurrentEpoch { epoch: self.epoch() }))
+        Ok(Response::new(CurrentEpoch {
+            epoch: self.epoch(),
+            host: self.0.config.host.to_string(),
+        }))
     }
 
     async fn handover(&self, request: Request<HandoverRequest>) -> Answer<Empty> {
         let HandoverRequest { epoch, to } = request.into_inner();
         let to = to.map(|to| to.parse::<HostId>()).transpose().map_err(Status::invalid_argument)?;
-        if self.epoch() != epoch {
+        if self.epoch() != epoch || to == Some(self.0.config.host) {
             return Ok(Response::new(Empty {}));
         }
         let others = self.0.config.host.others().into_iter();
         let candidates = others.filter(|&host| to.is_none_or(|to| to == host));
-        let answers: FuturesUnordered<_> = candidates.map(|host| self.0.ask(host)).collect();
-        if !answers.any(|host| ready(is_ready_standby(&host))).await {
-            let who = to.map_or("no standby is".to_owned(), |to| format!("{to} is not a standby"));
-            return Err(Status::failed_precondition(format!(
-                "{who} ready to take over; see `picket status`"
-            )));
+        let ready = |host| async move { check_ready(&self.0.ask(host).await) };
+        if let Err(obstacle) = select_ok(candidates.map(|host| Box::pin(ready(host)))).await {
+            let who = if to.is_some() { "" } else { "no standby is ready: " };
+            return Err(Status::failed_precondition(format!("{who}{obstacle}")));
         }
         let hand_over = self.0.active()?.change(move |node| {
             node.hand_over(to);

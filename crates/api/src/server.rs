@@ -13,12 +13,13 @@ use tonic::service::Routes;
 use crate::active::Active;
 use crate::dispatch::{Dispatcher, dispatch};
 use crate::instance::{HOST_PATH, Instance};
+use crate::listener::{self, Port};
 use crate::lnd::Lnd;
 use crate::operator::Operations;
 use crate::proto::lnrpc::lightning_server::LightningServer;
 use crate::proto::picket::operator_server::OperatorServer;
 use crate::proto::routerrpc::router_server::RouterServer;
-use crate::{Member, Node, listener, watch};
+use crate::{Member, Node, watch};
 
 /// However busy the API is, it takes no more of the machine than this.
 const THREADS: usize = 2;
@@ -52,9 +53,19 @@ impl Api {
             .add_service(RouterServer::new(Lnd(instance.clone())))
             .add_service(OperatorServer::new(Operations(instance.clone())));
         let dispatcher = Dispatcher::new(instance.clone(), services.prepare(), &tls.ca_pem)?;
-        let grpc = Router::new().fallback(dispatch).with_state(Arc::new(dispatcher));
-        listener::serve(config.listen(Service::Api), Some(acceptor(&tls)?), grpc)?;
-        listener::serve(config.listen(Service::Health), None, watch::routes(instance.clone()))?;
+        let dispatcher = Arc::new(dispatcher);
+        let grpc = Port {
+            tls: Some(acceptor(&tls)?),
+            router: Router::new().fallback(dispatch).with_state(dispatcher.clone()),
+            welcomes: Arc::new(move |headers| dispatcher.tokens.access(headers).is_some()),
+        };
+        let health = Port {
+            tls: None,
+            router: watch::routes(instance.clone()),
+            welcomes: Arc::new(|_| true),
+        };
+        listener::serve(config.listen(Service::Api), grpc)?;
+        listener::serve(config.listen(Service::Health), health)?;
         drop(entered);
         Ok(Self { instance, _runtime: runtime })
     }

@@ -2,8 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail};
+use futures_util::future::select_all;
 use picket_config::HostId;
+use tokio::time::{sleep, timeout};
 use tonic::Code;
 
 use super::output::{Printer, printable, row, timestamp};
@@ -11,7 +13,8 @@ use super::session::Session;
 use crate::proto::picket::{Cluster, Empty, HandoverRequest, Host, Takeover};
 
 const HANDOVER_WITHIN: Duration = Duration::from_secs(15);
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const ACTIVE_WITHIN: Duration = Duration::from_secs(1);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Handover {
@@ -32,7 +35,7 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
             host.role,
             known.map(|host| host.epoch),
             known.map(|host| host.lag_batches),
-            known.map(|host| host.quorum),
+            known.filter(|host| !is_joining(host)).map(|host| host.quorum),
             known.map(|host| host.eligible),
             host.store,
             known.map(|host| &host.version),
@@ -52,34 +55,57 @@ pub async fn history(mut session: Session, printer: Printer<'_>) -> Result<()> {
 
 impl Handover {
     pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
-        let epoch = session.operator.get_epoch(Empty {}).await?.into_inner().epoch;
-        let request = HandoverRequest { epoch, to: self.to.map(|to| to.to_string()) };
+        let current = session.operator.get_epoch(Empty {}).await?.into_inner();
+        let (epoch, to) = (current.epoch, self.to.map(|to| to.to_string()));
+        if to.as_ref() == Some(&current.host) {
+            eprintln!("{} is already active", current.host);
+            let mut takeovers = ask(&mut session).await?.takeovers;
+            takeovers.retain(|takeover| takeover.epoch == epoch);
+            return print_takeovers(printer, &takeovers);
+        }
         // The active may exit before its answer leaves, so only a refusal is final.
-        if let Err(status) = session.operator.handover(request).await
+        if let Err(status) =
+            session.operator.handover(HandoverRequest { epoch, to: to.clone() }).await
             && matches!(status.code(), Code::FailedPrecondition | Code::Unauthenticated)
         {
             return Err(status.into());
         }
 
-        let started = Instant::now();
-        loop {
-            match ask(&mut session).await {
-                Ok(cluster) if active_of(&cluster).is_ok_and(|active| active.epoch > epoch) => {
-                    let later = cluster.takeovers.partition_point(|past| past.epoch <= epoch);
-                    if later < cluster.takeovers.len() {
-                        return print_takeovers(printer, &cluster.takeovers[later..]);
-                    }
-                }
-                Ok(_) => {}
-                Err(_) => session = session.reopen().await?,
-            }
-            ensure!(
-                started.elapsed() < HANDOVER_WITHIN,
-                "no other instance has taken over after {HANDOVER_WITHIN:?}; see `picket status`"
-            );
-            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+        // Any one host may be exiting or cut off, so the first to know is believed.
+        let waits = HostId::ALL.map(|host| Box::pin(takeovers_after(epoch, &session, host)));
+        let (takeovers, ..) = timeout(HANDOVER_WITHIN, select_all(waits)).await.map_err(|_| {
+            anyhow!("no host knows of a takeover after {HANDOVER_WITHIN:?}; see `picket status`")
+        })?;
+        print_takeovers(printer, &takeovers)?;
+        match to.filter(|to| takeovers.iter().all(|takeover| takeover.host != *to)) {
+            Some(to) => bail!("{to} missed its turn, so {} took over", takeovers[0].host),
+            None => Ok(()),
         }
     }
+}
+
+/// Waits until `host` has seen a takeover after `epoch` in the log, which is the proof of one, and
+/// then a little for the successor to say that it is active.
+async fn takeovers_after(epoch: u64, like: &Session, host: HostId) -> Vec<Takeover> {
+    let mut first_seen = None;
+    loop {
+        sleep(LOOK_AGAIN_AFTER).await;
+        let Ok(mut cluster) = async { ask(&mut like.with(host).await?).await }.await else {
+            continue;
+        };
+        cluster.takeovers.retain(|takeover| takeover.epoch > epoch);
+        if !cluster.takeovers.is_empty()
+            && (active_of(&cluster).is_ok_and(|active| active.epoch > epoch)
+                || first_seen.get_or_insert_with(Instant::now).elapsed() >= ACTIVE_WITHIN)
+        {
+            return cluster.takeovers;
+        }
+    }
+}
+
+/// Whether it has only just started, and has had no answer from the store yet.
+fn is_joining(host: &Host) -> bool {
+    matches!(host.role.as_str(), "loading" | "standby") && !host.quorum && host.reason.is_empty()
 }
 
 async fn ask(session: &mut Session) -> Result<Cluster> {

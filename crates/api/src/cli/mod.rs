@@ -12,7 +12,8 @@ use anyhow::{Result, anyhow};
 use picket_config::{ConfigArg, HostId};
 
 use self::output::{Format, Printer};
-use self::session::{Access, Session};
+use self::session::Session;
+use crate::access::Access;
 
 /// The commands, to be flattened into the program's own.
 #[derive(clap::Subcommand)]

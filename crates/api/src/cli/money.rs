@@ -5,7 +5,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 
 use super::output::{Printer, row, timestamp};
-use super::session::{Access, Session};
+use super::session::Session;
+use crate::access::Access;
 use crate::proto::lnrpc::*;
 use crate::proto::picket::{Empty, FeesRequest, WithdrawRequest};
 use crate::short_id;

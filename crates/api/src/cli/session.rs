@@ -11,7 +11,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Channel;
 use tonic::{Request, Status};
 
-use crate::access::TOKEN_HEADER;
+use crate::access::{Access, TOKEN_HEADER};
 use crate::dispatch::endpoint;
 use crate::proto::lnrpc::lightning_client::LightningClient;
 use crate::proto::picket::operator_client::OperatorClient;
@@ -21,12 +21,6 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const MAX_ANSWER_BYTES: usize = 1 << 30;
 
 type Transport = InterceptedService<Channel, Token>;
-
-#[derive(Clone, Copy)]
-pub enum Access {
-    Read,
-    Admin,
-}
 
 pub struct Session {
     pub lnd: LightningClient<Transport>,
@@ -62,9 +56,9 @@ impl Session {
         })
     }
 
-    /// For when the host that answered may have gone.
-    pub async fn reopen(&self) -> Result<Self> {
-        Self::open(self.config.clone(), None, self.access).await
+    /// A new session like this one, with `host`.
+    pub async fn with(&self, host: HostId) -> Result<Self> {
+        Self::open(self.config.clone(), Some(host), self.access).await
     }
 }
 

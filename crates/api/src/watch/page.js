@@ -53,7 +53,7 @@ function hostCard(host) {
   if (host.role !== "unreachable") {
     facts.push(
       ["Epoch", host.epoch],
-      ["Store quorum", host.quorum ? "yes" : "no"],
+      ["Store quorum", host.quorum ? "yes" : host.reason || host.role === "parked" ? "no" : "asking"],
       ["Batches behind", host.lag_batches],
       ["Reaches peers and chain", host.eligible ? "yes" : "no"],
     );

@@ -2,6 +2,7 @@
 
 use picket_api::model::{Fees, Stage};
 use picket_channel::ChannelKey;
+use picket_config::HostId;
 use picket_history::Forward;
 use picket_log::Offline;
 
@@ -40,7 +41,8 @@ fn status_works_without_this_hosts_instance_and_fails_with_the_reason_when_offli
 #[test]
 fn a_handover_goes_to_the_named_standby_and_shows_in_the_history() {
     let cluster = Cluster::start(&[]);
-    assert_fails(cluster.picket("handover --to 1"), "host-1 is not a standby");
+    // Host 1 is active already, so nothing happens.
+    assert_eq!(cluster.json("handover --to 1")[0]["cause"], "first-start");
     assert_eq!(cluster.json("handover --to 3")[0]["host"], "host-3");
     assert_eq!(
         cluster.picket("history").unwrap(),
@@ -48,6 +50,23 @@ fn a_handover_goes_to_the_named_standby_and_shows_in_the_history() {
              1  1970-01-01T00:01:00.000Z  host-1  first-start          -\n    \
              2  1970-01-01T00:02:00.000Z  host-3  handover           612\n"
     );
+}
+
+#[test]
+fn a_handover_that_committed_is_a_success_whatever_befalls_the_successor() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().offline_after_handover = Some(Offline::NoQuorum);
+    assert_eq!(cluster.json("handover --to 3")[0]["host"], "host-3");
+}
+
+#[test]
+fn a_handover_to_a_host_that_is_not_ready_is_refused_with_the_reason() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().out_of_reach = vec![HostId::ALL[2]];
+    assert_fails(cluster.picket("handover --to 3"), "host-3 cannot take over: it reaches no peer");
+    cluster.world.lock().out_of_reach.push(HostId::ALL[1]);
+    assert_fails(cluster.picket("handover"), "no standby is ready");
+    assert_eq!(cluster.world.lock().takeovers.len(), 1);
 }
 
 #[test]

@@ -41,6 +41,10 @@ pub struct World {
     pub alerts: Vec<String>,
     /// A host whose node never answers.
     pub stuck: Option<HostId>,
+    /// The hosts that reach no peer.
+    pub out_of_reach: Vec<HostId>,
+    /// What befalls the cluster as soon as a handover has committed.
+    pub offline_after_handover: Option<Offline>,
     /// Each call that reached a node, and on which host.
     pub calls: Vec<(&'static str, HostId)>,
 }
@@ -215,7 +219,8 @@ impl Member for Scripted {
             (true, Some(_)) => Role::Parked,
         };
         let (quorum, offline) = (world.offline.is_none(), world.offline.clone());
-        Status { role, head: Some(head), quorum, offline, eligible: true, ..Status::default() }
+        let eligible = !world.out_of_reach.contains(&self.0);
+        Status { role, head: Some(head), quorum, offline, eligible, ..Status::default() }
     }
 
     fn takeovers(&self) -> Vec<Takeover> {
@@ -370,6 +375,8 @@ impl Node for Scripted {
     }
 
     fn hand_over(&self, to: Option<HostId>) {
-        self.1.lock().take_over(to.unwrap_or(self.0.others()[0]), Cause::Handover);
+        let mut world = self.1.lock();
+        world.take_over(to.unwrap_or(self.0.others()[0]), Cause::Handover);
+        world.offline = world.offline_after_handover.take();
     }
 }

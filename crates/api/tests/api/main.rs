@@ -1,6 +1,7 @@
 //! Three hosts' APIs over TLS, in front of a scripted log and node.
 
 mod commands;
+mod crowding;
 mod dispatch;
 mod fixture;
 mod lnd;

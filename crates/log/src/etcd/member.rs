@@ -17,7 +17,7 @@ use super::upkeep;
 use crate::format::head::is_host_name;
 use crate::protocol::{BATCH_BYTES, Config, Holder, Remembered, Standby};
 use crate::{
-    BoxError, Ended, Error, Gatekeeper, KernelTimer, Log, Observed, Options, Report, Status,
+    BoxError, Ended, Error, Gatekeeper, KernelTimer, Log, Observed, Options, Report, Role, Status,
     Takeover, Takeovers, Time,
 };
 
@@ -225,10 +225,11 @@ impl Handle {
     }
 
     fn publish(&self, view: View) {
-        let offline = view.status.offline.clone();
-        let previous = std::mem::replace(&mut *self.0.view.lock(), view);
+        let Status { offline, quorum, role, .. } = view.status.clone();
+        let previous = std::mem::replace(&mut *self.0.view.lock(), view).status;
+        let has_joined = quorum && !previous.quorum && role != Role::Active;
         match offline {
-            offline if offline == previous.status.offline => {}
+            offline if offline == previous.offline && !has_joined => {}
             Some(reason) => tracing::error!(%reason, "offline"),
             None => tracing::info!("the store is usable"),
         }

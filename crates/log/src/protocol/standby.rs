@@ -46,6 +46,7 @@ pub struct Standby {
     joined_at: Option<Option<Head>>,
     /// The member that last answered a write.
     member: usize,
+    started: Option<Time>,
     quorum_seen: Option<Time>,
     found_full: bool,
     swap: Option<Swap>,
@@ -73,6 +74,7 @@ impl Standby {
             doubting_since: None,
             joined_at: None,
             member: 0,
+            started: None,
             quorum_seen: None,
             found_full: false,
             swap: None,
@@ -201,6 +203,7 @@ impl Standby {
         if self.has_won() {
             return;
         }
+        self.started.get_or_insert(now);
         self.tail.advance(now, &mut self.outbox);
         if self.doubting_since.is_none() && now >= self.doubt_at() {
             self.doubting_since = Some(now);
@@ -388,13 +391,16 @@ impl Standby {
 
     /// This instance's view of the cluster.
     pub fn status(&self, now: Time) -> Status {
-        let quorum = self.quorum_seen.is_some_and(|seen| now.since(seen) < QUORUM_PATIENCE);
+        let is_recent = |time| now.since(time) < QUORUM_PATIENCE;
+        let quorum = self.quorum_seen.is_some_and(is_recent);
+        // A process that has only just asked does not know yet.
+        let lacks_quorum = !quorum && !self.started.is_none_or(is_recent);
         let is_full = self.swap.as_ref().map_or(self.found_full, |swap| swap.write.found_full);
         let offline = (self.halt().map(|halt| Offline::Halted(halt.reason.clone())))
             .or_else(|| self.lost_mark().map(Offline::StoreBehind))
             .or_else(|| self.tail.damage.clone().map(Offline::Damaged))
             .or(is_full.then_some(Offline::StoreFull))
-            .or((!quorum).then_some(Offline::NoQuorum));
+            .or(lacks_quorum.then_some(Offline::NoQuorum));
         let committed = self.newest.as_ref().map_or(0, |head| head.sequence.0);
         Status {
             role: if self.tail.has_loaded() { Role::Standby } else { Role::Loading },
@@ -414,7 +420,10 @@ impl Standby {
             host: self.config.host.clone(),
             mark: self.remembered.mark,
             halt: self.remembered.halt.clone(),
-            ready: self.eligible && status.role == Role::Standby && status.offline.is_none(),
+            ready: self.eligible
+                && status.role == Role::Standby
+                && status.quorum
+                && status.offline.is_none(),
             witness: self.is_witness(),
         }
     }

@@ -1,6 +1,6 @@
 //! Who holds the lease, through cuts, stalls, deaths and handovers.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use picket_log::*;
@@ -53,6 +53,17 @@ fn a_stalled_store_parks_the_holder_and_costs_no_takeover() {
     commit(&log, b"next");
     wait_until("each record, once", || standby.records() == [&record[..], b"next"]);
     assert_eq!(causes(&standby.handle), [Cause::FirstStart]);
+}
+
+#[test]
+fn a_new_instance_denies_the_quorum_only_after_it_has_waited_for_one() {
+    let cluster = Cluster::start();
+    [0, 1].into_iter().for_each(|member| cluster.signal(member, SIGSTOP));
+    let started = Instant::now();
+    let instance = cluster.instance(0);
+    instance.wait_offline(|reason| *reason == Offline::NoQuorum);
+    assert!(started.elapsed() >= Duration::from_secs(2));
+    assert!(!instance.handle.report().ready);
 }
 
 #[test]
