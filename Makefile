@@ -64,7 +64,7 @@ lint: tools
 	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check
 	$(TARGET)/tools/python/bin/ruff check --no-cache lab/check
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy lab/check
-	shellcheck .ci/run scripts/install-tools packaging/{build-deb,postinst,prerm}
+	shellcheck .ci/run scripts/install-tools packaging/{build-deb,postinst,prerm,postrm}
 
 tools:
 	@scripts/install-tools $(TARGET)/tools run

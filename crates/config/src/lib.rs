@@ -12,6 +12,7 @@ mod settings;
 mod tls;
 
 use std::fs;
+use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -88,8 +89,12 @@ impl Config {
     /// Reads and checks a file. Relative paths in it start from its folder.
     pub fn load(path: &Path) -> Result<Config> {
         let path = std::path::absolute(path)?;
-        let bytes = fs::read(&path).with_context(|| {
-            format!("cannot read {} (`picket init` writes it; --config names it)", path.display())
+        let bytes = fs::read(&path).map_err(|error| {
+            let advice = match error.kind() {
+                ErrorKind::PermissionDenied => "run this as its owner, as with `sudo -u picket`",
+                _ => "`picket init` writes it; --config names it",
+            };
+            anyhow!(error).context(format!("cannot read {} ({advice})", path.display()))
         })?;
         let mut config = Self::parse(&bytes).with_context(|| path.display().to_string())?;
         config.resolve_paths(path.parent().expect("a file has a folder"));
