@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use bitcoin::transaction::{InputWeightPrediction, predict_weight};
-use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, TxOut, Txid, Weight};
+use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid, Weight};
 use picket_channel::{ChannelKey, Height};
 use picket_onchain::{Bid, Claim, Feerates, Parent};
 
@@ -85,6 +85,21 @@ impl<'a> Bidder<'a> {
             Some((attempt, replaces)) => Outcome::Raised(self.record(attempt, replaces)),
             None => Outcome::Starved,
         }
+    }
+
+    /// The attempt `txid` for the anchor in `claim`, spending `anchor` instead. It takes the same
+    /// coins, so only one of the two can confirm, and it needs no record of its own.
+    pub fn redirect(&self, claim: &Claim, txid: Txid, anchor: OutPoint) -> Transaction {
+        let tx = self.journal.state().attempts[&txid].tx().clone();
+        let outpoints: Vec<_> = tx.input[1..].iter().map(|input| input.previous_output).collect();
+        let coin = |outpoint: &OutPoint| {
+            let mut coins = self.wallet.coins().iter();
+            coins.find(|coin| coin.outpoint == *outpoint).expect("the attempt was just built")
+        };
+        let coins: Vec<_> = outpoints.iter().map(coin).collect();
+        let mut claim = claim.clone();
+        claim.inputs[0].outpoint = anchor;
+        self.wallet.sign(claim.transaction(&outpoints, tx.output), &coins)
     }
 
     fn weight(&self, claim: &Claim, coins: usize, change_outputs: usize) -> Weight {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use bitcoin::{Block, Transaction};
-use picket_channel::Height;
+use bitcoin::{Block, OutPoint, Transaction};
+use picket_channel::{Height, Preimage};
 use picket_log::{Held, Position};
 
 use crate::source::{NEAR, Reading, Source};
@@ -73,6 +73,16 @@ impl Follower {
             self.fresh_until = None;
         }
         self.fresh_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// Has every source look in its mempool for spends of `outputs`.
+    pub fn watch_mempools(&self, outputs: &[OutPoint]) {
+        self.sources.iter().for_each(|source| source.mempool().watch(outputs));
+    }
+
+    /// What those spends have shown since the last call.
+    pub fn take_preimages(&self) -> Vec<Preimage> {
+        self.sources.iter().flat_map(|source| source.mempool().take_preimages()).collect()
     }
 
     /// Sends `package` to every source, once the log has committed up to `position`.

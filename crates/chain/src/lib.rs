@@ -16,7 +16,7 @@ mod source;
 mod state;
 mod wallet;
 
-pub use node::{Handle, Node, Retired};
+pub use node::{Breaches, Handle, Node, Retired};
 pub use service::{Options, Service};
 pub use source::{ChainInfo, Rpc, probe};
 pub use state::{Balance, Close, State};

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Sender};
 use anyhow::{Context, Result};
 use bitcoin::{Address, Amount, FeeRate, TxOut, Txid};
 use parking_lot::{Mutex, MutexGuard};
-use picket_channel::{ChannelKey, RetiredHtlc};
+use picket_channel::{ChannelKey, CommitmentNumber, RetiredHtlc};
 use picket_log::Position;
 use picket_onchain::{Finding, ToChain, View};
 
@@ -16,7 +16,9 @@ use crate::follower::GRACE;
 use crate::source::Source;
 use crate::state::Record;
 
-/// The retired HTLCs of some channels.
+/// The revoked commitment that has confirmed, for each of some channels.
+pub type Breaches = HashMap<ChannelKey, CommitmentNumber>;
+/// The retired HTLCs of those commitments.
 pub type Retired = HashMap<ChannelKey, Vec<RetiredHtlc>>;
 
 /// What the service needs from the node. Only [`Node::retired_htlcs`] may block.
@@ -29,9 +31,9 @@ pub trait Node: Send + Sync {
     fn show(&self, view: View);
     /// Tells the shard that owns the channel, in the order of these calls.
     fn report(&self, key: ChannelKey, finding: Finding);
-    /// Every retired HTLC of these closed channels. It is called on a thread of its own,
+    /// The retired HTLCs that these commitments hold. It is called on a thread of its own,
     /// and again at the next block after an error.
-    fn retired_htlcs(&self, keys: &[ChannelKey]) -> Result<Retired>;
+    fn retired_htlcs(&self, breaches: &Breaches) -> Result<Retired>;
 }
 
 pub(crate) enum Command {
@@ -42,7 +44,7 @@ pub(crate) enum Command {
         feerate: Option<FeeRate>,
         reply: Sender<Result<Txid>>,
     },
-    History(Vec<ChannelKey>, Result<Retired>),
+    History(Breaches, Result<Retired>),
     /// A source has a new tip.
     Wake,
     Stop,

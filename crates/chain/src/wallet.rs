@@ -8,7 +8,8 @@ use std::cmp::Reverse;
 use anyhow::{Result, anyhow};
 use bdk_wallet::template::Bip84;
 use bdk_wallet::{KeychainKind, SignOptions};
-use bitcoin::bip32::Xpriv;
+use bitcoin::bip32::{DerivationPath, Xpriv};
+use bitcoin::secp256k1::SecretKey;
 use bitcoin::{
     Address, Amount, Block, FeeRate, Network, OutPoint, Psbt, ScriptBuf, Transaction, TxOut,
 };
@@ -71,6 +72,18 @@ impl Wallet {
     pub fn received(&self, tx: &Transaction) -> Amount {
         let ours = tx.output.iter().filter(|output| self.bdk.is_mine(output.script_pubkey.clone()));
         ours.map(|output| output.value).sum()
+    }
+
+    /// The first output of `tx` that pays the wallet, and its key.
+    pub fn key_for(&self, tx: &Transaction) -> Option<(u32, SecretKey)> {
+        let derivation = |(vout, output): (u32, &TxOut)| {
+            Some((vout, self.bdk.derivation_of_spk(output.script_pubkey.clone())?))
+        };
+        let (vout, (keychain, index)) = (0..).zip(&tx.output).find_map(derivation)?;
+        let coin_type = u8::from(self.bdk.network() != Network::Bitcoin);
+        let path = format!("m/84'/{coin_type}'/0'/{}/{index}", keychain as u8);
+        let path: DerivationPath = path.parse().expect("it is a BIP 84 path");
+        Some((vout, self.master.derive_priv(self.bdk.secp_ctx(), &path).ok()?.private_key))
     }
 
     pub fn is_touched_by(&self, tx: &Transaction) -> bool {

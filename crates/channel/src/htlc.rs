@@ -88,6 +88,13 @@ pub struct RetiredHtlc {
     pub last: CommitmentNumber,
 }
 
+impl RetiredHtlc {
+    /// Whether the peer's commitment `number` has the output.
+    pub fn is_in(&self, number: CommitmentNumber) -> bool {
+        (self.first..=self.last).contains(&number)
+    }
+}
+
 /// Where an incoming HTLC stands. We revoke as soon as the peer signs, so we have one commitment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum IncomingStage {

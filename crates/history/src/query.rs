@@ -1,6 +1,5 @@
 //! The questions that history answers.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
 use crate::archive::{Archive, Error, Summary};
@@ -56,20 +55,17 @@ impl Archive {
         Ok(total)
     }
 
-    /// Every retired HTLC of each of `channels`, oldest first. One pass over all history serves
-    /// any number of channels.
-    pub fn retired_htlcs(
+    /// Shows `visit` every retired HTLC and its channel, oldest first. One channel alone can have
+    /// more of them than fit in memory.
+    pub fn visit_retired_htlcs(
         &self,
         history: &History,
-        channels: impl IntoIterator<Item = u64>,
-    ) -> Result<HashMap<u64, Vec<Vec<u8>>>, Error> {
-        let mut found: HashMap<_, _> = channels.into_iter().map(|key| (key, Vec::new())).collect();
+        mut visit: impl FnMut(u64, &[u8]),
+    ) -> Result<(), Error> {
         let mut take = |entries: &[u8]| {
             for entry in entry::decode(entries) {
-                if let Entry::RetiredHtlc { channel, htlc } = entry
-                    && let Some(htlcs) = found.get_mut(&channel)
-                {
-                    htlcs.push(htlc);
+                if let Entry::RetiredHtlc { channel, htlc } = entry {
+                    visit(channel, &htlc);
                 }
             }
         };
@@ -77,6 +73,6 @@ impl Archive {
             take(self.read(summary.tip, history)?.entries());
         }
         take(&history.open);
-        Ok(found)
+        Ok(())
     }
 }

@@ -55,15 +55,47 @@ fn saved(root: &TempDir) -> History {
     history.unwrap()
 }
 
+fn retired_on_channel_7(archive: &Archive, history: &History) -> Result<Vec<Vec<u8>>, Error> {
+    let mut found = Vec::new();
+    let keep = |channel, htlc: &[u8]| found.extend((channel == 7).then(|| htlc.to_vec()));
+    archive.visit_retired_htlcs(history, keep)?;
+    Ok(found)
+}
+
+#[test]
+#[ignore = "a measurement, which writes 1.1 GB"]
+fn a_penalty_reads_ten_million_forwards() {
+    let (root, mut history) = (TempDir::new().unwrap(), Some(History::default()));
+    let archive = archive(&root, 0);
+    for n in 0..10_000_000u64 {
+        History::apply(&mut history, Change::Add(Entry::Forward(forward(n))));
+        for channel in [n % 4_000, (n + 1) % 4_000] {
+            let htlc = n.to_be_bytes().repeat(4);
+            History::apply(&mut history, Change::Add(Entry::RetiredHtlc { channel, htlc }));
+        }
+        if history.as_ref().unwrap().unsaved_segments() == 32 {
+            archive.catch_up(history.as_ref().unwrap()).unwrap();
+            History::apply(&mut history, Change::Saved(archive.held().number));
+        }
+    }
+    let history = history.unwrap();
+    archive.catch_up(&history).unwrap();
+    for _ in 0..3 {
+        let start = std::time::Instant::now();
+        assert_eq!(retired_on_channel_7(&archive, &history).unwrap().len(), 5_000);
+        println!("{} segments in {:?}", history.tip().number, start.elapsed());
+    }
+}
+
 #[test]
 fn a_wiped_host_finds_the_oldest_htlc() {
     let root = TempDir::new().unwrap();
     let history = saved(&root);
     assert_eq!(history.unsaved_segments(), 0);
     fs::remove_dir_all(folder(&root, 0)).unwrap();
-    let found = archive(&root, 0).retired_htlcs(&history, [7]).unwrap();
+    let found = retired_on_channel_7(&archive(&root, 0), &history).unwrap();
     let expected: Vec<_> = (7..60_000u64).step_by(100).map(|n| n.to_be_bytes().repeat(4)).collect();
-    assert_eq!(found[&7], expected);
+    assert_eq!(found, expected);
 }
 
 #[test]
@@ -90,7 +122,7 @@ fn a_segment_lost_everywhere_is_an_error_and_not_a_shorter_answer() {
         fs::write(folder(&root, host).join(name(1)), b"").unwrap();
     }
     let archive = archive(&root, 0);
-    assert!(matches!(archive.retired_htlcs(&history, [7]), Err(Error::Unavailable(1))));
+    assert!(matches!(retired_on_channel_7(&archive, &history), Err(Error::Unavailable(1))));
     assert_eq!(archive.held().number, 0);
 }
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use picket_channel::ChannelKey;
+use picket_chain::{Breaches, Retired};
+use picket_channel::{ChannelKey, RetiredHtlc};
 use picket_config::Config;
 use picket_log::Position;
 use picket_onchain::{Finding, View};
@@ -67,13 +68,15 @@ impl picket_chain::Node for Ties {
         }
     }
 
-    fn retired_htlcs(&self, keys: &[ChannelKey]) -> Result<picket_chain::Retired> {
-        let (archive, history) = (&self.history.archive, self.history.snapshot());
-        let found = archive.retired_htlcs(&history, keys.iter().map(|key| key.0))?;
-        let decode = |(key, htlcs): (u64, Vec<Vec<u8>>)| {
-            let htlcs = htlcs.iter().map(|htlc| postcard::from_bytes(htlc));
-            Ok((ChannelKey(key), htlcs.collect::<Result<_, _>>()?))
-        };
-        found.into_iter().map(decode).collect()
+    fn retired_htlcs(&self, breaches: &Breaches) -> Result<Retired> {
+        let mut found = Retired::new();
+        self.history.archive.visit_retired_htlcs(&self.history.snapshot(), |channel, htlc| {
+            let Some((key, number)) = breaches.get_key_value(&ChannelKey(channel)) else { return };
+            let htlc: RetiredHtlc = postcard::from_bytes(htlc).expect("verified history decodes");
+            if htlc.is_in(*number) {
+                found.entry(*key).or_default().push(htlc);
+            }
+        })?;
+        Ok(found)
     }
 }

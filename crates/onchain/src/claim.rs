@@ -29,7 +29,7 @@ pub struct Claim {
     pub stake: Amount,
     /// Whether an incoming HTLC waits for it, so that a delay would close a second channel.
     pub holds_up_a_forward: bool,
-    /// Our unconfirmed commitment, if this claim spends its anchor in order to pay for it.
+    /// The unconfirmed closing transaction, if this claim spends it in order to pay for it.
     pub parent: Option<Parent>,
 }
 
@@ -40,6 +40,13 @@ pub struct Parent {
     pub tx: Transaction,
     /// What it pays by itself.
     pub fee: Amount,
+}
+
+impl Parent {
+    /// `tx`, which spends a funding output of `capacity`.
+    pub fn closing(tx: Transaction, capacity: Amount) -> Parent {
+        Parent { fee: capacity - tx.output.iter().map(|output| output.value).sum(), tx }
+    }
 }
 
 /// One channel output, and the way to spend it.
@@ -61,7 +68,9 @@ impl Input {
     fn witness(&self, signature: &[u8]) -> Witness {
         let before = self.before.iter().map(Vec::as_slice);
         let items = before.chain([signature]).chain(self.after.as_deref());
-        Witness::from_slice(&items.chain([self.script.as_bytes()]).collect::<Vec<_>>())
+        // A key's script is signed for, but not shown.
+        let script = (!self.script.is_p2pkh()).then_some(self.script.as_bytes());
+        Witness::from_slice(&items.chain(script).collect::<Vec<_>>())
     }
 
     /// An upper bound on its weight.
@@ -71,6 +80,35 @@ impl Input {
 }
 
 impl Claim {
+    /// A child for a cooperative close, which pays for it out of our own output `vout`. That must be
+    /// the P2WPKH output of `key`.
+    pub fn for_cooperative_close(close: Parent, vout: u32, key: SecretKey) -> Claim {
+        let public = bitcoin::PublicKey::new(curve::public_key(&key));
+        let input = Input {
+            outpoint: OutPoint::new(close.tx.compute_txid(), vout),
+            value: close.tx.output[vout as usize].value,
+            sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
+            key,
+            before: Vec::new(),
+            after: Some(public.to_bytes()),
+            script: ScriptBuf::new_p2pkh(&public.pubkey_hash()),
+        };
+        Claim {
+            stake: input.value,
+            inputs: vec![input],
+            outputs: Vec::new(),
+            lock_time: LockTime::ZERO,
+            deadline: None,
+            holds_up_a_forward: false,
+            parent: Some(close),
+        }
+    }
+
+    /// Whether it takes back HTLCs that the peer can still claim with their preimages.
+    pub fn is_timeout(&self) -> bool {
+        self.lock_time != LockTime::ZERO
+    }
+
     /// The transaction with the wallet's `coins` and `change` added, and all but those coins signed.
     pub fn transaction(&self, coins: &[OutPoint], change: Vec<TxOut>) -> Transaction {
         let own = self.inputs.iter().map(|input| (input.outpoint, input.sequence));

@@ -21,6 +21,8 @@ pub const CONFIRM: u32 = 8;
 pub const FINAL: u32 = 6;
 /// Confirmations after which BOLT 5 calls an output irrevocably resolved.
 pub const FORGET: u32 = 100;
+/// Blocks for which a cooperative close may wait on its own fee, before we add to it.
+pub const COOPERATIVE: u32 = 12;
 /// Blocks after which a channel whose funding has not confirmed is given up, as in BOLT 2.
 pub const FUNDING: u32 = 2016;
 

@@ -50,8 +50,8 @@ pub(crate) struct Layout {
     pub kind: CloseKind,
     pub delayed: Option<Delayed>,
     pub htlcs: Vec<HtlcOutput>,
-    /// Whether a revoked commitment has outputs that no HTLC given accounts for.
-    pub has_unexplained: bool,
+    /// The number of a revoked commitment that has outputs which no HTLC given accounts for.
+    pub unexplained: Option<CommitmentNumber>,
 }
 
 impl Layout {
@@ -67,7 +67,7 @@ impl Layout {
             kind,
             delayed: None,
             htlcs: Vec::new(),
-            has_unexplained: false,
+            unexplained: None,
         };
         let Some(number) = terms.commitment_number(&trail.tx) else {
             return bare(CloseKind::Cooperative);
@@ -113,7 +113,7 @@ impl Layout {
 
         let unretired = channel.unretired_htlcs();
         let candidates: HashMap<_, _> = (retired.iter().chain(&unretired))
-            .filter(|htlc| (htlc.first..=htlc.last).contains(&number))
+            .filter(|htlc| htlc.is_in(number))
             .map(|htlc| {
                 let offered = htlc.direction == Direction::Incoming;
                 let script = htlc_script(&keys, offered, &htlc.hash160, htlc.expiry);
@@ -135,10 +135,10 @@ impl Layout {
             anchor_script(&terms.remote.keys.funding).to_p2wsh(),
         ];
         let mut scripts = trail.tx.output.iter().map(|output| &output.script_pubkey);
-        let has_unexplained =
-            scripts.any(|script| !others.contains(script) && !candidates.contains_key(script));
+        let is_unknown = |script| !others.contains(script) && !candidates.contains_key(script);
+        let unexplained = scripts.any(is_unknown).then_some(number);
         let (txid, kind) = (trail.txid, CloseKind::Breach);
-        Layout { txid, kind, delayed: Some(delayed), htlcs: htlcs.collect(), has_unexplained }
+        Layout { txid, kind, delayed: Some(delayed), htlcs: htlcs.collect(), unexplained }
     }
 }
 

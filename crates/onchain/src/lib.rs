@@ -18,4 +18,4 @@ pub use bid::Bid;
 pub use claim::{Claim, Input, Parent};
 pub use enforcer::{Enforcer, Plan};
 pub use link::{CloseKind, Feerates, Finding, Progress, ToChain, View, Watch};
-pub use trail::{Spend, Trail};
+pub use trail::{Spend, Trail, preimage_in};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Txid};
 use picket_channel::{Height, Preimage};
 use serde::{Deserialize, Serialize};
 
@@ -55,10 +55,14 @@ impl Trail {
 impl Spend {
     /// Reads input `index` of `tx`, whose id is `txid`.
     pub fn new(tx: &Transaction, txid: Txid, index: usize, height: Height, pays_us: bool) -> Spend {
-        let item = tx.input[index].witness.second_to_last();
-        let preimage = item.and_then(|item| item.try_into().ok()).map(Preimage);
+        let preimage = preimage_in(&tx.input[index]);
         let paired = tx.output.get(index).filter(|output| output.script_pubkey.is_p2wsh());
         let paired = paired.map(|output| (OutPoint::new(txid, index as u32), output.clone()));
         Spend { height, preimage, paired, pays_us }
     }
+}
+
+/// What stands in the witness of `input` where an HTLC script takes its preimage.
+pub fn preimage_in(input: &TxIn) -> Option<Preimage> {
+    input.witness.second_to_last()?.try_into().ok().map(Preimage)
 }

@@ -123,6 +123,11 @@ impl Mempool {
             if !replaced.is_disjoint(&ancestors) {
                 return Err(Rejection::SpendsConflict);
             }
+            // A package replaces a parent and one child at most, whatever it pays.
+            let is_too_large = |txid: &Txid| self.with_descendants(vec![*txid]).len() > 2;
+            if package.len() > 1 && conflicts.iter().any(is_too_large) {
+                return Err(Rejection::ChainTooLong);
+            }
             let (fee, weight) = total(&package);
             let pays_for_relay =
                 fee >= total(self.sorted(replaced)).0 + INCREMENTAL_RELAY_FEE * weight;

@@ -91,6 +91,8 @@ pub enum Service {
     WarmingUp,
     /// It has every header, but no block above this height.
     StuckAt(u32),
+    /// It refuses to estimate fees, as a bitcoind with `-blocksonly` does.
+    WithoutEstimates,
 }
 
 /// One JSON-RPC call that the chain received.

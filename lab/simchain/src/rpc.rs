@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use axum::http::StatusCode;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
-use bitcoin::{Block, BlockHash, FeeRate, Transaction};
+use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Transaction};
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 
@@ -21,6 +21,7 @@ const VERIFY_REJECTED: i32 = -26;
 const VERIFY_ALREADY_IN_UTXO_SET: i32 = -27;
 const IN_WARMUP: i32 = -28;
 const METHOD_NOT_FOUND: i32 = -32601;
+const INTERNAL_ERROR: i32 = -32603;
 const PARSE_ERROR: i32 = -32700;
 
 struct Error(i32, String);
@@ -58,7 +59,7 @@ impl Session<'_> {
     fn dispatch(&mut self, method: &str, params: &Value) -> Result<Value, Error> {
         let headers = self.chain.ledger.tip().height;
         let height = match self.service {
-            Service::Normal => headers,
+            Service::Normal | Service::WithoutEstimates => headers,
             Service::StuckAt(height) => height.min(headers),
             Service::WarmingUp => return Err(error(IN_WARMUP, "Loading block index…")),
         };
@@ -87,6 +88,17 @@ impl Session<'_> {
                 "mempoolminfee": btc_per_kvb(fees.relay_floor),
                 "minrelaytxfee": btc_per_kvb(FeeRate::BROADCAST_MIN),
             })),
+            "gettxspendingprevout" => {
+                let outputs: Vec<Value> = param(params, 0)?;
+                outputs.into_iter().map(|output| self.with_spender(output)).collect()
+            }
+            "getrawtransaction" => match self.chain.mempool.get(&param(params, 0)?) {
+                Some(entry) => Ok(json!(serialize_hex(&entry.tx))),
+                None => Err(error(INVALID_ADDRESS_OR_KEY, "No such mempool transaction")),
+            },
+            "estimatesmartfee" if matches!(self.service, Service::WithoutEstimates) => {
+                Err(error(INTERNAL_ERROR, "Fee estimation disabled"))
+            }
             "estimatesmartfee" => Ok(match fees.estimate {
                 Some(rate) => json!({
                     "feerate": btc_per_kvb(rate.max(fees.relay_floor)),
@@ -106,6 +118,15 @@ impl Session<'_> {
     fn block(&self, hash: BlockHash, tip: u32) -> Result<&Block, Error> {
         let found = self.chain.ledger.block(&hash).filter(|(height, _)| *height <= tip);
         Ok(&found.ok_or(error(INVALID_ADDRESS_OR_KEY, "Block not found"))?.1)
+    }
+
+    fn with_spender(&self, mut output: Value) -> Result<Value, Error> {
+        let fields = json!([output["txid"], output["vout"]]);
+        let outpoint = OutPoint::new(param(&fields, 0)?, param(&fields, 1)?);
+        if let Some(txid) = self.chain.mempool.spender(&outpoint) {
+            output["spendingtxid"] = json!(txid);
+        }
+        Ok(output)
     }
 
     fn send(&mut self, tx: Transaction) -> Result<Value, Error> {

@@ -134,6 +134,7 @@ impl Running {
             let is_behind = matches!(outcome, Ok(false));
             self.complain(outcome.err());
             self.show();
+            self.closes.learn_preimages(&self.follower.take_preimages());
             if !is_behind {
                 self.review();
                 if let Ok(command) = self.inbox.recv_timeout(TICK) {
@@ -188,8 +189,8 @@ impl Running {
                 (self.reviewed, self.rebroadcast) = (None, None);
                 reply.send(self.pay(None, output, feerate).map(|paid| paid.txid)).ok();
             }
-            Command::History(keys, answer) => {
-                if self.closes.learn_history(&keys, answer) {
+            Command::History(breaches, answer) => {
+                if self.closes.learn_history(breaches, answer) {
                     self.reviewed = None;
                 }
             }
@@ -249,6 +250,7 @@ impl Running {
                     .cloned(),
             );
         }
+        self.follower.watch_mempools(&review.contested);
         self.broadcast(&review.broadcasts);
 
         let (balance, before) = (self.balance(review.starved_claims), self.journal.state().balance);
@@ -261,12 +263,12 @@ impl Running {
             }
             self.journal.record(Record::Balance(balance));
         }
-        if let Some(keys) = self.closes.ask_history() {
+        if let Some(breaches) = self.closes.ask_history() {
             // The whole history is read, and blocks must not wait for that.
             let (node, commands) = (self.journal.node.clone(), self.commands.clone());
             std::thread::spawn(move || {
-                let answer = node.retired_htlcs(&keys);
-                commands.send(Command::History(keys, answer)).ok();
+                let answer = node.retired_htlcs(&breaches);
+                commands.send(Command::History(breaches, answer)).ok();
             });
         }
     }

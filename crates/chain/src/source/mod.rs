@@ -1,6 +1,8 @@
 //! The chain sources. Each has a thread that polls it and sends it every broadcast, so one that
 //! hangs delays no other.
 
+mod mempool;
+mod poller;
 mod rpc;
 mod socket;
 
@@ -13,16 +15,15 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::{Network, Transaction};
 use parking_lot::Mutex;
 use picket_config::ChainEndpoint;
-use picket_log::{Gate, GateState, Held, Subscription};
+use picket_log::{Gate, Held};
 use picket_onchain::Feerates;
-use tracing::{info, warn};
 
+use self::mempool::Lookout;
+use self::poller::Poller;
 pub use self::rpc::{ChainInfo, Rpc};
 
 /// This few blocks behind the best known header counts as near the tip.
 pub(crate) const NEAR: u32 = 2;
-const POLL_PERIOD: Duration = Duration::from_millis(100);
-const FEE_PERIOD: Duration = Duration::from_secs(1);
 /// A source whose newest block is older than this has probably lost the network.
 const MAX_TIP_AGE: Duration = Duration::from_secs(3 * 3600);
 /// Packages that may wait for one source. Whatever is dropped is sent again at the next block.
@@ -73,6 +74,7 @@ struct Shared {
     last_good: Mutex<Instant>,
     reading: Mutex<Option<Reading>>,
     queue: Mutex<VecDeque<Package>>,
+    mempool: Lookout,
 }
 
 impl Source {
@@ -88,6 +90,7 @@ impl Source {
             last_good: Instant::now().into(),
             reading: Mutex::default(),
             queue: Mutex::default(),
+            mempool: Lookout::default(),
         });
         let poller = Poller { rpc: rpc.clone(), network, gate, shared: shared.clone() };
         let thread = thread::Builder::new().name("chain-source".into());
@@ -104,6 +107,10 @@ impl Source {
         *self.shared.last_good.lock()
     }
 
+    pub fn mempool(&self) -> &Lookout {
+        &self.shared.mempool
+    }
+
     pub fn broadcast(&self, package: Package) {
         let mut queue = self.shared.queue.lock();
         if queue.len() >= MAX_QUEUED {
@@ -111,94 +118,5 @@ impl Source {
         }
         queue.push_back(package);
         self.thread.unpark();
-    }
-}
-
-struct Poller {
-    rpc: Rpc,
-    network: Network,
-    gate: Gate,
-    shared: Arc<Shared>,
-}
-
-impl Poller {
-    fn run(self, changed: impl Fn()) {
-        let this = thread::current();
-        let subscription = self.gate.subscribe(Arc::new(move || this.unpark()));
-        let (mut fees, mut failing) = (None, false);
-        while Arc::strong_count(&self.shared) > 1 {
-            let next_poll = Instant::now() + POLL_PERIOD;
-            if self.gate.state() == GateState::Open {
-                let reading = self.read(&mut fees);
-                match &reading {
-                    Err(error) if !failing => warn!("a chain source is unreachable: {error:#}"),
-                    Ok(_) if failing => info!(url = self.rpc.url(), "a chain source is back"),
-                    _ => {}
-                }
-                failing = reading.is_err();
-                self.publish(reading.ok(), &changed);
-            }
-            while let Some(left) = next_poll.checked_duration_since(Instant::now()) {
-                if failing || !self.send_one(&subscription) {
-                    thread::park_timeout(left);
-                }
-            }
-        }
-    }
-
-    /// Broadcasts the oldest package if the gate lets it go. Returns whether bitcoind answered.
-    fn send_one(&self, subscription: &Subscription) -> bool {
-        let Some(held) = self.shared.queue.lock().pop_front() else { return false };
-        let position = held.position();
-        let package = match self.gate.release(held) {
-            Ok(package) => package,
-            Err(held) => {
-                subscription.wake_at(position);
-                self.shared.queue.lock().push_front(held);
-                return false;
-            }
-        };
-        match self.rpc.broadcast(&package) {
-            Ok(()) => {}
-            // Refusals are routine: it may be mined already, or have lost a race.
-            Err(error) if error.is::<rpc::Refused>() => info!("a broadcast was refused: {error:#}"),
-            // Parking cuts calls short, and the next block may be an hour away.
-            Err(error) => {
-                info!("a broadcast will be tried again: {error:#}");
-                self.shared.queue.lock().push_back(Held::new(position, package.into_inner()));
-                return false;
-            }
-        }
-        true
-    }
-
-    fn publish(&self, reading: Option<Reading>, changed: impl Fn()) {
-        let info = reading.as_ref().map(|reading| reading.info.clone());
-        let previous = std::mem::replace(&mut *self.shared.reading.lock(), reading);
-        if previous.map(|reading| reading.info) != info {
-            changed();
-        }
-    }
-
-    fn read(&self, fees: &mut Option<(Instant, Feerates)>) -> Result<Reading> {
-        let at = Instant::now();
-        let info = self.rpc.chain_info(self.network)?;
-        let moved = self.shared.reading.lock().as_ref().is_none_or(|last| last.info != info);
-        let feerates = match *fees {
-            Some((read_at, feerates)) if !moved && at < read_at + FEE_PERIOD => feerates,
-            _ => fees.insert((at, self.feerates()?)).1,
-        };
-        let is_synced = is_synced(&info, self.network);
-        if is_synced {
-            *self.shared.last_good.lock() = at;
-        }
-        Ok(Reading { at, info, feerates, is_synced })
-    }
-
-    fn feerates(&self) -> Result<Feerates> {
-        let floor = self.rpc.relay_floor()?.max(Feerates::LEAST);
-        let estimates = self.rpc.estimates(&[12, 2])?;
-        let normal = estimates[0].unwrap_or(floor).max(floor);
-        Ok(Feerates { floor, normal, urgent: estimates[1].unwrap_or(normal).max(normal) })
     }
 }

@@ -1,12 +1,13 @@
 //! The calls that Picket makes to bitcoind. They need Bitcoin Core 28 or later, and no index.
 
+use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
-use bitcoin::{Block, BlockHash, FeeRate, Network, Transaction};
+use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Transaction, Txid};
 use picket_config::ChainEndpoint;
 use picket_log::{Gate, Released};
 use serde::Deserialize;
@@ -52,6 +53,11 @@ struct Reply {
     id: usize,
     result: Option<Value>,
     error: Option<Value>,
+}
+
+#[derive(Deserialize)]
+struct Prevout {
+    spendingtxid: Option<Txid>,
 }
 
 /// One bitcoind.
@@ -150,9 +156,25 @@ impl Rpc {
 
     /// The rate that should confirm within each number of blocks, if bitcoind can tell.
     pub fn estimates(&self, blocks: &[u16]) -> Result<Vec<Option<FeeRate>>> {
-        let replies: Vec<Value> =
-            self.batch("estimatesmartfee", blocks.iter().map(|blocks| json!([blocks])).collect())?;
-        Ok(replies.iter().map(|reply| fee_rate(&reply["feerate"])).collect())
+        let params = blocks.iter().map(|blocks| json!([blocks])).collect();
+        match self.batch::<Value>("estimatesmartfee", params) {
+            // With `-blocksonly` it has no estimator, and its blocks are still needed.
+            Err(error) if error.is::<Refused>() => Ok(vec![None; blocks.len()]),
+            replies => Ok(replies?.iter().map(|reply| fee_rate(&reply["feerate"])).collect()),
+        }
+    }
+
+    /// The transactions in the mempool that spend any of `outputs`, which must not be empty.
+    pub fn spenders(&self, outputs: &[OutPoint]) -> Result<HashSet<Txid>> {
+        let named = |output: &OutPoint| json!({ "txid": output.txid, "vout": output.vout });
+        let outputs = Value::from_iter(outputs.iter().map(named));
+        let replies: Vec<Prevout> = self.call("gettxspendingprevout", json!([outputs]))?;
+        Ok(replies.into_iter().filter_map(|reply| reply.spendingtxid).collect())
+    }
+
+    /// A transaction in the mempool.
+    pub fn unconfirmed(&self, txid: Txid) -> Result<Transaction> {
+        Ok(deserialize_hex(&self.call::<String>("getrawtransaction", json!([txid]))?)?)
     }
 
     /// Broadcasts one transaction, or a parent and the child that pays for it.

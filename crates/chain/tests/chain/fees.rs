@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, ScriptBuf, TxOut};
 use picket_onchain::CloseKind;
-use picket_onchain::deadlines::{CONFIRM, GRACE};
+use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, GRACE};
 
 use crate::world::{CAPACITY, DEPOSIT, PEER, US, World, with_and_without_takeovers};
 
@@ -31,6 +31,23 @@ fn a_commitment_below_the_mempools_floor_enters_with_its_anchor() {
         world.hosts[US].force_close();
         world.confirm(world.funding);
         world.audit(CloseKind::LocalForce, 0, 16_000);
+    });
+}
+
+#[test]
+fn a_cooperative_close_that_pays_too_little_is_raised_out_of_our_share() {
+    with_and_without_takeovers(|mut world| {
+        world.hosts[PEER].act(|channel, env, effects| channel.shutdown(env, effects));
+        world.set_fees(20, 20, 20);
+        world.exchange();
+        world.hosts[PEER].crash();
+        world.until_closing();
+        world.mine(COOPERATIVE - 1);
+        assert!(world.spender(world.funding).is_none(), "it has its time first");
+        world.mine(1);
+        world.confirm(world.funding);
+        // 20 sat/vB for the close and its child.
+        world.audit(CloseKind::Cooperative, 0, 6_000);
     });
 }
 

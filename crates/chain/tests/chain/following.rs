@@ -27,6 +27,14 @@ fn a_funding_is_confirmed_at_its_depth_and_not_before() {
 }
 
 #[test]
+fn sources_that_give_no_estimates_are_still_followed() {
+    let mut world = World::new(false);
+    (0..2).for_each(|at| world.chain.set_service(at, Service::WithoutEstimates).unwrap());
+    world.mine(1);
+    assert!(is_fresh(&world));
+}
+
+#[test]
 fn a_funding_with_the_wrong_amount_or_script_never_confirms() {
     let mut world = World::new(false);
     let output = |sat, script: &[u8]| TxOut {

@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use bitcoin::constants::ChainHash;
 use bitcoin::{Amount, Network, OutPoint};
 use parking_lot::Mutex;
-use picket_chain::{Handle, Node, Options, Service, State};
+use picket_chain::{Breaches, Handle, Node, Options, Service, State};
 use picket_channel::{
     Channel, ChannelKey, Effects, Env, Feerate, HtlcId, Keys, Limits, Notice, Outcome, RetiredHtlc,
 };
@@ -51,8 +51,10 @@ impl Node for Ties {
         self.findings.lock().extend((key == KEY).then_some(finding));
     }
 
-    fn retired_htlcs(&self, _: &[ChannelKey]) -> anyhow::Result<picket_chain::Retired> {
-        Ok([(KEY, self.retired.lock().clone())].into())
+    fn retired_htlcs(&self, breaches: &Breaches) -> anyhow::Result<picket_chain::Retired> {
+        let mut retired = self.retired.lock().clone();
+        retired.retain(|htlc| htlc.is_in(breaches[&KEY]));
+        Ok([(KEY, retired)].into())
     }
 }
 

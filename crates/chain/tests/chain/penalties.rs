@@ -56,6 +56,24 @@ fn htlc_outputs_are_taken_whether_retired_or_still_pending() {
 }
 
 #[test]
+fn a_reorganisation_may_swap_one_revoked_commitment_for_another() {
+    let mut world = World::open(false);
+    let [first, second] = [10_000, 20_000].map(|sat| {
+        let payment = world.lock_in(US, sat, 500);
+        let mut old = world.channel(PEER).clone();
+        world.reveal(&payment);
+        world.exchange();
+        old.force_close(&mut Default::default());
+        old.local_commitment(&world.hosts[PEER].keys).unwrap().signed
+    });
+    world.hosts[PEER].crash();
+    world.chain.mine_with(vec![first.clone()]).unwrap();
+    world.until("a penalty", |world| world.spender(World::output(&first, 10_000)).is_some());
+    world.chain.reorg(1, vec![second.clone()]).unwrap();
+    world.confirm(World::output(&second, 20_000));
+}
+
+#[test]
 fn second_stage_transactions_made_while_nobody_led_are_punished() {
     with_and_without_takeovers(|mut world| {
         let (claimed, timed_out) =

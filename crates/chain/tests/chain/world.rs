@@ -253,6 +253,12 @@ impl World {
         }
     }
 
+    /// Waits until our service has logged the tip at which the channel closed.
+    pub fn until_closing(&mut self) {
+        let is_logged = |state: &picket_chain::State| state.closes().contains_key(&KEY);
+        self.until("our close", |world| world.hosts[US].service().with_state(is_logged));
+    }
+
     pub fn mine_to(&mut self, height: Height) {
         self.mine(height.0.saturating_sub(self.height().0));
     }

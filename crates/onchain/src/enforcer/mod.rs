@@ -8,8 +8,8 @@ use bitcoin::absolute::LockTime;
 use bitcoin::{Amount, OutPoint, Script, Sequence, Transaction};
 use picket_channel::commitment::{ANCHOR, anchor_script};
 use picket_channel::{
-    Channel, Direction, Failure, FailureCode, Height, HtlcId, Keys, LocalCommitment, Outcome,
-    OutgoingHtlc, RetiredHtlc,
+    Channel, CommitmentNumber, Direction, Failure, FailureCode, Height, HtlcId, Keys,
+    LocalCommitment, Outcome, OutgoingHtlc, RetiredHtlc,
 };
 
 use crate::deadlines::{self, FINAL, FORGET, is_buried};
@@ -32,7 +32,9 @@ pub struct Plan {
 pub struct Enforcer {
     channel: Channel,
     keys: Keys,
-    retired: Option<Vec<RetiredHtlc>>,
+    /// The revoked commitment that history was last asked about, and its HTLCs.
+    explained: Option<CommitmentNumber>,
+    retired: Vec<RetiredHtlc>,
     layout: Option<Layout>,
     commitment: Option<LocalCommitment>,
 }
@@ -40,7 +42,14 @@ pub struct Enforcer {
 impl Enforcer {
     /// Takes a channel that is closed.
     pub fn new(channel: Channel, keys: Keys) -> Enforcer {
-        Enforcer { channel, keys, retired: None, layout: None, commitment: None }
+        Enforcer {
+            channel,
+            keys,
+            explained: None,
+            retired: Vec::new(),
+            layout: None,
+            commitment: None,
+        }
     }
 
     /// The channel.
@@ -53,15 +62,24 @@ impl Enforcer {
         self.channel = channel;
     }
 
-    /// Whether the last plan was for a revoked commitment with HTLC outputs that only history
-    /// can explain. The plan takes all else meanwhile.
-    pub fn needs_history(&self) -> bool {
-        self.retired.is_none() && self.layout.as_ref().is_some_and(|layout| layout.has_unexplained)
+    /// The revoked commitment of the last plan, if it has HTLC outputs that only history can
+    /// explain. The plan takes all else meanwhile.
+    pub fn needs_history(&self) -> Option<CommitmentNumber> {
+        self.layout.as_ref()?.unexplained.filter(|number| Some(*number) != self.explained)
     }
 
-    /// Takes every retired HTLC of the channel.
-    pub fn learn_history(&mut self, retired: Vec<RetiredHtlc>) {
-        (self.retired, self.layout) = (Some(retired), None);
+    /// Takes the retired HTLCs of the peer's commitment `number`.
+    pub fn learn_history(&mut self, number: CommitmentNumber, retired: Vec<RetiredHtlc>) {
+        (self.explained, self.retired, self.layout) = (Some(number), retired, None);
+    }
+
+    /// Our anchor on each of the peer's unrevoked commitments. It is spent like the one on ours.
+    pub fn anchors_on_peers_commitments(&self) -> Vec<OutPoint> {
+        let script = anchor_script(&self.channel.terms().local.keys.funding);
+        let commitments = self.channel.remote_commitments(&self.keys).into_iter();
+        commitments
+            .filter_map(|its| Some(OutPoint::new(its.txid, position(&its.transaction, &script)?)))
+            .collect()
     }
 
     /// Our commitment, and the claim on its anchor that can pay for it. The channel must have been
@@ -71,8 +89,7 @@ impl Enforcer {
         let ours = self.commitment.get_or_insert_with(|| {
             channel.local_commitment(&self.keys).expect("the channel is closed")
         });
-        let paid_out: Amount = ours.signed.output.iter().map(|output| output.value).sum();
-        let parent = Parent { tx: ours.signed.clone(), fee: terms.capacity - paid_out };
+        let parent = Parent::closing(ours.signed.clone(), terms.capacity);
         let script = anchor_script(&terms.local.keys.funding);
         let claim = position(&parent.tx, &script).map(|vout| {
             let deadline = deadlines::for_commitment(channel);
@@ -103,10 +120,11 @@ impl Enforcer {
     /// What to do, given all that the chain has confirmed up to `height`.
     pub fn plan(&mut self, trail: &Trail, height: Height) -> Plan {
         self.layout.take_if(|layout| layout.txid != trail.txid);
-        let retired = self.retired.as_deref().unwrap_or_default();
+        let retired = &self.retired;
         let layout = &*self
             .layout
             .get_or_insert_with(|| Layout::recognise(&self.channel, &self.keys, trail, retired));
+        let is_explained = layout.unexplained.is_none_or(|number| Some(number) == self.explained);
         let rights = rights::of(&self.channel, &self.keys, layout, trail);
 
         let mut progress = Progress { kind: Some(layout.kind), ..Progress::default() };
@@ -142,7 +160,7 @@ impl Enforcer {
         let is_resolved = progress.limbo == Amount::ZERO
             && outcomes.len() == unresolved().count()
             && !may_learn_preimage
-            && !(layout.has_unexplained && self.retired.is_none())
+            && is_explained
             && is_buried(last_event, FORGET, height);
         Plan { claims: rights::batch(rights, trail, height), outcomes, progress, is_resolved }
     }

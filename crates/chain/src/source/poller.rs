@@ -1,0 +1,111 @@
+//! One source's thread: ask for the tip and the fee rates, then broadcast until the next poll.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bitcoin::Network;
+use picket_log::{Gate, GateState, Held, Subscription};
+use picket_onchain::Feerates;
+use tracing::{debug, info, warn};
+
+use super::rpc::Refused;
+use super::{Reading, Rpc, Shared, is_synced};
+
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+const FEE_PERIOD: Duration = Duration::from_secs(1);
+
+pub(super) struct Poller {
+    pub rpc: Rpc,
+    pub network: Network,
+    pub gate: Gate,
+    pub shared: Arc<Shared>,
+}
+
+impl Poller {
+    pub fn run(self, changed: impl Fn()) {
+        let this = thread::current();
+        let subscription = self.gate.subscribe(Arc::new(move || this.unpark()));
+        let (mut fees, mut failing, mut seen) = (None, false, HashSet::new());
+        while Arc::strong_count(&self.shared) > 1 {
+            if self.gate.state() == GateState::Open {
+                let reading = self.read(&mut fees);
+                match &reading {
+                    Err(error) if !failing => warn!("a chain source is unreachable: {error:#}"),
+                    Ok(_) if failing => info!(url = self.rpc.url(), "a chain source is back"),
+                    _ => {}
+                }
+                failing = reading.is_err();
+                self.publish(reading.ok(), &changed);
+                if !failing && let Err(error) = self.shared.mempool.look(&self.rpc, &mut seen) {
+                    debug!("cannot read the mempool: {error:#}");
+                }
+            }
+            // Timed from here, so that a source that is slow to poll is still sent broadcasts.
+            let next_poll = Instant::now() + POLL_PERIOD;
+            while let Some(left) = next_poll.checked_duration_since(Instant::now()) {
+                if failing || !self.send_one(&subscription) {
+                    thread::park_timeout(left);
+                }
+            }
+        }
+    }
+
+    /// Broadcasts the oldest package if the gate lets it go. Returns whether bitcoind answered.
+    fn send_one(&self, subscription: &Subscription) -> bool {
+        let Some(held) = self.shared.queue.lock().pop_front() else { return false };
+        let position = held.position();
+        let package = match self.gate.release(held) {
+            Ok(package) => package,
+            Err(held) => {
+                subscription.wake_at(position);
+                self.shared.queue.lock().push_front(held);
+                return false;
+            }
+        };
+        match self.rpc.broadcast(&package) {
+            Ok(()) => {}
+            // Refusals are routine: it may be mined already, or have lost a race.
+            Err(error) if error.is::<Refused>() => info!("a broadcast was refused: {error:#}"),
+            // Parking cuts calls short, and the next block may be an hour away.
+            Err(error) => {
+                info!("a broadcast will be tried again: {error:#}");
+                self.shared.queue.lock().push_back(Held::new(position, package.into_inner()));
+                return false;
+            }
+        }
+        true
+    }
+
+    fn publish(&self, reading: Option<Reading>, changed: impl Fn()) {
+        let info = reading.as_ref().map(|reading| reading.info.clone());
+        let previous = std::mem::replace(&mut *self.shared.reading.lock(), reading);
+        if previous.map(|reading| reading.info) != info {
+            changed();
+        }
+    }
+
+    fn read(&self, fees: &mut Option<(Instant, Feerates)>) -> Result<Reading> {
+        let at = Instant::now();
+        let info = self.rpc.chain_info(self.network)?;
+        let moved = self.shared.reading.lock().as_ref().is_none_or(|last| last.info != info);
+        let feerates = match *fees {
+            Some((read_at, feerates)) if !moved && at < read_at + FEE_PERIOD => feerates,
+            _ => fees.insert((at, self.feerates()?)).1,
+        };
+        let is_synced = is_synced(&info, self.network);
+        if is_synced {
+            *self.shared.last_good.lock() = at;
+        }
+        Ok(Reading { at, info, feerates, is_synced })
+    }
+
+    fn feerates(&self) -> Result<Feerates> {
+        let floor = self.rpc.relay_floor()?.max(Feerates::LEAST);
+        let estimates = self.rpc.estimates(&[12, 2])?;
+        let normal = estimates[0].unwrap_or(floor).max(floor);
+        Ok(Feerates { floor, normal, urgent: estimates[1].unwrap_or(normal).max(normal) })
+    }
+}
