@@ -12,6 +12,7 @@ mod opening;
 mod outgoing;
 mod pacing;
 mod proposing;
+mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -32,6 +33,7 @@ use self::outgoing::Queue;
 use self::pacing::Pacing;
 pub use self::proposing::OpenRequest;
 use self::proposing::Proposals;
+use self::stalls::Stalls;
 use crate::mail::Letter;
 use crate::{Directory, Item, Mail, Now, Output, Record, Settings, ShardId, State};
 
@@ -62,6 +64,7 @@ pub struct Shard {
     /// At least every channel with an HTLC, so that a block need not visit the idle ones.
     busy: BTreeSet<ChannelKey>,
     pacing: Pacing,
+    stalls: Stalls,
     announcing: Announcing,
     audience: Audience,
     checkpoint: Checkpoint,
@@ -116,6 +119,7 @@ impl Shard {
             touched: BTreeSet::new(),
             busy: BTreeSet::new(),
             pacing: Pacing::default(),
+            stalls: Stalls::default(),
             announcing: Announcing::default(),
             audience: Audience::default(),
             checkpoint: Checkpoint::default(),
@@ -163,6 +167,7 @@ impl Shard {
         if now.online >= self.next_tick {
             self.next_tick = now.online + TICK;
             self.pacing.tick(now.online);
+            self.hang_up_on_stalls();
             self.give_up_on_peers();
             self.give_up_on_forwards();
             self.review_announcements();

@@ -246,6 +246,11 @@ impl Fixture {
         peer.channel.iter_mut().for_each(Channel::disconnected);
     }
 
+    /// The peer stays connected, and never acts on what it has been sent so far.
+    pub fn overlook_messages(&mut self, index: usize) {
+        self.peers[index].inbox.clear();
+    }
+
     pub fn is_connected(&self, index: usize) -> bool {
         self.peers[index].connection.is_some()
     }

@@ -1,18 +1,23 @@
-//! Peers that lie, and strangers that take up room.
+//! Peers that lie or stall, and strangers that take up room.
 
-use picket_channel::{Closure, Keys};
+use picket_channel::{Closure, Keys, Outcome};
 use picket_onchain::deadlines::GRACE;
 use picket_router::{Item, Record};
 
 use crate::fixture::*;
 
-/// The receiver has been offered an HTLC, and has stopped its channel with a false claim.
-fn stopped_with_an_htlc() -> Fixture {
+/// The node has just signed an HTLC for the receiver.
+fn with_an_htlc() -> Fixture {
     let mut node = Fixture::new();
     node.pay(Payment::new(2));
     while node.channel(RECEIVER).outgoing().len() == 0 {
         assert!(node.step());
     }
+    node
+}
+
+fn stopped_with_an_htlc() -> Fixture {
+    let mut node = with_an_htlc();
     node.claim_that_the_node_is_behind(RECEIVER);
     assert!(node.channel(RECEIVER).is_stopped());
     node
@@ -44,6 +49,19 @@ fn a_node_that_has_its_own_doubts_heeds_the_claim_past_the_deadline() {
     reach(&mut node, GRACE);
     assert!(node.channel(RECEIVER).is_stopped() && !node.channel(RECEIVER).is_closed());
     assert_eq!(node.shards[RECEIVER].blocked_closes().count(), 1);
+}
+
+#[test]
+fn a_peer_that_leaves_a_signature_unanswered_gets_a_new_connection_and_keeps_its_channel() {
+    let mut node = with_an_htlc();
+    node.overlook_messages(RECEIVER);
+    node.wait(119);
+    assert!(node.is_connected(RECEIVER));
+    node.wait(1);
+    assert!(!node.is_connected(RECEIVER) && node.is_connected(PAYER));
+    node.connect(RECEIVER);
+    node.settle();
+    assert_eq!(node.peers[PAYER].outcomes, [Outcome::Fulfilled(Payment::new(2).preimage)]);
 }
 
 #[test]
