@@ -102,6 +102,11 @@ impl Record {
         cheats.find(|cheat| self.population.channels[cheat.channel].peer == peer).map(|c| c.at)
     }
 
+    /// Whether either side has force-closed `channel`.
+    pub fn is_closed(&self, channel: usize) -> bool {
+        self.closes.iter().any(|(_, closed)| *closed == channel)
+    }
+
     pub fn involves_cheater(&self, route: Route) -> bool {
         self.peers_of(route).iter().any(|peer| self.cheated(*peer).is_some())
     }

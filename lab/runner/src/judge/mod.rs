@@ -13,7 +13,7 @@ pub mod first_forward;
 pub mod gap;
 pub mod in_flight;
 #[cfg(test)]
-mod made_up;
+pub(crate) mod made_up;
 pub mod resume;
 mod stale_state;
 mod validity;

@@ -32,14 +32,17 @@ pub fn choose(record: &mut Record) -> Range<usize> {
     first..record.samples.len()
 }
 
-/// Whether the channel can still be in the sample when the run is judged.
+/// Whether the channel can still forward, and be in the sample when the run is judged. A closed
+/// one stays in the sample, as a channel that never resumed.
 pub fn is_wanted(record: &Record, sample: usize, now: Seconds) -> bool {
     let Sample { at_s, channel } = record.samples[sample];
     let peer = record.population.channels[channel].peer;
-    record.faults.iter().filter(|fault| fault.asked.at_s == at_s).any(|fault| {
-        record.healthy(peer, Span::new(fault.at, now))
-            && fault.at + allowance(record, fault, peer) <= record.end
-    })
+    let mut faults = record.faults.iter().filter(|fault| fault.asked.at_s == at_s);
+    !record.is_closed(channel)
+        && faults.any(|fault| {
+            record.healthy(peer, Span::new(fault.at, now))
+                && fault.at + allowance(record, fault, peer) <= record.end
+        })
 }
 
 /// A route between the sampled channel and one of the class with the lowest round trip. Half of
@@ -67,9 +70,31 @@ pub fn route(
         peer != population.channels[sampled].peer
             && ledger.has_slot(*partner)
             && record.healthy(peer, Span::new(now, now))
+            && !record.is_closed(*partner)
     };
     population.partners.iter().find_map(|rank| {
         let (before, after) = rank.split_at(rng.random_range(0..rank.len()));
         after.iter().chain(before).copied().filter(suits).find_map(route_by)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::judge::made_up;
+
+    #[test]
+    fn a_closed_channel_is_neither_tried_again_nor_taken_as_a_partner() {
+        let mut record = made_up::record("");
+        record.faults.push(made_up::fault(10.0));
+        record.samples.push(Sample { at_s: 10.0, channel: 0 });
+        let ledger = Ledger::new(&record.population);
+        let route = |record: &Record| route(record, &ledger, 0, Msat(1), 11.0, &mut rand::rng());
+        assert!(is_wanted(&record, 0, 11.0) && route(&record).is_some());
+
+        record.closes.extend((1..record.population.channels.len()).map(|channel| (10.5, channel)));
+        assert!(is_wanted(&record, 0, 11.0) && route(&record).is_none());
+        record.closes.push((10.5, 0));
+        assert!(!is_wanted(&record, 0, 11.0));
+    }
 }
