@@ -20,6 +20,7 @@ use tempfile::TempDir;
 use crate::load::ledger::FEERATE_PER_KW;
 
 const PEERS_NICENESS: i32 = 5;
+const RELAY_PAUSE: Duration = Duration::from_millis(1);
 
 /// Which node runs, and where.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -202,7 +203,12 @@ fn relay(
 ) {
     let (swarm, testbed) = (Arc::downgrade(swarm), Arc::downgrade(testbed));
     thread::spawn(move || {
-        for observation in observations {
+        // Taking them in batches spares the peers from waking this thread for each.
+        let batches = observations.iter().flat_map(|first| {
+            thread::sleep(RELAY_PAUSE);
+            [first].into_iter().chain(observations.try_iter())
+        });
+        for observation in batches {
             if let Event::Received(received) = &observation.event
                 && let Some((swarm, testbed)) = swarm.upgrade().zip(testbed.upgrade())
                 && let Some((channel_id, content)) = binding_content(received, &swarm)

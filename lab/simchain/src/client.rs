@@ -21,7 +21,13 @@ impl Client {
     /// A client of the chain at `address`. It connects on first use.
     pub fn new(address: SocketAddr) -> Client {
         let timeout = Some(Duration::from_secs(60));
-        let config = ureq::Agent::config_builder().proxy(None).timeout_global(timeout);
+        // A limit on the whole call would have `ureq` start a thread for each, to parse the address.
+        let config = ureq::Agent::config_builder()
+            .proxy(None)
+            .timeout_connect(timeout)
+            .timeout_send_body(timeout)
+            .timeout_recv_response(timeout)
+            .timeout_recv_body(timeout);
         Client { agent: config.build().into(), address }
     }
 
