@@ -18,7 +18,7 @@ use mio::{Events, Interest, Poll, Registry, Token};
 use socket2::Socket;
 
 use crate::chain::Advance;
-use crate::ldk::Watch;
+use crate::ldk::{Watch, take_shortcuts};
 use crate::peer::{Peer, Timer};
 use crate::shared::Shared;
 use crate::{Addressing, PeerIndex, PeerSpec, net};
@@ -79,6 +79,7 @@ impl Shard {
         specs: Vec<(PeerIndex, PeerSpec)>,
         tip: BestBlock,
     ) -> io::Result<Self> {
+        take_shortcuts();
         let context = Rc::new(Context {
             shared,
             watches: RefCell::default(),

@@ -1,6 +1,5 @@
 //! What all threads of a swarm know.
 
-use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
@@ -10,6 +9,7 @@ use std::time::Instant;
 use bitcoin::Transaction;
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::secp256k1::PublicKey;
+use dashmap::DashMap;
 use lightning::ln::inbound_payment::ExpandedKey;
 use lightning::types::payment::{PaymentHash, PaymentPreimage};
 use parking_lot::{Mutex, RwLock};
@@ -34,7 +34,8 @@ pub(crate) struct Shared {
     pub options: Options,
     pub identities: Vec<OnceLock<Identity>>,
     pub channels: RwLock<Vec<ChannelEntry>>,
-    pub payments: Mutex<HashMap<PaymentHash, Payment>>,
+    /// Every payment ever made. One table would stop all peers whenever it grows.
+    pub payments: DashMap<PaymentHash, Payment>,
     /// No hold lasts beyond this.
     pub holds_end: Mutex<Option<Instant>>,
     pub open_sockets: AtomicUsize,
@@ -62,7 +63,7 @@ impl Shared {
     }
 
     pub fn payment(&self, hash: &PaymentHash) -> Option<Payment> {
-        self.payments.lock().get(hash).copied()
+        self.payments.get(hash).as_deref().copied()
     }
 }
 

@@ -173,7 +173,7 @@ impl Swarm {
     /// Starts a payment and returns at once.
     pub fn pay(&self, payment: Payment) {
         let (now, hash) = (Instant::now(), payment.id.hash());
-        let earlier = self.shared.payments.lock().insert(hash, payment);
+        let earlier = self.shared.payments.insert(hash, payment);
         assert!(earlier.is_none(), "payment id {} was used before", payment.id.0);
         self.tell(self.shared.peer_of(payment.from), move |peer| peer.pay(payment, now));
     }
@@ -181,7 +181,7 @@ impl Swarm {
     /// Ends one payment's hold now, or cancels it if it has not begun.
     pub fn release(&self, payment: PaymentId) {
         let hash = payment.hash();
-        let to = self.shared.payments.lock().get_mut(&hash).map(|payment| {
+        let to = self.shared.payments.get_mut(&hash).map(|mut payment| {
             payment.hold = Duration::ZERO;
             payment.to
         });

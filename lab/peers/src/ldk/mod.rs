@@ -1,5 +1,6 @@
 //! One stock LDK node, and the hooks through which the lab listens to it.
 
+mod curve;
 mod hooks;
 mod signer;
 mod wallet;
@@ -18,6 +19,7 @@ use lightning::routing::utxo::UtxoLookup;
 use lightning::sign::{KeysManager, NodeSigner};
 use lightning::util::config::{MaxDustHTLCExposure, UserConfig};
 
+pub(crate) use curve::take_shortcuts;
 pub use hooks::NoRouter;
 pub(crate) use hooks::{Hooks, Watch, text_after};
 pub(crate) use signer::{RecordingSigner, Signers};
