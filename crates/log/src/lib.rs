@@ -22,7 +22,7 @@
 //! | Every write compares the head | `protocol/fence.rs` |
 //! | An unanswered write is sent again, unchanged | `protocol/hedge.rs` |
 //! | A read or a watch is a hint | `protocol/tail.rs` |
-//! | A standby resumes only from the latest state | `protocol/standby.rs` |
+//! | A standby resumes only from the latest state | `protocol/standby/swap.rs` |
 //! | The holder's deadline, and a standby's wait | `protocol/lease.rs`, `protocol/silence.rs` |
 //! | A stall is not a takeover | `protocol/probes.rs` |
 //! | A store that forgot is refused | `protocol/marks.rs` |

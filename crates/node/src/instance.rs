@@ -93,7 +93,6 @@ fn live(args: Args) -> Result<()> {
     let mut replica = Replica::new(instance.history.clone(), channel_list, targets.clone());
     instance.spawn("reach", move |instance| crate::reach::keep(instance, &targets));
     let log = member.follow(&mut replica)?;
-    tracing::info!(epoch = %log.epoch(), "took over");
     standing.take_over(&instance, replica, log.clone())?;
     let ended = log.wait_ended();
     tracing::info!(%ended, "the epoch is over");

@@ -72,7 +72,6 @@ fn main() -> Result<()> {
     };
     let mut standby = Standby::new(seed.expose());
     let log = Arc::new(member.follow(&mut standby)?);
-    tracing::info!(epoch = %log.epoch(), "took over");
 
     settings.chain.mine(LEAST_HEIGHT.saturating_sub(settings.chain.tip()?.height))?;
 

@@ -1,32 +1,23 @@
-//! A standby resumes only from the latest committed state.
-//!
-//! It takes over by swapping the very head that it has applied for the next epoch's. If anything
-//! was committed after that head, the swap fails.
+//! A standby follows the log, and probes the store when the holder falls silent.
+
+mod status;
+mod swap;
 
 use std::time::Duration;
 
 use picket_sabotage::sabotaged;
 
-use super::description::TAKEOVERS_KEPT;
-use super::hedge::{HedgedWrite, Outcome};
-use super::holder::{Holder, Won};
-use super::lease::Term;
+use super::hedge::Outcome;
 use super::others::Others;
 use super::probes::Probes;
 use super::silence::Silence;
 use super::{Answer, Call, CallId, Config, Observed, Outbox, Remembered, Tail, Txn};
-use crate::format::{keys, to_json};
-use crate::{
-    Callback, Cause, Epoch, Error, Gatekeeper, Halt, Head, Log, Mark, Offline, Report, Role,
-    Sequence, Status, Takeover, Takeovers, Time,
-};
+use crate::format::keys;
+use crate::{Error, Halt, Head, Mark, Time};
+use swap::Swap;
 
-/// How long a standby leaves the lease to a better one.
-const TURN: Duration = Duration::from_secs(1);
 /// How often a standby probes while it may not take over whatever the probes show.
 const IDLE_PROBES: Duration = Duration::from_millis(500);
-/// How long no write is seen to commit before the quorum counts as lost.
-const QUORUM_PATIENCE: Duration = Duration::from_secs(2);
 
 /// An instance that follows the log, and takes the lease when its holder is gone.
 pub struct Standby {
@@ -50,13 +41,6 @@ pub struct Standby {
     quorum_seen: Option<Time>,
     found_full: bool,
     swap: Option<Swap>,
-}
-
-struct Swap {
-    write: HedgedWrite,
-    takeover: Takeover,
-    term: Term,
-    committed: bool,
 }
 
 impl Standby {
@@ -224,9 +208,7 @@ impl Standby {
         let timings = &self.config.timings;
         match &self.newest {
             Some(head) if head.released.is_none() => {
-                self.silence.sent_by
-                    + 2 * timings.renew
-                    + head.lease().saturating_sub(timings.lease)
+                self.silence.sent_by + head.lease().saturating_sub(timings.probed_before_deadline())
             }
             _ => Time::default(),
         }
@@ -247,35 +229,6 @@ impl Standby {
 
     fn is_current(&self) -> bool {
         self.tail.is_loaded() && self.tail.description.head == self.newest
-    }
-
-    fn may_take_over(&self, now: Time) -> bool {
-        let Some(doubting_since) = self.doubting_since else { return false };
-        let log = &self.tail.description;
-        let timings = &self.config.timings;
-        let (free_at, named) = match &self.newest {
-            None if self.probes.confirm_head_after(CallId::default()) => (doubting_since, None),
-            Some(Head { released: Some(release), holder, .. })
-                if release.cause != Cause::Halt || log.is_cleared(*holder) =>
-            {
-                (self.silence.seen, release.to.as_deref())
-            }
-            Some(head) if head.released.is_none() && self.probes.show_holder_gone(timings) => {
-                (self.silence.expiry(head, timings), None)
-            }
-            _ => return false,
-        };
-        // Our word of a named host may be older than its start, so its turn does not depend on it.
-        let another_goes_first = match named {
-            Some(host) => host != self.config.host,
-            None => !self.eligible && self.others.one_may_be_ready(),
-        };
-        now >= free_at + if another_goes_first { TURN } else { Duration::ZERO }
-            && self.is_current()
-            && (self.tail.observed.is_empty() || sabotaged("resume_behind"))
-            && self.others.have_answered_since(now, doubting_since, self.newest.as_ref())
-            && self.marks().all(|(mark, _)| log.contains(mark))
-            && self.halt().is_none()
     }
 
     fn marks(&self) -> impl Iterator<Item = (Mark, CallId)> {
@@ -306,125 +259,5 @@ impl Standby {
             return false;
         };
         joined_at.as_ref().is_none_or(|joined_at| newest.is_after(joined_at))
-    }
-
-    fn memory_survived(&self) -> bool {
-        let Some(head) = &self.newest else { return true };
-        // A holder that began in doubt has said so in its first batch, or else the doubt is ours.
-        let last = &self.tail.description.takeovers[&head.epoch];
-        (self.is_witness() || self.others.include_a_witness())
-            && (last.memory_survived || head.sequence > last.after)
-    }
-
-    fn send_swap(&mut self, now: Time) {
-        let Config { host, holder, timings, .. } = &self.config;
-        let previous = self.newest.as_ref();
-        let term = Term::new(now, now + timings.lease);
-        let next = Head {
-            epoch: Epoch(previous.map_or(0, |head| head.epoch.0) + 1),
-            host: host.clone(),
-            holder: *holder,
-            sequence: previous.map_or(Sequence(0), |head| head.sequence),
-            start: previous.map_or(Sequence(1), |head| head.start),
-            lease_ms: term.length_ms,
-            renewed_ms: 0,
-            hash: previous.map(|head| head.hash).unwrap_or_default(),
-            released: None,
-        };
-        let outage = now.since(self.silence.sent_by);
-        let takeover = Takeover {
-            epoch: next.epoch,
-            host: host.clone(),
-            holder: *holder,
-            after: next.sequence,
-            cause: previous.map_or(Cause::FirstStart, |head| {
-                head.released.as_ref().map_or(Cause::LeaseExpired, |release| release.cause)
-            }),
-            at_unix_ms: (self.config.unix_ms)(),
-            outage_ms: self.is_witness().then_some(outage.as_millis() as u64),
-            memory_survived: self.memory_survived(),
-        };
-        let mut puts = vec![(keys::epoch(next.epoch), to_json(&takeover))];
-        if previous.is_none() {
-            puts.insert(0, (keys::CLUSTER.into(), to_json(&self.tail.identity)));
-        }
-        let mut txn = Txn::swap(previous, &next, puts);
-        txn.delete = (next.epoch.0.checked_sub(TAKEOVERS_KEPT))
-            .map(|forgotten| keys::EPOCHS.into()..keys::epoch(Epoch(forgotten + 1)));
-        let write = HedgedWrite::send(
-            now,
-            (previous, next),
-            txn,
-            self.member,
-            &self.config,
-            &mut self.outbox,
-        );
-        self.swap = Some(Swap { write, takeover, term, committed: false });
-    }
-
-    /// Whether the swap has committed, so that [`into_holder`](Self::into_holder) may be called.
-    pub fn has_won(&self) -> bool {
-        self.swap.as_ref().is_some_and(|swap| swap.committed)
-    }
-
-    /// Begins the epoch that was won. The log runs `wake` when the holder has work to do.
-    pub fn into_holder(self, now: Time, keeper: Gatekeeper, wake: Callback) -> (Holder, Log) {
-        let swap = self.swap.filter(|swap| swap.committed).expect("the standby has won");
-        let size = self.tail.size();
-        let mut log = self.tail.description;
-        log.head = Some(swap.write.next);
-        log.add_takeover(swap.takeover);
-        let won =
-            Won { log, size, began: swap.write.first_sent, term: swap.term, member: self.member };
-        Holder::new(now, self.config, won, (self.outbox, self.others), keeper, wake)
-    }
-
-    /// What the host's disk should hold.
-    pub fn remembered(&self) -> Remembered {
-        self.remembered.clone()
-    }
-
-    /// The takeovers that the store keeps.
-    pub fn takeovers(&self) -> Takeovers {
-        self.tail.description.takeovers.clone()
-    }
-
-    /// This instance's view of the cluster.
-    pub fn status(&self, now: Time) -> Status {
-        let is_recent = |time| now.since(time) < QUORUM_PATIENCE;
-        let quorum = self.quorum_seen.is_some_and(is_recent);
-        // A process that has only just asked does not know yet.
-        let lacks_quorum = !quorum && !self.started.is_none_or(is_recent);
-        let is_full = self.swap.as_ref().map_or(self.found_full, |swap| swap.write.found_full);
-        let offline = (self.halt().map(|halt| Offline::Halted(halt.reason.clone())))
-            .or_else(|| self.lost_mark().map(Offline::StoreBehind))
-            .or_else(|| self.tail.damage.clone().map(Offline::Damaged))
-            .or(is_full.then_some(Offline::StoreFull))
-            .or(lacks_quorum.then_some(Offline::NoQuorum));
-        let committed = self.newest.as_ref().map_or(0, |head| head.sequence.0);
-        Status {
-            role: if self.tail.has_loaded() { Role::Standby } else { Role::Loading },
-            head: self.newest.clone(),
-            lag_batches: committed.saturating_sub(self.tail.sequence().0),
-            quorum,
-            offline,
-            mark: self.remembered.mark,
-            eligible: self.eligible,
-            counters: Default::default(),
-        }
-    }
-
-    /// What to tell other hosts, given this instance's [`status`](Self::status).
-    pub fn report(&self, status: &Status) -> Report {
-        Report {
-            host: self.config.host.clone(),
-            mark: self.remembered.mark,
-            halt: self.remembered.halt.clone(),
-            ready: self.eligible
-                && status.role == Role::Standby
-                && status.quorum
-                && status.offline.is_none(),
-            witness: self.is_witness(),
-        }
     }
 }
