@@ -62,6 +62,17 @@ until its socket is closed the kernel can still deliver a dead process's bytes. 
 figure seems to be its virtual network. Releasing at the first sign of death would win over 100 ms and
 give up the promise of silence, so we did not build it.
 
+A kernel profile of three crashes put that thread's time at about 90 ms for the sockets and 40 ms for the
+memory, which goes first. Of the sockets' time, half is the peers' kernel receiving each reset, and a
+quarter is waking their threads: work that a real peer does on its own machine. We then thought through
+three ways to keep the promise and still release early, and built none:
+
+| Idea | Why not |
+|---|---|
+| The parent sees all threads exiting, and releases once `/proc/net/tcp` shows no unacknowledged byte | That takes a round trip to the farthest busy peer. It would win in the lab, where the kernel acknowledges at once, and lose to the teardown in use |
+| A descriptor table for each worker, so that they close their sockets side by side | Parking could no longer reach a busy worker's sockets |
+| A second process that shares the table and resets only what is unsettled | Frozen with the instance, it would keep the sockets alive past the kernel timer |
+
 With these changes, on a machine at load 125 to 140, `crash.toml` and `handover.toml` still failed:
 first forwards of 0.49 to 0.52 s and of 0.15 to 0.78 s. In the calmer comparison above, the median
 crash came to about 0.27 s and the median handover to about 0.23 s. `host-loss.toml` passed before the
