@@ -25,6 +25,7 @@ The baseline predates the first released stored format, and later versions do no
 | [forwarding](forwarding.md) | Exactly once across shards; checkpoints inside the log |
 | [hot-channels](hot-channels.md) | Signing less often under load |
 | [on-chain](on-chain.md) | Claims, penalties and fee bidding |
+| [hostile-peers](hostile-peers.md) | What peers other than LDK, and a real bitcoind, could have cost |
 | [history](history.md) | The ledger and penalty data outside etcd |
 | [log](log.md) | One fenced write in flight |
 | [lease](lease.md) | Short, adaptive, and not fooled by stalls |

@@ -101,6 +101,5 @@ races. Its balance is then locked for 144 blocks, rightly. The test now expects 
 
 ## Not done
 
-The node has never met a real bitcoind: none was to be had as a package. The mempool is not watched, so
-pinning and replacement cycling are met only by bidding again. Cooperative closes and funding
-transactions are not raised by a child.
+The node has never met a real bitcoind: none was to be had as a package. Funding transactions are not raised by
+a child. [hostile-peers](hostile-peers.md) has what was later done about pinning.
