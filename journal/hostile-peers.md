@@ -76,7 +76,8 @@ reorganisation swaps that for another.
 ## Left as it is
 
 - Three confirmations open a channel of any size.
-- After a start with no memory, an accepted HTLC is forwarded once the outgoing peer agrees on its
-  state, without waiting for the incoming one. If every disk was old and that HTLC had since been failed
-  without being offered, the node could pay it for nothing.
+- Doubt holds back broadcasts, not forwards. If all three disks are old, an HTLC that was accepted and
+  not yet offered is forwarded or failed once one of its two peers agrees, and the other channel may have
+  moved on. That can lose its amount. Waiting for both peers would hold such payments until they expire
+  whenever one stays away after an ordinary power cut.
 - The newest Bitcoin Core limits whole clusters. We did not establish how a peer could use that.
