@@ -32,8 +32,13 @@ pub struct Api {
 }
 
 impl Api {
-    /// Listens on this host's API and health ports.
-    pub fn start(config: &Config, member: impl Member + 'static) -> anyhow::Result<Self> {
+    /// Listens on this host's API and health ports. If `mesh` is in steady use, a handover finds
+    /// its connections to the standbys open.
+    pub fn start(
+        config: &Config,
+        member: impl Member + 'static,
+        mesh: picket_mesh::Client,
+    ) -> anyhow::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(THREADS)
             .max_blocking_threads(BLOCKING_THREADS)
@@ -45,7 +50,7 @@ impl Api {
         let instance = Arc::new(Instance {
             config: config.clone(),
             member: Box::new(member),
-            mesh: picket_mesh::Client::new(&tls),
+            mesh,
             attached: OnceLock::new(),
         });
 

@@ -34,11 +34,10 @@ struct Host {
 }
 
 impl Hosts {
-    pub fn new(config: &Config, runtime: Handle) -> Result<Self> {
-        let client = Client::new(&config.tls()?);
+    pub fn new(config: &Config, client: &Client, runtime: Handle) -> Self {
         let host =
             |id| Host { client: client.clone(), address: config.address(id, Service::NodeMesh) };
-        Ok(Self { others: config.host.others().map(host), runtime })
+        Self { others: config.host.others().map(host), runtime }
     }
 
     pub fn for_log(&self) -> Vec<Arc<dyn picket_log::OtherHost>> {

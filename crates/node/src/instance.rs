@@ -64,7 +64,8 @@ fn live(args: Args) -> Result<()> {
     let folder = config.node_dir();
     fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    let hosts = Hosts::new(&config, runtime.handle().clone())?;
+    let mesh = picket_mesh::Client::new(&config.tls()?);
+    let hosts = Hosts::new(&config, &mesh, runtime.handle().clone());
     let standing = Standing::prepare(&config)?;
     runtime.spawn_blocking(picket_channel::curve::prepare);
     let member = Member::start(picket_log::Options {
@@ -80,7 +81,7 @@ fn live(args: Args) -> Result<()> {
     })?;
     let history = Arc::new(Historian::new(folder.join("history"), hosts.clone()));
     let (handle, active) = (member.handle(), OnceLock::new());
-    let api = picket_api::Api::start(&config, handle.clone())?;
+    let api = picket_api::Api::start(&config, handle.clone(), mesh)?;
     let instance =
         Arc::new(Instance { config, member: handle, hosts, api, history, active, runtime });
 

@@ -118,9 +118,9 @@ impl Cluster {
         let runtime = Runtime::new().unwrap();
         let apis = configs.each_ref().map(|config| {
             let scripted = Scripted(config.host, world.clone());
-            let api = Api::start(config, scripted.clone()).unwrap();
-            api.attach(Arc::new(scripted));
             let (address, tls) = (config.listen(Service::NodeMesh), config.tls().unwrap());
+            let api = Api::start(config, scripted.clone(), picket_mesh::Client::new(&tls)).unwrap();
+            api.attach(Arc::new(scripted));
             let _entered = runtime.enter();
             runtime.spawn(picket_mesh::serve(address, &tls, api.mesh_routes()).unwrap());
             Some(api)
