@@ -3,6 +3,7 @@
 //! A fixture is an archive of the three hosts' folders, the chain's blocks, and what the node
 //! answered before it was stopped. Its seed, keys and tokens are throwaways of a simulated regtest.
 
+mod age;
 mod make;
 mod open;
 
@@ -11,6 +12,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use bitcoin::OutPoint;
+use picket_config::Config;
+use picket_testbed::Host;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -32,6 +35,11 @@ struct Recorded {
 fn fixture(name: &str) -> PathBuf {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored_formats/fixtures");
     folder.join(format!("{name}.tar.xz"))
+}
+
+fn first_segment(folder: &Path, host: Host) -> PathBuf {
+    let config = Config::load(&folder.join(host.to_string()).join("picket.toml")).unwrap();
+    config.node_dir().join("history/0000000001.segment")
 }
 
 /// The rows that `picket LINE --json` prints on host 1 of the cluster in `folder`, or its error.

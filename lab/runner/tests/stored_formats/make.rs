@@ -5,11 +5,11 @@ use std::process::Command;
 use std::time::Duration;
 
 use bitcoin::{Address, Amount, TxOut};
-use picket_lab::{Scenario, Setup};
+use picket_lab::{Scenario, Setup, executable};
 use picket_peers::{ChannelIndex, PeerIndex, Presence};
 use picket_testbed::{Action, Fault, Host, Target, isolated};
 
-use crate::{BLOCKS, RECORDED, Recorded, Rows, ask, fixture, run};
+use crate::{BLOCKS, RECORDED, Recorded, Rows, age, ask, fixture, run};
 
 const QUESTIONS: [&str; 6] = [
     "channels",
@@ -27,7 +27,9 @@ fn the_fixture_of_this_version() {
 }
 
 fn make() {
-    let archive = fixture(env!("CARGO_PKG_VERSION"));
+    let said = Command::new(executable("picket").unwrap()).arg("--version").output().unwrap();
+    let version = String::from_utf8(said.stdout).unwrap().replace("picket", "");
+    let archive = fixture(&format!("{}-aged", version.trim()));
     assert!(!archive.exists(), "{} exists, and a fixture never changes", archive.display());
     let scratch = tempfile::tempdir().unwrap();
     let folder = scratch.path().join("cluster");
@@ -67,6 +69,10 @@ fn make() {
     scenario.eventually("the commitment", || scenario.chain.spender(forced).unwrap());
     mine_until("channels --pending", &|rows| rows.iter().any(|row| row["stage"] == "sweeping"));
     scenario.chain.mine(6).unwrap();
+    age::seal_and_trim(&scenario, &folder);
+    age::shrink_members(&scenario);
+    // Two payments are pending in the checkpoint, and this one in the log after it.
+    scenario.hold(2, 0, 90_000);
     // The marks and the lists of channels are written a little behind the log.
     std::thread::sleep(Duration::from_secs(10));
 
@@ -90,7 +96,7 @@ fn make() {
     let sparse = scratch.path().join("sparse");
     run(Command::new("cp").args(["--archive", "--sparse=always"]).args([&folder, &sparse]));
     let mut tar = Command::new("tar");
-    tar.args(["--create", "--xz", "--sparse", "--owner=0", "--group=0"]);
-    tar.args(["--exclude=*.log", "--exclude=*.tmp", "--file"]).arg(&archive);
+    tar.args(["--create", "--use-compress-program=xz -9", "--sparse", "--owner=0", "--group=0"]);
+    tar.args(["--exclude=*.log", "--exclude=*.tmp", "--exclude=replaced", "--file"]).arg(&archive);
     run(tar.arg("--directory").arg(&sparse).arg("."));
 }

@@ -20,6 +20,12 @@ fn a_cluster_of_0_1_0() {
     isolated(|| opens_whole("0.1.0"));
 }
 
+/// Its log starts at a checkpoint, and most of its ledger is only in a sealed segment.
+#[test]
+fn an_aged_cluster_of_0_1_0() {
+    isolated(|| opens_whole("0.1.0-aged"));
+}
+
 fn opens_whole(name: &str) {
     let scratch = tempfile::tempdir().unwrap();
     let folder = scratch.path();
