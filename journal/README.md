@@ -37,6 +37,7 @@ The baseline predates the first released stored format, and later versions do no
 | [transport](transport.md) | Reconnecting thousands of peers at once |
 | [floating-address](floating-address.md) | Peers that refuse a second connection; hosts that are cut off |
 | [api](api.md) | Committed answers that cost payments nothing |
+| [operating](operating.md) | Wrong answers of the command line, crowded ports, the package under systemd, and newer etcd |
 | [independent-check](independent-check.md) | Checking the promises from outside, and what that found |
 | [ldk-hub](ldk-hub.md) | The design that we turned down, built for comparison |
 | [lab-peers](lab-peers.md), [lab-faults](lab-faults.md), [lab-judging](lab-judging.md) | How the lab plays peers, strikes hosts and judges |
