@@ -31,7 +31,7 @@ mod units;
 #[cfg(test)]
 mod vectors;
 
-pub use channel::{Balances, Channel, Closure, Counters, LocalCommitment};
+pub use channel::{Balances, Channel, Closure, Counters, LocalCommitment, Signing};
 pub use effects::{Effects, Notice, Refusal, Violation};
 pub use env::{Env, Limits};
 pub use event::{AddedHtlc, AnnouncementProof, Event, ReceivedHtlc};

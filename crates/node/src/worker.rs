@@ -48,8 +48,11 @@ impl Worker {
                     Task::Job(job) => replies.push(job(&mut self.shard)),
                 }
             }
-            let output = self.shard.finish_turn(|record, history| {
+            let output = self.shard.finish_turn(|record, history, will_sign| {
                 self.logged = self.active.journal.append_turn(record, history);
+                if will_sign {
+                    self.active.journal.log.hurry();
+                }
             });
             self.carry_out(output);
             replies.drain(..).for_each(|reply| reply());

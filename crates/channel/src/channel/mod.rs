@@ -25,6 +25,7 @@ use crate::{
 };
 
 pub(crate) use closing::is_close_script;
+pub use signatures::Signing;
 pub(crate) use signatures::{sign_commitment, verify_commitment};
 
 /// One funded channel. Its serialized form is its durable state.

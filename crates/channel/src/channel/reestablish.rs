@@ -92,7 +92,8 @@ impl Channel {
             self.send_revocation(env, effects);
         }
         if missed.commitment {
-            self.send_commitment(env, effects);
+            let signing = self.send_updates(env, effects);
+            effects.messages.push(signing.finish());
         }
         if missed.revocation && self.revoked_last {
             self.send_revocation(env, effects);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lightning::ln::msgs;
 
 use super::view::View;
-use super::{Channel, sign_commitment};
+use super::{Channel, Signing};
 use crate::commitment::{Contents, Htlc, funder_cost};
 use crate::htlc::{Fate, IncomingStage as In, OutgoingStage as Out};
 use crate::message::{encode, encode_add, encode_fail, encode_fulfill, encode_malformed};
@@ -121,13 +121,21 @@ impl Channel {
     /// Sends whatever is owed: offers, settlements, a signature for the peer's updates, a new fee
     /// rate if we are the funder, or the first `closing_signed`. Does nothing if nothing is.
     pub fn sign(&mut self, env: &Env, effects: &mut Effects) {
+        let signing = self.begin_signing(env, effects);
+        effects.messages.extend(signing.map(Signing::finish));
+    }
+
+    /// As [`Channel::sign`], but leaves the curve work of a `commitment_signed` to the caller, who
+    /// can do it while the events commit. It must be the next message that this channel sends.
+    pub fn begin_signing(&mut self, env: &Env, effects: &mut Effects) -> Option<Signing> {
         if self.can_sign() {
             let feerate = self.next_feerate(env);
             if feerate != self.remote.feerate || self.owes_signature() {
-                self.sign_next(env, feerate, effects);
+                return Some(self.sign_next(env, feerate, effects));
             }
         }
         self.propose_close(env, effects);
+        None
     }
 
     fn owes_signature(&self) -> bool {
@@ -155,7 +163,7 @@ impl Channel {
         if contents.local >= floor.into() { target } else { current }
     }
 
-    fn sign_next(&mut self, env: &Env, feerate: Feerate, effects: &mut Effects) {
+    fn sign_next(&mut self, env: &Env, feerate: Feerate, effects: &mut Effects) -> Signing {
         let offers = mem::take(&mut self.session.offers);
         let added = (offers.iter())
             .map(|&NewHtlc { source, source_amount, amount, hash, expiry, .. }| AddedHtlc {
@@ -170,12 +178,11 @@ impl Channel {
         for (htlc, offer) in self.outgoing.iter_mut().rev().zip(offers.into_iter().rev()) {
             htlc.onion = Some(offer.onion);
         }
-        self.send_commitment(env, effects);
+        self.send_updates(env, effects)
     }
 
-    /// Sends the updates of our last signature, and the signature.
-    pub(super) fn send_commitment(&mut self, env: &Env, effects: &mut Effects) {
-        let keyring = self.keyring(env);
+    /// Sends the updates of our last signature, which must follow them.
+    pub(super) fn send_updates(&mut self, env: &Env, effects: &mut Effects) -> Signing {
         let (id, messages) = (self.id(), &mut effects.messages);
         let removed = self.incoming.iter().filter(|htlc| htlc.stage == In::RemovalSigned);
         messages.extend(removed.map(|htlc| self.removal(htlc)));
@@ -188,15 +195,8 @@ impl Channel {
             let feerate_per_kw = contents.feerate.0;
             messages.push(encode(&msgs::UpdateFee { channel_id: id.into(), feerate_per_kw }));
         }
-        let commitment = self.commitment(&keyring, &contents);
-        let (signature, htlc_signatures) =
-            sign_commitment(&self.terms, &keyring.secrets, &commitment);
-        messages.push(encode(&msgs::CommitmentSigned {
-            channel_id: id.into(),
-            signature,
-            htlc_signatures,
-            funding_txid: None,
-        }));
+        let (keyring, point) = (self.keyring(env), self.remote_point(contents.number));
+        Signing { terms: self.terms.clone(), keyring, contents, point }
     }
 
     fn removal(&self, htlc: &IncomingHtlc) -> Vec<u8> {

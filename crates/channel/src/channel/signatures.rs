@@ -5,15 +5,39 @@ use std::thread;
 
 use bitcoin::secp256k1::PublicKey;
 use bitcoin::secp256k1::ecdsa::Signature;
+use lightning::ln::msgs::CommitmentSigned;
 
 use super::Channel;
 use crate::commitment::{Commitment, Contents, Keyring, funding_digest, htlc_secret};
 use crate::effects::require;
-use crate::{ChannelSecrets, CommitmentNumber, Env, Point, Terms, Violation, curve};
+use crate::{
+    ChannelId, ChannelSecrets, CommitmentNumber, Env, Point, Terms, Violation, curve, encode,
+};
 
 /// Starting a thread costs about as much as two signatures.
 const SIGNATURES_PER_THREAD: usize = 48;
 const MAX_THREADS: usize = 8;
+
+/// A commitment of the peer's that we have decided to sign. The log holds the decision and not the
+/// signatures, which anyone with the seed can make again.
+#[must_use = "the peer waits for this signature"]
+pub struct Signing {
+    pub(super) terms: Terms,
+    pub(super) keyring: Arc<Keyring>,
+    pub(super) contents: Contents,
+    pub(super) point: PublicKey,
+}
+
+impl Signing {
+    /// The `commitment_signed`.
+    pub fn finish(self) -> Vec<u8> {
+        let Signing { terms, keyring, contents, point } = self;
+        let commitment = Commitment::derive(&terms, &keyring, &contents, point);
+        let (signature, htlc_signatures) = sign_commitment(&terms, &keyring.secrets, &commitment);
+        let channel_id = ChannelId::of_funding(terms.funding).into();
+        encode(&CommitmentSigned { channel_id, signature, htlc_signatures, funding_txid: None })
+    }
+}
 
 /// Our signature on the peer's `commitment`, and those on its HTLC transactions.
 pub(crate) fn sign_commitment(
@@ -98,7 +122,7 @@ impl Channel {
     }
 
     /// The peer's per-commitment point for `number`, which is not revoked.
-    fn remote_point(&self, number: CommitmentNumber) -> PublicKey {
+    pub(super) fn remote_point(&self, number: CommitmentNumber) -> PublicKey {
         let is_oldest = number == self.remote.revocations.next();
         let point = if is_oldest { Some(self.remote.point) } else { self.remote.next_point };
         let point = point.expect("we sign only after `channel_ready`");

@@ -19,7 +19,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use picket_channel::{Channel, ChannelKey, Effects, Env, NodeId, Notice};
+use picket_channel::{Channel, ChannelKey, Effects, Env, NodeId, Notice, Signing};
 use picket_history::{Change, Entry};
 use picket_onchain::{ToChain, View};
 use rand_chacha::ChaCha20Rng;
@@ -69,6 +69,8 @@ pub struct Shard {
     audience: Audience,
     checkpoint: Checkpoint,
     stats: Stats,
+    /// Signatures that the turn has decided on, and makes once its record is on its way.
+    signings: Vec<(NodeId, Signing)>,
     record: Record,
     history: Vec<Entry>,
     output: Output,
@@ -124,6 +126,7 @@ impl Shard {
             audience: Audience::default(),
             checkpoint: Checkpoint::default(),
             stats: Stats::default(),
+            signings: Vec::new(),
             record: Record::default(),
             history: Vec::new(),
             output: Output::default(),
@@ -190,7 +193,10 @@ impl Shard {
 
     /// Signs what the turn's inputs left owing, gives `append` the turn's record and the history
     /// entries within it (unless there is no record), and returns what follows from that record.
-    pub fn finish_turn(&mut self, append: impl FnOnce(&[u8], Vec<Entry>)) -> Output {
+    ///
+    /// `append` is also told whether signatures follow. They are made after it returns, so if it
+    /// starts the commit, the two overlap.
+    pub fn finish_turn(&mut self, append: impl FnOnce(&[u8], Vec<Entry>, bool)) -> Output {
         while let Some(key) = self.touched.pop_first() {
             self.offer_and_sign(key);
             self.touched.remove(&key);
@@ -198,7 +204,10 @@ impl Shard {
         self.serve_gossip();
         let record = mem::take(&mut self.record);
         if !record.bytes().is_empty() {
-            append(record.bytes(), mem::take(&mut self.history));
+            append(record.bytes(), mem::take(&mut self.history), !self.signings.is_empty());
+        }
+        for (peer, signing) in mem::take(&mut self.signings) {
+            self.send_all(peer, [signing.finish()]);
         }
         self.publish();
         mem::take(&mut self.output)

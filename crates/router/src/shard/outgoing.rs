@@ -80,7 +80,7 @@ impl Shard {
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
         let mut stats = self.stats;
         let mut refused = Vec::new();
-        self.decide(key, |channel, env, effects| {
+        let signing = self.decide(key, |channel, env, effects| {
             for (since, Forward { htlc, source_expiry }) in queue.into_iter().flatten() {
                 let (source, amount) = (htlc.source, htlc.amount);
                 match check_expiry(env.height, max_expiry, htlc.expiry, source_expiry)
@@ -93,8 +93,9 @@ impl Shard {
                     Err(code) => refused.push((source, code)),
                 }
             }
-            channel.sign(env, effects);
+            Some((channel.peer(), channel.begin_signing(env, effects)?))
         });
+        self.signings.extend(signing.flatten());
         (self.stats.offered, self.stats.waited) = (stats.offered, stats.waited);
         if let Some(channel) = self.channel(key).filter(|c| could_sign && c.awaits_revocation()) {
             let htlcs = channel.incoming().len() + channel.outgoing().len();

@@ -268,7 +268,7 @@ impl Fixture {
             shard.handle_connected(peer, Connection(self.connections), address, true);
         }
         shard.handle_message(peer, open);
-        let sent = shard.finish_turn(|record, _| self.log.push(record.to_vec())).messages;
+        let sent = shard.finish_turn(|record, _, _| self.log.push(record.to_vec())).messages;
         sent.iter().any(|(_, bytes)| matches!(decode(bytes), Ok(Message::AcceptChannel(_))))
     }
 
@@ -356,7 +356,7 @@ impl Fixture {
     pub fn turn(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard)) {
         self.shards[shard].advance(self.now);
         input(&mut self.shards[shard]);
-        let output = self.shards[shard].finish_turn(|record, _| self.log.push(record.to_vec()));
+        let output = self.shards[shard].finish_turn(|record, _, _| self.log.push(record.to_vec()));
         assert_eq!(output.halt, None);
         self.mail.extend(output.mail);
         let connection = self.peers[shard].connection;

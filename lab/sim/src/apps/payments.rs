@@ -91,7 +91,7 @@ impl Payments {
         let (id, env) = (keys.node_id(), Env { keys: &keys, ..env(&self.settings, &self.chain) });
         let mut exchange = |shard: &mut Shard, effects: &mut Effects| {
             effects.messages.drain(..).for_each(|message| shard.handle_message(id, &message));
-            let output = shard.finish_turn(|record, _| {
+            let output = shard.finish_turn(|record, _, _| {
                 Record::decode(record).unwrap().iter().for_each(|item| self.genesis.push(item));
             });
             output.messages.first().map(|(_, bytes)| picket_channel::decode(bytes))
@@ -168,7 +168,7 @@ impl Payments {
 
 impl Worker {
     fn finish_turn(&mut self, io: &mut Io<Payments>) -> Result<Vec<(usize, Mail)>, String> {
-        let output = self.shard.finish_turn(|record, _| self.logged = io.append(record));
+        let output = self.shard.finish_turn(|record, _, _| self.logged = io.append(record));
         for (connection, bytes) in output.messages {
             io.send(LinkId(connection.0 as usize), self.logged, bytes);
         }
