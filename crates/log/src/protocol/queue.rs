@@ -9,8 +9,10 @@ use bytes::BytesMut;
 
 use crate::{Position, Release};
 
-/// The log grows to this, or to four times the last checkpoint's images, before the next one.
+/// Below this a log loads so fast that no checkpoint is worth its writes.
 const SMALLEST_LOG_BYTES: u64 = 16 << 20;
+/// Up to this a log loads within a lease, which a cold start has to wait out anyway.
+const QUICK_LOG_BYTES: u64 = 48 << 20;
 
 /// What the application has handed over and the holder has not yet taken.
 #[derive(Default)]
@@ -78,7 +80,9 @@ impl Queue {
     }
 
     pub fn wants_checkpoint(&self) -> bool {
-        let limit_bytes = SMALLEST_LOG_BYTES.max(self.size.image_bytes.saturating_mul(4));
+        // Images are a twelfth of all writes while that keeps the log quick, and at most a quarter.
+        let times = |factor| self.size.image_bytes.saturating_mul(factor);
+        let limit_bytes = times(12).clamp(SMALLEST_LOG_BYTES, QUICK_LOG_BYTES).max(times(4));
         // A slow store has no room to spare for images, so the log may grow for a while.
         let limit_bytes = limit_bytes.saturating_mul(if self.is_store_slow { 4 } else { 1 });
         self.finish.is_none() && self.size.since_start_bytes > limit_bytes
