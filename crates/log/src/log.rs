@@ -105,7 +105,7 @@ impl Log {
         self.0.congested.load(SeqCst)
     }
 
-    /// Whether the log since its start exceeds 16 MB and four times the last checkpoint's images.
+    /// Whether the log since its start has grown long for the size of the last checkpoint's images.
     pub fn wants_checkpoint(&self) -> bool {
         self.0.queue.lock().wants_checkpoint()
     }

@@ -11,7 +11,7 @@ use crate::{Position, Release};
 
 /// Below this a log loads so fast that no checkpoint is worth its writes.
 const SMALLEST_LOG_BYTES: u64 = 16 << 20;
-/// Up to this a log loads within a lease, which a cold start has to wait out anyway.
+/// Up to this a log loads in about a lease, which a cold start may have to wait out anyway.
 const QUICK_LOG_BYTES: u64 = 48 << 20;
 
 /// What the application has handed over and the holder has not yet taken.
@@ -115,4 +115,20 @@ impl Queue {
 /// Splits the first whole record off `stream`, and returns it and the rest.
 pub(super) fn split_record(stream: &[u8]) -> Option<(&[u8], &[u8])> {
     postcard::take_from_bytes(stream).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_log_is_long_for_its_images_only_while_it_loads_quickly() {
+        for (image_mb, limit_mb) in [(0, 16), (1, 16), (3, 36), (5, 48), (12, 48), (50, 200)] {
+            let wants_checkpoint = |since_start_bytes| {
+                let size = LogSize { since_start_bytes, image_bytes: image_mb << 20 };
+                Queue { size, ..Queue::default() }.wants_checkpoint()
+            };
+            assert!(!wants_checkpoint(limit_mb << 20) && wants_checkpoint((limit_mb << 20) + 1));
+        }
+    }
 }
