@@ -63,3 +63,14 @@ vouches for the other. Without this rule a power cut in that window needed an op
   the route was never served. `workloads/overlapping-disks.toml` found it, as a 15.7 s wait.
 - Its next run removed a healthy leader: the absent member had returned just as the holder vouched, and
   won the election. A member that leads cannot have diverged, so it now keeps its seat.
+- We took a head to be in a log if any entry held its bytes. Reading how etcd's leader logs a proposal
+  showed the hole. A leader that is paused or cut off logs what it is sent until it notices, and the
+  holder sends its next write to every member, with the last head in the comparison. That log then
+  vouched for a head whose writes it lacked, and the one disk that had them was removed. We reproduced
+  it in `a_holder_does_not_vouch_for_a_log_that_only_names_its_head`. Looking only at puts would not do
+  either, since such a leader can log a swap without the one before it. Requiring the entry to be
+  committed would fail the usual case, because a follower learns of the last commit late. So
+  `heads.rs` follows the swaps on from the committed entries, as etcd would apply them, and the head
+  must be in the log that will win the election. It does not model a full store, which refuses a swap
+  that would otherwise hold: a head that was the very first write after a full store can still be
+  found in a log that ends before the alarm was cleared.

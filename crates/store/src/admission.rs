@@ -285,7 +285,12 @@ impl Standoff {
             Trust::Forgot => word.witnesses == [true; 3],
             _ => word.witnesses[self.host.index()] || word.witnesses[absent.index()],
         };
-        no_later_epoch && absent.others().iter().any(|host| word.head_on[host.index()])
+        // The more advanced log wins the election, and overwrites what the other has not committed.
+        let partner = &self.others[usize::from(self.others[0].host == absent)];
+        let (own_end, partner_end) = (self.own.end(), partner.member.and_then(|m| m.end()));
+        let head_survives = word.head_on[self.host.index()] && own_end >= partner_end
+            || word.head_on[partner.host.index()] && partner_end >= own_end;
+        no_later_epoch && head_survives
     }
 }
 

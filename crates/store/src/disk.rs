@@ -56,8 +56,8 @@ impl Disk {
         wal::read(&self.member_folder().join("member/wal"))
     }
 
-    pub fn holds(&self, bytes: &[u8]) -> io::Result<bool> {
-        wal::holds(&self.member_folder().join("member/wal"), bytes)
+    pub fn holds(&self, head: &[u8]) -> io::Result<bool> {
+        wal::holds(&self.member_folder().join("member/wal"), head)
     }
 
     pub fn check_identity(&self) -> Result<()> {

@@ -11,6 +11,7 @@ mod disk;
 mod election;
 mod etcd;
 mod failover;
+mod heads;
 mod leadership;
 mod log_access;
 mod membership;

@@ -83,7 +83,7 @@ async fn work(host: &Host) -> Infallible {
         let outcome = if own.is_learner {
             promote(host, own).await
         } else if !settled {
-            settle(host).await.map(|()| settled = true)
+            settle(host, own).await.map(|()| settled = true)
         } else {
             do_upkeep(host, own).await
         };
@@ -119,13 +119,14 @@ async fn promote(host: &Host, own: Vitals) -> Result<()> {
 }
 
 /// Finishes what the member's admission left for its first quorum.
-async fn settle(host: &Host) -> Result<()> {
+async fn settle(host: &Host, own: Vitals) -> Result<()> {
     if let Some(absent) = host.on_disk(Disk::eviction).await? {
         let client = membership::connect(&host.config, &host.tls, host.config.host).await?;
         let mut quorum = Quorum::prove(client).await?;
         // If it came back in time to win the election, the quorum has all that it applied.
-        let leader = host.memory.lock().leader(host.config.host).map(|(leader, _)| leader);
-        if leader != Some(absent) {
+        // Only this member's word counts: one that was paused may still take itself for the leader.
+        let leader = host.memory.lock().leader(host.config.host);
+        if !leader.is_some_and(|(leader, by)| leader == absent && by.member_id == own.member_id) {
             quorum.evict(&host.config, absent).await?;
         }
         host.on_disk(|disk| disk.set_eviction(None)).await?;

@@ -3,12 +3,15 @@
 //! A segment is a run of frames: eight bytes of length and padding, then a protobuf record whose
 //! checksum continues from the record before. It ends at a zero length or a torn write.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use prost::Message;
 use serde::{Deserialize, Serialize};
+
+use crate::heads::{self, Write};
 
 /// A log's last entry. Raft elects by this order: term first, then index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,6 +58,8 @@ struct Entry {
     term: u64,
     #[prost(uint64, tag = "3")]
     index: u64,
+    #[prost(bytes, tag = "4")]
+    data: Vec<u8>,
 }
 
 #[derive(Message)]
@@ -80,28 +85,46 @@ pub fn read(folder: &Path) -> io::Result<Option<Log>> {
     let segments = segments(folder)?;
     // The newest segment is enough, unless it was cut after the last entry.
     for first in (0..segments.len()).rev() {
-        let log = replay(&segments[first..])?;
-        if log.end.index > 0 || first == 0 {
+        let (log, has_entry) = replay(&segments[first..])?;
+        if has_entry || first == 0 {
             return Ok((log.member_id != 0).then_some(log));
         }
     }
     Ok(None)
 }
 
-/// Whether a recent entry holds these bytes.
-pub fn holds(folder: &Path, needle: &[u8]) -> io::Result<bool> {
-    let finder = memchr::memmem::Finder::new(needle);
-    for segment in segments(folder)?.iter().rev().take(2) {
-        let mut found = false;
+/// Whether etcd, applying this log, would come to the acknowledged `head`. Only recent heads are found.
+pub fn holds(folder: &Path, head: &[u8]) -> io::Result<bool> {
+    let segments = segments(folder)?;
+    let mut entries = BTreeMap::new();
+    let mut commit = 0;
+    for segment in &segments[segments.len().saturating_sub(2)..] {
         scan(segment, |record| {
-            found |= record.kind == ENTRY && finder.find(&record.data).is_some();
+            let data = record.data.as_slice();
+            match record.kind {
+                ENTRY => {
+                    let Entry { term, index, data } = Entry::decode(data)?;
+                    entries.split_off(&index);
+                    entries.insert(index, (term, Write::decode(&data)));
+                }
+                // A snapshot that was received, and not made from these entries, replaces them all.
+                SNAPSHOT => {
+                    let Snapshot { term, index } = Snapshot::decode(data)?;
+                    let last = entries.range(..=index).next_back();
+                    if last.is_some_and(|(&at, &(of, _))| (at, of) != (index, term)) {
+                        entries.clear();
+                    }
+                }
+                STATE => commit = HardState::decode(data)?.commit,
+                _ => {}
+            }
             Ok(())
         })?;
-        if found {
-            return Ok(true);
-        }
     }
-    Ok(false)
+    let uncommitted = entries.split_off(&(commit + 1));
+    let [committed, uncommitted] = [entries, uncommitted]
+        .map(|entries| Vec::from_iter(entries.into_values().filter_map(|(_, write)| write)));
+    Ok(heads::reaches(&committed, &uncommitted, head))
 }
 
 fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
@@ -114,8 +137,9 @@ fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-fn replay(segments: &[PathBuf]) -> io::Result<Log> {
-    let mut log = Log::default();
+/// The log as these segments leave it, and whether they hold any entry.
+fn replay(segments: &[PathBuf]) -> io::Result<(Log, bool)> {
+    let (mut log, mut has_entry) = (Log::default(), false);
     let mut snapshot = LogEnd::default();
     for segment in segments {
         scan(segment, |record| {
@@ -124,7 +148,8 @@ fn replay(segments: &[PathBuf]) -> io::Result<Log> {
                 METADATA => log.member_id = Metadata::decode(data)?.member_id,
                 // An entry replaces any at its index or after.
                 ENTRY => {
-                    let Entry { term, index } = Entry::decode(data)?;
+                    let Entry { term, index, .. } = Entry::decode(data)?;
+                    has_entry = true;
                     log.end = LogEnd { term, index };
                 }
                 SNAPSHOT => {
@@ -144,7 +169,7 @@ fn replay(segments: &[PathBuf]) -> io::Result<Log> {
             Ok(())
         })?;
     }
-    Ok(log)
+    Ok((log, has_entry))
 }
 
 /// Visits a segment's records, up to the first that is not whole.
@@ -203,7 +228,13 @@ mod tests {
         }
 
         fn entry(self, term: u64, index: u64) -> Segment {
-            self.with(ENTRY, Entry { term, index })
+            self.with(ENTRY, Entry { term, index, data: Vec::new() })
+        }
+
+        /// An entry with a transaction that only compares the head with the letter `head`.
+        fn probe(self, term: u64, index: u64, head: u8) -> Segment {
+            let data = vec![0x32, 5, 0x0a, 3, 0x3a, 1, head];
+            self.with(ENTRY, Entry { term, index, data })
         }
 
         fn commit(self, commit: u64) -> Segment {
@@ -228,6 +259,24 @@ mod tests {
     #[test]
     fn a_fresh_segment_ends_where_the_one_before_did() {
         assert_eq!(end_of(&[Segment::new().entry(3, 40), Segment::new().commit(39)]), (3, 40));
+        let own_snapshot = Segment::new().with(SNAPSHOT, Snapshot { index: 38, term: 3 });
+        assert_eq!(end_of(&[Segment::new().entry(3, 40), own_snapshot.commit(39)]), (3, 40));
+    }
+
+    #[test]
+    fn an_entry_that_was_replaced_holds_no_head() {
+        let holds = |segment: Segment| {
+            let folder = tempfile::tempdir().unwrap();
+            fs::write(folder.path().join("0.wal"), segment.0).unwrap();
+            holds(folder.path(), b"h").unwrap()
+        };
+        let logged = || Segment::new().entry(1, 5).probe(1, 6, b'h');
+        let snapshot = |term, index| logged().with(SNAPSHOT, Snapshot { index, term });
+        assert!(holds(logged().commit(6)));
+        assert!(holds(snapshot(1, 5).commit(6)));
+        assert!(!holds(logged().commit(5)));
+        assert!(!holds(logged().entry(2, 5).commit(6)));
+        assert!(!holds(snapshot(2, 90).commit(90)));
     }
 
     #[test]

@@ -148,6 +148,19 @@ fn a_holder_vouches_only_with_its_head_present_and_a_witness_against_a_later_epo
 }
 
 #[test]
+fn a_holder_vouches_only_for_a_head_in_the_log_that_will_win() {
+    for (ends, winner) in [([8, 9], 1), ([9, 8], 0)] {
+        for holds in 0..2 {
+            let [own, partner] = [0, 1].map(|host| Some(member(host, ends[host], Unvouched)));
+            let head_on = [0, 1, 2].map(|host| host == holds);
+            let holder = Some(HolderWord { head_on, witnesses: [true; 3] });
+            let step = without_quorum(&Standoff { holder, ..view(0, [own, partner, None]) });
+            assert_eq!(step == Step::StartWithout(HOSTS[2], Holder), holds == winner);
+        }
+    }
+}
+
+#[test]
 fn one_of_two_voters_needs_only_the_other() {
     let mut facts = one_host_missing(Forgot);
     facts.others[0].roster.as_mut().unwrap()[2].learner = true;

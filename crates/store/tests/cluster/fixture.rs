@@ -7,8 +7,11 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
+use etcd_client::{
+    Certificate, Client, Compare, CompareOp, ConnectOptions, Identity, TlsOptions, Txn, TxnOp,
+};
 use picket_config::{Config, HostId, Service, init};
+use picket_log::keys::HEAD;
 use picket_store::{Phase, Report, Vitals, Waiting};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
@@ -159,12 +162,23 @@ impl Cluster {
 
     /// Commits `state` through one member.
     pub async fn write(&self, host: HostId, state: &str) {
-        let put = async || self.client(host).await.put("state", state, None).await.ok();
+        let put = async || self.client(host).await.put(HEAD, state, None).await.ok();
         eventually("a write", put).await;
     }
 
+    /// Replaces the state as the log replaces its head. `None` if the outcome is unknown.
+    pub async fn try_swap(&self, host: HostId, expected: &str, next: &str) -> Option<()> {
+        let fence = Compare::value(HEAD, CompareOp::Equal, expected);
+        let swap = Txn::new().when([fence]).and_then([TxnOp::put(HEAD, next, None)]);
+        self.client(host).await.txn(swap).await.ok().map(drop)
+    }
+
+    pub async fn swap(&self, host: HostId, expected: &str, next: &str) {
+        eventually("a swap", async || self.try_swap(host, expected, next).await).await;
+    }
+
     pub async fn read(&self, host: HostId) -> String {
-        let get = async || self.client(host).await.get("state", None).await.ok();
+        let get = async || self.client(host).await.get(HEAD, None).await.ok();
         eventually("a read", get).await.kvs()[0].value_str().unwrap().to_owned()
     }
 

@@ -19,11 +19,12 @@ struct Cast {
 async fn commit_on_two_disks() -> (Cluster, Cast) {
     let mut cluster = Cluster::new().found().await;
     let [remembers, forgets, lags] = cluster.roles().await;
-    cluster.write(remembers, "old").await;
+    cluster.write(remembers, "first").await;
+    cluster.swap(remembers, "first", "old").await;
     cluster.assert_all_read("old").await;
     cluster.back_up(forgets).await;
     cluster.kill_host(lags).await;
-    cluster.write(remembers, "new").await;
+    cluster.swap(remembers, "old", "new").await;
     cluster.kill_host(remembers).await;
     cluster.kill_host(forgets).await;
     (cluster, Cast { remembers, forgets, lags })
@@ -100,7 +101,7 @@ fn holder(
 #[tokio::test]
 async fn a_holder_vouches_for_a_disk_that_has_its_head() {
     let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
-    holder(&cluster, remembers, "state\x12\x03new");
+    holder(&cluster, remembers, "new");
     cluster.start(forgets);
     cluster.start(lags);
     assert_eq!(cluster.read(lags).await, "new");
@@ -112,13 +113,43 @@ async fn a_holder_vouches_for_a_disk_that_has_its_head() {
 #[tokio::test]
 async fn a_holder_does_not_vouch_for_disks_that_lack_its_head() {
     let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
-    holder(&cluster, remembers, "state\x12\x03new");
+    holder(&cluster, remembers, "new");
     cluster.restore(forgets);
     cluster.start(forgets);
     cluster.start(lags);
     for _ in 0..2 {
         cluster.waits(forgets, Waiting::ForHost(remembers)).await;
     }
+}
+
+/// A leader that is cut off still logs what it is sent, and the holder's next write names its head.
+#[tokio::test]
+async fn a_holder_does_not_vouch_for_a_log_that_only_names_its_head() {
+    let mut cluster = Cluster::new().found().await;
+    let [deposed, forgets, remembers] = cluster.roles().await;
+    cluster.write(deposed, "first").await;
+    cluster.swap(deposed, "first", "old").await;
+    cluster.assert_all_read("old").await;
+    cluster.back_up(forgets).await;
+    for follower in [forgets, remembers] {
+        cluster.signal_member(follower, libc::SIGSTOP).await;
+    }
+    cluster.try_swap(deposed, "new", "newer").await;
+    cluster.kill_host(deposed).await;
+    tokio::join!(cluster.kill_member(forgets), cluster.kill_member(remembers));
+    cluster.swap(remembers, "old", "new").await;
+    cluster.kill_host(remembers).await;
+    cluster.kill_host(forgets).await;
+
+    holder(&cluster, remembers, "new");
+    cluster.restore(forgets);
+    cluster.start(forgets);
+    cluster.start(deposed);
+    for _ in 0..2 {
+        cluster.waits(forgets, Waiting::ForHost(remembers)).await;
+    }
+    cluster.start(remembers);
+    cluster.assert_all_read("new").await;
 }
 
 /// The lost-quorum runbook, at its worst: one host is gone for good and another disk is empty.

@@ -57,7 +57,8 @@ async fn free_pages_are_given_back_by_every_member() {
     }
     eventually("three small databases", async || {
         // etcd frees pages a commit or two after a compaction.
-        let revision = client.put("state", "new", None).await.ok()?.header()?.revision();
+        let revision =
+            client.put(picket_log::keys::HEAD, "new", None).await.ok()?.header()?.revision();
         client.compact(revision, None).await.ok()?;
         cluster.healthy().await.iter().all(|vitals| vitals.size_bytes < 16 << 20).then_some(())
     })
