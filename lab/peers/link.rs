@@ -1,4 +1,4 @@
-//! Has the linker send three functions of libsecp256k1 through `src/ldk/curve.rs`.
+//! Has the linker send three functions of libsecp256k1 through `src/ldk/curve`.
 //!
 //! Cargo gives a build script's linker arguments only to its own package, so every package that
 //! links the peers names this file as its build script.

@@ -17,6 +17,7 @@ use lightning::sign::{ChannelSigner, HTLCDescriptor, InMemorySigner, KeysManager
 use lightning::types::payment::PaymentPreimage;
 use parking_lot::Mutex;
 
+use super::curve::expect_multiples_of;
 use crate::ChannelIndex;
 
 /// LDK counts commitments down from here.
@@ -120,8 +121,14 @@ impl ChannelSigner for RecordingSigner {
         self.inner.release_commitment_secret(index)
     }
 
+    /// LDK multiplies this point for the peer's revocation key, and the basepoint for the node's.
+    fn get_per_commitment_point(&self, index: u64, context: &Context) -> Result<PublicKey, ()> {
+        expect_multiples_of(&self.inner.release_commitment_secret(index)?);
+        expect_multiples_of(self.inner.revocation_base_key.as_ref());
+        self.inner.get_per_commitment_point(index, context)
+    }
+
     delegate! {
-        fn get_per_commitment_point(index: u64, context: &Context) -> Result<PublicKey, ()>;
         fn validate_counterparty_revocation(index: u64, secret: &SecretKey) -> Result<(), ()>;
         fn pubkeys(context: &Context) -> ChannelPublicKeys;
         fn new_funding_pubkey(parent: Txid, context: &Context) -> PublicKey;

@@ -1,0 +1,142 @@
+//! Makes the curve operations under LDK cheaper, with the same results.
+//!
+//! LDK takes no curve from its host, so the linker puts three functions between it and
+//! libsecp256k1 (see `link.rs`). Verifying a signature does not pass through them. They guard no
+//! secret against timing, as the peers have no real coins.
+
+mod generator;
+mod recent;
+mod shortcuts;
+
+use std::cell::RefCell;
+use std::ffi::{c_int, c_void};
+
+use secp256k1_sys::NonceFn;
+
+use self::shortcuts::Shortcuts;
+
+/// The library's own form of a point or a signature, which is the same in both versions.
+type Opaque = [u8; 64];
+type Scalar = [u8; 32];
+
+thread_local! {
+    static SHORTCUTS: RefCell<Option<Shortcuts>> = const { RefCell::new(None) };
+}
+
+/// Takes the shortcuts on the calling thread. Others, which may be timing the library, do not.
+pub(crate) fn take_shortcuts() {
+    SHORTCUTS.set(Some(Shortcuts::new()));
+}
+
+/// Says that this thread will multiply the public key of `secret`.
+pub(super) fn expect_multiples_of(secret: &Scalar) {
+    try_shortcut(|shortcuts| shortcuts.learn(secret));
+}
+
+fn try_shortcut<T>(shortcut: impl FnOnce(&mut Shortcuts) -> Option<T>) -> Option<T> {
+    SHORTCUTS.with_borrow_mut(|shortcuts| shortcut(shortcuts.as_mut()?))
+}
+
+/// Hands a shortcut's result over. Without one, the library does the work or names the error.
+fn answer(
+    result: Option<Opaque>,
+    output: &mut Opaque,
+    plain: impl FnOnce(&mut Opaque) -> c_int,
+) -> c_int {
+    let Some(result) = result else { return plain(output) };
+    *output = result;
+    1
+}
+
+unsafe extern "C" {
+    #[link_name = "__real_rustsecp256k1_v0_10_0_ec_pubkey_create"]
+    fn plain_public_key(context: *const c_void, key: &mut Opaque, secret: &Scalar) -> c_int;
+
+    #[link_name = "__real_rustsecp256k1_v0_10_0_ec_pubkey_tweak_mul"]
+    fn plain_multiply(context: *const c_void, point: &mut Opaque, factor: &Scalar) -> c_int;
+
+    #[link_name = "__real_rustsecp256k1_v0_10_0_ecdsa_sign"]
+    fn plain_sign(
+        context: *const c_void,
+        signature: &mut Opaque,
+        digest: &Scalar,
+        secret: &Scalar,
+        nonce: NonceFn,
+        nonce_data: *const c_void,
+    ) -> c_int;
+}
+
+#[unsafe(export_name = "__wrap_rustsecp256k1_v0_10_0_ec_pubkey_create")]
+unsafe extern "C" fn public_key(
+    context: *const c_void,
+    key: &mut Opaque,
+    secret: &Scalar,
+) -> c_int {
+    let result = try_shortcut(|shortcuts| shortcuts.public_key(secret));
+    // SAFETY: these are the arguments that the caller meant for this function.
+    answer(result, key, |key| unsafe { plain_public_key(context, key, secret) })
+}
+
+#[unsafe(export_name = "__wrap_rustsecp256k1_v0_10_0_ec_pubkey_tweak_mul")]
+unsafe extern "C" fn multiply(
+    context: *const c_void,
+    point: &mut Opaque,
+    factor: &Scalar,
+) -> c_int {
+    // SAFETY: these are the arguments that the caller meant for this function.
+    let plain = |point: &mut Opaque| unsafe { plain_multiply(context, point, factor) };
+    let product = |mut point| (plain(&mut point) == 1).then_some(point);
+    answer(try_shortcut(|shortcuts| shortcuts.multiply(point, factor, product)), point, plain)
+}
+
+#[unsafe(export_name = "__wrap_rustsecp256k1_v0_10_0_ecdsa_sign")]
+unsafe extern "C" fn sign(
+    context: *const c_void,
+    signature: &mut Opaque,
+    digest: &Scalar,
+    secret: &Scalar,
+    nonce: NonceFn,
+    data: *const c_void,
+) -> c_int {
+    // SAFETY: both versions of the library take a nonce function and its data alike.
+    let result = try_shortcut(|_| unsafe { generator::sign(digest, secret, nonce, data) });
+    // SAFETY: these are the arguments that the caller meant for this function.
+    answer(result, signature, |out| unsafe {
+        plain_sign(context, out, digest, secret, nonce, data)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::secp256k1::{Message, Scalar, Secp256k1, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn the_shortcuts_are_linked_in_and_change_no_result() {
+        let curve = Secp256k1::new();
+        let one = std::array::from_fn(|at| u8::from(at == 31));
+        let minus_one = SecretKey::from_slice(&one).unwrap().negate().secret_bytes();
+        let secrets = (0..1_000).map(|_| rand::random()).chain([one, minus_one]);
+        // Each comes twice in a row, and many share a slot.
+        let secrets: Vec<[u8; 32]> = secrets.flat_map(|secret| [secret; 2]).collect();
+        let results = || {
+            let results = secrets.iter().map(|bytes| {
+                if bytes[0] % 2 == 0 {
+                    expect_multiples_of(bytes);
+                }
+                let secret = SecretKey::from_slice(bytes).unwrap();
+                let (key, digest) = (secret.public_key(&curve), Message::from_digest([7; 32]));
+                let factors = [*bytes, [7; 32], [0; 32]].map(|f| Scalar::from_be_bytes(f).unwrap());
+                let products = factors.map(|factor| key.mul_tweak(&curve, &factor));
+                let with_data = curve.sign_ecdsa_with_noncedata(&digest, &secret, bytes);
+                (key, products, curve.sign_ecdsa(&digest, &secret), with_data)
+            });
+            results.collect::<Vec<_>>()
+        };
+        let plain = results();
+        take_shortcuts();
+        assert!(results() == plain);
+        assert!(SHORTCUTS.take().unwrap().have_multiplied());
+    }
+}
