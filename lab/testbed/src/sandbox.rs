@@ -102,6 +102,8 @@ fn again(arguments: impl Iterator<Item = OsString>, scratch: &Path) -> Result<Co
 }
 
 fn set_up_network() -> Result<()> {
+    // Where the kernel can show bridged packets to iptables, it does so in every new namespace.
+    fs::write("/proc/sys/net/bridge/bridge-nf-call-iptables", "0").ok();
     tool::ip(&format!(
         "link set lo up
          route add local {PEER_RANGE} dev lo
