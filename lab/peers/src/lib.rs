@@ -22,6 +22,7 @@ mod shard;
 mod shared;
 mod spec;
 mod swarm;
+mod timers;
 mod witness;
 
 pub use error::Error;

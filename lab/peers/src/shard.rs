@@ -21,6 +21,7 @@ use crate::chain::Advance;
 use crate::ldk::{Watch, take_shortcuts};
 use crate::peer::{Peer, Timer};
 use crate::shared::Shared;
+use crate::timers::{Lane, Timers};
 use crate::{Addressing, PeerIndex, PeerSpec, net};
 
 pub(crate) const WAKER: Token = Token(usize::MAX);
@@ -30,6 +31,8 @@ const WILDCARD_LISTENER: Token = Token(usize::MAX - 1);
 /// process may have 20,000 open files, and the hosts' simulated disks need some.
 const NO_ROOM: usize = 19_000;
 const ROOM_CHECK: Duration = Duration::from_millis(2);
+/// Connecting peers get at least this long between two looks at the sockets.
+const SHORTEST_TURN: Duration = Duration::from_micros(250);
 
 pub(crate) type Command = Box<dyn FnOnce(&mut Shard) + Send>;
 
@@ -40,14 +43,12 @@ pub(crate) struct Context {
     /// The newest block since the swarm started, and its height.
     pub tip: Cell<Option<(Header, u32)>>,
     registry: Registry,
-    timers: RefCell<BTreeMap<(Instant, u64), (PeerIndex, Timer)>>,
-    timers_set: Cell<u64>,
+    timers: RefCell<Timers<(PeerIndex, Timer)>>,
 }
 
 impl Context {
     pub fn set_timer(&self, at: Instant, peer: PeerIndex, timer: Timer) {
-        let order = self.timers_set.replace(self.timers_set.get() + 1);
-        self.timers.borrow_mut().insert((at, order), (peer, timer));
+        self.timers.borrow_mut().set(timer.lane(), at, (peer, timer));
     }
 
     /// A peer numbers its connections from 1. Its own listener is 0.
@@ -55,11 +56,6 @@ impl Context {
         let token = Token(peer.0 << 32 | serial as usize);
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut SourceFd(&socket.as_raw_fd()), token, interest)
-    }
-
-    fn next_timer(&self, now: Instant) -> Option<(PeerIndex, Timer)> {
-        let mut timers = self.timers.borrow_mut();
-        timers.first_entry().filter(|entry| entry.key().0 <= now).map(|entry| entry.remove())
     }
 }
 
@@ -85,8 +81,7 @@ impl Shard {
             watches: RefCell::default(),
             tip: Cell::new(None),
             registry: poll.registry().try_clone()?,
-            timers: RefCell::default(),
-            timers_set: Cell::new(0),
+            timers: RefCell::new(Timers::new()),
         });
         let (wildcard, port) = match context.shared.options.addressing {
             Addressing::AddressEach { .. } => {
@@ -121,11 +116,20 @@ impl Shard {
             }
             self.accept();
             let now = Instant::now();
-            while let Some((peer, timer)) = self.context.next_timer(now) {
-                self.with(peer, |peer| peer.timer_fired(timer));
-                self.obey(commands);
-            }
+            while self.fire(Lane::Ordinary, now, commands) {}
+            // An equal share, so that neither lane can starve the other.
+            let turn_ends = Instant::now() + now.elapsed().max(SHORTEST_TURN);
+            while self.fire(Lane::Connecting, now, commands) && Instant::now() < turn_ends {}
         }
+    }
+
+    /// Fires a lane's first timer, and says whether it was due.
+    fn fire(&mut self, lane: Lane, now: Instant, commands: &Receiver<Command>) -> bool {
+        let due = self.context.timers.borrow_mut().take_due(lane, now);
+        let Some((peer, timer)) = due else { return false };
+        self.with(peer, |peer| peer.timer_fired(timer));
+        self.obey(commands);
+        true
     }
 
     /// Commands go ahead of sockets and timers, so that payments start on time in a busy round.
@@ -135,7 +139,7 @@ impl Shard {
 
     /// Waits for a socket, a command or a timer. `epoll_wait` would round up to a millisecond.
     fn sleep(&self) {
-        let next = self.context.timers.borrow().first_key_value().map(|((at, _), _)| *at);
+        let next = self.context.timers.borrow().next_due();
         let wait = next.map_or(Duration::from_secs(60), |at| at.duration_since(Instant::now()));
         let wait = if self.callers_wait { wait.min(ROOM_CHECK) } else { wait };
         let timeout =

@@ -12,6 +12,7 @@ use socket2::Socket;
 use super::messages::{Revocation, Withheld};
 use super::{Peer, Timer};
 use crate::net::{self, Delay, Heard, Link, Session};
+use crate::timers::Lane;
 use crate::witness::Numbering;
 use crate::{ChannelIndex, ConnectionId, Disconnect, Event, Presence, SecondConnection, shard};
 
@@ -359,7 +360,10 @@ impl Peer {
                 && connection.timer.is_none_or(|set| due < set)
             {
                 connection.timer = Some(due);
-                self.context.set_timer(due, self.index, Timer::Link(serial));
+                let carries_payments = connection.state == State::Current
+                    && self.channels.values().any(|channel| channel.is_live);
+                let lane = if carries_payments { Lane::Ordinary } else { Lane::Connecting };
+                self.context.set_timer(due, self.index, Timer::Link(serial, lane));
             }
         }
     }

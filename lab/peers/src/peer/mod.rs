@@ -32,6 +32,7 @@ use crate::ldk::{Ldk, take_events};
 use crate::opening::NEWCOMERS_AT_ONCE;
 use crate::shard::Context;
 use crate::shared::{Identity, Shared};
+use crate::timers::Lane;
 use crate::{
     Addressing, ChannelIndex, Event, Observation, PaymentId, PeerIndex, PeerSpec, Script, Step, net,
 };
@@ -41,7 +42,7 @@ const START_SPACING: Duration = Duration::from_micros(200);
 
 pub(crate) enum Timer {
     /// Bytes are due on this connection.
-    Link(u32),
+    Link(u32, Lane),
     /// This connection may have been silent for too long.
     Silence(u32),
     /// Dials, unless a later call has replaced this one.
@@ -50,6 +51,16 @@ pub(crate) enum Timer {
     Offer(Box<Order>),
     Patience(ChannelIndex),
     Answer(PaymentHash),
+}
+
+impl Timer {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Link(_, lane) => *lane,
+            Self::Dial(_) => Lane::Connecting,
+            _ => Lane::Ordinary,
+        }
+    }
 }
 
 pub(crate) struct Peer {
@@ -174,7 +185,7 @@ impl Peer {
 
     pub fn timer_fired(&mut self, timer: Timer) {
         match timer {
-            Timer::Link(serial) => self.link_due(serial),
+            Timer::Link(serial, _) => self.link_due(serial),
             Timer::Silence(serial) => self.check_silence(serial),
             Timer::Dial(plan) if plan == self.dials_planned => self.dial(),
             Timer::Dial(_) => {}
