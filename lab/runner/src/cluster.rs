@@ -108,12 +108,15 @@ impl Cluster {
             (None, IpAddr::V4(first)) => Addressing::AddressEach { first },
             (None, IpAddr::V6(_)) => unreachable!("the lab's network is IPv4"),
         };
-        let options = picket_peers::Options {
+        let mut options = picket_peers::Options {
             seed: setup.seed,
             feerate_per_kw: FEERATE_PER_KW,
             reports_wire: setup.reports_wire,
             ..picket_peers::Options::new(testbed.node_id(), testbed.node_addresses(), addressing)
         };
+        if setup.node.attach.is_none() {
+            options.threads = threads_beside_hosts(options.threads);
+        }
         let (swarm, observations) =
             with_low_priority(|| Swarm::start(options, setup.peers, chain.clone()))?;
         let swarm = Arc::new(swarm);
@@ -149,6 +152,12 @@ impl Cluster {
             .args(arguments);
         command
     }
+}
+
+/// How many of `cores` the peers get a thread for. With one for each, a nearly full machine leaves
+/// threads queueing on some cores while others idle.
+fn threads_beside_hosts(cores: usize) -> usize {
+    cores.min(10).max(cores * 5 / 8)
 }
 
 /// Real peers have machines of their own. These share one with the hosts, and a burst on all of
