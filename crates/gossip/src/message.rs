@@ -1,6 +1,7 @@
 //! The gossip messages that the node acts on.
 
 use lightning::ln::msgs;
+use lightning::util::ser::LengthReadable;
 use picket_channel::{DecodeError, read};
 
 /// A BOLT 7 message.
@@ -14,7 +15,7 @@ pub enum Message {
     Update(msgs::ChannelUpdate),
     /// For [`Reader::request`](crate::Reader::request).
     Request(Request),
-    /// A `channel_announcement`, or the answer to a query. The node has no use for either.
+    /// A `channel_announcement`, the answer to a query, or gossip with a value that LDK refuses.
     Unused,
 }
 
@@ -33,12 +34,26 @@ pub enum Request {
 pub fn decode(kind: u16, body: &[u8]) -> Result<Message, DecodeError> {
     Ok(match kind {
         256 | 262 | 264 => Message::Unused,
-        257 => Message::Node(read(body)?),
-        258 => Message::Update(read(body)?),
+        257 => read_if_usable(body, Message::Node)?,
+        258 => read_if_usable(body, Message::Update)?,
         259 => Message::Signatures(read(body)?),
         261 => Message::Request(Request::Channels(read(body)?)),
         263 => Message::Request(Request::Range(read(body)?)),
         265 => Message::Request(Request::Filter(read(body)?)),
         _ => return Err(DecodeError::OtherType(kind)),
     })
+}
+
+/// LDK refuses some gossip that BOLT 7 allows, such as an unusual host name. A peer repeats its
+/// gossip on every connection, so hanging up on that would cut its channels off for good. BOLT 1
+/// demands it only for a message that is cut short.
+fn read_if_usable<T: LengthReadable>(
+    mut body: &[u8],
+    message: fn(T) -> Message,
+) -> Result<Message, DecodeError> {
+    match T::read_from_fixed_length_buffer(&mut body) {
+        Ok(gossip) => Ok(message(gossip)),
+        Err(error @ msgs::DecodeError::ShortRead) => Err(DecodeError::Malformed(error.to_string())),
+        Err(_) => Ok(Message::Unused),
+    }
 }

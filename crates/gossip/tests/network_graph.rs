@@ -285,6 +285,20 @@ fn an_update_is_replaced_when_it_changes_or_ages_even_if_the_clock_went_back() {
 }
 
 #[test]
+fn gossip_with_a_value_that_ldk_refuses_is_ignored_unless_it_is_cut_short() {
+    let mut no_flags = encode(&update_of(1, update(scid(100, 1), 10)));
+    no_flags[2 + 64 + 32 + 8 + 4] = 0;
+    let mut odd_host = Profile::default().sign(&keys(1), NodeFeatures::empty(), 10);
+    odd_host.truncate(odd_host.len() - 2);
+    odd_host.extend(b"\x00\x07\x05\x03a:b\x26\x07");
+    for (kind, bytes) in [(258, no_flags), (257, odd_host)] {
+        let whole = picket_gossip::decode(kind, &bytes[2..]);
+        assert!(matches!(whole, Ok(picket_gossip::Message::Unused)), "{whole:?}");
+        assert!(picket_gossip::decode(kind, &bytes[2..100]).is_err());
+    }
+}
+
+#[test]
 fn random_requests_never_panic() {
     let (catalog, mut rng) = (catalog(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
     let mut answered = 0;
