@@ -100,6 +100,8 @@ impl FailureCode {
                 message.extend(height.0.to_be_bytes());
             }
             FailureCode::ChannelDisabled => message.extend([0, 0]),
+            // A type and an offset that name no field. LND cannot read the failure without them.
+            FailureCode::InvalidOnionPayload => message.extend([0, 0, 0]),
             _ => {}
         }
         if self.number() & UPDATE != 0 {
@@ -146,4 +148,14 @@ fn authenticate(message: &[u8], secret: &SharedSecret) -> Vec<u8> {
     body.extend((padding as u16).to_be_bytes());
     body.resize(body.len() + padding, 0);
     [hmac::sign(&secret.mac_key(b"um"), &body).as_ref(), &body].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_invalid_payload_is_reported_with_a_type_and_an_offset() {
+        assert_eq!(FailureCode::InvalidOnionPayload.encode(), [0x40, 22, 0, 0, 0]);
+    }
 }

@@ -17,6 +17,10 @@ const FAIL_MALFORMED: u16 = 135;
 /// Where the rest of an HTLC update starts, after the channel's id and the HTLC's.
 const AFTER_IDS: usize = 32 + 8;
 
+/// How much of a peer's complaint is kept. It is quoted, with escapes, in the log and in our answer,
+/// which must fit in a message.
+const MAX_COMPLAINT_BYTES: usize = 1_000;
+
 /// A BOLT 2 message, or a BOLT 1 `error` or `warning`.
 #[derive(Clone, Debug)]
 pub enum Message {
@@ -101,8 +105,11 @@ pub fn decode(bytes: &[u8]) -> Result<Message, DecodeError> {
         return Err(DecodeError::Malformed("it has no type".into()));
     };
     Ok(match u16::from_be_bytes(*kind) {
-        1 => Message::Warning(read(body)?),
-        17 => Message::Error(read(body)?),
+        1 => {
+            let msgs::ErrorMessage { channel_id, data } = decode_complaint(body)?;
+            Message::Warning(msgs::WarningMessage { channel_id, data })
+        }
+        17 => Message::Error(decode_complaint(body)?),
         32 => Message::OpenChannel(Box::new(read(body)?)),
         33 => Message::AcceptChannel(Box::new(read(body)?)),
         34 => Message::FundingCreated(read(body)?),
@@ -118,6 +125,14 @@ pub fn decode(bytes: &[u8]) -> Result<Message, DecodeError> {
         136 => Message::Reestablish(Box::new(read(body)?)),
         other => return Err(DecodeError::OtherType(other)),
     })
+}
+
+/// Reads an `error` or a `warning`. BOLT 1 lets their data be any bytes, and LDK refuses all but
+/// UTF-8.
+fn decode_complaint(body: &[u8]) -> Result<msgs::ErrorMessage, DecodeError> {
+    let (channel_id, mut data): (_, Vec<u8>) = read(body)?;
+    data.truncate(MAX_COMPLAINT_BYTES);
+    Ok(msgs::ErrorMessage { channel_id, data: String::from_utf8_lossy(&data).into() })
 }
 
 // LDK drops an onion's key if it is invalid, and keeps a failure's fields private. So once it has

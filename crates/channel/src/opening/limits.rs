@@ -87,6 +87,11 @@ impl Opening {
             "`max_accepted_htlcs` must be 1 to {MAX_HTLCS}"
         );
         require!(theirs.htlc_minimum < terms.capacity.into(), "`htlc_minimum_msat` is too high");
+        // Our `channel_update` names both, and BOLT 7 forbids a maximum below the minimum.
+        require!(
+            theirs.htlc_minimum <= theirs.max_in_flight,
+            "`max_htlc_value_in_flight_msat` is below `htlc_minimum_msat`"
+        );
         require!(
             theirs.upfront_script.as_deref().is_none_or(is_close_script),
             "the upfront shutdown script is not a segwit script"

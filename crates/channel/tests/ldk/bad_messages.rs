@@ -87,6 +87,20 @@ fn a_bad_fee_rate_fails_the_channel() {
     assert_fails!(ACCEPTED, ADD, message => *message = fee(message, u32::MAX), "cannot afford");
 }
 
+#[test]
+fn an_error_of_any_bytes_fails_the_channel_for_a_reason_that_fits_in_a_message() {
+    let complaint = |kind: u8, data: &[u8]| {
+        [&[0, kind][..], &[7; 32], &(data.len() as u16).to_be_bytes(), data].concat()
+    };
+    for data in [&[0xff][..], &[1; 65_000]] {
+        assert!(matches!(decode(&complaint(1, data)), Ok(Message::Warning(_))));
+        let sent = complaint(17, data);
+        assert!(decode(&sent[..sent.len() - 1]).is_err());
+        let reason = failure(ACCEPTED, ADD, |message| *message = decode(&sent).unwrap());
+        assert!(error(ChannelId::ALL, &reason).len() <= 65_535);
+    }
+}
+
 /// With no commitment that relays, the hub could never take its large HTLC back.
 #[test]
 fn htlcs_that_leave_our_commitment_too_little_fee_to_relay_fail_the_channel() {
@@ -127,7 +141,7 @@ fn accept(settings: &Settings, open: &msgs::OpenChannel) -> Result<Opening, Viol
 #[test]
 fn an_opening_on_bad_terms_is_refused() {
     type Change = fn(&mut msgs::OpenChannel);
-    let changes: [(Change, &str); 11] = [
+    let changes: [(Change, &str); 12] = [
         (|m| m.common_fields.chain_hash = bitcoin::constants::ChainHash::BITCOIN, "another chain"),
         (|m| m.common_fields.channel_type = None, "anchor"),
         (|m| m.common_fields.funding_satoshis = 999, "at least"),
@@ -139,6 +153,7 @@ fn an_opening_on_bad_terms_is_refused() {
         (|m| m.channel_reserve_satoshis = u64::MAX, "a fifth"),
         (|m| m.common_fields.to_self_delay = 2_017, "to_self_delay"),
         (|m| m.common_fields.max_accepted_htlcs = 484, "max_accepted_htlcs"),
+        (|m| m.common_fields.max_htlc_value_in_flight_msat = 0, "is below"),
     ];
     let settings = Settings::new();
     let good: msgs::OpenChannel = read(&open_channel(&settings)[2..]).unwrap();
