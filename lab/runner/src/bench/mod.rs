@@ -1,6 +1,7 @@
 //! The benchmarks. Each is a series of ordinary runs, whose workload files and reports are kept.
 
 mod rate;
+mod soak;
 mod takeovers;
 mod trial;
 
@@ -42,7 +43,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Benchmark {
-    /// All of the below, with their defaults. Takes about an hour
+    /// All of the below but the soak, with their defaults. Takes about an hour
     All,
     /// Run workloads as they are [default: those with a target for speed or size]
     Workloads {
@@ -55,6 +56,8 @@ enum Benchmark {
     Overload(rate::Overload),
     /// Repeat a workload's first fault, for the median and the worst outage
     Takeovers(takeovers::Series),
+    /// Forward ten million payments, with a crash early and late. Takes 40 minutes
+    Soak(soak::Soak),
 }
 
 /// Runs a benchmark. A missed target is a figure, not an error.
@@ -66,6 +69,7 @@ pub fn bench(args: Args) -> Result<()> {
         Benchmark::Rate(search) => vec![search.run(&trials)?.0],
         Benchmark::Overload(overload) => vec![overload.run(&trials)?],
         Benchmark::Takeovers(series) => vec![series.run(&trials)?],
+        Benchmark::Soak(soak) => vec![soak.run(&trials)?],
         Benchmark::All => {
             let fixed = workloads(&trials, Vec::new())?;
             let takeovers = defaults::<takeovers::Series>().run(&trials)?;

@@ -32,6 +32,7 @@ pub struct Trial {
 
 #[derive(Deserialize)]
 pub struct Outage {
+    pub struck_s: Seconds,
     pub first_forward_s: Option<Seconds>,
     pub resume_p99_s: Option<Seconds>,
     pub outage_s: Option<Seconds>,
