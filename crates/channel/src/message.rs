@@ -201,7 +201,9 @@ impl Message {
 
 /// Any of LDK's messages as it goes on the wire, with its 2-byte type.
 pub fn encode(message: &impl Type) -> Vec<u8> {
-    let mut bytes = message.type_id().to_be_bytes().to_vec();
+    // Room for a revocation, or a signature with two HTLCs.
+    let mut bytes = Vec::with_capacity(256);
+    bytes.extend(message.type_id().to_be_bytes());
     message.write(&mut bytes).expect("writing to a vector cannot fail");
     bytes
 }

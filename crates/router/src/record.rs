@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Link, Peer, Policy};
 
 const FORMAT_VERSION: u8 = 1;
+/// Most records without an onion fit in this.
+const USUAL_BYTES: usize = 512;
 
 /// One change to the node's state. Stored by variant position: add new variants only at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,6 +71,7 @@ impl Record {
     /// Makes this a record to log even if it gets no item.
     pub(crate) fn begin(&mut self) {
         if self.0.is_empty() {
+            self.0.reserve(USUAL_BYTES);
             self.0.push(FORMAT_VERSION);
         }
     }

@@ -3,23 +3,27 @@
 //! LDK's builders need parsed keys and an HTLC's whole payment hash. These take keys as they are
 //! stored, and the 20 bytes of the hash that a [`RetiredHtlc`](crate::RetiredHtlc) keeps.
 
-use bitcoin::hashes::Hash;
 use bitcoin::opcodes::all::*;
 use bitcoin::script::Builder;
-use bitcoin::{Script, ScriptBuf, WScriptHash};
+use bitcoin::{Script, ScriptBuf};
 use lightning::ln::chan_utils::get_revokeable_redeemscript;
 use lightning::ln::channel_keys::{DelayedPaymentKey, RevocationKey};
 
 use super::CommitmentKeys;
 use crate::{Height, Point, curve};
 
+/// A builder with room for `bytes`. Growing one as it fills costs more than filling it.
+fn builder(bytes: usize) -> Builder {
+    Builder::from(Vec::with_capacity(bytes))
+}
+
 pub(super) fn p2wsh(script: &Script) -> ScriptBuf {
-    ScriptBuf::new_p2wsh(&WScriptHash::from_byte_array(curve::hash_pair(script.as_bytes(), &[])))
+    builder(34).push_int(0).push_slice(curve::hash_pair(script.as_bytes(), &[])).into_script()
 }
 
 /// The 2-of-2 of the funding output. The keys may come in either order.
 pub fn funding_script(one: &Point, other: &Point) -> ScriptBuf {
-    Builder::new()
+    builder(71)
         .push_int(2)
         .push_slice(one.min(other).0)
         .push_slice(one.max(other).0)
@@ -36,7 +40,7 @@ pub fn to_local_script(keys: &CommitmentKeys, delay: u16) -> ScriptBuf {
 
 /// Pays the side that does not own the commitment, after one block.
 pub fn to_remote_script(payment: &Point) -> ScriptBuf {
-    Builder::new()
+    builder(37)
         .push_slice(payment.0)
         .push_opcode(OP_CHECKSIGVERIFY)
         .push_int(1)
@@ -46,7 +50,7 @@ pub fn to_remote_script(payment: &Point) -> ScriptBuf {
 
 /// Lets the holder of a funding key raise the commitment's fee, and anyone sweep after 16 blocks.
 pub fn anchor_script(funding: &Point) -> ScriptBuf {
-    Builder::new()
+    builder(40)
         .push_slice(funding.0)
         .push_opcode(OP_CHECKSIG)
         .push_opcode(OP_IFDUP)
@@ -76,7 +80,7 @@ pub fn htlc_script(
             .push_int(2)
             .push_opcode(OP_CHECKMULTISIG)
     };
-    let script = Builder::from(Vec::with_capacity(144))
+    let script = builder(144)
         .push_opcode(OP_DUP)
         .push_opcode(OP_HASH160)
         .push_slice(htlc_keys.revocation_hash)

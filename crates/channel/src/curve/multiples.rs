@@ -6,6 +6,7 @@
 
 use std::sync::LazyLock;
 
+use arrayvec::ArrayVec;
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 
 use super::generator::Summand;
@@ -28,13 +29,12 @@ pub fn prepare() {
 
 /// `base`, if any, plus `factor` times the generator. `None` if the two cancel out.
 pub(super) fn add_to(base: Option<&PublicKey>, factor: &SecretKey) -> Option<PublicKey> {
-    let base = base.map(Summand::from);
-    let mut summands = Vec::with_capacity(33);
-    summands.extend(&base);
+    // Copied first, so that the processor fetches them from memory side by side.
+    let mut summands = ArrayVec::<Summand, 33>::from_iter(base.map(Summand::from));
     for (byte, row) in factor.secret_bytes().into_iter().zip(&*MULTIPLES) {
-        summands.extend(usize::from(byte).checked_sub(1).map(|index| &row[index]));
+        summands.extend(usize::from(byte).checked_sub(1).map(|index| row[index]));
     }
-    Summand::sum(&summands).map(PublicKey::from)
+    Summand::sum(&summands.iter().collect::<ArrayVec<_, 33>>()).map(PublicKey::from)
 }
 
 #[cfg(test)]
