@@ -87,6 +87,8 @@ impl<'a> Driver<'a> {
         if show_progress {
             self.plan(1.0, Task::Progress);
         }
+        // Moving millions of payments to a larger list would make others late. Samples get room too.
+        self.record.payments.reserve(2 * arrivals.len());
         let mut arrivals = arrivals.iter().enumerate().peekable();
         while self.clock.now() < self.record.end {
             let task = self.agenda.first_key_value().map(|((at, _), _)| at.as_secs_f64());
