@@ -40,4 +40,4 @@ The baseline predates the first released stored format, and later versions do no
 | [operating](operating.md) | Wrong answers of the command line, crowded ports, the package under systemd, and newer etcd |
 | [independent-check](independent-check.md) | Checking the promises from outside, and what that found |
 | [ldk-hub](ldk-hub.md) | The design that we turned down, built for comparison |
-| [lab-peers](lab-peers.md), [lab-faults](lab-faults.md), [lab-judging](lab-judging.md) | How the lab plays peers, strikes hosts and judges |
+| [lab-peers](lab-peers.md), [lab-cost](lab-cost.md), [lab-faults](lab-faults.md), [lab-judging](lab-judging.md) | How the lab plays peers, strikes hosts and judges |

@@ -52,8 +52,8 @@ commitments were more batched than on a quiet machine:
 No function of the lab's own is among the 25 largest. That run did not reach 5,000 a second: the lab
 got 5.5 cores. At 1.9 ms the rate needs 10 cores, and more with less batching.
 
-LDK's signer derives the HTLC key again for every HTLC. A signer of our own would save an estimated
-7%. We kept the stock one, so that "stock LDK" needs no footnote.
+On a quiet machine it took 15 cores, and the run was invalid. [lab-cost](lab-cost.md) has what we did
+about that.
 
 LDK walks every payment that it remembers on each turn, and forgets one only after some timer ticks.
 So a payer ticks every 32 settled payments instead of every minute, and the tick's own disconnects are
