@@ -59,7 +59,7 @@ impl Opening {
         };
         let awaiting = if funder == Side::Local { Step::Accept } else { Step::FundingCreated };
         let id = env.keys.temporary_id(key);
-        Ok(Opening { key, peer, id, feerate, terms, peer_point: peer, awaiting })
+        Ok(Opening { key, peer, temporary_id: id, id, feerate, terms, peer_point: peer, awaiting })
     }
 
     pub(super) fn check_peer(&self, env: &Env) -> Result<(), Violation> {

@@ -25,6 +25,7 @@ const FIRST: CommitmentNumber = CommitmentNumber(0);
 pub struct Opening {
     key: ChannelKey,
     peer: NodeId,
+    temporary_id: ChannelId,
     id: ChannelId,
     feerate: Feerate,
     /// Filled in as the messages arrive.
@@ -72,6 +73,11 @@ impl Opening {
     /// [`Opening::fund`].
     pub fn id(&self) -> ChannelId {
         self.id
+    }
+
+    /// The id in `open_channel`, by which a peer refuses anything up to `funding_created`.
+    pub fn temporary_id(&self) -> ChannelId {
+        self.temporary_id
     }
 
     /// Takes the peer's next message.

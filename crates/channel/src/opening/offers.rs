@@ -85,7 +85,8 @@ impl Opening {
         );
 
         let mut opening = Opening::new(env, (key, peer), Side::Remote, proposal, feerate)?;
-        opening.id = fields.temporary_channel_id.into();
+        opening.temporary_id = fields.temporary_channel_id.into();
+        opening.id = opening.temporary_id;
         opening.peer_point = fields.first_per_commitment_point.into();
         let terms = &mut opening.terms;
         terms.alias_only = alias_only;

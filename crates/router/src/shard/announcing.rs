@@ -152,7 +152,7 @@ impl Shard {
     /// Once on each connection, so that two nodes that answer each other do not go on for ever.
     fn send_signatures(&mut self, key: ChannelKey) {
         let channel = &self.state.links[&key].channel;
-        if channel.is_live() && self.announcing.signed.insert(key) {
+        if channel.is_live() && !channel.is_shutting_down() && self.announcing.signed.insert(key) {
             let signatures =
                 |ours: Announcement| ours.signatures(&self.settings.keys, channel.id());
             self.send_all(channel.peer(), self.announcement(channel).map(signatures));

@@ -46,6 +46,12 @@ impl Openings {
         Some(opening)
     }
 
+    /// The id under which the opening that began as `temporary_id` is kept.
+    fn current_id(&self, peer: NodeId, temporary_id: ChannelId) -> Option<ChannelId> {
+        let mut openings = self.negotiating.get(&peer)?.values();
+        openings.find(|opening| opening.temporary_id() == temporary_id).map(Opening::id)
+    }
+
     fn has_room(&self, peer: NodeId, is_partner: bool, shards: usize) -> bool {
         let unconfirmed = self.unconfirmed.range((peer, ChannelKey(0))..=(peer, ChannelKey(!0)));
         let of_peer = unconfirmed.count() + self.negotiating.get(&peer).map_or(0, BTreeMap::len);
@@ -94,6 +100,7 @@ impl Shard {
     /// Takes a message that names no funded channel of this peer.
     pub(super) fn continue_opening(&mut self, peer: NodeId, id: ChannelId, message: Message) {
         let is_error = matches!(message, Message::Error(_));
+        let id = if is_error { self.openings.current_id(peer, id).unwrap_or(id) } else { id };
         let Some(mut opening) = self.openings.take(peer, id) else {
             // Not an `error`: if our store has gone back in time, the channel may be a real one.
             let warning = picket_channel::warning(id, "unknown channel");

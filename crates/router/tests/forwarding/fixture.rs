@@ -34,7 +34,7 @@ pub fn view(height: Height, is_fresh: bool) -> View {
     View { height, hash, feerates, close_script, is_fresh }
 }
 
-fn env<'a>(keys: &'a Keys, limits: &'a Limits, view: &'a View) -> Env<'a> {
+pub fn env<'a>(keys: &'a Keys, limits: &'a Limits, view: &'a View) -> Env<'a> {
     let (chain_hash, close_script) = (ChainHash::REGTEST, &*view.close_script);
     Env { keys, limits, chain_hash, height: TIP, feerate: Feerate::FLOOR, close_script }
 }

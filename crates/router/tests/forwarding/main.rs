@@ -2,6 +2,7 @@
 
 mod fixture;
 mod hostile;
+mod proposals;
 
 use fixture::*;
 use picket_channel::{FailureCode, Height, Msat, Outcome, ShortChannelId};

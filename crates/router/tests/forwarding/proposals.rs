@@ -1,0 +1,71 @@
+//! A public channel that the node opens to a third peer, whose side is played by hand.
+
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, Txid};
+use picket_channel::*;
+use picket_gossip::Announcement;
+use picket_onchain::Finding;
+use picket_router::{Connection, OpenRequest, Shard};
+
+use crate::fixture::*;
+
+const ANNOUNCEMENT_SIGNATURES: [u8; 2] = 259u16.to_be_bytes();
+
+/// What the shard sends after `input`.
+fn answer(shard: &mut Shard, input: impl FnOnce(&mut Shard)) -> Vec<Vec<u8>> {
+    input(shard);
+    shard.finish_turn(|_, _, _| ()).messages.into_iter().map(|(_, bytes)| bytes).collect()
+}
+
+/// Runs `test` once the node has sent `funding_created`, with that message and the peer's opening.
+fn after_funding_created(test: impl FnOnce(&mut Shard, ChannelKey, &Env, Opening, Message)) {
+    let (keys, limits, view) = (Keys::from_seed(&[200; 32]), Limits::default(), view(TIP, true));
+    let (env, peer, mut effects) = (env(&keys, &limits, &view), keys.node_id(), Effects::default());
+    let mut node = Fixture::new();
+    let shard = &mut node.shards[picket_router::Directory::new(2).shard_of_peer(&peer)];
+    shard.handle_connected(peer, Connection(99), ([127, 0, 0, 1], 9735).into(), true);
+    let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: true };
+    let key = shard.open(OpenRequest { peer, address: None, proposal, feerate: None });
+
+    let open = read(&answer(shard, |_| ())[0][2..]).unwrap();
+    let funder = shard.settings().keys.node_id();
+    let opening = Opening::accept(&env, ChannelKey(1), funder, &open, &mut effects).unwrap();
+    shard.handle_message(peer, &effects.messages[0]);
+    let funded = Finding::Funded(Ok(OutPoint::new(Txid::hash(b"funding"), 0)));
+    let created = answer(shard, |shard| shard.handle_finding(key, funded));
+    test(shard, key, &env, opening, decode(&created[0]).unwrap());
+}
+
+#[test]
+fn a_refusal_of_the_funding_by_its_temporary_id_ends_the_proposal_with_the_peers_reason() {
+    after_funding_created(|shard, key, env, opening, _| {
+        shard.handle_message(env.keys.node_id(), &error(opening.id(), "no, thank you"));
+        assert!(shard.open_outcome(key).unwrap().unwrap_err().contains("no, thank you"));
+    });
+}
+
+#[test]
+fn the_peers_announcement_signatures_are_answered_only_before_a_shutdown() {
+    for is_closing in [false, true] {
+        after_funding_created(|shard, key, env, mut opening, created| {
+            let (peer, mut effects) = (env.keys.node_id(), Effects::default());
+            let Ok(Progress::Funded(mut channel)) = opening.handle(env, created, &mut effects)
+            else {
+                panic!("the peer refused the funding");
+            };
+            // Too recent for the node to send its signatures first.
+            let scid = ShortChannelId::new(TIP, 1, 0);
+            channel.funding_confirmed(env, scid, &mut effects);
+            effects.messages.iter().for_each(|bytes| shard.handle_message(peer, bytes));
+            shard.handle_finding(key, Finding::Confirmed(scid));
+            if is_closing {
+                shard.close(key);
+            }
+            let announcement = Announcement::of(&channel, env.keys, env.chain_hash).unwrap();
+            let theirs = announcement.signatures(env.keys, channel.id());
+            let sent = answer(shard, |shard| shard.handle_message(peer, &theirs));
+            let answered = sent.iter().any(|bytes| bytes.starts_with(&ANNOUNCEMENT_SIGNATURES));
+            assert_eq!(answered, !is_closing);
+        });
+    }
+}
