@@ -79,8 +79,12 @@ impl Link {
         }
     }
 
+    pub(crate) fn htlcs(&self) -> usize {
+        self.channel.incoming().len() + self.channel.outgoing().len()
+    }
+
     pub(crate) fn has_htlcs(&self) -> bool {
-        self.channel.incoming().len() + self.channel.outgoing().len() > 0
+        self.htlcs() > 0
     }
 }
 

@@ -130,7 +130,7 @@ impl Channel {
     pub fn begin_signing(&mut self, env: &Env, effects: &mut Effects) -> Option<Signing> {
         if self.can_sign() {
             let feerate = self.next_feerate(env);
-            if feerate != self.remote.feerate || self.owes_signature() {
+            if feerate != self.remote.feerate || self.unsigned_updates() > 0 {
                 return Some(self.sign_next(env, feerate, effects));
             }
         }
@@ -138,13 +138,14 @@ impl Channel {
         None
     }
 
-    fn owes_signature(&self) -> bool {
-        let unsigned = |htlc: &IncomingHtlc| {
+    /// How many updates of either side wait for our next signature.
+    pub fn unsigned_updates(&self) -> usize {
+        let unsigned = |htlc: &&IncomingHtlc| {
             htlc.stage == In::Received || htlc.stage == In::LockedIn && htlc.is_settled()
         };
-        !self.session.offers.is_empty()
-            || self.incoming.iter().any(unsigned)
-            || self.outgoing.iter().any(|htlc| htlc.stage == Out::Removed)
+        self.session.offers.len()
+            + self.incoming.iter().filter(unsigned).count()
+            + self.outgoing.iter().filter(|htlc| htlc.stage == Out::Removed).count()
     }
 
     /// As funder, follows the estimate up at once, and down when it has halved.

@@ -93,6 +93,7 @@ impl Shard {
             return;
         }
         let peer = channel.peer();
+        self.line.htlcs -= link.htlcs();
         self.directory.remove(channel);
         self.announcing.forget(channel);
         self.openings.unconfirmed.remove(&(peer, key));

@@ -1,5 +1,6 @@
 //! One worker's peers and channels, and the turn in which they change.
 
+mod agenda;
 mod announcing;
 mod checkpoint;
 mod closing;
@@ -7,6 +8,7 @@ mod connections;
 mod doubt;
 mod gossip;
 mod incoming;
+mod line;
 mod messages;
 mod opening;
 mod outgoing;
@@ -28,6 +30,7 @@ use self::announcing::Announcing;
 use self::checkpoint::Checkpoint;
 use self::connections::Contact;
 use self::gossip::Audience;
+use self::line::Line;
 use self::opening::Openings;
 use self::outgoing::Queue;
 use self::pacing::Pacing;
@@ -65,6 +68,7 @@ pub struct Shard {
     busy: BTreeSet<ChannelKey>,
     pacing: Pacing,
     stalls: Stalls,
+    line: Line,
     announcing: Announcing,
     audience: Audience,
     checkpoint: Checkpoint,
@@ -103,6 +107,7 @@ impl Shard {
         let present = state.peers.iter().filter(|(_, peer)| !peer.absent);
         let awaited = present.map(|(id, _)| (*id, settings.reconnect_wait)).collect();
         let keys: Vec<ChannelKey> = state.links.keys().copied().collect();
+        let line = Line::new(directory.shards());
         let mut shard = Self {
             id,
             settings,
@@ -122,6 +127,7 @@ impl Shard {
             busy: BTreeSet::new(),
             pacing: Pacing::default(),
             stalls: Stalls::default(),
+            line,
             announcing: Announcing::default(),
             audience: Audience::default(),
             checkpoint: Checkpoint::default(),
@@ -157,8 +163,20 @@ impl Shard {
 
     /// How long the next turn may wait if there is no input.
     pub fn patience(&self) -> Duration {
-        let others = [self.pacing.next_end(), self.gossip_due()].into_iter().flatten();
-        others.fold(self.next_tick, Duration::min).saturating_sub(self.now.online)
+        let others = [self.pacing.next_end(), self.line.next_move(), self.gossip_due()];
+        let next = others.into_iter().flatten().fold(self.next_tick, Duration::min);
+        next.saturating_sub(self.now.online)
+    }
+
+    /// Whether the shard has so much to do that a few milliseconds matter less than the cost of
+    /// each write to the store.
+    pub fn is_loaded(&self) -> bool {
+        self.pacing.is_busy() || self.line.is_crowded()
+    }
+
+    /// Says whether commits take so long that they gather updates by themselves.
+    pub fn set_store_slow(&mut self, is_slow: bool) {
+        self.line.is_store_slow = is_slow;
     }
 
     /// Sets the time. Call it before each turn.
@@ -198,8 +216,10 @@ impl Shard {
     /// starts the commit, the two overlap.
     pub fn finish_turn(&mut self, append: impl FnOnce(&[u8], Vec<Entry>, bool)) -> Output {
         while let Some(key) = self.touched.pop_first() {
+            self.line_up(key);
+        }
+        while let Some(key) = self.line.pop(self.now.online) {
             self.offer_and_sign(key);
-            self.touched.remove(&key);
         }
         self.serve_gossip();
         let record = mem::take(&mut self.record);
@@ -221,6 +241,7 @@ impl Shard {
         if link.has_htlcs() {
             self.busy.insert(key);
         }
+        self.line.htlcs += link.htlcs();
         if channel.scid().is_none() {
             self.openings.unconfirmed.insert((channel.peer(), key));
         }
@@ -235,11 +256,13 @@ impl Shard {
     ) -> Option<T> {
         let link = self.state.links.get_mut(&key)?;
         let mut effects = Effects::default();
+        let htlcs = link.htlcs();
         let result = decision(&mut link.channel, &self.settings.env(&self.chain), &mut effects);
         effects.notices.iter().for_each(|notice| link.note(notice));
         if link.has_htlcs() {
             self.busy.insert(key);
         }
+        self.line.htlcs = self.line.htlcs + link.htlcs() - htlcs;
         self.touched.insert(key);
         let peer = link.channel.peer();
         for event in effects.events {

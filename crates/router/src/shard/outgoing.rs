@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use picket_channel::{ChannelKey, FailureCode, Outcome, Preimage, Source};
+use picket_channel::{Channel, ChannelKey, FailureCode, Outcome, Preimage, Source};
 
 use super::Shard;
 use crate::mail::{Forward, Letter, Settle};
@@ -15,6 +15,9 @@ const MAX_WAITING: usize = 2 * 483;
 
 /// A peer that has been away for long gets just the time to finish a handshake that it has begun.
 const WAIT_FOR_ABSENT_PEER: Duration = Duration::from_secs(3);
+
+/// So many updates are worth a signature of their own, and a rest would only hold up slots.
+const FULL_BATCH: usize = 32;
 
 /// Forwards that have not been offered, each with the time at which it came.
 pub(super) type Queue = VecDeque<(Duration, Forward)>;
@@ -69,14 +72,39 @@ impl Shard {
         }
     }
 
+    /// Whether the channel has forwards waiting, and could offer them now.
+    fn has_forwards(&self, channel: &Channel) -> bool {
+        self.queues.contains_key(&channel.key())
+            && channel.can_sign()
+            && self.chain.is_fresh
+            && self.is_reading(channel.peer())
+    }
+
+    /// Puts the channel in line if it has updates to sign and is not resting.
+    pub(super) fn line_up(&mut self, key: ChannelKey) {
+        let Some(channel) = self.channel(key) else { return };
+        let (has_forwards, updates) = (self.has_forwards(channel), channel.unsigned_updates());
+        let has_updates = has_forwards || updates > 0 && channel.can_sign();
+        if !channel.awaits_revocation() {
+            self.line.answered(key);
+        }
+        if !self.pacing.may_sign(key, has_forwards || updates >= FULL_BATCH) {
+            return;
+        }
+        if has_updates {
+            self.line.join(key, has_forwards, self.now.online);
+        } else {
+            // It may still owe a fee rate or a closing signature.
+            self.offer_and_sign(key);
+        }
+    }
+
     /// Puts the waiting forwards and all else that the channel owes under one signature.
     pub(super) fn offer_and_sign(&mut self, key: ChannelKey) {
-        let Some(channel) = self.channel(key).filter(|_| !self.pacing.is_resting(key)) else {
-            return;
-        };
-        let could_sign = channel.can_sign();
-        let is_open = could_sign && self.chain.is_fresh && self.is_reading(channel.peer());
-        let queue = if is_open { self.queues.remove(&key) } else { None };
+        let Some(channel) = self.channel(key) else { return };
+        let (could_sign, owed) = (channel.can_sign(), channel.unsigned_updates());
+        let queue = if self.has_forwards(channel) { self.queues.remove(&key) } else { None };
+        let updates = owed + queue.as_ref().map_or(0, Queue::len);
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
         let mut stats = self.stats;
         let mut refused = Vec::new();
@@ -97,10 +125,14 @@ impl Shard {
         });
         self.signings.extend(signing.flatten());
         (self.stats.offered, self.stats.waited) = (stats.offered, stats.waited);
-        if let Some(channel) = self.channel(key).filter(|c| could_sign && c.awaits_revocation()) {
-            let htlcs = channel.incoming().len() + channel.outgoing().len();
-            self.pacing.signed(key, htlcs, now);
+        if let Some(link) = self.state.link(key)
+            && could_sign
+            && link.channel.awaits_revocation()
+        {
+            self.pacing.signed(key, updates, link.htlcs(), now);
+            self.line.signed(key, now);
         }
+        self.touched.remove(&key);
         refused.into_iter().for_each(|(source, code)| self.refuse(source, code));
     }
 

@@ -4,81 +4,93 @@
 //! Without a rest, a hot channel signs as fast as the peer answers and takes a whole core at each
 //! end, and the delay that this causes leaves still more HTLCs pending.
 //!
-//! So each channel has an allowance of signing a second, and rests once it has used that up.
-//! A resting channel also keeps its revocation back, which makes the peer gather its updates too.
+//! So each channel has an allowance of signing a second, and rests once it has used that up. A rest
+//! begins in silence: the channel keeps its revocation back, which makes the peer gather its
+//! updates too. After that, urgent updates end the rest early.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use picket_channel::ChannelKey;
 
-/// What a commitment takes from the allowance: so much for each HTLC, and on a busy shard so much
+use super::agenda::Agenda;
+
+/// What a commitment takes from the allowance: so much for each HTLC, or on a busy shard so much
 /// for itself. A shard with time to spare answers at once instead.
 const TIME_PER_HTLC: Duration = Duration::from_micros(1_500);
-const TIME_PER_COMMITMENT_IF_BUSY: Duration = Duration::from_millis(100);
-/// About a fifth of a core.
-const BUSY_COMMITMENTS_PER_TICK: usize = 400;
+const MOST_TIME_FOR_HTLCS: Duration = Duration::from_millis(100);
+const TIME_PER_COMMITMENT_IF_BUSY: Duration = Duration::from_millis(400);
+/// A shard begins to be busy here, at about a fifth of a core, and is wholly so at twice this.
+const BUSY_UPDATES_PER_TICK: usize = 500;
+/// A commitment counts for no more, so that one flooded channel does not make the others rest.
+const MOST_UPDATES_COUNTED: usize = 8;
 /// How much of its allowance a channel may use ahead.
-const CREDIT: Duration = Duration::from_millis(500);
-const LONGEST_REST: Duration = Duration::from_millis(100);
+const CREDIT: Duration = Duration::from_millis(400);
+const LONGEST_SILENCE: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(super) struct Pacing {
     /// When each channel that has signed lately will have its whole allowance again.
     repaid_at: HashMap<ChannelKey, Duration>,
-    /// What each resting channel has kept back.
-    resting: HashMap<ChannelKey, Vec<Vec<u8>>>,
-    ends: BTreeSet<(Duration, ChannelKey)>,
-    commitments_this_tick: usize,
+    resting: Agenda,
+    silent: Agenda,
+    /// What each silent channel has kept back.
+    kept: HashMap<ChannelKey, Vec<Vec<u8>>>,
+    updates_this_tick: usize,
     time_per_commitment: Duration,
 }
 
 impl Pacing {
-    pub(super) fn signed(&mut self, key: ChannelKey, htlcs: usize, now: Duration) {
+    /// The channel has signed so many new `updates`, in a commitment of so many `htlcs`.
+    pub(super) fn signed(&mut self, key: ChannelKey, updates: usize, htlcs: usize, now: Duration) {
+        self.updates_this_tick += updates.min(MOST_UPDATES_COUNTED);
+        let for_htlcs = MOST_TIME_FOR_HTLCS.min(TIME_PER_HTLC * htlcs as u32);
         let repaid_at = self.repaid_at.entry(key).or_default();
-        let cost = self.time_per_commitment + TIME_PER_HTLC * htlcs as u32;
-        let debt = repaid_at.saturating_sub(now) + cost;
-        self.commitments_this_tick += 1;
-        let rest = debt.saturating_sub(CREDIT).min(LONGEST_REST);
-        *repaid_at = now + debt.min(CREDIT + rest);
+        let debt =
+            repaid_at.saturating_sub(now).min(CREDIT) + for_htlcs.max(self.time_per_commitment);
+        *repaid_at = now + debt;
+        self.resting.remove(key);
+        let rest = debt.saturating_sub(CREDIT);
         if !rest.is_zero() {
-            self.resting.insert(key, Vec::new());
-            self.ends.insert((now + rest, key));
+            self.resting.insert(key, now + rest);
+            self.silent.insert(key, now + rest.min(LONGEST_SILENCE));
         }
     }
 
-    pub(super) fn is_resting(&self, key: ChannelKey) -> bool {
-        self.resting.contains_key(&key)
+    pub(super) fn may_sign(&self, key: ChannelKey, is_urgent: bool) -> bool {
+        !self.silent.contains(key) && (is_urgent || !self.resting.contains(key))
     }
 
-    /// Takes `messages` if the channel is resting.
+    pub(super) fn is_busy(&self) -> bool {
+        self.time_per_commitment >= TIME_PER_COMMITMENT_IF_BUSY / 2
+    }
+
+    /// Takes `messages` if the channel is silent.
     pub(super) fn keep_back(&mut self, key: ChannelKey, messages: &mut Vec<Vec<u8>>) {
-        if let Some(kept) = self.resting.get_mut(&key) {
-            kept.append(messages);
+        if self.silent.contains(key) {
+            self.kept.entry(key).or_default().append(messages);
         }
     }
 
     /// What was kept back belonged to the connection.
     pub(super) fn disconnected(&mut self, key: ChannelKey) {
-        if let Some(kept) = self.resting.get_mut(&key) {
-            kept.clear();
-        }
+        self.kept.remove(&key);
     }
 
     pub(super) fn next_end(&self) -> Option<Duration> {
-        self.ends.first().map(|(end, _)| *end)
+        self.silent.earliest().into_iter().chain(self.resting.earliest()).min()
     }
 
-    /// A channel whose rest is over, and what it kept back.
+    /// A channel whose silence or rest is over, and what it kept back.
     pub(super) fn pop_rested(&mut self, now: Duration) -> Option<(ChannelKey, Vec<Vec<u8>>)> {
-        self.next_end().filter(|end| *end <= now)?;
-        let (_, key) = self.ends.pop_first()?;
-        self.resting.remove_entry(&key)
+        let key = self.silent.pop(now).or_else(|| self.resting.pop(now))?;
+        Some((key, self.kept.remove(&key).unwrap_or_default()))
     }
 
     pub(super) fn tick(&mut self, now: Duration) {
-        let is_busy = std::mem::take(&mut self.commitments_this_tick) >= BUSY_COMMITMENTS_PER_TICK;
-        self.time_per_commitment = TIME_PER_COMMITMENT_IF_BUSY * u32::from(is_busy);
+        let updates = std::mem::take(&mut self.updates_this_tick);
+        let busyness = updates as f64 / BUSY_UPDATES_PER_TICK as f64 - 1.0;
+        self.time_per_commitment = TIME_PER_COMMITMENT_IF_BUSY.mul_f64(busyness.clamp(0.0, 1.0));
         self.repaid_at.retain(|_, repaid_at| *repaid_at > now);
     }
 }
@@ -89,18 +101,19 @@ mod tests {
 
     const HOT: ChannelKey = ChannelKey(0);
 
-    /// How often `HOT` signs in ten seconds if it wants to every 5 ms, beside `others` a second.
-    fn signatures(htlcs: usize, others: u64) -> usize {
+    /// How often `HOT` signs in ten seconds if it wants to every 5 ms, while the shard's other
+    /// channels sign so many commitments a second, of so many updates each.
+    fn signatures(htlcs: usize, is_urgent: bool, (others, updates): (u64, usize)) -> usize {
         let (mut pacing, mut count) = (Pacing::default(), 0);
         for step in 0..2_000 {
             let now = Duration::from_millis(5 * step);
             if step % 200 == 0 {
-                (1..=others).for_each(|key| pacing.signed(ChannelKey(key), 1, now));
+                (1..=others).for_each(|key| pacing.signed(ChannelKey(key), updates, 1, now));
                 pacing.tick(now);
             }
             while pacing.pop_rested(now).is_some() {}
-            if !pacing.is_resting(HOT) {
-                pacing.signed(HOT, htlcs, now);
+            if pacing.may_sign(HOT, is_urgent) {
+                pacing.signed(HOT, 1, htlcs, now);
                 count += 1;
             }
         }
@@ -108,24 +121,32 @@ mod tests {
     }
 
     #[test]
-    fn a_small_commitment_rests_only_on_a_busy_shard() {
-        assert_eq!(signatures(2, 10), 2_000);
-        assert!((100..110).contains(&signatures(2, 500)));
+    fn a_small_commitment_rests_only_on_a_busy_shard_and_less_if_it_is_urgent() {
+        assert_eq!(signatures(2, false, (10, 1)), 2_000);
+        assert_eq!(signatures(2, false, (1_000, 1)), 26);
+        assert_eq!(signatures(2, true, (1_000, 1)), 68);
+    }
+
+    #[test]
+    fn a_flooded_channel_does_not_make_another_rest() {
+        assert_eq!(signatures(2, false, (10, 483)), 2_000);
     }
 
     #[test]
     fn a_full_channel_still_signs_ten_times_a_second() {
-        assert_eq!(signatures(966, 0), 100);
+        assert_eq!(signatures(966, false, (0, 0)), 104);
     }
 
     #[test]
     fn what_is_kept_back_leaves_in_order_or_dies_with_its_connection() {
         let mut pacing = Pacing::default();
-        pacing.signed(HOT, 966, Duration::ZERO);
+        while pacing.may_sign(HOT, true) {
+            pacing.signed(HOT, 1, 966, Duration::ZERO);
+        }
         pacing.keep_back(HOT, &mut vec![vec![1]]);
         pacing.disconnected(HOT);
         pacing.keep_back(HOT, &mut vec![vec![2]]);
         pacing.keep_back(HOT, &mut vec![vec![3]]);
-        assert_eq!(pacing.pop_rested(LONGEST_REST), Some((HOT, vec![vec![2], vec![3]])));
+        assert_eq!(pacing.pop_rested(LONGEST_SILENCE), Some((HOT, vec![vec![2], vec![3]])));
     }
 }

@@ -72,6 +72,26 @@ fn a_log_trimmed_to_a_checkpoint_that_overlaps_payments_loses_nothing() {
 }
 
 #[test]
+fn a_rest_ends_each_payment_once_whether_time_or_a_takeover_ends_it() {
+    for takes_over in [false, true] {
+        let (mut node, mut sent) = (Fixture::new(), 0);
+        // No time passes, so the channels use up their allowance.
+        while node.peers[PAYER].outcomes.len() == sent {
+            assert!(sent < 1_000, "no channel rested");
+            (1..=60).for_each(|half| node.pay(Payment::new(2 * half - 1)));
+            sent += 60;
+            node.settle();
+        }
+        if takes_over {
+            take_over_and_reconnect(&mut node);
+        }
+        node.wait(5);
+        assert_eq!(node.peers[RECEIVER].received.len(), sent);
+        assert_eq!((node.peers[PAYER].outcomes.len(), node.refusals()), (sent, vec![]));
+    }
+}
+
+#[test]
 fn after_a_takeover_a_payment_waits_for_its_peer() {
     let mut node = Fixture::new();
     node.take_over();
