@@ -10,6 +10,10 @@ use crate::{ConnId, Event, Limits};
 
 /// The most that one connection reads before the next has its turn.
 const TURN_BYTES: usize = 16 << 10;
+/// A kept peer's offers of HTLCs do not count, up to this many reads. An offer is large and cheap,
+/// and a hub with a backlog on many channels would otherwise need dozens of turns.
+const MOST_READS: usize = 16;
+const UPDATE_ADD_HTLC: [u8; 2] = 128_u16.to_be_bytes();
 /// A `ping` of 40 bytes can ask for 65,531. This much is answered between two sweeps.
 const PONG_BYTES_PER_SWEEP: usize = 256 << 10;
 
@@ -64,17 +68,30 @@ impl Endpoint {
             connection.input = Input::Paused;
             return Ok(());
         }
-        let mut input = connection::read_some(&connection.socket, buffer)?;
-        if input.is_empty() {
-            return Ok(());
+        let mut counted_bytes = 0;
+        for _ in 0..if connection.kept { MOST_READS } else { 1 } {
+            let connection = &mut self.connections[conn];
+            let mut input = connection::read_some(&connection.socket, buffer)?;
+            if input.is_empty() {
+                return Ok(());
+            }
+            (connection.vitals.silent_for, connection.vitals.pinged) = (Duration::ZERO, false);
+            let has_more = input.len() == TURN_BYTES || connection.vitals.hung_up;
+            counted_bytes += input.len();
+            while let Some(message) = self.connections[conn].decrypt(&mut input)? {
+                if message.starts_with(&UPDATE_ADD_HTLC) {
+                    counted_bytes = counted_bytes.saturating_sub(message.len());
+                }
+                self.receive(conn, message)?;
+            }
+            if !has_more {
+                return Ok(());
+            }
+            if counted_bytes >= TURN_BYTES || self.connections[conn].vitals.hung_up {
+                break;
+            }
         }
-        (connection.vitals.silent_for, connection.vitals.pinged) = (Duration::ZERO, false);
-        if input.len() == TURN_BYTES || connection.vitals.hung_up {
-            self.queue_turn(conn);
-        }
-        while let Some(message) = self.connections[conn].decrypt(&mut input)? {
-            self.receive(conn, message)?;
-        }
+        self.queue_turn(conn);
         Ok(())
     }
 

@@ -38,19 +38,29 @@ fn a_slow_reader_is_reported_and_not_read_from_until_it_catches_up() {
     assert!(events.contains(&Event::Message { conn, peer: slow.id, bytes: NOTE.to_vec() }));
 }
 
-#[test]
-fn a_quiet_peer_waits_for_one_turn_of_a_flooding_one() {
+/// How many of 48 copies of `message` from one peer are delivered before a later one from another.
+fn delivered_ahead_of_a_quiet_peer(message: &[u8]) -> usize {
     let node = Node::with(1, Limits::default());
     let (mut flooder, _) = node.connect_kept();
     let (mut quiet, _) = node.connect_kept();
     node.post(&quiet.id, Box::new(|_, read| *read = false));
     node.on(&quiet.id, |_| ());
-    (0..48).for_each(|_| flooder.send(&[0x81; 1024]).unwrap());
+    (0..48).for_each(|_| flooder.send(message).unwrap());
     quiet.send(&NOTE).unwrap();
     node.expect_nothing();
     node.post(&quiet.id, Box::new(|_, read| *read = true));
     let is_quiets = |event| matches!(event, Event::Message { peer, .. } if peer == quiet.id);
-    assert!(node.events.iter().position(is_quiets).unwrap() <= 16);
+    node.events.iter().position(is_quiets).unwrap()
+}
+
+#[test]
+fn a_quiet_peer_waits_for_one_turn_of_a_flooding_one() {
+    assert!(delivered_ahead_of_a_quiet_peer(&[0x81; 1024]) <= 16);
+}
+
+#[test]
+fn offers_of_htlcs_do_not_use_up_a_turn() {
+    assert!(delivered_ahead_of_a_quiet_peer(&[0, 128].repeat(512)) > 16);
 }
 
 #[test]
