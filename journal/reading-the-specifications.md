@@ -46,9 +46,8 @@ They were weighed by argument, and no alternative was built. Two were close:
 - **Replayed onions.** A set in memory would be cheap, but a takeover or enough other payments would
   empty it, and a prober can wait for either. Only a logged set keeps the rule.
 
-Three more are not choices, only too small to have been fixed:
+Two more are not choices, only too small to have been fixed:
 
-- A peer whose temporary id is all zeros is refused by that id, which tells it to fail all its channels.
 - `announcement_signatures` that come before we have seen the funding get a warning, and are not kept.
   The channel may then wait for the next connection to be announced.
 - LDK refuses an `init` whose `remote_addr` is of an unknown type, and we hang up.

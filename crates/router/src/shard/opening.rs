@@ -76,7 +76,8 @@ impl Shard {
     }
 
     pub(super) fn accept_channel(&mut self, peer: NodeId, id: ChannelId, open: &OpenChannel) {
-        if self.contacts[&peer].channels.contains_key(&id) {
+        // A refusal is an `error` by this id, and would fail each channel that the id names.
+        if id == ChannelId::ALL || self.contacts[&peer].channels.contains_key(&id) {
             return self.disconnect(peer, id, "that temporary id names an open channel");
         }
         if !self.chain.is_fresh {

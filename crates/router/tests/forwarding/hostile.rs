@@ -80,3 +80,15 @@ fn strangers_that_fill_the_places_for_new_channels_leave_room_for_a_channel_peer
     let partner = node.channel(PAYER).peer();
     assert_eq!(opens.iter().take_while(|open| node.accepts_opening(partner, open)).count(), 4);
 }
+
+#[test]
+fn an_opening_by_the_id_of_all_channels_is_turned_away_without_an_error() {
+    let mut node = Fixture::new();
+    let (peer, mut open) = (node.channel(PAYER).peer(), node.open_channel(100));
+    // The type and the chain's hash come first.
+    open[34..66].fill(0);
+    node.shards[PAYER].handle_message(peer, &open);
+    let sent = node.shards[PAYER].finish_turn(|_, _, _| {}).messages;
+    let sent: Vec<_> = sent.iter().map(|(_, bytes)| picket_channel::decode(bytes)).collect();
+    assert!(matches!(sent[..], [Ok(picket_channel::Message::Warning(_))]));
+}
