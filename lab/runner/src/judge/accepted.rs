@@ -11,8 +11,15 @@ pub fn lost(record: &Record) -> Finding {
             true => cost_the_node_money(record, payment),
             false => went_wrong(payment),
         };
-        Some(format!("{} {}", payment.describe(id), how?))
+        how.map(|how| format!("{} {how}{}", payment.describe(id), closes(record, payment)))
     }))
+}
+
+/// Says which of a payment's channels closed, because its HTLC may then wait for its expiry.
+fn closes(record: &Record, payment: &Payment) -> String {
+    let ends = [payment.route.from, payment.route.to];
+    let closes = record.closes.iter().filter(|(_, channel)| ends.contains(channel));
+    closes.map(|(at, channel)| format!("; channel {channel} closed at {at:.2} s")).collect()
 }
 
 fn went_wrong(payment: &Payment) -> Option<&'static str> {
@@ -21,7 +28,9 @@ fn went_wrong(payment: &Payment) -> Option<&'static str> {
         _ if payment.forwards > 1 => Some("was forwarded twice"),
         _ if payment.accepted.is_none() && payment.forwards == 0 => None,
         (None, None) if payment.forwards == 0 => Some("was accepted and never forwarded"),
-        (None, _) => Some("is still unresolved"),
+        (None, None) => Some("is still unresolved, and its receiver has not answered"),
+        (None, Some(true)) => Some("is still unresolved, though its receiver settled it"),
+        (None, Some(false)) => Some("is still unresolved, though its receiver failed it"),
         (Some(Outcome::Settled), Some(true)) => None,
         (Some(Outcome::Settled), _) => Some("settled at its payer, but not at its receiver"),
         (Some(_), Some(true)) => Some("settled at its receiver, but failed at its payer"),

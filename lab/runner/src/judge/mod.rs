@@ -49,12 +49,12 @@ pub enum Verdict {
 #[derive(Debug, Default)]
 pub struct Finding {
     pub value: Option<f64>,
-    /// A few of the cases behind the value, for a reader.
+    /// The first of the cases behind the value, for a reader.
     pub examples: Vec<String>,
 }
 
 impl Finding {
-    const EXAMPLES: usize = 5;
+    const EXAMPLES: usize = 1_000;
 
     fn count(cases: impl IntoIterator<Item = String>) -> Self {
         let mut examples: Vec<String> = cases.into_iter().collect();
@@ -74,21 +74,31 @@ pub struct Judgement {
     pub verdict: Verdict,
     pub reasons: Vec<String>,
     pub measured: BTreeMap<Measure, Option<f64>>,
+    /// What each safety check counted, whether or not the workload expects it.
+    pub cases: BTreeMap<Measure, Vec<String>>,
+}
+
+/// The first few of `cases`, to follow a sentence.
+pub fn a_few(cases: &[String]) -> String {
+    cases.iter().take(5).map(|case| format!("; {case}")).collect()
 }
 
 pub fn judge(record: &Record) -> Judgement {
     let mut reasons = validity::objections(record);
     let valid = reasons.is_empty();
-    let (mut measured, mut unsafe_node) = (BTreeMap::new(), false);
+    let (mut measured, mut cases, mut unsafe_node) = (BTreeMap::new(), BTreeMap::new(), false);
     for measure in Measure::iter() {
         let Finding { value, examples } = check(record, measure);
         let value_was_taken = value.is_some();
         measured.insert(measure, value);
+        if measure.is_safety() && !examples.is_empty() {
+            cases.insert(measure, examples.clone());
+        }
         let Some(&limit) = record.workload.expect.get(&measure) else { continue };
         if !measure.holds(value, limit) {
             let bound = if measure.is_minimum() { "at least" } else { "at most" };
             let value = value.map_or("not measured".into(), |x| figure(Some(x)));
-            let examples: String = examples.iter().map(|case| format!("; {case}")).collect();
+            let examples = a_few(&examples);
             reasons.push(format!("{measure} is {value}, and must be {bound} {limit}{examples}"));
             unsafe_node |= measure.is_safety() && value_was_taken;
         }
@@ -99,7 +109,7 @@ pub fn judge(record: &Record) -> Judgement {
         true if reasons.is_empty() => Verdict::Passed,
         true => Verdict::Failed,
     };
-    Judgement { verdict, reasons, measured }
+    Judgement { verdict, reasons, measured, cases }
 }
 
 fn check(record: &Record, measure: Measure) -> Finding {
@@ -152,6 +162,16 @@ mod tests {
         assert_eq!(judgement.verdict, Verdict::Failed);
         assert_eq!(judgement.measured.len(), Measure::iter().count());
         assert_eq!(judge(&made_up::record("expect = { takeovers = 0 }")).verdict, Verdict::Passed);
+    }
+
+    #[test]
+    fn a_lost_payment_is_named_even_if_the_workload_allows_it() {
+        let mut record = made_up::record("");
+        record.payments.push(crate::record::Payment { ended: None, ..made_up::settled(1.0, 2.0) });
+        record.closes.push((1.5, made_up::ROUTE.to));
+        let named = "payment 0 (at 1.000 s, channel 0 to 1) is still unresolved, though its receiver \
+                     settled it; channel 1 closed at 1.50 s";
+        assert_eq!(judge(&record).cases[&Measure::AcceptedLost], [named]);
     }
 
     #[test]

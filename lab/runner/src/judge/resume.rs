@@ -8,6 +8,7 @@ use crate::units::Span;
 
 /// A channel that stayed in the sample.
 pub struct Resumed {
+    pub channel: usize,
     pub class: usize,
     /// When it forwarded, or infinity.
     pub at: Seconds,
@@ -39,10 +40,14 @@ pub fn sample(record: &Record, fault: &Fault) -> Vec<Resumed> {
         .filter(|(sample, _)| sample.at_s == fault.asked.at_s)
         .filter_map(|(sample, at)| {
             let peer = record.population.channels[sample.channel].peer;
-            let allowance = allowance(record, fault, peer);
+            let own = allowance(record, fault, peer);
             let stays = record.healthy(peer, Span::new(fault.at, at.min(record.end)))
-                && start + allowance <= planned_end;
-            stays.then_some(Resumed { class: record.population.peers[peer].class, at, allowance })
+                && start + own <= planned_end;
+            // A later fault replaces the clock, and may silence a connection that was made since.
+            let later = record.faults.iter().filter(|later| (fault.at..at).contains(&later.at));
+            let allowance = later.map(|later| allowance(record, later, peer)).fold(own, f64::max);
+            let class = record.population.peers[peer].class;
+            stays.then_some(Resumed { channel: sample.channel, class, at, allowance })
         })
         .collect()
 }
@@ -52,7 +57,7 @@ mod tests {
     use super::*;
     use crate::judge::made_up::{self, fault, settled};
     use crate::load::churn::Absence;
-    use crate::record::{Payment, Sample};
+    use crate::record::{Connection, Payment, Sample};
 
     /// A fault at 10 s and 200 samples of a hub's channel, of which `done` forward at 12.024 s.
     fn record(done: usize) -> Record {
@@ -72,6 +77,20 @@ mod tests {
     fn ninety_nine_in_a_hundred_must_forward() {
         assert!((measured(&record(198)).seconds().unwrap() - 2.0).abs() < 1e-9);
         assert_eq!(measured(&record(197)), Timing::Never);
+    }
+
+    #[test]
+    fn a_later_fault_that_silences_a_peer_brings_its_own_allowance() {
+        let mut record = record(200);
+        record.population.peers[0].dialable = false;
+        let allowance = |record: &Record| sample(record, &record.faults[0])[0].allowance;
+        let before = allowance(&record);
+        let used = Span::new(11.0, 12.0);
+        record.connections[0].push(Connection { used, dialed_by_peer: true, timed_out: true });
+        record.faults.push(fault(11.5));
+        assert_eq!(allowance(&record), before + record.workload.peers[0].silence_timeout_s);
+        record.payments[0] = Payment { sample: Some(0), ..settled(10.0, 11.4) };
+        assert_eq!(allowance(&record), before);
     }
 
     #[test]

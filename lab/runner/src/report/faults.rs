@@ -13,6 +13,8 @@ use crate::judge::{DISTURBED_FOR, clock_start, first_forward, gap, in_flight};
 use crate::record::{Fault, Record};
 use crate::units::Span;
 
+const SLOWEST_NAMED: usize = 10;
+
 #[derive(Debug, Serialize)]
 pub struct FaultReport {
     #[serde(flatten)]
@@ -31,6 +33,8 @@ pub struct FaultReport {
     pub takeovers_after_s: Vec<Seconds>,
     pub resume_s: Resume,
     pub resume_s_by_class: BTreeMap<String, Resume>,
+    /// The sample's slowest channels and their times less the allowance, the worst first.
+    pub slowest_channels: Vec<(usize, Option<Seconds>)>,
     pub failed_by_node: usize,
     pub abandoned: usize,
     pub slowest_wait_less_hold_s: Option<Seconds>,
@@ -55,7 +59,12 @@ impl FaultReport {
         let outcomes = || affected().filter_map(|payment| payment.outcome());
         let takeovers = record.takeovers.iter().filter(|(at, _)| wake.contains(*at));
 
-        let sample = resume::sample(record, fault);
+        let mut sample = resume::sample(record, fault);
+        sample.sort_by(|a, b| (b.at - b.allowance).total_cmp(&(a.at - a.allowance)));
+        let slowest = sample.iter().take(SLOWEST_NAMED).map(|resumed| {
+            let moment = vec![resumed.at - resumed.allowance];
+            (resumed.channel, resume::until_share(record, fault, moment, 1.0).seconds())
+        });
         let classes = record.workload.peers.iter().enumerate().map(|(index, class)| {
             let of_class = sample.iter().filter(|resumed| resumed.class == index).collect();
             (class.class.clone(), Resume::of(record, fault, of_class))
@@ -74,6 +83,7 @@ impl FaultReport {
             takeovers_after_s: takeovers.map(|(at, _)| at - fault.at).collect(),
             resume_s: Resume::of(record, fault, sample.iter().collect()),
             resume_s_by_class: classes.collect(),
+            slowest_channels: slowest.collect(),
             failed_by_node: outcomes()
                 .filter(|o| matches!(o, Outcome::FailedByNode { .. }))
                 .count(),

@@ -33,6 +33,8 @@ pub struct Report {
     /// Every field of `[expect]`, expected or not. `None` where nothing was measured.
     pub measured: BTreeMap<Measure, Option<f64>>,
     expected: BTreeMap<Measure, f64>,
+    /// What each safety check counted, expected or not: the first 1,000 cases.
+    pub cases: BTreeMap<Measure, Vec<String>>,
     /// The faults, in order.
     pub faults: Vec<FaultReport>,
     /// Figures for the whole run.
@@ -49,7 +51,7 @@ impl Report {
     const MOST_NOTES: usize = 200;
 
     pub(crate) fn of(record: &Record) -> Self {
-        let Judgement { verdict, reasons, measured } = judge(record);
+        let Judgement { verdict, reasons, measured, cases } = judge(record);
         let mut notes = record.notes.clone();
         if notes.len() > Self::MOST_NOTES {
             // The harness's own notes come last, and stay.
@@ -65,6 +67,7 @@ impl Report {
             reasons,
             measured,
             expected: record.workload.expect.clone(),
+            cases,
             faults: record.faults.iter().map(|fault| FaultReport::of(record, fault)).collect(),
             run: Totals::of(record),
             notes,
@@ -83,6 +86,7 @@ impl Report {
             reasons: vec![format!("{error:#}")],
             measured: Measure::iter().map(|measure| (measure, None)).collect(),
             expected: BTreeMap::new(),
+            cases: BTreeMap::new(),
             faults: Vec::new(),
             run: Totals::default(),
             notes: Vec::new(),

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use super::{Report, figure};
+use crate::judge::a_few;
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -45,6 +46,11 @@ impl fmt::Display for Report {
         }
         for [measure, value, limit, holds] in self.rows() {
             writeln!(f, "{}", format!("  {measure:<24}{value:>9}  {limit:<9}{holds}").trim_end())?;
+        }
+        for (measure, cases) in &self.cases {
+            if !self.expected.contains_key(measure) {
+                writeln!(f, "{measure} has no limit here, and is not 0{}", plain(&a_few(cases)))?;
+            }
         }
         for reason in &self.reasons {
             writeln!(f, "{}", plain(reason))?;

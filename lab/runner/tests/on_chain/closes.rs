@@ -62,6 +62,33 @@ fn our_force_close_settles_every_kind_of_htlc() {
     });
 }
 
+/// The payer waits 1,000 blocks, long after the rest of the channel has been swept.
+#[test]
+fn a_forward_caught_by_the_operators_close_fails_on_both_channels_when_it_expires() {
+    with_peers(3, |stage| {
+        let payment = stage.hold_for(0, 1, 50_000, 1_000, Answer::Fail);
+        // The peer is online, so it is told of the close and may race us.
+        stage.force_close(1);
+        let [commitment] = stage.confirm([stage.funding(1)]);
+        stage.swarm.release(payment.id);
+        let htlc = output(&commitment, 50_000);
+        while stage.height() + 200 < payment.expiry {
+            stage.mine(200);
+            stage.pay(0, 2, 10_000);
+        }
+        assert!(!stage.has_ended(payment.id), "the receiver can still claim it");
+        assert!(stage.spender(htlc).is_none());
+
+        stage.mine_to(payment.expiry);
+        stage.confirm([htlc]);
+        stage.mine(5);
+        stage.assert_failed_by_node(payment);
+        stage.wait_for_rest(0, 0);
+        stage.audit(&[(1, SHARE)]);
+        assert!(stage.is_open(0));
+    });
+}
+
 /// Has a peer withhold the first message of this kind and direction, and waits until it has.
 pub fn withhold(stage: &Stage, peer: usize, wanted: (Direction, u16), trigger: impl FnOnce()) {
     let (withheld, signal) = mpsc::channel();
