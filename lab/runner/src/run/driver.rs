@@ -1,6 +1,6 @@
 //! Plays the load and the drain: starts each payment at its time, whatever the node is doing.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -143,7 +143,11 @@ impl<'a> Driver<'a> {
             Input::Seen(seen) => recorder::write(self.record, seen, self.clock)
                 .into_iter()
                 .for_each(|id| self.end(id)),
-            Input::Cheating(cheat) => self.record.cheats.push(cheat),
+            Input::Cheating(cheat) => {
+                let cheater = self.record.population.channels[cheat.channel].peer;
+                self.record.cheats.push(cheat);
+                self.repeat_samples_through(cheater);
+            }
             Input::Struck(struck) => {
                 self.record.faults.extend(struck.iter().map(|s| faults::recorded(s, self.clock)));
                 sampling::choose(self.record).for_each(|sample| self.send_sample(sample));
@@ -197,6 +201,16 @@ impl<'a> Driver<'a> {
             }
             None => self.plan(now + SAMPLE_RETRY, Task::Sample(sample)),
         }
+    }
+
+    /// A sample whose partner has cheated would wait for it for ever.
+    fn repeat_samples_through(&mut self, cheater: usize) {
+        let record = &*self.record;
+        let stuck =
+            self.open.iter().filter(|(_, route)| record.peers_of(**route).contains(&cheater));
+        let samples: BTreeSet<_> =
+            stuck.filter_map(|(id, _)| record.payments[*id].sample).collect();
+        samples.into_iter().for_each(|sample| self.send_sample(sample));
     }
 
     /// The node has one policy for all channels.

@@ -14,7 +14,6 @@ use crate::units::Span;
 use crate::{Msat, Seconds};
 
 pub const AMOUNT: Msat = Msat::from_sat(1_000);
-const CHANNELS: usize = 300;
 
 /// Samples the channels of healthy peers for the faults that have just struck.
 pub fn choose(record: &mut Record) -> Range<usize> {
@@ -26,7 +25,8 @@ pub fn choose(record: &mut Record) -> Range<usize> {
     let channels = record.population.channels.iter().enumerate();
     let healthy = channels.filter(|(_, channel)| record.healthy(channel.peer, now));
     let mut rng = record.workload.seed.rng(Purpose::SampledChannels, record.faults.len());
-    let mut chosen = healthy.map(|(index, _)| index).choose_multiple(&mut rng, CHANNELS);
+    let mut chosen =
+        healthy.map(|(index, _)| index).choose_multiple(&mut rng, record.workload.sampled_channels);
     chosen.shuffle(&mut rng);
     record.samples.extend(chosen.into_iter().map(|channel| Sample { at_s, channel }));
     first..record.samples.len()

@@ -42,7 +42,17 @@ pub struct Workload {
     pub(crate) faults: Vec<Fault>,
     #[serde(default)]
     pub(crate) expect: BTreeMap<Measure, f64>,
+    /// How many channels are sampled at each fault. Only scaling changes it.
+    #[serde(skip, default = "sampled_channels")]
+    pub(crate) sampled_channels: usize,
 }
+
+fn sampled_channels() -> usize {
+    300
+}
+
+/// A scaled run samples no fewer, however small it is.
+const FEWEST_SAMPLED: usize = 30;
 
 #[derive(Clone, Copy, Debug, Deserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -184,7 +194,7 @@ impl Workload {
         table.to_string().parse()
     }
 
-    /// The same workload with `share` of its peers, channels, cheats and rates.
+    /// The same workload with `share` of its peers, channels, cheats, rates and samples.
     pub fn scaled(mut self, share: f64) -> Self {
         let scale = |count: usize| (count as f64 * share).ceil() as usize;
         for class in &mut self.peers {
@@ -197,6 +207,7 @@ impl Workload {
         }
         self.popularity.hot_set.iter_mut().for_each(|hot| hot.channels = scale(hot.channels));
         self.cheats.iter_mut().for_each(|cheats| cheats.peers = scale(cheats.peers));
+        self.sampled_channels = scale(self.sampled_channels).max(FEWEST_SAMPLED);
         self.expect.entry(Measure::CompletedPerS).and_modify(|rate| *rate *= share);
         if share < 1.0 {
             self.name += &format!(" (scaled to {share})");
