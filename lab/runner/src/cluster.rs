@@ -34,6 +34,9 @@ pub struct Node {
     /// Deliberate faults to switch on, in a build that has them
     #[arg(long, value_name = "NAMES")]
     pub sabotage: Option<String>,
+    /// Whether the instances reach the store through a [`picket_testbed::Relay`].
+    #[arg(skip)]
+    pub relays_store: bool,
     /// Keep the node to this many cores
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub node_cores: Option<u16>,
@@ -197,6 +200,7 @@ fn start_hosts(setup: &Setup, scratch: &TempDir) -> Result<Testbed> {
         environment: [("PATH".into(), path)].into_iter().chain(sabotage).collect(),
         node_cpus: (0..node_cores).collect(),
         floating_address: setup.floating_address,
+        relays_store: node.relays_store,
         faults: setup.faults.clone(),
         seed: setup.seed,
         ..picket_testbed::Options::new(folder, picket_simchain::rpc_url(CHAIN_ADDRESS))

@@ -14,6 +14,7 @@ mod injector;
 mod options;
 mod outside;
 mod patience;
+mod relay;
 mod roles;
 mod sandbox;
 mod testbed;
@@ -29,5 +30,6 @@ pub use findings::{
 };
 pub use options::{Attach, Options};
 pub use picket_config::HostId as Host;
+pub use relay::{LateWrite, Relay};
 pub use sandbox::{enter, isolated};
 pub use testbed::Testbed;

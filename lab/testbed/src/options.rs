@@ -23,6 +23,8 @@ pub struct Options {
     pub node_cpus: Vec<usize>,
     /// Whether the cluster is given [`crate::FLOATING_ADDRESS`].
     pub floating_address: bool,
+    /// Whether the instances reach the store through a [`crate::Relay`].
+    pub relays_store: bool,
     /// The faults to come. Disks can lose, delay and roll back writes only if one needs that.
     pub faults: Vec<Fault>,
     /// Decides among equal candidates for a fault's target.
@@ -40,6 +42,7 @@ impl Options {
             environment: Vec::new(),
             node_cpus: Vec::new(),
             floating_address: false,
+            relays_store: false,
             faults: Vec::new(),
             seed: 0,
         }

@@ -89,6 +89,11 @@ impl Testbed {
         self.injector().map(|injector| &injector.hosts)
     }
 
+    /// The relay between instances and store, if [`Options::relays_store`] asked for one.
+    pub fn relay(&self) -> Option<&crate::Relay> {
+        self.hosts()?.relay.as_ref()
+    }
+
     /// The node's public key.
     pub fn node_id(&self) -> PublicKey {
         self.node_id

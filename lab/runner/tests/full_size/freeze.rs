@@ -4,10 +4,13 @@
 //! As shipped, the kernel kills it at its lease's end. Each case therefore also runs with that
 //! timer built out, so that the old process really wakes and the other layers must hold.
 
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use picket_lab::{Cluster, Measure, Node, Verdict, Workload, affordable_scale, executable};
-use picket_testbed::{Service, isolated};
+use picket_lab::{
+    Cluster, Measure, Node, Scenario, Verdict, Workload, affordable_scale, executable,
+};
+use picket_testbed::{Host, Service, isolated};
 
 use crate::{assert_holds, run, shipped, sleep_until};
 
@@ -23,7 +26,7 @@ enum Moment {
     Sending,
     /// The store stops under its last write, and commits it when the writer is frozen.
     WriteLandsBefore,
-    /// Its last write cannot leave its host until a successor has long been active. The standbys
+    /// Its last write is delayed on the way, and reaches the store under a successor. The standbys
     /// are held back, so that none takes over before the freeze.
     WriteLandsAfter,
 }
@@ -39,7 +42,6 @@ impl Moment {
             ),
             Self::WriteLandsAfter => format!(
                 "{{ {SLOW}, for_s = 2.6 }},
-                {{ at_s = 5.5, target = 'active_host', action = 'partition', from = 'cluster', for_s = 8 }},
                 {{ at_s = 5.5, target = 'standby', action = 'freeze', for_s = 1.5 }},
                 {{ at_s = 5.5, target = 'standby', action = 'freeze', for_s = 1.5 }}"
             ),
@@ -62,7 +64,7 @@ fn freeze(moment: Moment, timer: Timer) {
             text = text.replace("size = 17_000", "size = 23_000");
         }
         let mut workload = Workload::with_overrides(&text, &moment.faults()).unwrap();
-        let mut node = Node::default();
+        let mut node = Node { relays_store: moment == Moment::WriteLandsAfter, ..Node::default() };
         if timer == Timer::BuiltOut {
             node.picket = Some(executable("picket-sabotaged").unwrap());
             node.sabotage = Some("no_kernel_timer".into());
@@ -72,7 +74,14 @@ fn freeze(moment: Moment, timer: Timer) {
             }
         }
         let mut senders = 0;
-        let report = run(workload, node, |cluster, start| senders = watch(cluster, start, timer));
+        let report = run(workload, node, |cluster, start| {
+            thread::scope(|scope| {
+                if moment == Moment::WriteLandsAfter {
+                    scope.spawn(|| deliver_a_write_late(cluster, start));
+                }
+                senders = watch(cluster, start, timer);
+            });
+        });
         assert_holds(&report);
         assert!(moment != Moment::AsShipped || report.verdict == Verdict::Passed);
 
@@ -81,6 +90,29 @@ fn freeze(moment: Moment, timer: Timer) {
         assert_eq!(report.measured[&Measure::Takeovers], Some(1.0));
         assert!(report.measured[&Measure::SupersededMessages].unwrap() <= senders as f64);
     });
+}
+
+/// Keeps back a batch that would commit now, and has each member refuse it after the takeover.
+fn deliver_a_write_late(cluster: &Cluster, start: Instant) {
+    let (testbed, relay) = (&cluster.testbed, cluster.testbed.relay().unwrap());
+    sleep_until(start, 4);
+    thread::sleep(Duration::from_millis(500));
+    let epoch = testbed.epoch().epoch;
+    let write = relay.keep_back_write(Scenario::PATIENCE).expect("the active writes");
+    assert_eq!(testbed.epoch().epoch, epoch, "the write is the successor's");
+
+    testbed.wait_for_epoch_after(epoch, Scenario::PATIENCE).unwrap();
+    for member in Host::ALL {
+        let deadline = Instant::now() + Scenario::PATIENCE;
+        // An election can leave a write without an answer, which proves nothing.
+        let committed = loop {
+            match relay.deliver(&write, member) {
+                Ok(committed) => break committed,
+                Err(error) => assert!(Instant::now() < deadline, "{error:#}"),
+            }
+        };
+        assert!(!committed, "{member} took a superseded write");
+    }
 }
 
 /// Checks what becomes of the frozen process, and returns how many of its threads send.

@@ -8,6 +8,7 @@ mod process;
 mod strike;
 mod unit;
 
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use self::network::Stack;
 use self::unit::{Launch, Unit};
 use crate::address::{FLOATING_ADDRESS, SUBNET_PREFIX, host_address};
 use crate::disk::Disk;
-use crate::{Host, Options, Service, Usage, tool};
+use crate::{Host, Options, Relay, Service, Usage, relay, tool};
 
 struct Machine {
     config: Config,
@@ -36,6 +37,7 @@ struct Machine {
 /// The hosts that the testbed started.
 pub(crate) struct Hosts {
     machines: Vec<Machine>,
+    pub(crate) relay: Option<Relay>,
     picket: PathBuf,
     meter: Mutex<Meter>,
     notes: Mutex<Vec<String>>,
@@ -56,9 +58,10 @@ impl Hosts {
         });
         tool::run(&mut init, "")?;
 
+        let mut relay = options.relays_store.then(Relay::new).transpose()?;
         let machines = Host::ALL.iter().map(|&host| {
             let config = Config::load(&config_path(&folder, host))?;
-            let units = Service::ALL.map(|service| {
+            let mut units = Service::ALL.map(|service| {
                 let other = options.other_node.clone().filter(|_| service == Service::Node);
                 Unit::new(Launch {
                     service,
@@ -72,13 +75,18 @@ impl Hosts {
             });
             let disk = Disk::new(&config.data_dir, &options.faults)?;
             let stack = Stack::plug_in(host)?;
+            if let Some(relay) = &mut relay {
+                let address = (host_address(host), relay::PORT);
+                relay.serve(&config, stack.enter(|| Ok(TcpListener::bind(address)?))?)?;
+                units[Service::Node as usize].launch.config = relayed_copy(&config.path)?;
+            }
             let mut found = Command::new(&picket);
             found.args(["store", "init", "--config"]).arg(&config.path);
             stack.enter(|| tool::run(&mut found, ""))?;
             Ok(Machine { config, stack: RwLock::new(stack), units: Mutex::new(units), disk })
         });
         let machines = machines.collect::<Result<_>>()?;
-        Ok(Self { machines, picket, meter: Mutex::default(), notes: Mutex::default() })
+        Ok(Self { machines, relay, picket, meter: Mutex::default(), notes: Mutex::default() })
     }
 
     fn machine(&self, host: Host) -> &Machine {
@@ -187,6 +195,16 @@ pub(crate) const TEND_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) fn config_path(cluster: &Path, host: Host) -> PathBuf {
     cluster.join(host.to_string()).join("picket.toml")
+}
+
+/// Writes a configuration beside `original` in which the store's port is the relay's.
+fn relayed_copy(original: &Path) -> Result<PathBuf> {
+    let mut config: toml::Table = fs::read_to_string(original)?.parse()?;
+    let port = relay::PORT;
+    config.insert("ports".into(), toml::toml! { etcd_client = port }.into());
+    let path = original.with_file_name("relayed.toml");
+    fs::write(&path, config.to_string())?;
+    Ok(path)
 }
 
 /// Cargo puts tests one folder below the programs.
