@@ -23,6 +23,7 @@ fn a_new_process_loads_full_channels_and_serves_while_all_peers_retransmit() {
             assert!(full_channels::count(cluster) > 0, "no channel was full");
         });
         assert_holds(&report);
+        full_channels::assert_resumed(&report);
 
         let kills = &report.faults[1..];
         assert!(kills[0].hosts != kills[1].hosts && kills[1].hosts != kills[2].hosts);

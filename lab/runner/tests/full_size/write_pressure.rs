@@ -15,8 +15,6 @@ fn full_channels_slow_disks_and_defragmentation_cause_no_takeover() {
             { at_s = 10, target = 'store_majority', action = 'slow_disk', sync_ms = 200, for_s = 6 },
             { at_s = 30, target = 'store_leader', action = 'slow_disk', sync_ms = 400, for_s = 4 }";
         let workload = full_channels::workload(slow_disks)
-            // No channel is lost here, and a sample only queues behind bursts of six times the peak.
-            .expecting(Measure::ResumeP99S, None)
             .expecting(Measure::Takeovers, Some(0.0))
             .expecting(Measure::NodeRssMb, Some(1_000.0))
             .expecting(Measure::StoreMb, Some(1_000.0));
@@ -35,5 +33,6 @@ fn full_channels_slow_disks_and_defragmentation_cause_no_takeover() {
             }
         });
         assert_holds(&report);
+        full_channels::assert_resumed(&report);
     });
 }
