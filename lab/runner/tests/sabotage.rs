@@ -11,7 +11,9 @@ use picket_testbed::isolated;
 const KILL: &str = "faults = [{ at_s = 3, target = 'active', action = 'kill', for_s = 1 }]";
 const FREEZE: &str = "faults = [{ at_s = 2, target = 'active', action = 'freeze', for_s = 4 }]";
 const SLOW_STORE: &str = "faults = [{ at_s = 1, target = 'store_majority', action = 'slow_disk', sync_ms = 100, for_s = 5 }]";
+/// Slow commits leave no write without a batch, and only batches lose their fence.
 const CUT_OFF: &str = "faults = [
+    { at_s = 1, target = 'store_majority', action = 'slow_disk', sync_ms = 100, for_s = 1.5 },
     { at_s = 2, target = 'active_host', action = 'partition', from = 'cluster', for_s = 3 }]";
 const CHEAT: &str = "cheats = [{ at_s = 4, class = 'leaf', peers = 3, states_back = 2 }]";
 

@@ -49,16 +49,7 @@ impl Txn {
 
     /// Whether the store must compare the head. Only a sabotaged build ever says no.
     pub fn is_fenced(&self) -> bool {
-        !(sabotaged("no_fence") && self.is_holders_own())
-    }
-
-    /// Whether it is a batch or a renewal, which leaves the lease where it is.
-    fn is_holders_own(&self) -> bool {
-        let expected = self.expected_head.as_deref().and_then(Head::parse);
-        let next = self.puts.last().and_then(|(_, head)| Head::parse(head));
-        expected
-            .zip(next)
-            .is_some_and(|(old, new)| old.holder == new.holder && new.released.is_none())
+        !(sabotaged("no_fence") && self.puts.iter().any(|(key, _)| key.starts_with(keys::BATCHES)))
     }
 
     /// The bytes of the keys and values that it puts.

@@ -72,9 +72,15 @@ async fn supervisors_wait_for_the_host_that_remembers() {
     cluster.assert_all_read("new").await;
 }
 
+/// A backup that was taken between the member's first vote and the removal of its marker.
+fn restore_as_if_still_founding(cluster: &Cluster, host: HostId) {
+    cluster.restore(host);
+    std::fs::write(cluster.config(host).store_dir().join("founding"), "").unwrap();
+}
+
 #[tokio::test]
 async fn three_hosts_that_restart_together_keep_the_write() {
-    for lose_disk in [Cluster::restore, Cluster::wipe] {
+    for lose_disk in [Cluster::restore, restore_as_if_still_founding, Cluster::wipe] {
         let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
         lose_disk(&cluster, forgets);
         for host in [forgets, lags, remembers] {
