@@ -40,7 +40,7 @@ pub struct Limits {
     pub peer_queue_bytes: usize,
     /// The same for a stranger.
     pub stranger_queue_bytes: usize,
-    /// How long a connection may take from its first packet to the peer's `init`.
+    /// How long a peer may say nothing before its `init`. It has three times as long in all.
     pub handshake_timeout: Duration,
     /// A peer that is silent for this long is pinged, and dropped after as long again.
     pub silence: Duration,

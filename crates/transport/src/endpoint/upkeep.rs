@@ -11,6 +11,8 @@ use crate::{ConnId, control};
 
 /// Each connection is looked at once in this many ticks, so that pings do not leave in a burst.
 const TICKS_PER_SWEEP: u32 = 10;
+/// The waits for a peer in the longest opening: the connection, its act, and its `init`.
+const HANDSHAKE_STEPS: u32 = 3;
 const LONGEST_TICK: Duration = Duration::from_millis(100);
 
 pub(super) struct Sweep {
@@ -108,7 +110,11 @@ impl Endpoint {
         let vitals = &mut connection.vitals;
         vitals.pong_bytes = 0;
         if connection.phase != Phase::Live {
-            let overdue = connection.since.elapsed() > limits.handshake_timeout;
+            // A far peer needs several round trips, so it has more time while it keeps answering.
+            vitals.silent_for += elapsed;
+            let (age, step) = (connection.since.elapsed(), limits.handshake_timeout);
+            let is_answering = connection.phase == Phase::Opening && vitals.silent_for < step;
+            let overdue = age > if is_answering { HANDSHAKE_STEPS * step } else { step };
             return if overdue { Err(Ended::Silent) } else { Ok(()) };
         }
         if connection.input != Input::Queued {

@@ -102,6 +102,20 @@ fn callers_that_say_nothing_give_way() {
 }
 
 #[test]
+fn a_peer_that_keeps_answering_has_longer_to_open() {
+    // The fixture makes that 2 s.
+    let limits = Limits { handshake_timeout: Duration::from_millis(500), ..Limits::default() };
+    let node = Node::with(1, limits);
+    let mut peer = Peer::dial(&node, &KeyPair::random());
+    let init = peer.frame(&EMPTY_INIT);
+    for byte in &init {
+        std::thread::sleep(Duration::from_secs(3) / init.len() as u32);
+        peer.stream.write_all(&[*byte]).unwrap();
+    }
+    node.expect_connected();
+}
+
+#[test]
 fn an_unfinished_handshake_times_out() {
     let limits = Limits { handshake_timeout: Duration::from_millis(50), ..Limits::default() };
     let node = Node::with(1, limits);
