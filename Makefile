@@ -3,7 +3,7 @@
 SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
-.PHONY: build deb demo test check simulate bench lint tools
+.PHONY: build deb demo test check simulate bench lint tools test-tools sabotaged
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
@@ -23,17 +23,18 @@ demo: build
 	$(BIN)/picket-lab demo --report $(TARGET)/reports/demo.json
 
 # The sabotaged node comes first, so that the shipped one is what stays in $(BIN).
-test: tools
-	scripts/install-tools $(TARGET)/tools test
+test: test-tools sabotaged
 	python3 -m unittest discover lab/check
-	cargo build --locked --release -p picket --features sabotage
-	cp $(BIN)/picket $(BIN)/picket-sabotaged
 	cargo nextest run --locked --release -p picket --no-tests=pass
 	cargo build --locked --release -p picket
 	cargo nextest run --locked --release --workspace --exclude picket
 	cargo nextest run --locked --release -p picket-sim --features sabotage --test sabotage
 	$(BIN)/picket-lab scale
 	cargo nextest run --locked --release --workspace --exclude picket --profile full-size
+
+sabotaged: tools
+	cargo build --locked --release -p picket --features sabotage
+	cp $(BIN)/picket $(BIN)/picket-sabotaged
 
 # Random faults under full load, judged from outside the lab. `make check SEED=7` repeats a plan.
 DURATION := 600
@@ -68,3 +69,6 @@ lint: tools
 
 tools:
 	@scripts/install-tools $(TARGET)/tools run
+
+test-tools: tools
+	scripts/install-tools $(TARGET)/tools test
