@@ -3,18 +3,19 @@
 //! `make test` builds that node, as `picket-sabotaged`.
 
 use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
 
-use picket_lab::{Measure, Node, Options, Scenario, Setup, Verdict, Workload, executable, run};
+use picket_lab::{
+    Cluster, Measure, Node, Options, Scenario, Setup, Verdict, Workload, executable, run,
+    run_beside,
+};
 use picket_peers::Step;
 use picket_testbed::isolated;
 
 const KILL: &str = "faults = [{ at_s = 3, target = 'active', action = 'kill', for_s = 1 }]";
 const FREEZE: &str = "faults = [{ at_s = 2, target = 'active', action = 'freeze', for_s = 4 }]";
 const SLOW_STORE: &str = "faults = [{ at_s = 1, target = 'store_majority', action = 'slow_disk', sync_ms = 100, for_s = 5 }]";
-/// Slow commits leave no write without a batch, and only batches lose their fence.
-const CUT_OFF: &str = "faults = [
-    { at_s = 1, target = 'store_majority', action = 'slow_disk', sync_ms = 100, for_s = 1.5 },
-    { at_s = 2, target = 'active_host', action = 'partition', from = 'cluster', for_s = 3 }]";
 const CHEAT: &str = "cheats = [{ at_s = 4, class = 'leaf', peers = 3, states_back = 2 }]";
 
 fn sabotaged(switches: &str) -> Node {
@@ -23,11 +24,16 @@ fn sabotaged(switches: &str) -> Node {
 }
 
 fn caught(switches: &str, overrides: &str, by: Measure) {
+    caught_beside(sabotaged(switches), overrides, by, |_| {});
+}
+
+fn caught_beside(node: Node, overrides: &str, by: Measure, beside: impl FnOnce(&Cluster) + Send) {
     isolated(|| {
         let workload = Workload::with_overrides(include_str!("small.toml"), overrides).unwrap();
-        let report = run(&workload, &Options { node: sabotaged(switches), ..Options::default() });
+        let options = Options { node, ..Options::default() };
+        let report = run_beside(&workload, &options, |cluster, _| beside(cluster));
         println!("{report}");
-        assert!(report.measured[&by] > Some(0.0), "{by} did not catch {switches}");
+        assert!(report.measured[&by] > Some(0.0), "{by} did not catch it");
         assert_eq!((report.verdict, report.exit_code()), (Verdict::Failed, 1));
     });
 }
@@ -125,7 +131,19 @@ fn a_successor_one_batch_behind_is_caught() {
 
 #[test]
 fn a_write_without_the_epoch_compare_is_caught() {
-    caught("no_fence", CUT_OFF, Measure::AcceptedLost);
+    let node = Node { relays_store: true, ..sabotaged("no_fence") };
+    let kill = "faults = [{ at_s = 0.5, target = 'active', action = 'kill', for_s = 1 }]";
+    caught_beside(node, kill, Measure::AcceptedLost, |cluster| {
+        let (testbed, relay) = (&cluster.testbed, cluster.testbed.relay().unwrap());
+        let second = testbed.wait_for_epoch_after(1, Scenario::PATIENCE).unwrap();
+        // On a slow machine, a resent write may have broken the log already.
+        let Some(write) = relay.keep_back_write(Duration::from_secs(5)) else { return };
+        let Ok(third) = testbed.wait_for_epoch_after(second.epoch, Duration::from_secs(10)) else {
+            return;
+        };
+        sleep(Duration::from_millis(500));
+        assert!(relay.deliver(&write, third.host).unwrap());
+    });
 }
 
 #[test]

@@ -49,7 +49,15 @@ impl Txn {
 
     /// Whether the store must compare the head. Only a sabotaged build ever says no.
     pub fn is_fenced(&self) -> bool {
-        !(sabotaged("no_fence") && self.puts.iter().any(|(key, _)| key.starts_with(keys::BATCHES)))
+        !(sabotaged("no_fence") && self.is_batch_of_even_epoch())
+    }
+
+    /// Odd epochs keep their fence: a resent write must not break a test's set-up, and a successor
+    /// must not write over the damage.
+    fn is_batch_of_even_epoch(&self) -> bool {
+        let expected = self.expected_head.as_deref().and_then(Head::parse);
+        expected.is_some_and(|head| head.epoch.0 % 2 == 0)
+            && self.puts.iter().any(|(key, _)| key.starts_with(keys::BATCHES))
     }
 
     /// The bytes of the keys and values that it puts.
