@@ -167,6 +167,7 @@ impl Connection {
         if !handshake.read_act(&self.socket)? {
             return Ok(());
         }
+        self.vitals.silent_for = Duration::ZERO;
         let Handshake { awaiting, received } = std::mem::take(&mut **handshake);
         let whole = "the act was read to its length";
         let mut log_route = || -> io::Result<()> {
