@@ -18,12 +18,16 @@ const FAULTS: &str = "
 fn a_new_process_loads_full_channels_and_serves_while_all_peers_retransmit() {
     isolated(|| {
         let workload = full_channels::workload(FAULTS).expecting(Measure::Takeovers, Some(1.0));
+        let mut crowded = Vec::new();
         let report = run(workload, Node::default(), |cluster, start| {
             sleep_until(start, 29);
-            assert!(full_channels::count(cluster) > 0, "no channel was full");
+            crowded = full_channels::crowded(cluster);
+            // The last burst may fill another.
+            sleep_until(start, 39);
+            crowded.extend(full_channels::crowded(cluster));
         });
         assert_holds(&report);
-        full_channels::assert_resumed(&report);
+        full_channels::assert_resumed(&report, &crowded);
 
         let kills = &report.faults[1..];
         assert!(kills[0].hosts != kills[1].hosts && kills[1].hosts != kills[2].hosts);

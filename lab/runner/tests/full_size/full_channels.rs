@@ -2,25 +2,33 @@
 
 use picket_lab::{Cluster, Measure, Report, Workload, affordable_scale};
 
-/// One for each burst.
-const HOT_CHANNELS: usize = 4;
+const SLOTS: usize = 483;
 
 /// `first-run.toml`'s peers for 40 s. Every 10 s brings a burst and a new hot channel, and half of
 /// all payments are held until the load ends. A payment that finds no slot may fail.
 pub fn workload(faults: &str) -> Workload {
-    // A channel has as many slots on a small machine, so more of a smaller burst must go to it.
+    // A channel has as many slots on a small machine. There the first burst is not scaled, lasts
+    // longer and mostly stays on the hot channel, and the later ones may fill none.
     let scale = affordable_scale().0;
-    let (burst, hot_share) =
-        if scale < 1.0 { ((2_600.0 / scale) as u64, 0.8) } else { (7_000, 0.2) };
+    let (first_burst, first_spread_ms, hot_share, held) = match scale < 1.0 {
+        true => ((1_500.0 / scale).max(7_000.0) as u64, 9_000, 0.8, 0.8),
+        false => (7_000, 3_000, 0.2, 0.5),
+    };
+    let brief = 1.0 - held;
     let overrides = format!(
         "duration_s = 40
         drain_s = 90
         faults = [{faults}]
 
         [[phases]]
+        until_s = 10
+        rate_per_s = 400
+        burst = {{ size = {first_burst}, spread_ms = {first_spread_ms} }}
+
+        [[phases]]
         until_s = 40
         rate_per_s = 400
-        burst = {{ size = {burst}, spread_ms = 3000, every_s = 10 }}
+        burst = {{ size = 7000, spread_ms = 3000, every_s = 10 }}
 
         [popularity]
         zipf = 0
@@ -30,7 +38,7 @@ pub fn workload(faults: &str) -> Workload {
         [payments]
         amount_sat = {{ log_uniform = [1, 2_000] }}
         fail_share = 0.3
-        hold_ms = [{{ weight = 0.5, fixed = 600_000 }}, {{ weight = 0.5, exp = 60 }}]"
+        hold_ms = [{{ weight = {held}, fixed = 600_000 }}, {{ weight = {brief}, exp = 60 }}]"
     );
     let workload = Workload::with_overrides(&crate::shipped("first-run"), &overrides).unwrap();
     // There the full channels are over 1% of those sampled, so only `assert_resumed` applies.
@@ -38,18 +46,22 @@ pub fn workload(faults: &str) -> Workload {
     workload.expecting(Measure::CompleteShare, None).expecting(Measure::ResumeP99S, resume)
 }
 
-/// Requires 99% of each sample to forward within 10 s, but for the channels that have no free slot.
+/// Requires 99% of each sample to forward within 10 s, but for the `crowded` channels.
 #[track_caller]
-pub fn assert_resumed(report: &Report) {
+pub fn assert_resumed(report: &Report, crowded: &[usize]) {
     for fault in &report.faults {
-        let slowest = &fault.slowest_channels;
-        let late = slowest.iter().filter(|(_, seconds)| seconds.is_none_or(|s| s > 10.0)).count();
-        let allowed = fault.resume_s.sampled / 100 + HOT_CHANNELS;
-        assert!(slowest.len() > allowed && late <= allowed, "{}: {slowest:?}", fault.description);
+        let slowest = fault.slowest_channels.iter();
+        let mut others = slowest.filter(|(channel, _)| !crowded.contains(channel));
+        let (channel, seconds) = others.nth(fault.resume_s.sampled / 100).unwrap();
+        assert!(seconds.is_some_and(|s| s <= 10.0), "channel {channel} took {seconds:?}");
     }
 }
 
-/// How many channels the committed log has with every slot taken, both ways.
-pub fn count(cluster: &Cluster) -> usize {
-    cluster.committed().unwrap().iter().flatten().filter(|c| c.pending_htlcs >= 2 * 483).count()
+/// The channels that may have no free slot in one direction. At least one must have none in either.
+#[track_caller]
+pub fn crowded(cluster: &Cluster) -> Vec<usize> {
+    let channels = cluster.committed().unwrap();
+    let pending: Vec<_> = channels.iter().map(|channel| channel.unwrap().pending_htlcs).collect();
+    assert!(pending.iter().any(|&count| count >= 2 * SLOTS), "no channel was full");
+    (0..pending.len()).filter(|&channel| pending[channel] >= SLOTS).collect()
 }

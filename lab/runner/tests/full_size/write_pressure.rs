@@ -18,13 +18,14 @@ fn full_channels_slow_disks_and_defragmentation_cause_no_takeover() {
             .expecting(Measure::Takeovers, Some(0.0))
             .expecting(Measure::NodeRssMb, Some(1_000.0))
             .expecting(Measure::StoreMb, Some(1_000.0));
+        let mut crowded = Vec::new();
         let report = run(workload, Node::default(), |cluster, start| {
             sleep_until(start, 20);
             for host in Host::ALL {
                 assert!(cluster.etcdctl(host, &["defrag"]).status().unwrap().success());
             }
             sleep_until(start, 39);
-            assert!(full_channels::count(cluster) > 0, "no channel was full");
+            crowded = full_channels::crowded(cluster);
             for host in Host::ALL {
                 let logs = [Service::Node, Service::Store]
                     .map(|service| cluster.testbed.log(host, service))
@@ -33,6 +34,6 @@ fn full_channels_slow_disks_and_defragmentation_cause_no_takeover() {
             }
         });
         assert_holds(&report);
-        full_channels::assert_resumed(&report);
+        full_channels::assert_resumed(&report, &crowded);
     });
 }
