@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use picket_lab::{
-    Cluster, Measure, Node, Options, Scenario, Setup, Verdict, Workload, executable, run,
+    Cluster, Measure, Node, Options, Report, Scenario, Setup, Verdict, Workload, executable, run,
     run_beside,
 };
 use picket_peers::Step;
@@ -24,18 +24,19 @@ fn sabotaged(switches: &str) -> Node {
 }
 
 fn caught(switches: &str, overrides: &str, by: Measure) {
-    caught_beside(sabotaged(switches), overrides, by, |_| {});
+    isolated(|| {
+        let report = failed_run(sabotaged(switches), overrides, |_| {});
+        assert!(report.measured[&by] > Some(0.0), "{by} did not catch {switches}");
+    });
 }
 
-fn caught_beside(node: Node, overrides: &str, by: Measure, beside: impl FnOnce(&Cluster) + Send) {
-    isolated(|| {
-        let workload = Workload::with_overrides(include_str!("small.toml"), overrides).unwrap();
-        let options = Options { node, ..Options::default() };
-        let report = run_beside(&workload, &options, |cluster, _| beside(cluster));
-        println!("{report}");
-        assert!(report.measured[&by] > Some(0.0), "{by} did not catch it");
-        assert_eq!((report.verdict, report.exit_code()), (Verdict::Failed, 1));
-    });
+fn failed_run(node: Node, overrides: &str, beside: impl FnOnce(&Cluster) + Send) -> Report {
+    let workload = Workload::with_overrides(include_str!("small.toml"), overrides).unwrap();
+    let options = Options { node, ..Options::default() };
+    let report = run_beside(&workload, &options, |cluster, _| beside(cluster));
+    println!("{report}");
+    assert_eq!((report.verdict, report.exit_code()), (Verdict::Failed, 1));
+    report
 }
 
 #[test]
@@ -124,16 +125,30 @@ fn output_released_before_its_commit_is_uncommitted() {
     caught("release_before_commit", SLOW_STORE, Measure::UncommittedMessages);
 }
 
+/// Slow commits make batches large, and of three it is all but certain that one mattered.
 #[test]
 fn a_successor_one_batch_behind_is_caught() {
-    caught("resume_behind", KILL, Measure::UncommittedMessages);
+    let overrides = "drain_s = 3
+        phases = [{ until_s = 8, rate_per_s = 80 }]
+        faults = [
+            { at_s = 0, target = 'store_majority', action = 'slow_disk', sync_ms = 50, for_s = 8 },
+            { at_s = 2, target = 'active', action = 'kill', for_s = 1 },
+            { at_s = 4.5, target = 'active', action = 'kill', for_s = 1 },
+            { at_s = 7, target = 'active', action = 'kill', for_s = 1 }]";
+    isolated(|| {
+        let report = failed_run(sabotaged("resume_behind"), overrides, |_| {});
+        // A peer may prove the successor behind, and so halt it, before it has acted at all.
+        let halted = report.logs.iter().any(|line| line.contains("the cluster is halted"));
+        let counted = |measure| report.measured[&measure] > Some(0.0);
+        assert!(counted(Measure::UncommittedMessages) || halted && counted(Measure::AcceptedLost));
+    });
 }
 
 #[test]
 fn a_write_without_the_epoch_compare_is_caught() {
     let node = Node { relays_store: true, ..sabotaged("no_fence") };
     let kill = "faults = [{ at_s = 0.5, target = 'active', action = 'kill', for_s = 1 }]";
-    caught_beside(node, kill, Measure::AcceptedLost, |cluster| {
+    let deliver_late = |cluster: &Cluster| {
         let (testbed, relay) = (&cluster.testbed, cluster.testbed.relay().unwrap());
         let second = testbed.wait_for_epoch_after(1, Scenario::PATIENCE).unwrap();
         // On a slow machine, a resent write may have broken the log already.
@@ -143,6 +158,10 @@ fn a_write_without_the_epoch_compare_is_caught() {
         };
         sleep(Duration::from_millis(500));
         assert!(relay.deliver(&write, third.host).unwrap());
+    };
+    isolated(|| {
+        let report = failed_run(node, kill, deliver_late);
+        assert!(report.measured[&Measure::AcceptedLost] > Some(0.0));
     });
 }
 

@@ -56,7 +56,7 @@ impl Txn {
     /// must not write over the damage.
     fn is_batch_of_even_epoch(&self) -> bool {
         let expected = self.expected_head.as_deref().and_then(Head::parse);
-        expected.is_some_and(|head| head.epoch.0 % 2 == 0)
+        expected.is_some_and(|head| head.epoch.0.is_multiple_of(2))
             && self.puts.iter().any(|(key, _)| key.starts_with(keys::BATCHES))
     }
 
