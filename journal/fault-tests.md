@@ -1,0 +1,81 @@
+# Fault tests that prove what they claim
+
+Several tests had been steadied after failing, and one counted loss had no explanation. Each was read
+again by someone who had not written it.
+
+## The one lost payment
+
+A 30-minute check counted `accepted_lost` = 1. The report gave cases only for fields that a workload
+expects, and the check expects two, so the payment had no name. Reports now list every safety check's
+cases. To see the class again we force-closed four of 60 channels under load, with holds of 2 s:
+
+| Counted as lost | Why | Is money lost? |
+|---|---|---|
+| The receiver failed it after its channel closed | The failure cannot be sent, so the HTLC waits for its expiry | No. A test mines to the expiry, sees it fail on both channels and balances the wallet |
+| The receiver failed it, and the payer's channel had closed | The payer takes it back at its expiry | No |
+| Settled for 601 sat, and the payer's channel had closed | The claim needs a coin for its fee, and a workload's node has none | Not once the wallet has a coin. The log asks for one |
+| Settled for 6 sat after its channel closed, failed at the payer | Dust has no output on chain | The 6 sat went to miners, as BOLT 3 has it |
+
+The first row fits the check's record, but nothing can now prove that it was that payment. The judge
+still counts all four: a workload closes no honest channel, so there any of them is a fault.
+
+## A write that lands after the takeover
+
+The first test cut the host off for 8 s. That proved nothing: the client gives a silent link up after
+1.5 s, and a killed process's sockets discard what they hold, so no write need ever have arrived.
+
+| Option | Why not |
+|---|---|
+| Freeze the member with the write in its socket | The write is usually in the log already, and a woken leader drops what it proposes |
+| Delay the bytes in a TCP relay | A batch of 1 MiB can exceed etcd's HTTP/2 window, and the answer is encrypted |
+| **A gRPC relay that keeps one transaction** | Chosen. It hands the same bytes to each member later, and reads etcd's verdict |
+
+Only the last was built. With the `no_fence` build the same delivery commits, so the check can fail.
+
+## Three changes that had not been reviewed
+
+| Change | As strict? | Now |
+|---|---|---|
+| Full-size tests run one at a time | Yes. No limit or load changed, and the others' load was never part of a test | Kept |
+| `no_fence` also unfenced renewals | No. A wider fault is easier to catch, and the simulation shared it | Batches only |
+| A store test waits for founding before it copies a disk | In its assertions. But it no longer met, by chance, a used disk that still has its marker | That disk is a case of its own |
+
+Narrowing `no_fence` took three tries.
+
+1. Slow disks, so that every write has a batch. It failed 2 of 10 runs. In one the longer lease outlasted
+   the partition. The other gave no report after 60 s on two cores; we think that a resent write broke
+   the set-up, which the wider fault allowed too.
+2. The relay, with the fence off from the second epoch. The late write committed and **no check saw it**,
+   in 4 of 4 runs. The successor had no fence either, and wrote over the head. The damaged batch would
+   have shown at the next cold load. The lab's reader of the log ignores a head that goes back.
+3. The fence off in even epochs. The set-up is whole, and the successor finds the fork.
+
+## Two cores
+
+The full-size stage had never passed there, and other load had been blamed. On two quiet cores it
+failed too. At 48 payments a second the three etcd members take 0.8 of a core, and the lab 0.5.
+
+- The sample was not scaled. All 200 channels paid at once at each fault, ten seconds' worth of load,
+  and 5.3% of payments started late. Scaled runs now sample in proportion, and at least 30.
+- The full channels' bursts were not scaled, so 5% of the size had 70% of the peak rate. The peers fell
+  behind, timed out, and the node rightly failed their payments. Now one slower burst fills one channel.
+- Both tests of full channels had dropped their limit on resuming, because a full channel cannot
+  forward. They now excuse those channels by name and hold the rest to 10 s. At full size, write
+  pressure has the plain limit again.
+
+A wrong turn: the first runs were far worse because the lab shared a session with compilers on other
+cores, and Linux's autogroups divide a session's weight among its cores.
+
+## Workloads that nobody had tuned for
+
+Three new files, and six small ones that were not kept: clocks stepped by up to 20 years, channels of
+2,000 sat to 200 BTC, 100 s without a quorum, all hosts cut off from the peers, round trips of seconds.
+No stale-state check found anything.
+
+| Found | Cause | Done |
+|---|---|---|
+| At round trips of 1.8 to 2.4 s, 45 accepted payments stayed pending after a takeover. At 2.5 to 4 s, a third of the channels never opened | A connection had 5 s in all to reach `init`, which takes 2.5 to 3 round trips | 5 s of silence, and 15 s in all. A plain 15 s would leave a lost dial to the kernel's slow retries |
+| `resume_p99_s` never ended when a hub cheated just after a fault | Samples that paid through it waited for ever | They are sent again through another partner |
+| By reading: a sample that a second fault silenced kept the first fault's allowance | | It gets the larger |
+| A takeover while every quorum includes a slow disk took 10.6 s, and 12.5 s in a small run | At 300 ms a sync the lease grows to 4 s, and a payment needs many commits in turn | Open |
+| A peer with 300 channels made 37% of payments start late, in one run beside five others | Not looked into | Open |
