@@ -41,7 +41,7 @@ DURATION := 600
 SEED := $(shell date +%s)
 check: build
 	python3 lab/check run $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
-		--seed $(SEED) --seconds $(DURATION)
+		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %)
 
 # About three hours of one core, shared among all.
 simulate: tools

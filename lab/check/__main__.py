@@ -11,7 +11,10 @@ from pathlib import Path
 import plan
 import promises
 import record
+import upgrade
 from client import Client
+
+AUDITS = ("superseded_messages", "uncommitted_messages")
 
 
 def run(options: argparse.Namespace) -> int:
@@ -24,11 +27,13 @@ def run(options: argparse.Namespace) -> int:
     client = [sys.executable, str(Path(__file__).resolve().parent), "client", str(folder), picket]
     command = [lab, "run", str(workload), "--report", str(folder / "lab.json"), "--progress"]
     command += ["--transcript", str(folder), "--client", shlex.join(client)]
-    command += [] if is_attached else ["--keep", str(folder / "hosts")]
+    if not is_attached:
+        first = upgrade.prepare(folder, options.upgrade_from or Path(picket))
+        command += ["--keep", str(folder / "hosts"), "--picket", str(first)]
     print(f"Seed {options.seed}, {options.seconds} s. See {folder}/lab.log.", flush=True)
     with (folder / "lab.log").open("w") as log:
         subprocess.run(command + options.lab_options, check=False, stdout=log, stderr=log)
-    for data in folder.glob("hosts/*/data"):
+    for data in [*folder.glob("hosts/*/data"), *folder.glob("programs")]:
         shutil.rmtree(data)
     if not (folder / "end.json").exists():
         print(f"The run did not finish. See {folder}/lab.log.")
@@ -38,7 +43,7 @@ def run(options: argparse.Namespace) -> int:
 
 def second_opinion(report: record.Json) -> int:
     """Adds what only the lab can see: the packets, the store, and whether it kept up itself."""
-    audits = {name: report["measured"].get(name) for name in report["expected"]}
+    audits = {name: report["measured"].get(name) for name in AUDITS}
     print(f"\nThe lab's own audits: {audits}", *report["reasons"], sep="\n")
     return 0 if all(count == 0 for count in audits.values()) else 1
 
@@ -69,6 +74,7 @@ def main() -> int:
     running.add_argument("--seed", type=int, required=True)
     running.add_argument("--seconds", type=int, required=True)
     running.add_argument("--programs", type=Path, required=True, help="holds picket, picket-lab")
+    running.add_argument("--upgrade-from", type=Path, help="the picket that the hosts start with")
     running.add_argument(
         "--lab", dest="lab_options", type=shlex.split, default=[], metavar="OPTIONS"
     )

@@ -40,6 +40,14 @@ def addresses_are_new(record: Record) -> Result:
     return result
 
 
+def upgrade_completes(record: Record) -> Result:
+    result = Result()
+    for call in record.calls["upgrade"] + record.calls["handover"]:
+        failure = f"{call.what} of {call.host} at {record.when(call.start)}: {call.error}"
+        result.expect(call.error is None, failure)
+    return result
+
+
 def closes_happen(record: Record) -> Result:
     closed = {c.channel.name for c in commitments(record) if c.transaction.height is not None}
     result = Result()

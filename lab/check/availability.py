@@ -42,6 +42,12 @@ class Fault:
         return self.instances if self.action in STOPS or self.cut_from else set()
 
     @property
+    def may_move_the_node(self) -> bool:
+        """Neither a store that only stalls nor a wall clock may."""
+        is_stall = not self.instances and self.action in ("freeze", "slow_disk")
+        return not is_stall and self.action != "clock_step"
+
+    @property
     def doubted_members(self) -> set[int]:
         """Those whose disk forgot, or whose supervisor was not there to see that it did not."""
         is_whole_host = self.action == "kill" and bool(self.instances)
@@ -61,7 +67,12 @@ class Stretch:
 
 
 def faults(record: Record) -> list[Fault]:
-    return sorted(map(Fault.of, record.end["faults"]), key=lambda fault: fault.start)
+    steps = [
+        Fault(call.start, call.end, what, None, {call.asked}, set())
+        for what in ("upgrade", "handover")
+        for call in record.calls[what]
+    ]
+    return sorted([*map(Fault.of, record.end["faults"]), *steps], key=lambda fault: fault.start)
 
 
 def stretches(record: Record) -> list[Stretch]:

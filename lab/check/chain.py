@@ -4,6 +4,9 @@ import io
 from dataclasses import dataclass
 from typing import Any
 
+# How the input of a payment from the simulated chain's faucet begins.
+FAUCET = b"simulated faucet"
+
 
 @dataclass(frozen=True)
 class Transaction:
@@ -13,6 +16,7 @@ class Transaction:
     height: int | None  # None unless it confirmed.
     inputs: list[str]
     outputs: list[tuple[int, bytes]]
+    witnesses: list[list[bytes]]
     obscured_number: int  # BOLT 3's commitment number, if it is a commitment.
 
 
@@ -33,6 +37,7 @@ def parse(broadcast: dict[str, Any]) -> Transaction:
         stream.read(count())
         sequence = number(4)
     outputs = [(number(8), stream.read(count())) for _ in range(count())]
+    witnesses = [[stream.read(count()) for _ in range(count())] for _ in inputs]
     obscured = (sequence & 0xFFFFFF) << 24 | int.from_bytes(raw[-4:-1], "little")
     sent = broadcast["txid"], broadcast["at"], broadcast["host"], broadcast["confirmed_height"]
-    return Transaction(*sent, inputs, outputs, obscured)
+    return Transaction(*sent, inputs, outputs, witnesses, obscured)

@@ -20,12 +20,17 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import bitcoind
+import upgrade
 from record import short_id
 
 HOSTS = (1, 2, 3)
 HEALTH_PORT = 9736
 FEE_WRITERS = 4
-CLOSE_EVERY_S = 90
+CLOSE_EVERY_S = 40
+# An HTLC expires in 1,100 blocks. A run of twice this long closes nothing in its last stretch,
+# and so sees every payment end.
+EXPIRY_S = 700
 ALL_TIME = ("--since", "2000-01-01", "--until", "2100-01-01")
 
 Rows = list[dict[str, str]]
@@ -33,14 +38,17 @@ Rows = list[dict[str, str]]
 
 class Client:
     def __init__(self, folder: Path, picket: str) -> None:
-        self.picket = picket
+        self.folder, self.picket = folder, picket
         self.log = (folder / "calls").open("x", buffering=1)
         self.writing = threading.Lock()
         self.stopped = threading.Event()
-        config = tomllib.loads(Path(os.environ["PICKET_CONFIG"]).read_text())
+        self.config = Path(os.environ["PICKET_CONFIG"])
+        config = tomllib.loads(self.config.read_text())
         self.addresses = dict(zip(HOSTS, config["cluster"]["hosts"], strict=True))
         start = json.loads((folder / "start.json").read_text())
-        self.load_end: float = start["load"][1]
+        load_start, self.load_end = start["load"]
+        is_long = self.load_end - load_start > 2 * EXPIRY_S
+        self.last_close = self.load_end - (EXPIRY_S if is_long else 10)
         routers = [short_id(c["short_id"]) for c in start["channels"] if c["class"] == "router"]
         self.priced, self.spare = routers[:FEE_WRITERS], routers[FEE_WRITERS:]
 
@@ -49,17 +57,24 @@ class Client:
         with self.writing:
             print(json.dumps(entry | rest), file=self.log)
 
+    def command(self, *words: str) -> tuple[str, str | None]:
+        """What `picket` printed, and its error."""
+        command = [self.picket, *words]
+        try:
+            done = subprocess.run(command, check=False, capture_output=True, text=True, timeout=60)
+        except subprocess.TimeoutExpired:
+            return "", "no answer in 60 s"
+        return done.stdout, (done.stderr.strip() or "failed") if done.returncode else None
+
+    def rows(self, *words: str) -> Rows:
+        return parse(self.command(*words, "--csv")[0])
+
     def call(
         self, what: str, *words: str, keep: Callable[[Rows], Any] = list, asked: object = None
     ) -> bool:
         host, start = random.choice(HOSTS), time.time()
-        command = [self.picket, *words, "--csv", "--host", str(host)]
-        try:
-            done = subprocess.run(command, check=False, capture_output=True, text=True, timeout=60)
-            error = (done.stderr.strip() or "failed") if done.returncode else None
-        except subprocess.TimeoutExpired:
-            error = "no answer in 60 s"
-        answer = None if error else keep(list(csv.DictReader(io.StringIO(done.stdout))))
+        output, error = self.command(*words, "--csv", "--host", str(host))
+        answer = None if error else keep(parse(output))
         self.note(what, host, start, asked=asked, answer=answer, error=error)
         return error is None
 
@@ -90,9 +105,60 @@ class Client:
         return {r["channel"]: int(r["base_msat"]) for r in rows if r["channel"] in self.priced}
 
     def force_close(self) -> None:
-        if self.spare and time.time() < self.load_end - 10:
-            channel = self.spare.pop(random.randrange(len(self.spare)))
+        """Prefers a channel with payments on it."""
+        busy = {row["channel"] for row in self.rows("channels") if row["htlcs"] != "0"}
+        if self.spare and time.time() < self.last_close:
+            channel = random.choice([c for c in self.spare if c in busy] or self.spare)
+            self.spare.remove(channel)
             self.call("close", "close", channel, "--force", asked=channel)
+
+    def deposit(self) -> None:
+        """The node needs coins to claim the HTLCs of its own commitments."""
+        bitcoind.pay(self.config, self.rows("wallet", "address")[0]["address"], 20, 1_000_000)
+
+    def wait_for(self, *words: str, shows: Callable[[str], bool] = lambda _: True) -> None:
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:
+            output, error = self.command(*words)
+            if error is None and shows(output):
+                return
+            time.sleep(0.2)
+        raise TimeoutError(f"`picket {' '.join(words)}` was not content in 30 s")
+
+    def upgrade_host(self, host: int) -> None:
+        """The runbook's steps."""
+        start, error = time.time(), None
+
+        def is_standby(status: str) -> bool:
+            row = parse(status)[host - 1]
+            return (row["role"], row["quorum"]) == ("standby", "true")
+
+        try:
+            upgrade.install(self.folder, host, Path(self.picket))
+            upgrade.restart(self.folder, host, "store")
+            self.wait_for("store", "status")
+            upgrade.restart(self.folder, host, "node")
+            self.wait_for("status", "--csv", shows=is_standby)
+        except TimeoutError as late:
+            error = str(late)
+        self.note("upgrade", host, start, asked=host, answer=self.rows("status"), error=error)
+
+    def hand_over(self, host: int) -> None:
+        start = time.time()
+        _, error = self.command("handover", "--to", str(host))
+        self.note("handover", host, start, asked=host, answer=None, error=error)
+        time.sleep(5)
+
+    def roll(self) -> None:
+        """Upgrades the active last. Meanwhile an old host takes over from a new one."""
+        time.sleep(5)
+        roles = dict(zip(HOSTS, self.rows("status"), strict=True))
+        first, second, last = sorted(HOSTS, key=lambda host: roles[host]["role"] == "active")
+        self.upgrade_host(first)
+        self.hand_over(first)
+        self.hand_over(last)
+        self.upgrade_host(second)
+        self.upgrade_host(last)
 
     def read_forwards(self, what: str, *span: str) -> bool:
         columns = ("time", "from", "to", "amount_msat", "fee_msat")
@@ -128,15 +194,24 @@ class Client:
             (min(CLOSE_EVERY_S, (self.load_end - time.time()) / 3), self.force_close),
         ]
         threads = [threading.Thread(target=self.repeat, args=chore) for chore in chores]
+        if upgrade.installed(self.folder, HOSTS[0]).exists():
+            threads.append(threading.Thread(target=self.roll))
+        self.deposit()
         for thread in threads:
             thread.start()
         sys.stdin.read()
         self.stopped.set()
+        tip = bitcoind.call(self.config, "getblockchaininfo")["blocks"]
+        self.note("last height", HOSTS[0], time.time(), answer=tip)
         for thread in threads:
             thread.join()
         # An answer may be a second old.
         time.sleep(1)
         any(self.read_books() for _ in range(3))
+
+
+def parse(table: str) -> Rows:
+    return list(csv.DictReader(io.StringIO(table)))
 
 
 def role_in(metrics: str) -> dict[str, int]:

@@ -3,8 +3,10 @@
 from collections import defaultdict
 from math import inf
 
+from availability import faults
 from finding import Result
 from record import Record
+from service import LIMIT_S
 
 # A packet that was on the wire at the takeover still arrives.
 WIRE_S = 0.05
@@ -23,6 +25,12 @@ def holders(record: Record) -> dict[int, set[str]]:
     return hosts
 
 
+def first_known(record: Record) -> dict[int, float]:
+    """When any host first showed each epoch."""
+    latest_first = sorted(record.calls["epoch"], key=lambda call: -call.end)
+    return {call.answer["epoch"]: call.end for call in latest_first}
+
+
 def terms(record: Record) -> dict[str, list[tuple[float, float]]]:
     """For each host, spans that certainly contain its epochs.
 
@@ -30,16 +38,14 @@ def terms(record: Record) -> dict[str, list[tuple[float, float]]]:
     later one.
     """
     last_active: dict[int, float] = {}
-    first_known: dict[int, float] = {}
     for call in record.calls["epoch"]:
         epoch = call.answer["epoch"]
-        first_known[epoch] = min(call.end, first_known.get(epoch, inf))
         if call.answer["active"]:
             last_active[epoch] = max(call.start, last_active.get(epoch, -inf))
-    spans = defaultdict(list)
+    known, spans = first_known(record), defaultdict(list)
     for epoch, hosts in holders(record).items():
         start = max((at for other, at in last_active.items() if other < epoch), default=-inf)
-        end = min((at for other, at in first_known.items() if other > epoch), default=inf)
+        end = min((at for other, at in known.items() if other > epoch), default=inf)
         for host in hosts:
             spans[host].append((start, end))
     return spans
@@ -49,6 +55,17 @@ def one_holder(record: Record) -> Result:
     result = Result()
     for epoch, hosts in holders(record).items():
         result.expect(len(hosts) == 1, f"epoch {epoch} was held by {sorted(hosts)}")
+    return result
+
+
+def moves_only_with_cause(record: Record) -> Result:
+    """Each takeover comes during a fault that can explain it, or within ten seconds of one."""
+    causes = [fault for fault in faults(record) if fault.may_move_the_node]
+    known = sorted((epoch, at) for epoch, at in first_known(record).items() if epoch > 0)
+    result = Result()
+    for epoch, at in known[1:]:
+        is_explained = any(fault.start <= at <= fault.end + LIMIT_S for fault in causes)
+        result.expect(is_explained, f"epoch {epoch} began at {record.when(at)}")
     return result
 
 

@@ -14,6 +14,8 @@ CHEAT_EVERY_S = 70
 CONTEST_DELAY_S = 72
 # Two disks that forget at once are outside the promises.
 FORGETTING_GAP_S = 60
+# The rolling upgrade has the start of a run to itself.
+UPGRADE_S = 60
 
 ANYTHING = ["active", "active_host", "active_host", "standby", "store_leader", "store_follower"]
 TARGETS = {
@@ -56,7 +58,7 @@ def details(action: str, rng: random.Random) -> Table:
 
 
 def faults(seconds: int, rng: random.Random) -> Iterator[Table]:
-    at, last_forgetting = 5.0, -float(FORGETTING_GAP_S)
+    at, last_forgetting = float(UPGRADE_S), -float(FORGETTING_GAP_S)
     for action in actions(rng):
         if action in ("wipe_disk", "old_disk"):
             if at - last_forgetting < FORGETTING_GAP_S:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import api
 import availability
+import closes
 import epochs
 import money
 import service
@@ -27,9 +28,13 @@ CHECKS: dict[str, Callable[[Record], Result]] = {
     "A new payment settles within 10 s": service.first_payment_settles,
     "99% of new payments pass within 10 s": service.most_payments_pass,
     "No 10 s pass without a settlement": service.never_stalls,
+    "No stall or wall clock causes a takeover": epochs.moves_only_with_cause,
     "No accepted payment is lost": money.loses_no_payment,
+    "A payment on a closed channel ends rightly": closes.payments_end,
+    "The node sweeps its balance after a close": closes.balance_is_swept,
     "The node fails no payment of healthy peers": money.fails_no_payment,
     "A cheat is punished": state.punishes,
+    "A rolling upgrade completes": api.upgrade_completes,
     "A confirmed fee change holds": api.fee_changes_hold,
     "A confirmed force close happens": api.closes_happen,
     "Each deposit address is new": api.addresses_are_new,

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from chain import parse
+from chain import FAUCET, parse
 from wire import Channel, Wire
 
 FORMAT = 1
@@ -45,7 +45,11 @@ class Record:
             channel = self.wire.channels[first["id"]]
             channel.name, channel.facts = short_id(first["short_id"]), first | last
             self.channels.append(channel)
-        self.transactions = [parse(broadcast) for broadcast in self.end["broadcasts"]]
+        sent = (b for b in self.end["broadcasts"] if FAUCET.hex() not in b["hex"])
+        self.transactions = [parse(broadcast) for broadcast in sent]
+        confirmed = (tx for tx in self.transactions if tx.height is not None)
+        self.spenders = {outpoint: tx for tx in confirmed for outpoint in tx.inputs}
+        self.by_node = {tx.txid for tx in self.transactions if tx.host}
 
     def answered(self, what: str) -> list[Call]:
         return [call for call in self.calls[what] if call.error is None]

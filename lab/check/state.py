@@ -93,16 +93,13 @@ def closes_only_when_told(record: Record) -> Result:
 
 
 def punishes(record: Record) -> Result:
-    spenders = {i: tx for tx in record.transactions if tx.height is not None for i in tx.inputs}
-    by_node = {tx.txid for tx in record.transactions if tx.host}
-
     def taken_after(parent: Transaction, index: int) -> float:
         """Blocks until the node had an output, or what the cheater's second stage made of it."""
         outpoint = f"{parent.txid}:{index}"
-        spender = spenders.get(outpoint)
+        spender = record.spenders.get(outpoint)
         if spender is None or spender.height is None or parent.height is None:
             return float("inf")
-        if spender.txid in by_node:
+        if spender.txid in record.by_node:
             return spender.height - parent.height
         return spender.height - parent.height + taken_after(spender, spender.inputs.index(outpoint))
 

@@ -1,6 +1,6 @@
 """Each check passes on a true record, and fails on the same record with one breach written in.
 
-`sample.tar.xz` is the record of `run --seed 3 --seconds 100 --lab "--scale 0.02"`, less
+`sample.tar.xz` is the record of `run --seed 3 --seconds 170 --lab "--scale 0.02"`, less
 pings, gossip, and the peers' own signatures and secrets.
 """
 
@@ -14,6 +14,7 @@ from pathlib import Path
 
 import api
 import availability
+import closes
 import epochs
 import money
 import record
@@ -149,6 +150,35 @@ class Doctored(unittest.TestCase):
         self.lines.remove(add)
         fulfill[KIND] = FAIL
         self.caught_by(money.fails_no_payment)
+
+    def test_an_htlc_that_was_paid_out_and_never_claimed(self) -> None:
+        claims = {tx.txid for tx in TRUE.transactions if any(len(w) == 5 for w in tx.witnesses)}
+        self.end["broadcasts"] = [b for b in self.end["broadcasts"] if b["txid"] not in claims]
+        self.caught_by(closes.payments_end)
+
+    def test_a_payer_left_waiting_for_a_closed_channel(self) -> None:
+        to_closed = (
+            name for name, _, to, _ in self.end["payments"] if not TRUE.channels[to].is_open
+        )
+        offered = filter(None, map(TRUE.wire.incoming.get, to_closed))
+        ended = next(h.ended for h in offered if h.settled is False and h.channel.is_open)
+        self.lines.remove(next(x for x in self.said(NODE, FAIL) if float(x[TIME]) == ended))
+        self.caught_by(closes.payments_end)
+
+    def test_a_balance_that_is_never_swept(self) -> None:
+        kept = {close.transaction.txid for close in closes.confirmed(TRUE)}
+        self.end["broadcasts"] = [b for b in self.end["broadcasts"] if b["txid"] in kept]
+        self.change_call("last height", answer=1000)
+        self.caught_by(closes.balance_is_swept)
+
+    def test_a_takeover_in_a_stall(self) -> None:
+        for fault in self.end["faults"]:
+            fault["asked"] = {"action": "freeze", "target": "store_leader"}
+        self.caught_by(epochs.moves_only_with_cause)
+
+    def test_an_upgrade_that_sticks(self) -> None:
+        self.change_call("upgrade", error="`picket node` did not restart in 30 s")
+        self.caught_by(api.upgrade_completes)
 
     def test_a_balance_one_satoshi_off(self) -> None:
         told = TRUE.answered("last channels")[-1].answer

@@ -24,6 +24,8 @@ class Htlc:
     hash: str
     msat: int
     offered: float
+    whole_hash: bytes
+    expiry: int
     settled: bool | None = None
     ended: float = 0
 
@@ -163,7 +165,8 @@ class Wire:
     def _apply(self, channel: Channel, sender: str, kind: str, body: str, at: float) -> None:
         number = body[:16]
         if kind == ADD:
-            htlc = Htlc(channel, body[32:48], int(body[16:32], 16), at)
+            whole_hash, expiry = bytes.fromhex(body[32:96]), int(body[96:104], 16)
+            htlc = Htlc(channel, body[32:48], int(body[16:32], 16), at, whole_hash, expiry)
             channel.sides[sender].htlcs[number] = htlc
             if sender == NODE:
                 self.outgoing[htlc.hash].append(htlc)

@@ -1,0 +1,35 @@
+"""Calls the simulated chain, as anyone with its password could."""
+
+import http.client
+import json
+import os
+import tomllib
+from base64 import b64encode
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from chain import FAUCET
+from record import Json
+
+BECH32 = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
+
+
+def call(config: Path, method: str, *params: str) -> Json:
+    source = tomllib.loads(config.read_text())["chain"][0]
+    password = b64encode((config.parent / source["credentials_file"]).read_bytes().strip())
+    connection = http.client.HTTPConnection(urlsplit(source["url"]).netloc, timeout=30)
+    request = json.dumps({"id": 1, "method": method, "params": params})
+    connection.request("POST", "/", request, {"Authorization": b"Basic " + password})
+    reply = json.load(connection.getresponse())
+    if reply["error"]:
+        raise RuntimeError(f"{method}: {reply['error']}")
+    return reply["result"]
+
+
+def pay(config: Path, address: str, coins: int, sat: int) -> None:
+    """Pays a P2WPKH address from the chain's faucet."""
+    bits = "".join(f"{BECH32.index(letter):05b}" for letter in address[-38:-6])
+    output = f"{sat.to_bytes(8, 'little').hex()} 16 0014{int(bits, 2):040x}"
+    source = f"{(FAUCET + os.urandom(16)).hex()} 00000000 00 ffffffff"
+    raw = f"02000000 0001 01 {source} {coins:02x} {output * coins} 010101 00000000"
+    call(config, "sendrawtransaction", raw.replace(" ", ""))

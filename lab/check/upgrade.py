@@ -1,0 +1,58 @@
+"""Gives each of the lab's hosts a program of its own, and replaces those as a package would."""
+
+import os
+import shutil
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from availability import HOSTS
+
+# The lab starts one program for all hosts, and names the host only in the configuration's path.
+DISPATCH = """#!/bin/sh
+case "$*" in *host-2/*) n=2 ;; *host-3/*) n=3 ;; *) n=1 ;; esac
+exec "${0%/*}/picket-$n" "$@"
+"""
+
+
+def prepare(folder: Path, program: Path) -> Path:
+    """Installs `program` on every host. Returns what the lab should run."""
+    dispatch = folder / "programs" / "picket"
+    dispatch.parent.mkdir()
+    dispatch.write_text(DISPATCH)
+    dispatch.chmod(0o755)
+    for host in HOSTS:
+        install(folder, host, program)
+    return dispatch
+
+
+def installed(folder: Path, host: int) -> Path:
+    return folder / "programs" / f"picket-{host}"
+
+
+def install(folder: Path, host: int, program: Path) -> None:
+    os.replace(shutil.copy(program, folder / "programs" / "draft"), installed(folder, host))
+
+
+def supervisor(folder: Path, host: int, service: str) -> int | None:
+    wanted = f"{installed(folder, host)}\0{service}\0--config\0".encode()
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            pid = int(process.name)
+            if (process / "cmdline").read_bytes().startswith(wanted) and os.getsid(pid) == pid:
+                return pid
+    return None
+
+
+def restart(folder: Path, host: int, service: str) -> None:
+    """Stops a service, and waits until the lab has started the installed program in its place."""
+    old = supervisor(folder, host, service)
+    if old is None:
+        raise TimeoutError(f"no `picket {service}` runs")
+    os.kill(old, signal.SIGTERM)
+    for _ in range(300):
+        time.sleep(0.1)
+        if supervisor(folder, host, service) not in (old, None):
+            return
+    raise TimeoutError(f"`picket {service}` did not restart in 30 s")
