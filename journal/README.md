@@ -24,6 +24,7 @@ The baseline predates the first released stored format, and later versions do no
 | [commitment-crypto](commitment-crypto.md) | The fewest curve operations for a commitment |
 | [forwarding](forwarding.md) | Exactly once across shards; checkpoints inside the log |
 | [hot-channels](hot-channels.md) | Signing less often under load |
+| [backlogs](backlogs.md) | A line for signatures, and longer turns for offers |
 | [on-chain](on-chain.md) | Claims, penalties and fee bidding |
 | [hostile-peers](hostile-peers.md) | What peers other than LDK, and a real bitcoind, could have cost |
 | [history](history.md) | The ledger and penalty data outside etcd |

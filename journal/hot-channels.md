@@ -39,7 +39,7 @@ We had guessed that the few hottest channels were the whole cost, which is the s
 the gain is in the hundreds of warm ones, and needs a charge for the commitment itself.
 
 That charge would break the 25 ms p99 at 400 a second, where the busiest channel signs 30 times a
-second. So it applies only while the shard signed 400 commitments in the last second. What ships is
+second. So it applies only while the shard signed 400 commitments in the last second. What 0.1.0 shipped is
 100 ms (if busy) + 1.5 ms an HTLC, with 0.5 s of credit and rests of at most 100 ms. The credit keeps
 a lone payment from ever resting. By arithmetic, resting every channel would cost more than it saves,
 since HTLCs would live longer and overlap; we did not run that.
@@ -59,6 +59,39 @@ the lab, at nearly 16 cores, started payments late. One run each:
 | `09db98c`, with the allowance | 4,797 | 166 / 906 | 1.83 | 1.31 | 7.77 | 231 / 245 |
 
 So on a machine that is out of CPU, these runs show no saving from the allowance.
+
+## Longer rests
+
+A saturated machine already takes about 100 ms to answer, so a rest of 100 ms gathered nothing more.
+A longer one would break the p99 of 250 ms. But only forwards are in that hurry, so now they end a
+rest early, and acknowledgements and settlements wait for all of it. A busy worker also stops hurrying
+the log. One run each of `capacity.toml`'s mix on 1,200 channels at 1,000 a second, on ten busy cores:
+
+| Rest; credit | Signatures an attempt | Through, p50 / p99 ms | Payer's wait, p50 / p99 s | etcd's CPU, s |
+|---|---|---|---|---|
+| None | 7.71 | 94 / 517 | 1.6 / 3.8 | 27 |
+| None, with the log unhurried, as in all below | 7.63 | 79 / 351 | 1.1 / 2.6 | 19 |
+| 100 ms; 0.5 s | 7.60 | 73 / 411 | 1.2 / 3.0 | 20 |
+| 300 ms; 0.6 s | 6.21 | 62 / 353 | 1.1 / 2.7 | 21 |
+| 300 ms; 0.3 s | 5.76 | 44 / 235 | 0.9 / 1.9 | 21 |
+| 500 ms; 0.5 s | 5.03 | 40 / 186 | 1.1 / 2.0 | 20 |
+
+We chose 400 ms and 0.4 s, between the last two. Those runs called a worker busy from 330 updates a
+second; it is 500, so that three workers at 400 payments a second hardly rest. A commitment counts as
+eight updates at most, so that one flooded channel cannot make its neighbours rest.
+
+Later, with cheaper peers, and with the [line for backlogs](backlogs.md) and cheaper commitment keys
+in the new build. One run each:
+
+| Load | Release 0.1.0 | New |
+|---|---|---|
+| 1,200 a second: through p99; payer's wait p50; signatures an attempt | 122 ms; 0.49 s; 6.9 | 170 ms; 0.86 s; 5.1 |
+| 2,400 a second for 12 s: completed a second; memory | 1,403; 106 MB | 1,948; 103 MB |
+| 900 a second into one channel, and 100 elsewhere: completed a second | 705 | 780 |
+| The same: p99 from due to arrival, for the other payments | 829 ms | 124 ms |
+
+The first row is the price: a busy node that could still keep up answers payers more slowly. The
+single channel is bound by its 483 slots or by its peer; we did not find out which.
 
 ## Memory
 
