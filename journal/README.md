@@ -22,6 +22,7 @@ The baseline predates the first released stored format, and later versions do no
 |---|---|
 | [channel-engine](channel-engine.md) | Our own channel state machine, on LDK's parts |
 | [commitment-crypto](commitment-crypto.md) | The fewest curve operations for a commitment |
+| [node-cost](node-cost.md) | Where an attempt's CPU time, wait and stored bytes go |
 | [forwarding](forwarding.md) | Exactly once across shards; checkpoints inside the log |
 | [hot-channels](hot-channels.md) | Signing less often under load |
 | [backlogs](backlogs.md) | A line for signatures, and longer turns for offers |

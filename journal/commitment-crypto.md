@@ -35,7 +35,8 @@ Turned down:
 - **Key recovery for the revocation key** saves 3.5 µs against k·P, k·G and an addition, but runs in
   variable time on a multiple of our revocation base secret.
 - **A 522 KB table for public tweaks** took 13.4 µs, against 13.0 and an addition for the C call in
-  the same run. About 1.5 µs was not worth it.
+  the same run, and we dropped it. That was wrong: the trial added its points with the older
+  library. [The node's cost](node-cost.md) has the second trial, and the table is now in use.
 - **`-march=x86-64-v3`** showed no gain that the machine's noise did not cover.
 - **Deriving the next keys while idle** was not built. It saves no CPU time, wastes two keys when the
   next commitment has no HTLC, and could take about 0.1 ms from each signature on a payment's path.
@@ -53,7 +54,8 @@ HTLC output, and puts tweaks on secrets where we hold them. Before the faster k�
 | 30 | 141 | 130 |
 
 We had expected more from the secrets. On the peer's commitment they gain almost nothing, and parsing
-its basepoints each time spent that. A small cache for each thread now holds them parsed.
+its basepoints each time spent that. A cache for each thread held them parsed, until
+each channel got its own keyring.
 
 ## Result
 
@@ -66,7 +68,7 @@ is the work of one forward but for the onion's ECDH and k·P. Two runs at a load
 | One HTLC with an output | 6, 6, 32, 8 | 1.1 ms | 1.16, 1.22 |
 | 30 | 64, 64, 32, 8 | 5.9, 4.4 ms | 1.55, 1.22 |
 
-The floor counts only operations of 10 µs or more, so adding and parsing points count against us.
+The floor counts only multiplications, so adding and parsing points count against us.
 
 From 96 HTLC outputs, signatures are spread over up to eight short-lived threads; a pool would have
 needed idle threads in every instance for a rare case. With 483 HTLCs the longest turn was 13 and
@@ -74,5 +76,5 @@ needed idle threads in every instance for a rare case. With 483 HTLCs the longes
 of how much it helps.
 
 The lab reports the whole node against the same floor, as `node_cpu_to_crypto_floor`. On `peak.toml`,
-at a load average of 90, it was 2.64 (2.8 ms an attempt). We have not profiled the difference. It lies
-outside this crate's warm loop: sockets, the log, wake-ups and cold caches are the candidates.
+at a load average of 90, it was 2.64 (2.8 ms an attempt). [The node's cost](node-cost.md)
+profiles the difference.
