@@ -28,9 +28,9 @@ HOSTS = (1, 2, 3)
 HEALTH_PORT = 9736
 FEE_WRITERS = 4
 CLOSE_EVERY_S = 40
-# An HTLC expires in 1,100 blocks. A run of twice this long closes nothing in its last stretch,
+# An HTLC expires in 1,500 blocks. A run of twice this long closes nothing in its last stretch,
 # and so sees every payment end.
-EXPIRY_S = 700
+EXPIRY_S = 800
 ALL_TIME = ("--since", "2000-01-01", "--until", "2100-01-01")
 
 Rows = list[dict[str, str]]

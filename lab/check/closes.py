@@ -1,8 +1,10 @@
 """Follows the money of closed channels onto the chain, by BOLT 3 and 5."""
 
 import hashlib
-from collections import Counter
+from collections import Counter, defaultdict
 from enum import Enum
+from itertools import chain
+from math import inf
 
 from finding import Result
 from money import describe
@@ -34,35 +36,54 @@ def last_height(record: Record) -> int:
     return int(record.calls["last height"][0].answer)
 
 
-def fate(record: Record, htlc: Htlc, close: Commitment | None) -> Fate:
-    """Where an HTLC's money went. An output for it outweighs whatever was said on the wire."""
-    if close and close.is_revoked:
-        return Fate.FORFEIT
-    digest = hashlib.new("ripemd160", htlc.whole_hash).digest()
-    for index, (sat, _) in enumerate(close.transaction.outputs if close else []):
-        if close and sat == htlc.msat // 1000 != ANCHOR_SAT:
-            outpoint = f"{close.transaction.txid}:{index}"
-            if (spender := record.spenders.get(outpoint)) is None:
-                is_due = htlc.expiry + PATIENCE < last_height(record)
-                return Fate.UNCLAIMED if is_due else Fate.WAITING
-            *proofs, script = spender.witnesses[spender.inputs.index(outpoint)]
-            if digest in script:
-                is_claim = any(hashlib.sha256(p).digest() == htlc.whole_hash for p in proofs)
-                return Fate.CLAIMED if is_claim else Fate.TIMED_OUT
-    return Fate.PAID if htlc.settled else Fate.RETURNED
+def output_fate(record: Record, outpoint: str, htlc: Htlc) -> Fate | None:
+    """What became of an output, unless its spender shows that it was another HTLC's."""
+    if (spender := record.spenders.get(outpoint)) is None:
+        return Fate.UNCLAIMED if htlc.expiry + PATIENCE < last_height(record) else Fate.WAITING
+    *proofs, script = spender.witnesses[spender.inputs.index(outpoint)]
+    if hashlib.new("ripemd160", htlc.whole_hash).digest() not in script:
+        return None
+    is_claim = any(hashlib.sha256(proof).digest() == htlc.whole_hash for proof in proofs)
+    return Fate.CLAIMED if is_claim else Fate.TIMED_OUT
+
+
+def fates_on_chain(record: Record) -> dict[Htlc, Fate]:
+    """An unspent output shows only its amount, and goes to the last such HTLC to end."""
+    closes = {close.channel: close for close in confirmed(record)}
+    htlcs = chain(record.wire.incoming.values(), *record.wire.outgoing.values())
+    closed = [htlc for htlc in htlcs if htlc.channel in closes]
+    fates = {htlc: Fate.FORFEIT for htlc in closed if closes[htlc.channel].is_revoked}
+    by_amount = defaultdict(list)
+    for htlc in sorted(closed, key=lambda htlc: -(htlc.ended or inf)):
+        by_amount[htlc.channel, htlc.msat // 1000].append(htlc)
+    for channel, close in closes.items():
+        sent = close.transaction
+        outputs = {f"{sent.txid}:{i}": sat for i, (sat, _) in enumerate(sent.outputs)}
+        for outpoint in sorted(outputs, key=lambda outpoint: outpoint not in record.spenders):
+            sat = outputs[outpoint]
+            for htlc in by_amount[channel, sat] if sat != ANCHOR_SAT else []:
+                if htlc not in fates and (found := output_fate(record, outpoint, htlc)):
+                    fates[htlc] = found
+                    break
+    return fates
+
+
+def fate(htlc: Htlc, on_chain: dict[Htlc, Fate]) -> Fate:
+    """Where an HTLC's money went. The chain outweighs whatever was said on the wire."""
+    return on_chain.get(htlc, Fate.PAID if htlc.settled else Fate.RETURNED)
 
 
 def payments_end(record: Record) -> Result:
     """The node collects whatever it paid out, and leaves no payer waiting without need."""
-    closes = {close.channel: close for close in confirmed(record)}
+    on_chain = fates_on_chain(record)
     result, seen, forgone = Result(), Counter[Fate](), []
     for name, _, to, _ in record.end["payments"]:
         incoming, outgoing = record.wire.incoming.get(name), record.wire.outgoing.get(name, [])
         destination = outgoing[0].channel if outgoing else record.channels[to]
         if incoming is None or (incoming.channel.is_open and destination.is_open):
             continue
-        came = fate(record, incoming, closes.get(incoming.channel))
-        went = fate(record, outgoing[0], closes.get(destination)) if outgoing else Fate.RETURNED
+        came = fate(incoming, on_chain)
+        went = fate(outgoing[0], on_chain) if outgoing else Fate.RETURNED
         seen.update([came, went])
         is_small = incoming.msat < SMALL_SAT * 1000
         is_owed = went is Fate.CLAIMED or (went is Fate.PAID and not is_small)

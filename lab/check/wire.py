@@ -16,7 +16,7 @@ ADD, FULFILL, FAIL, SIGNED, REVOKE, MALFORMED, REESTABLISH = (
 Update = tuple[str, str, float]
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Htlc:
     """An HTLC that its offerer has signed for, and so must keep offering."""
 
