@@ -61,9 +61,15 @@ apart, and 99% of channels took up to 16 s to resume.
 A rolling upgrade by the runbook, from 0.1.0 on etcd 3.4.23 to 0.2.0 on 3.5.16, at 4,000 channels and
 400 payments a second, took 17 s and one takeover. No payment failed, and the longest gap was 0.18 s.
 
+The runbook upgrades the active last, so in it an old standby follows a new active only if something
+fails. Two more runs made the first upgraded host active for 45 s, across a checkpoint of its own, and
+then handed back to a host on 0.1.0 before going on. No payment failed, and every safety count was 0.
+
 ## Newer etcd
 
-3.5.16 and 3.5.30 needed no change: the flags and the write-ahead log are read alike. No 3.6 was to be
+3.5.16 and 3.5.30 needed no change: the flags and the write-ahead log are read alike. The first four lab
+runs shared ten cores with each other and with compilers, and were invalid for late payments, with every
+safety count at 0. On quiet cores all four passed. No 3.6 was to be
 had. 3.5 warns that gRPC shares a port with HTTP, and offers `--listen-client-http-urls`.
 That needs another port and was not tried.
 
