@@ -50,6 +50,25 @@ Narrowing `no_fence` took three tries.
    have shown at the next cold load. The lab's reader of the log ignores a head that goes back.
 3. The fence off in even epochs. The set-up is whole, and the successor finds the fork.
 
+The test of a successor that is one batch behind also missed, about once in 14 runs. Slow commits alone
+left 1 miss in 8. The logs of two misses showed a cause that we had not guessed: a peer proved the
+successor behind, and it halted before it wrote anything. The test now kills three times, and accepts
+such a halt if the run fails by `accepted_lost`. That alternative is new.
+
+## The freeze with an even spread
+
+`freeze-even.toml` has 18,500 updates in flight over all 4,000 channels, 65% of them above dust. One
+run each, with the peers on the same cores:
+
+| Build | Cores | First forward | 99% of channels |
+|---|---|---|---|
+| `f26fb79` | 10 | 6.5 s | **16.7 s** |
+| Before commitments gathered under load | 10 | 1.9 s | **12.8 s** |
+| `17019ab` | 20 | 1.7 s | 5.0 s |
+
+Some runs spend 3 s on the takeover, because the slow disks have lengthened the lease. With that, and
+one pass, the margin is too uncertain for CI, which keeps the hot set.
+
 ## Two cores
 
 The full-size stage had never passed there, and other load had been blamed. On two quiet cores it
@@ -70,12 +89,13 @@ cores, and Linux's autogroups divide a session's weight among its cores.
 
 Three new files, and six small ones that were not kept: clocks stepped by up to 20 years, channels of
 2,000 sat to 200 BTC, 100 s without a quorum, all hosts cut off from the peers, round trips of seconds.
-No stale-state check found anything.
+No stale-state check found anything. At full size on 10 cores `one-way-links.toml` and `odd-peers.toml`
+passed, and so did `overlapping-disks.toml`, at 9.6 s. Each ran once.
 
 | Found | Cause | Done |
 |---|---|---|
 | At round trips of 1.8 to 2.4 s, 45 accepted payments stayed pending after a takeover. At 2.5 to 4 s, a third of the channels never opened | A connection had 5 s in all to reach `init`, which takes 2.5 to 3 round trips | 5 s of silence, and 15 s in all. A plain 15 s would leave a lost dial to the kernel's slow retries |
 | `resume_p99_s` never ended when a hub cheated just after a fault | Samples that paid through it waited for ever | They are sent again through another partner |
 | By reading: a sample that a second fault silenced kept the first fault's allowance | | It gets the larger |
-| A takeover while every quorum includes a slow disk took 10.6 s, and 12.5 s in a small run | At 300 ms a sync the lease grows to 4 s, and a payment needs many commits in turn | Open |
+| A takeover while every quorum includes a slow disk took 10.6 and 10.5 s in `rolling-trouble.toml`, and 12.5 s in a small run | At 300 ms a sync the lease grows to 4 s, and a payment needs many commits in turn | Open |
 | A peer with 300 channels made 37% of payments start late, in one run beside five others | Not looked into | Open |
