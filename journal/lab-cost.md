@@ -73,10 +73,25 @@ None of these was measured by itself.
   Handshakes now have a lane of their own, with an equal share of the time. A peer's lane depends only
   on its connection, so a sampled channel resumes no sooner than another.
 
+## Result
+
+`capacity.toml`, unchanged, on a quiet machine of 32 cores, three runs of each in turn. The node
+changed too: it now signs 5.1 times an attempt instead of 7.7, which spares the peers as well. So the
+gain is not the lab's alone.
+
+| | `f26fb79` | `c0a48cb` |
+|---|---|---|
+| Verdict | invalid, all three | passed, all three |
+| Started late | 2.4, 1.8, 2.3% | none |
+| Completed a second | 4,849, 4,851, 4,824 | 5,000, 5,002, 5,000 |
+| p99 ms | 1,045, 770, 858 | 165, 168, 171 |
+| The lab's cores | 15.5, 15.9, 15.4 | 11.6, 11.7, 11.7 |
+
 ## Memory
 
-The lab grows by 4.4 to 5 KB an attempt, so ten million need about 50 GB. Page faults put about three
-quarters of that on the peers' threads. LDK's monitors keep every HTLC of every revoked commitment,
+In those runs the lab grew by 4.3 KB an attempt, down from 5.8, so ten million need about 43 GB.
+Page faults put about three quarters of that on the peers' threads.
+LDK's monitors keep every HTLC of every revoked commitment,
 which is how a peer punishes the node, so they stay. The table of payments is sharded and the record
 is allocated at the start, so that neither stalls the load when it grows.
 
