@@ -1,4 +1,4 @@
-# Distance between hosts, and long runs
+# Separate machines, distance and long runs
 
 ## The problem
 
@@ -6,9 +6,79 @@ Most figures come from one machine, where hosts are no distance apart and share 
 peers. We wanted twenty takeovers of each kind on separate machines beside the baseline, the rate with
 the peers elsewhere, and ten million attempts.
 
-**None of those was taken on separate machines for 0.2.0, because no machines could be had.** The only
-such figures are still those of `220f719` in `docs/performance.md`, which miss the targets, and their
-outage has not been broken into its parts. Everything below ran on one machine.
+Machines were scarce: we had four of 4 cores, for 17 minutes. **The rate with the peers elsewhere and
+the long run were not taken there, and the baseline has fewer than twenty takeovers.** The later sections
+ran on one machine.
+
+## Takeovers on four machines
+
+Three virtual machines were the hosts, and a fourth ran the lab with `--attach`, the peers and the chain.
+Their traffic went through tunnels on their own cores, with a round trip of at least 2 ms. The load was
+`host-loss.toml`'s, 4,000 channels and 400 payments a second, and the build was `7d505f6`.
+
+Whichever host was active struck itself. For a host loss it dropped its packets both ways, had its
+processes killed, and came back 7 s later. Losses came every 13 s, and crashes and handovers every 6 s,
+all in one run. The lab inferred each fault from its takeover, so a clock starts at the old holder's last
+renewal or packet, and **a handover's leaves out the start of the command**. The parts come from the
+lab's transcript, whose writing added to its work. Seconds as median / worst of 21:
+
+| Until | Host loss | Crash | Handover |
+|---|---|---|---|
+| The new epoch: detection, etcd's election and the swap | 0.57 / 0.58 | 0.09 / 0.11 | 0.03 / 0.04 |
+| The first dial and handshake, by the peer's `channel_reestablish` | 0.61 / 0.63 | 0.11 / 0.14 | 0.07 / 0.10 |
+| The node's first `channel_reestablish` | 0.62 / 0.65 | 0.13 / 0.15 | 0.09 / 0.11 |
+| Its first signature | 0.63 / 0.67 | 0.13 / 0.16 | 0.09 / 0.15 |
+| Its first HTLC sent on | 0.65 / 0.75 | 0.16 / 0.22 | 0.11 / 0.17 |
+| **First forward** | **0.86 / 1.00** | **0.29 / 0.35** | **0.30 / 0.39** |
+| The handshake of the 3,000th channel | 1.23 / 2.09 | 0.72 / 0.94 | 0.72 / 1.20 |
+| **99% of channels** | **1.61 / 2.23** | **1.11 / 1.30** | **1.05 / 1.58** |
+| The same with no allowance | 8.06 / 8.23 | 3.39 / 3.48 | 3.44 / 3.52 |
+| Targets | 1.0; 1.5 | 0.3; 0.8 | 0.2; 0.7 |
+
+The run passed every safety check, with no payment failed and no takeover but those 63. The medians of
+the first forward meet the targets for a host loss and a crash. Their worst (1.001 s and 0.35 s), the
+handover, and every 99% figure miss. At `220f719` a host loss took 1.05 / 1.24 s and 1.48 / 2.14 s, and a
+handover 0.45 / 0.58 s and 0.92 / 1.23 s, with a lab that overstated the first forward but had 8 cores.
+
+- **No host loss was slow.** The lost host held etcd's lead all 21 times, and every epoch came in
+  0.56 to 0.58 s, as the lease and its margin ran out, so the election was hidden in it.
+- **The node sends an HTLC on about 80 ms after its epoch,** and a whole new payment takes another 130 to
+  210 ms. That stretch overlaps the other peers' handshakes, which begin at 70 ms.
+- **The handshakes are most of the 99% figure:** 0.63 to 0.70 s from the epoch, though the dials are
+  spread over 0.25 s. We did not find out whether the node's four cores or the peers' four bound them.
+  A longer head start for the busiest peers should shorten the first forward, at this figure's expense.
+
+Undisturbed payments took 11 ms through the node at p50 and 99 ms at p99. They are few in such a run.
+
+### Refusing peers
+
+The network allowed no floating address, so these peers had a silence timeout of 3 s. The rest was
+`refusing-peers.toml`. A host was lost every 10 s, and came back after 4 s. The run passed, with no payment
+failed and no other takeover. Median / worst of 20:
+
+| New epoch | First forward | 99% of channels | The same with no allowance |
+|---|---|---|---|
+| 0.57 / 0.59 s | 3.01 / 3.24 s | 0 / 1.11 s | 6.36 / 7.05 s |
+
+The peers' timeout decides the outage, and the allowance covers nearly all of it. These figures say nothing
+about the target, which assumes a floating address.
+
+### The baseline
+
+The baseline's lab can attach, but as tagged it cannot measure there. It samples no channels after a
+fault that it did not cause, it leaves out payments offered during the outage, and its peers hold back
+part of a large read. `experiments/separate-machines/baseline-lab.patch` mends those three, and leaves the
+node alone. One run on the same machines, with the same faults, passed with no payment failed:
+
+| Fault | Count | New epoch | First forward | 99% of channels |
+|---|---|---|---|---|
+| Host loss | 10 | 0.57 / 0.57 s | 1.45 / 1.70 s | 2.28 / 2.84 s |
+| Crash | 9 | 0.05 / 0.09 s | 0.74 / 0.87 s | 1.57 / 2.04 s |
+
+Its epoch comes as early, and after a crash 30 ms earlier, so all of the gain lies after the epoch. **Part
+of that gain is the lab's:** today's peers cost less, and serve payments ahead of handshakes. The old lab
+also calls a crash a host loss, and so gives its peers the allowance for silence. The two builds ran once
+each, not in turn.
 
 ## A stand-in for distance
 
@@ -56,14 +126,6 @@ after 8 s. It held etcd's lead each time. Seven losses in one run, as median / w
 The epoch comes hardly later than with no distance. The half second after it is probably the commits,
 one after another, that a reestablish and a whole payment need, at 20 ms or more each.
 
-## The baseline on separate machines
-
-The baseline's lab can attach, but as tagged it cannot measure there. It samples no channels after a
-fault that it did not cause, it leaves out payments offered during the outage (fixed in `2ca4ab4`), and
-its peers hold back part of a large read (`b63c9dd`, `bcec974`). With those three put right in the lab,
-and the node untouched, it measured a crash and two host losses of 80 channels in the namespaces. It
-calls every takeover a host loss, and so gives a crash's peers the allowance for silence.
-
 ## A mix for ten million attempts
 
 `capacity.toml` takes most of 32 cores, so `picket-lab bench soak` uses a cheaper mix: 95% dust, no
@@ -84,6 +146,9 @@ A rehearsal of 396,000 attempts on 20 cores passed, and kept about 11 of them bu
 | Completed a second | 4,158 | 4,243 |
 | The node's peak memory; etcd's peak size | 152 MB; 137 MB | the same |
 | Crash: first forward; 99% of channels | 0.39 s; 1.02 s | 0.34 s; 0.84 s |
+
+A second, of 308,000 at `7d505f6`, passed with crashes of 0.27 and 0.29 s. Its rate dipped to 3,300 for some
+seconds between them and caught up, for a reason that we did not trace, and it peaked at 184 MB and 150 MB.
 
 Dust leaves no penalty data, and 45% of attempts fail and leave no ledger entry. The 18 bytes of history
 an attempt are therefore not the figure for an unbatched forward. The active's CPU time is not
