@@ -58,3 +58,25 @@ counts for at most 80 ms, so the span takes at least four probes on any store.
 Probes must put a key. A transaction that only deletes a missing key would leave no revision behind,
 but we expect a full store to accept it while refusing the holder (not tried), and that would pass
 for a dead holder.
+
+## A takeover on a slow store
+
+`rolling-trouble.toml` lost the active while every quorum had a disk that took 300 ms to sync, and missed
+the 10 s. We cut it down to two slow disks and one fault, on 12 cores beside other work. The logs showed
+the gate shut for 1.2 s after the swap: the successor asked for 500 ms, and learnt only from its next two
+commits what its predecessor had known.
+
+| The swap's lease | Power loss: first forward / 99% of channels | Kill |
+|---|---|---|
+| Always 500 ms | 11.2 / 15.7 s and 9.5 / 13.5 s | 7.6 / 12.0 s |
+| From the standby's last probe (`experiments/takeover/probe-timed-swap.patch`) | 9.7 / 13.0 s and 8.4 / 12.7 s | Not run: a released lease has no probes |
+| **The predecessor's length** | 7.5 / 12.2 s | 4.1 / 9.9 s |
+
+Each figure is one run. Inheriting is less code and also covers a release. The store counts as slow only if
+the swap was slow too, or a backlog after a recovered disk would be handled as if the disk were still slow.
+
+**99% of channels still misses 10 s after a power loss.** The lease and four probes in turn take about
+5 s, and the payments that pile up meanwhile then drain at one write of 1.44 MiB a commit. We looked at
+three more cuts and built none. Earlier probes would end the holder's pacing, which doubles its commits.
+Fewer probes would not outlast a large write's resend, which takes two commits. A cap below 5 s gains a
+second here and stops a store with slower disks.

@@ -78,7 +78,7 @@ impl Holder {
         let log = Log::new(takeover, keeper.gate(), 8 * config.batch_bytes, wake);
         log.with_queue(|queue| queue.size = won.size);
         let mut lease = Lease::new(now, config.timings, keeper);
-        lease.renew(now, won.began, won.term);
+        lease.begin(now, won.began, won.term);
         let holder = Self {
             batcher: Batcher::new(&config.key, won.size),
             config,

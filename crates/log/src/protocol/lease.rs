@@ -85,8 +85,23 @@ impl Lease {
         3 * commit_time + self.timings.park_ahead
     }
 
+    fn is_slow(&self, commit_time: Duration) -> bool {
+        self.length_for(commit_time) > self.timings.lease
+    }
+
     pub fn is_store_slow(&self) -> bool {
         !self.slow_commits.is_empty()
+    }
+
+    /// Takes up the term of the swap. If that was long, the last holder had found the store slow,
+    /// and a slow swap is already the second slow commit.
+    pub fn begin(&mut self, now: Time, first_sent: Time, term: Term) {
+        let commit_time = now.since(first_sent);
+        let was_slow = Duration::from_millis(term.length_ms.into()) > self.timings.lease;
+        if was_slow && self.is_slow(commit_time) {
+            self.slow_commits.push_back((now, commit_time));
+        }
+        self.renew(now, first_sent, term);
     }
 
     /// Takes up the term of a head that has committed. A late commit leaves the gate shut.
@@ -94,7 +109,7 @@ impl Lease {
         let commit_time = now.since(first_sent);
         self.last_commit_time = commit_time;
         self.slow_commits.retain(|&(at, _)| now.since(at) < self.timings.longest_lease);
-        if self.length_for(commit_time) > self.timings.lease {
+        if self.is_slow(commit_time) {
             self.slow_commits.push_back((now, commit_time));
         }
         self.deadline = term.deadline;
@@ -159,6 +174,16 @@ mod tests {
         assert_eq!(write(lease, 0, 2), (500, true));
         assert_eq!(write(lease, 2, 3_000), (500, false));
         assert_eq!(write(lease, 3_000, 3_002), (500, true));
+    }
+
+    #[test]
+    fn a_successor_keeps_a_long_lease_only_if_its_swap_was_slow_too() {
+        for (swap_ms, next) in [(400, (1_350, true)), (2, (500, false))] {
+            let lease = &mut lease();
+            lease.begin(at(swap_ms), at(0), Term::new(at(0), at(900)));
+            assert_eq!(lease.state(), GateState::Open);
+            assert_eq!(write(lease, 400, 800), next);
+        }
     }
 
     #[test]

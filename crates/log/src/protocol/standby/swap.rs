@@ -67,7 +67,9 @@ impl Standby {
     pub(super) fn send_swap(&mut self, now: Time) {
         let Config { host, holder, timings, .. } = &self.config;
         let previous = self.newest.as_ref();
-        let term = Term::new(now, now + timings.lease);
+        // On a store that the last holder found slow, the usual length would not outlast the swap.
+        let length = previous.map_or(timings.lease, Head::lease);
+        let term = Term::new(now, now + length.clamp(timings.lease, timings.longest_lease));
         let next = Head {
             epoch: Epoch(previous.map_or(0, |head| head.epoch.0) + 1),
             host: host.clone(),
