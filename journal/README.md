@@ -28,11 +28,13 @@ The baseline predates the first released stored format, and later versions do no
 | [backlogs](backlogs.md) | A line for signatures, and longer turns for offers |
 | [on-chain](on-chain.md) | Claims, penalties and fee bidding |
 | [hostile-peers](hostile-peers.md) | What peers other than LDK, and a real bitcoind, could have cost |
+| [reading-the-specifications](reading-the-specifications.md) | The code against the BOLTs, LDK and bitcoind's calls |
 | [history](history.md) | The ledger and penalty data outside etcd |
 | [log](log.md) | One fenced write in flight |
 | [lease](lease.md) | Short, adaptive, and not fooled by stalls |
 | [gate](gate.md) | Silence after a freeze |
 | [takeover](takeover.md) | Where a takeover's time goes |
+| [separate-machines](separate-machines.md) | Takeovers on real networks, and distance between hosts |
 | [store-elections](store-elections.md) | etcd's elections, its leader's place, and slow disks |
 | [forgetful-disks](forgetful-disks.md) | A store member that forgot |
 | [total-loss](total-loss.md) | Recovery from the seed |
@@ -40,6 +42,7 @@ The baseline predates the first released stored format, and later versions do no
 | [floating-address](floating-address.md) | Peers that refuse a second connection; hosts that are cut off |
 | [api](api.md) | Committed answers that cost payments nothing |
 | [operating](operating.md) | Wrong answers of the command line, crowded ports, the package under systemd, and newer etcd |
+| [fault-tests](fault-tests.md) | Fault tests that prove what they claim |
 | [independent-check](independent-check.md) | Checking the promises from outside, and what that found |
 | [ldk-hub](ldk-hub.md) | The design that we turned down, built for comparison |
 | [lab-peers](lab-peers.md), [lab-cost](lab-cost.md), [lab-faults](lab-faults.md), [lab-judging](lab-judging.md) | How the lab plays peers, strikes hosts and judges |
