@@ -100,3 +100,10 @@ is allocated at the start, so that neither stalls the load when it grows.
 Of 4.6 s for 4,000 channels on ten cores, 0.8 s starts the hosts, 1.6 s opens the channels and the
 rest mostly waits for three blocks. Mining those early would save about a second a run. We did not,
 because the format fixes the chain's pace. The audit takes under 0.1 s.
+
+## Three peers with 300 channels each
+
+With `crash.toml`'s hub traffic on three such peers, two runs beside compilers were invalid: 6 and 7% of payments
+started late, and in the first 99% of channels took 8.7 s. After the crash, the three peers' threads were the busiest
+on the machine. Their profile is flat: curve work, and LDK's walks over all of a node's channels for each
+payment. A peer is one LDK node on one thread, so we found nothing of the lab's own to remove.
