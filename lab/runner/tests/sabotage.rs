@@ -11,7 +11,7 @@ use picket_lab::{
     run_beside,
 };
 use picket_peers::Step;
-use picket_testbed::isolated;
+use picket_testbed::{Host, isolated};
 
 const KILL: &str = "faults = [{ at_s = 3, target = 'active', action = 'kill', for_s = 1 }]";
 const FREEZE: &str = "faults = [{ at_s = 2, target = 'active', action = 'freeze', for_s = 4 }]";
@@ -125,23 +125,14 @@ fn output_released_before_its_commit_is_uncommitted() {
     caught("release_before_commit", SLOW_STORE, Measure::UncommittedMessages);
 }
 
-/// Slow commits make batches large, and of three it is all but certain that one mattered.
+/// The active goes unheard before it dies. So its last batch accepts a commitment that a peer will
+/// send again, and no peer has the revocation that would halt the successor before it acts.
 #[test]
 fn a_successor_one_batch_behind_is_caught() {
-    let overrides = "drain_s = 3
-        phases = [{ until_s = 8, rate_per_s = 80 }]
-        faults = [
-            { at_s = 0, target = 'store_majority', action = 'slow_disk', sync_ms = 50, for_s = 8 },
-            { at_s = 2, target = 'active', action = 'kill', for_s = 1 },
-            { at_s = 4.5, target = 'active', action = 'kill', for_s = 1 },
-            { at_s = 7, target = 'active', action = 'kill', for_s = 1 }]";
-    isolated(|| {
-        let report = failed_run(sabotaged("resume_behind"), overrides, |_| {});
-        // A peer may prove the successor behind, and so halt it, before it has acted at all.
-        let halted = report.logs.iter().any(|line| line.contains("the cluster is halted"));
-        let counted = |measure| report.measured[&measure] > Some(0.0);
-        assert!(counted(Measure::UncommittedMessages) || halted && counted(Measure::AcceptedLost));
-    });
+    let faults = "faults = [
+        { at_s = 2.5, target = 'active', action = 'partition', from = 'peers', direction = 'outbound', for_s = 1.5 },
+        { at_s = 3, target = 'active', action = 'kill', for_s = 1 }]";
+    caught("resume_behind", faults, Measure::UncommittedMessages);
 }
 
 #[test]
@@ -162,6 +153,20 @@ fn a_write_without_the_epoch_compare_is_caught() {
     isolated(|| {
         let report = failed_run(node, kill, deliver_late);
         assert!(report.measured[&Measure::AcceptedLost] > Some(0.0));
+    });
+}
+
+/// The head stays right, as it does when a successor with no fence writes over a late write.
+#[test]
+fn a_batch_that_is_written_twice_is_counted() {
+    isolated(|| {
+        let scenario = Scenario::start(Setup::with_peers(2));
+        scenario.assert_nothing_stale();
+        let first = scenario.log_keys().start;
+        let mut put = scenario.etcdctl(Host::ALL[0], &["put", first.trim(), "late"]);
+        assert!(put.status().unwrap().success());
+        let counted = || (scenario.testbed.audit().uncommitted.count == 1).then_some(());
+        scenario.eventually("the audit to count it", counted);
     });
 }
 

@@ -1,13 +1,13 @@
-//! Asks each store member, over and over, for the head and for its status.
+//! Asks each store member, over and over, for the head, its status and rewritten batches.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use etcd_client::{Client, ConnectOptions};
+use etcd_client::{Client, ConnectOptions, GetOptions};
 use parking_lot::Mutex;
 use picket_config::Config;
-use picket_log::{Head, keys};
+use picket_log::{Head, Sequence, Takeover, keys};
 use tokio::runtime::Runtime;
 use tokio::time::{MissedTickBehavior, interval_at, timeout};
 
@@ -17,6 +17,7 @@ use crate::Host;
 /// The members take turns, so the store is read three times as often.
 const READ_EVERY: Duration = Duration::from_millis(30);
 const STATUS_EVERY: Duration = Duration::from_millis(100);
+const REWRITES_EVERY: Duration = Duration::from_secs(1);
 /// After this long the connection is dropped, so that TCP's back-off cannot outlast a fault.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -26,7 +27,7 @@ pub(super) fn poll(config: &Config, timeline: &Arc<Mutex<Timeline>>) -> Result<R
     let runtime = builder.worker_threads(1).thread_name("store-view").enable_all().build()?;
     let options = Some(picket_store::connect_options(&config.tls()?));
     for (host, endpoint) in Host::ALL.into_iter().zip(config.etcd_endpoints()) {
-        for question in [Question::Head, Question::Status] {
+        for question in [Question::Head, Question::Status, Question::Rewrites] {
             let (endpoint, options, timeline) =
                 (endpoint.clone(), options.clone(), timeline.clone());
             runtime.spawn(Poller { host, endpoint, options, question, timeline }.run());
@@ -39,6 +40,9 @@ pub(super) fn poll(config: &Config, timeline: &Arc<Mutex<Timeline>>) -> Result<R
 enum Question {
     Head,
     Status,
+    /// Whether an epoch's first batch was written twice. A superseded holder's late write goes to
+    /// that key, and a successor without a fence would put the head right before any read saw it.
+    Rewrites,
 }
 
 struct Poller {
@@ -54,6 +58,7 @@ impl Poller {
         let period = match self.question {
             Question::Head => READ_EVERY,
             Question::Status => STATUS_EVERY,
+            Question::Rewrites => REWRITES_EVERY,
         };
         let first = Instant::now() + period * self.host.index() as u32 / 3;
         let mut turns = interval_at(first.into(), period);
@@ -92,6 +97,23 @@ impl Poller {
                     status.leader(),
                     bytes,
                 );
+            }
+            Question::Rewrites => {
+                let local = GetOptions::new().with_serializable();
+                let start = self.timeline.lock().latest.as_ref().map(|head| head.start);
+                let takeovers = client.get(keys::EPOCHS, Some(local.clone().with_prefix())).await?;
+                for record in takeovers.kvs() {
+                    let takeover: Takeover = serde_json::from_slice(record.value())?;
+                    let first = Sequence(takeover.after.0 + 1);
+                    if Some(first) < start {
+                        continue;
+                    }
+                    let key_only = Some(local.clone().with_keys_only());
+                    let reply = client.get(keys::batch(first), key_only).await?;
+                    if reply.kvs().iter().any(|batch| batch.version() > 1) {
+                        self.timeline.lock().rewritten.insert(first);
+                    }
+                }
             }
         }
         Ok(())

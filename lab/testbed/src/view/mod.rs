@@ -150,6 +150,9 @@ impl View {
         let now = Instant::now();
         let (auditor, _) = self.catch_up(now);
         let mut audit = auditor.audit.clone();
+        for batch in &self.timeline().rewritten {
+            audit.uncommitted.add(|| format!("batch {batch} was committed, and then written over"));
+        }
         if let count @ 1.. = auditor.unjudged(now) {
             audit
                 .blind_spots

@@ -1,6 +1,6 @@
 //! What the lab has seen of the store, and when.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use picket_log::{Cause, Head, Sequence};
@@ -39,6 +39,8 @@ pub(crate) struct Timeline {
     pub(super) latest: Option<Head>,
     /// Bounds that the audit has not used yet.
     pub(super) bounds: VecDeque<Bound>,
+    /// Batches that were committed more than once.
+    pub(super) rewritten: BTreeSet<Sequence>,
     /// The Raft term and id of the last known leader.
     leader: (u64, u64),
     last_read_began: Instant,
@@ -55,6 +57,7 @@ impl Timeline {
             leases: Vec::new(),
             latest: None,
             bounds: VecDeque::new(),
+            rewritten: BTreeSet::new(),
             leader: (0, 0),
             last_read_began: since,
         }
