@@ -99,3 +99,35 @@ passed, and so did `overlapping-disks.toml`, at 9.6 s. Each ran once.
 | By reading: a sample that a second fault silenced kept the first fault's allowance | | It gets the larger |
 | A takeover while every quorum includes a slow disk took 10.6 and 10.5 s in `rolling-trouble.toml`, and 12.5 s in a small run | At 300 ms a sync the lease grows to 4 s, and a payment needs many commits in turn | Open |
 | A peer with 300 channels made 37% of payments start late, in one run beside five others | Not looked into | Open |
+
+## An independent review of the changes since `f26fb79`
+
+Someone who had written none of them read every change to an existing test, judge or measurement. No
+shipped workload changed, and each of the nine safety fields still has a fault that makes it fail.
+
+| Change | As strict? |
+|---|---|
+| A successor one batch behind may halt instead | **No**: three tries, and another field could pass it. Replaced, see below |
+| `no_fence` in even epochs only | In its assertions. But the fault had been narrowed until the lab saw it. The lab is repaired, see below |
+| A late write through the relay, in the freeze | Stricter: each member must refuse the very bytes |
+| Scaled runs sample fewer channels | At full size, the same. Scaled, it covers fewer, and below 100 every one must resume |
+| Full channels below 16 cores | **A lighter load**, chosen after failures, with a limit on resuming that it had lacked. At full size the load is the same, and write pressure gained that limit |
+| The larger allowance after a second fault | More lenient, and as the format has it: the later clock counts, and the connection did go silent |
+| Samples resent after a cheat, and not sent to closed channels | Yes. The time still counts from the fault, and a closed channel counts as never resumed |
+| The store's tests swap the real head | Stricter |
+| Pacing, the choice of a candidate, a handover to the active | They follow changes in the product, and assert exact results. The refusal of a handover has a test of its own |
+| `lab/check` | No check is looser, and four are new. Random faults begin at 60 s instead of 5 s, so a seed gives another plan |
+| Three curve functions wrapped under LDK | Yes. Verifying is not wrapped, but the keys that it uses are. They come from the peers' own table, which is tested against LDK's library, as the node's is. `picket-channel`'s tests use LDK unwrapped, and `picket` holds no wrapper |
+| Peers serve payments ahead of handshakes | No limit changed. A shorter first forward may be partly the lab's gain |
+| The crypto floor | Yes. It is timed on a thread without the peers' shortcuts, and the node's cheaper multiplication lowers it |
+
+**The successor that is behind.** Whether a peer halted it first was a matter of luck. Now the active's
+packets to the peers are dropped for 0.5 s before one kill, so no peer holds the proof, and the test
+again requires `uncommitted_messages`. It passed 24 of 24 runs, 3 of them on two cores. A successor
+that is halted before it writes still shows only as `accepted_lost`.
+
+**The late write that nobody saw.** It goes to the key of the successor's first batch, and etcd counts
+the writes to each key. The lab now asks for that count every second. A watch on the head would also
+see it, but would add work for every commit to the runs that measure speed; it was not built.
+With the fence off from the second epoch, as in the second try above, the run now fails in 3 of 3, by
+this count alone.
