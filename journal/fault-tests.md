@@ -97,8 +97,8 @@ passed, and so did `overlapping-disks.toml`, at 9.6 s. Each ran once.
 | At round trips of 1.8 to 2.4 s, 45 accepted payments stayed pending after a takeover. At 2.5 to 4 s, a third of the channels never opened | A connection had 5 s in all to reach `init`, which takes 2.5 to 3 round trips | 5 s of silence, and 15 s in all. A plain 15 s would leave a lost dial to the kernel's slow retries |
 | `resume_p99_s` never ended when a hub cheated just after a fault | Samples that paid through it waited for ever | They are sent again through another partner |
 | By reading: a sample that a second fault silenced kept the first fault's allowance | | It gets the larger |
-| A takeover while every quorum includes a slow disk took 10.6 and 10.5 s in `rolling-trouble.toml`, and 12.5 s in a small run | At 300 ms a sync the lease grows to 4 s, and a payment needs many commits in turn | Open |
-| A peer with 300 channels made 37% of payments start late, in one run beside five others | Not looked into | Open |
+| A takeover while every quorum includes a slow disk took 10.6 and 10.5 s in `rolling-trouble.toml`, and 12.5 s in a small run | At 300 ms a sync the lease grows to 4 s, and a payment needs many commits in turn | Shortened, not closed: see `lease.md` |
+| A peer with 300 channels made 37% of payments start late, in one run beside five others | The peer is one LDK node on one thread: see `lab-cost.md` | Open |
 
 ## An independent review of the changes since `f26fb79`
 
