@@ -61,6 +61,25 @@ struct TxnResponse {
     succeeded: bool,
 }
 
+/// The keys that etcd's `TxnRequest` puts if its comparison holds.
+#[derive(Message)]
+struct TxnRequest {
+    #[prost(message, repeated, tag = "2")]
+    success: Vec<Operation>,
+}
+
+#[derive(Message)]
+struct Operation {
+    #[prost(message, tag = "2")]
+    put: Option<Put>,
+}
+
+#[derive(Message)]
+struct Put {
+    #[prost(string, tag = "1")]
+    key: String,
+}
+
 impl Relay {
     pub(crate) fn new() -> Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
@@ -112,15 +131,19 @@ impl Relay {
 
 impl Trap {
     fn catches(&self, write: &Request<Bytes>) -> bool {
-        let batches = keys::BATCHES.as_bytes();
-        let has_batch = || write.body().windows(batches.len()).any(|bytes| bytes == batches);
         let mut state = self.state.lock();
-        if matches!(*state, State::Set) && has_batch() {
+        if matches!(*state, State::Set) && puts_batch(write.body()) {
             *state = State::Holding(Box::new(LateWrite(write.clone())));
             self.sprung.notify_all();
         }
         matches!(&*state, State::Holding(held) if held.0.body() == write.body())
     }
+}
+
+/// A bare renewal can name batches too, in the range that it trims.
+fn puts_batch(body: &[u8]) -> bool {
+    let txn = TxnRequest::decode(&body[FRAME_HEADER_BYTES..]).expect("an instance sent it");
+    txn.success.into_iter().filter_map(|op| op.put).any(|put| put.key.starts_with(keys::BATCHES))
 }
 
 async fn pass_on(call: Request<Body>, member: Channel, trap: Arc<Trap>) -> Result<Response<Body>> {
