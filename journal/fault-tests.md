@@ -139,7 +139,10 @@ Their first run there passed 462 of 464.
 - **The relay kept back the wrong write.** It looked for a batch's key anywhere in the request, and an epoch's
   first renewal names those keys in the range that it trims. That renewal is fenced, so the `no_fence` test saw
   it refused. The relay now decodes the request and requires a put.
-- **`every_field.toml` was not scaled to the machine.** In three runs it was invalid once, missed 10 s by 0.3 s
-  once, and passed once. We guessed that one busy peer held up the others on its thread, but with eight threads
-  instead of two it was invalid 3 of 3 times. Below four cores it is now scaled like the full-size tests, to 40%
-  on two, which is a lighter load. It then passed 5 of 5. From four cores up it is unchanged.
+- **`every_field.toml` is too much for two cores, and that is open.** In three runs it was invalid once, missed
+  10 s by 0.3 s once, and passed once. We guessed that one busy peer held up the others on its thread, but with
+  eight threads instead of two it was invalid 3 of 3 times. At 40% of its size it passed 5 of 5 (`b769421`). We took
+  that back: an independent review found it a lighter load with the cause unknown, which could hide a real
+  slowness on starved hosts.
+
+That review also found that the count of batches written twice can miss one in a run's last second.

@@ -9,15 +9,10 @@ const SMALL: &str = include_str!("small.toml");
 
 /// The exit status, the report and the page.
 fn run(workload: &str) -> (i32, Value, String) {
-    run_scaled(workload, 1.0)
-}
-
-fn run_scaled(workload: &str, scale: f64) -> (i32, Value, String) {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("workload.toml"), workload).unwrap();
     let status = Command::new(env!("CARGO_BIN_EXE_picket-lab"))
         .args(["run", "workload.toml", "--report", "out/report.json"])
-        .args(["--scale", &scale.to_string()])
         .current_dir(&folder)
         .status()
         .unwrap();
@@ -56,8 +51,6 @@ fn a_takeover_is_measured_and_plotted() {
 
 #[test]
 fn churn_slow_readers_cheats_and_overlapping_faults_break_no_promise() {
-    // Its rate is an eighth of a full-size workload's, which takes four cores.
-    let scale = (8.0 * picket_lab::affordable_scale().0).min(1.0);
-    let (_, report, _) = run_scaled(include_str!("every_field.toml"), scale);
+    let (_, report, _) = run(include_str!("every_field.toml"));
     assert_eq!(report["verdict"], "passed", "{:#}", report["reasons"]);
 }
