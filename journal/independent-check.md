@@ -29,12 +29,60 @@ reads the wire while the lab writes it: the verdict on 620 s came 13 s after the
 - **The lab's verdict is no use in these runs.** Its ledger assumes one fee for all channels and no
   operator's closes, so the clients' work shows as mismatches, closes and failures. Only its two
   audits are kept.
+- **Planned times are not the faults' times.** On separate machines the strikes ran up to 3 s late, and
+  each host kept its own schedule. A list with one handover 80 ms late blamed the node for two API errors.
+  So before the last run it was settled that the list gives the recorded times. By the planned times that run has the
+  same breaches and three more: work with no quorum, where a strike came 1.6 s late, and two takeovers
+  without a cause.
+- **The node's wallet was empty** until the last two runs, so it could not have claimed an HTLC of its own
+  commitment. Nothing showed that, because payments on closed channels were not judged.
+- **One HTLC output, several payments.** An unspent output shows only its amount, and the first rule for
+  closed channels gave it to every payment of that amount. A rehearsal showed it.
+
+## The runs
+
+All had 4,000 channels and at least 400 payments a second. [The manual](../docs/check.md#results) has the last.
+
+| Commit | Where | Seed | Time | Faults | Result |
+|---|---|---|---|---|---|
+| `d476d2a` | One overloaded machine | 8101 | 240 s | 15 | Two misses of 10 s, with the lab itself 9.7% late |
+| `8a3de5b` | One busy machine | 8101 | 240 s | 15 | No breach |
+| `8a3de5b` | One busy machine | 8103 | 660 s | 53 | No settlement for 21.5 s |
+| `8a3de5b` | Separate machines | 7101 | 620 s | 50 | No breach |
+| `f22332b` | One busy machine | 8103, its start | 420 s | 37 | No breach |
+| `c969043`, then `f22332b` from 643 s | Separate machines | 7202 | 1,800 s | 145 | 99% of new payments twice took almost 11 s |
+| 0.1.0, then `9e16c78` from 50 s | Separate machines | 9301 | 1,182 s | 111 | Stopped unjudged, because the build had changed. Its wire and calls showed only those two API errors; payments and the chain could not be judged. |
+| 0.1.0, then `e55c82a` from 50 s | Separate machines | 9402 | 1,950 s | 175 | Three stalls, one slow recovery, one cheat unpunished |
 
 ## What it found
 
-Seed 8103 cut what the active instance sent, to peers and to the other hosts, for 21 s. Its own store
-member stayed connected, so it kept renewing, and nothing settled until the cut healed.
-With the fix, the same fault cost 4.4 s.
+**An active that reached only its own member.** Seed 8103 cut what the active instance sent, to peers and to
+the other hosts, for 21 s. Its own store member stayed connected, so it kept renewing, and nothing settled
+until the cut healed. With the fix, the same fault cost 4.4 s.
 
-On separate machines, 99% of new payments twice took almost 11 s after a long loss of quorum, behind
-the backlog. That is not fixed, and the check was left as it is.
+**Backlogs.** Seed 7202's two misses had over 10,000 payments ahead of them. After the work on backlogs, seed
+9402 passed with about 10,000 and took 11.1 s with 27,000.
+
+**Dust can end two ways.** Seed 7202 had one `accepted_lost` that nobody could explain. Once payments were
+followed onto the chain, the lab's cases outside a cheat were of two kinds: an HTLC that had not yet expired,
+and one too small for an output. Promise 6 now states the second. One of those, of 131 sat, first reached its
+receiver 3 s after its incoming channel had closed, so its loss may have been avoidable.
+
+**A slow replacement** (seed 9402, 963 s). Host 1 came back on an old disk while host 2's etcd was frozen,
+started on the holder's word, and removed host 2. That member woke 3 s later. Its supervisor tried to pass
+on the lead and stopped it only after 5 s, and the learner had not answered 7 s after its start, when
+host 3 was cut off. The check allows 5 s for a cluster to become whole, and was left so.
+
+**A member that is left behind** (seed 9402, 1,791 s). Host 2 led etcd, and was cut off for 8 s. Host 3's etcd
+was killed meanwhile, and restarted. After the cut healed, host 2's streams came back, but each linearizable read of it
+timed out, and it applied none of the compactions that the others applied every 3 s. Its instance took over
+through the other members, so nothing looked wrong until host 3 was cut off, 21 s after the healing. etcd logged only
+warnings, and none says why. A supervisor could notice that its member's applied index stands still while the
+others' move; whether a restart or a new leader would then cure it is untried.
+
+**A revocation that never committed** (seed 9402, 1,008 s). The peer revoked a commitment as the quorum went,
+stayed away, and broadcast it. The node had sent nothing that followed from the secret. No node can punish with a
+secret that it had no time to store, but the check cannot see commits, so it counts a breach, as the lab does.
+
+**A handover cuts the API calls that the old active is serving** (seed 9301). The caller is told that the
+host stopped answering.
