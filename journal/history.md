@@ -41,3 +41,8 @@ the real one on disk. So the history is `None` until an image arrives, and ignor
 trimmed past it, which takes about 15,000 payments. It then wipes one standby, flips a bit on the
 other, and has the wiped host punish the first HTLC's commitment. It passed as first written and found
 no fault: 33 s on a loaded machine, and 67 s on two of its cores.
+
+## Ten million attempts
+
+At `e55c82a`, the rate and the CPU an attempt were flat over 40 minutes. The node's and etcd's peaks rose once, by
+31 and 91 MB, between 2.1 and 3.1 million. We did not trace that step; compilers were running on other cores at about that time.

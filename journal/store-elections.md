@@ -91,3 +91,13 @@ a sync.
 With elections called in 0.1 s, losing the leader with the active's host no longer lengthens a takeover:
 the standby is still waiting out the lease. So the lead follows the active, which saves each write a
 round trip between hosts. It moves 3 s after a takeover, so as not to drop a write during it.
+
+## A member that did not catch up
+
+Open. In the independent check of `e55c82a`, etcd's leader was cut off for 8 s. Its successor was killed and
+restarted meanwhile. After the heal the first member's streams were up, and it applied nothing for 37 s.
+
+Our guess, which is not tested: a restarted member keeps no entries from before its last snapshot, so the first
+member needed a snapshot, and Raft sends nothing more until that transfer is reported done or failed. etcd logs a
+transfer only below our log level. The supervisors already compare commit indexes, so the likely cure is to have
+them notice one that stands still, and move the lead, which resets what the leader knows of each follower.
