@@ -45,4 +45,5 @@ no fault: 33 s on a loaded machine, and 67 s on two of its cores.
 ## Ten million attempts
 
 At `e55c82a`, the rate and the CPU an attempt were flat over 40 minutes. The node's and etcd's peaks rose once, by
-31 and 91 MB, between 2.1 and 3.1 million. We did not trace that step; compilers were running on other cores at about that time.
+31 and 91 MB, between 2.1 and 3.1 million. We did not trace that step.
+The machine had other work then.
