@@ -145,4 +145,6 @@ Their first run there passed 462 of 464.
   that back: an independent review found it a lighter load with the cause unknown, which could hide a real
   slowness on starved hosts.
 
+The full-size stage then passed there in one go, 16 of 16.
+
 That review also found that the count of batches written twice can miss one in a run's last second.

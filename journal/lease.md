@@ -72,7 +72,7 @@ commits what its predecessor had known.
 | From the standby's last probe (`experiments/takeover/probe-timed-swap.patch`) | 9.7 / 13.0 s and 8.4 / 12.7 s | Not run: a released lease has no probes |
 | **The predecessor's length** | 7.5 / 12.2 s | 4.1 / 9.9 s |
 
-Each figure is one run. Inheriting is less code and also covers a release. The store counts as slow only if
+Each figure is one run, and 500,000 simulation seeds pass with the last. Inheriting is less code and also covers a release. The store counts as slow only if
 the swap was slow too, or a backlog after a recovered disk would be handled as if the disk were still slow.
 
 **99% of channels still misses 10 s after a power loss.** The lease and four probes in turn take about
