@@ -103,3 +103,9 @@ touched in part. With them off it takes about 100 MB. We did not measure a chang
 
 For an hour, figures came from a machine with a load average above 100, and `nice` seemed to do
 nothing. The kernel's automatic grouping gave each shell an equal share whatever its niceness.
+
+## A shorter silence
+
+We tried 100 ms in place of 150, for more margin in `capacity.toml`. One run each gave a p99 of 158 and 223 ms,
+and 1.77 and 1.70 ms of CPU an attempt. But the run at 150 ms shared its machine with other work, and on a quiet
+one it takes 165 to 171 ms. That shows no clear gain, so 150 ms stays.

@@ -60,6 +60,9 @@ probe used to be dropped at 100 ms, which also cost the next one a TLS handshake
 leader has been reported silent, and late answers lengthen the patience. As with the lease, one late answer
 counts for nothing, so a single freeze does not slow the next real failover.
 
+Two late answers do slow it, for the next 200 probes. That may be why one host loss in 42, on a noisy machine, took
+1.6 s to its new epoch. We have no logs of that run, so it is a guess.
+
 ## Two slow disks
 
 Ending the election loop did not pass the workload: 99% of channels still took 12 to 16 s, against 10.
