@@ -111,6 +111,11 @@ impl Session<'_> {
                 let package: Vec<String> = param(params, 0)?;
                 self.send_package(package.iter().map(|tx| decode(tx)).collect::<Result<_, _>>()?)
             }
+            // Not one of bitcoind's. It lets a script replace the newest blocks with empty ones.
+            "reorganize" => match self.chain.reorg(param(params, 0)?, &[]) {
+                Ok(()) => Ok(json!(headers)),
+                Err(why) => Err(error(VERIFY_ERROR, why)),
+            },
             _ => Err(error(METHOD_NOT_FOUND, "Method not found")),
         }
     }

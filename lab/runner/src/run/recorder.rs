@@ -29,7 +29,10 @@ pub fn write(record: &mut Record, seen: Observation, clock: Clock) -> Option<usi
             connection.timed_out = cause == Disconnect::Silence;
         }
         Event::ChannelClosed(channel, closure) if closure.kind != ClosureKind::Cheat => {
-            record.closes.push((at, channel.0));
+            // A channel that a client had the node open is the client's to judge.
+            if channel.0 < record.population.channels.len() {
+                record.closes.push((at, channel.0));
+            }
             record.notes.push(format!("at {at:.2} s, channel {} closed: {closure:?}", channel.0));
         }
         Event::CheatPunished(channel) => {
