@@ -39,6 +39,21 @@ reads the wire while the lab writes it: the verdict on 620 s came 13 s after the
 - **One HTLC output, several payments.** An unspent output shows only its amount, and the first rule for
   closed channels gave it to every payment of that amount. A rehearsal showed it.
 
+## A cheat that no node could punish
+
+The first rule counted a commitment as revoked once the peer had sent the secret. Seed 9402 broke it with a
+secret that arrived as the quorum went, which promise 7 excludes and no design can meet. The rule was wrong.
+
+| Option | Against |
+|---|---|
+| Ask the store whether the revocation committed | Needs the node's own types, and excuses a node that never stores secrets |
+| Excuse any cheat near a listed fault | Rests on the list's times, and excuses older states and secrets that were stored |
+| Excuse it if the node never acted on the secret | An idle channel shows nothing, so this also excuses a node that drops secrets |
+| That, and only if its host signed nothing from 1 s later on any connection that it then had (chosen) | Still blames the node if the secret was lost on one link alone, which errs on the strict side |
+
+An excused cheat is then held to more than before: its payments used to be written off as forfeit, and the
+node's own output on a peer's commitment was not checked at all.
+
 ## The runs
 
 All had 4,000 channels and at least 400 payments a second. [The manual](../docs/check.md#results) has the last.
@@ -83,6 +98,11 @@ others' move; whether a restart or a new leader would then cure it is untried.
 **A revocation that never committed** (seed 9402, 1,008 s). The peer revoked a commitment as the quorum went,
 stayed away, and broadcast it. The node had sent nothing that followed from the secret. No node can punish with a
 secret that it had no time to store, but the check cannot see commits, so it counts a breach, as the lab does.
+
+**A fee change that came back** (0.2.0, seed 3 at a fiftieth of the size, in two of four runs). A standby's
+outgoing packets were cut for 9 s while it passed a fee change to the active. The call succeeded after the
+healing. Two later changes were confirmed and read back, and 5 s after its success the first was in force again.
+The timing fits a first copy that waited in an abandoned connection for TCP's next retransmission.
 
 **A handover cuts the API calls that the old active is serving** (seed 9301). The caller is told that the
 host stopped answering.

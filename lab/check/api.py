@@ -5,6 +5,7 @@ from finding import Result
 from record import Record
 from service import LIMIT_S
 from state import commitments
+from upgrade import STEP_S
 
 FIRST_BASE_MSAT = 1000
 
@@ -41,7 +42,13 @@ def addresses_are_new(record: Record) -> Result:
 
 
 def upgrade_completes(record: Record) -> Result:
+    """The steps on separate machines are among the faults, with any failure as `no_effect`."""
     result = Result()
+    for step in record.end["faults"]:
+        if step["asked"]["action"] == "upgrade":
+            took, failure = step["end"] - step["start"], step["no_effect"]
+            said = f"upgrade at {record.when(step['start'])} took {took:.0f} s: {failure}"
+            result.expect(failure is None and took <= STEP_S, said)
     for call in record.calls["upgrade"] + record.calls["handover"]:
         failure = f"{call.what} of {call.host} at {record.when(call.start)}: {call.error}"
         result.expect(call.error is None, failure)
@@ -61,7 +68,7 @@ def any_host_answers(record: Record) -> Result:
     whole = spans(record, lambda stretch: stretch.faults == 0)
     starts = [fault.start for fault in faults(record)]
     result = Result()
-    for what in ("fees", "set fee", "address", "forwards", "history"):
+    for what in ("fees", "set fee", "address", "forwards", "history", "opening", "withdrawal"):
         for call in record.calls[what]:
             since = call.start - LIMIT_S
             is_whole = any(start <= since and call.end <= end for start, end in whole)

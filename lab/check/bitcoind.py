@@ -14,7 +14,7 @@ from record import Json
 BECH32 = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 
 
-def call(config: Path, method: str, *params: str) -> Json:
+def call(config: Path, method: str, *params: str | int) -> Json:
     source = tomllib.loads(config.read_text())["chain"][0]
     password = b64encode((config.parent / source["credentials_file"]).read_bytes().strip())
     connection = http.client.HTTPConnection(urlsplit(source["url"]).netloc, timeout=30)
@@ -33,3 +33,9 @@ def pay(config: Path, address: str, coins: int, sat: int) -> None:
     source = f"{(FAUCET + os.urandom(16)).hex()} 00000000 00 ffffffff"
     raw = f"02000000 0001 01 {source} {coins:02x} {output * coins} 010101 00000000"
     call(config, "sendrawtransaction", raw.replace(" ", ""))
+
+
+def tip_has_transaction(config: Path) -> bool:
+    """A block's count of transactions follows its header of 80 bytes, and includes the reward."""
+    block = call(config, "getblock", call(config, "getblockchaininfo")["bestblockhash"], 0)
+    return bytes.fromhex(block)[80] > 1

@@ -17,7 +17,14 @@ class Transaction:
     inputs: list[str]
     outputs: list[tuple[int, bytes]]
     witnesses: list[list[bytes]]
-    obscured_number: int  # BOLT 3's commitment number, if it is a commitment.
+    obscured_number: int | None  # BOLT 3's commitment number, if it is a commitment.
+
+    @property
+    def outpoints(self) -> dict[str, tuple[int, bytes]]:
+        return {f"{self.txid}:{index}": output for index, output in enumerate(self.outputs)}
+
+    def witness_for(self, outpoint: str) -> list[bytes]:
+        return self.witnesses[self.inputs.index(outpoint)]
 
 
 def parse(broadcast: dict[str, Any]) -> Transaction:
@@ -39,5 +46,6 @@ def parse(broadcast: dict[str, Any]) -> Transaction:
     outputs = [(number(8), stream.read(count())) for _ in range(count())]
     witnesses = [[stream.read(count()) for _ in range(count())] for _ in inputs]
     obscured = (sequence & 0xFFFFFF) << 24 | int.from_bytes(raw[-4:-1], "little")
+    is_commitment = sequence >> 24 == 0x80 and raw[-1] == 0x20
     sent = broadcast["txid"], broadcast["at"], broadcast["host"], broadcast["confirmed_height"]
-    return Transaction(*sent, inputs, outputs, witnesses, obscured)
+    return Transaction(*sent, inputs, outputs, witnesses, obscured if is_commitment else None)

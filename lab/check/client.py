@@ -23,11 +23,14 @@ from typing import Any
 import bitcoind
 import upgrade
 from record import short_id
+from wallet import PAYEE
 
 HOSTS = (1, 2, 3)
 HEALTH_PORT = 9736
 FEE_WRITERS = 4
+PARTNERS = 10
 CLOSE_EVERY_S = 40
+WALLET_EVERY_S = 15
 # An HTLC expires in 1,500 blocks. A run of twice this long closes nothing in its last stretch,
 # and so sees every payment end.
 EXPIRY_S = 800
@@ -50,7 +53,11 @@ class Client:
         is_long = self.load_end - load_start > 2 * EXPIRY_S
         self.last_close = self.load_end - (EXPIRY_S if is_long else 10)
         routers = [short_id(c["short_id"]) for c in start["channels"] if c["class"] == "router"]
-        self.priced, self.spare = routers[:FEE_WRITERS], routers[FEE_WRITERS:]
+        self.priced, self.spare = routers[:FEE_WRITERS], routers[FEE_WRITERS:-PARTNERS]
+        # These stay open, so their peers stay connected and can be offered more channels.
+        self.partners = routers[-PARTNERS:]
+        self.choosing = threading.Lock()
+        self.amounts = itertools.count(100_001)
 
     def note(self, what: str, host: int, start: float, **rest: object) -> None:
         entry = {"what": what, "host": self.addresses[host], "start": start, "end": time.time()}
@@ -104,26 +111,50 @@ class Client:
     def own_fees(self, rows: Rows) -> dict[str, int]:
         return {r["channel"]: int(r["base_msat"]) for r in rows if r["channel"] in self.priced}
 
-    def force_close(self) -> None:
+    def close(self, what: str, *flags: str) -> None:
         """Prefers a channel with payments on it."""
         busy = {row["channel"] for row in self.rows("channels") if row["htlcs"] != "0"}
-        if self.spare and time.time() < self.last_close:
+        with self.choosing:
+            if not self.spare or time.time() >= self.last_close:
+                return
             channel = random.choice([c for c in self.spare if c in busy] or self.spare)
             self.spare.remove(channel)
-            self.call("close", "close", channel, "--force", asked=channel)
+        self.call(what, "close", channel, *flags, asked=channel)
+
+    def open(self, peers: list[str]) -> None:
+        sat = next(self.amounts)
+        self.call("opening", "open", random.choice(peers), str(sat), asked=sat)
+
+    def withdraw(self) -> None:
+        sat = next(self.amounts)
+        self.call("withdrawal", "wallet", "send", PAYEE, str(sat), asked=sat)
+
+    def reorganise(self) -> None:
+        """Takes back the next block that has a transaction, once the node has had time to see it.
+
+        Two blocks at most, because a third can move a confirmed funding and so close its channel.
+        """
+        while not bitcoind.tip_has_transaction(self.config):
+            if self.stopped.wait(0.2) or time.time() > self.load_end - 10:
+                return
+        time.sleep(random.uniform(0.1, 0.4))
+        start = time.time()
+        self.note(
+            "reorganisation", HOSTS[0], start, answer=bitcoind.call(self.config, "reorganize", 2)
+        )
 
     def deposit(self) -> None:
         """The node needs coins to claim the HTLCs of its own commitments."""
-        bitcoind.pay(self.config, self.rows("wallet", "address")[0]["address"], 20, 1_000_000)
+        bitcoind.pay(self.config, self.rows("wallet", "address")[0]["address"], 20, 5_000_000)
 
     def wait_for(self, *words: str, shows: Callable[[str], bool] = lambda _: True) -> None:
-        deadline = time.monotonic() + 30
+        deadline = time.monotonic() + upgrade.STEP_S
         while time.monotonic() < deadline:
             output, error = self.command(*words)
             if error is None and shows(output):
                 return
             time.sleep(0.2)
-        raise TimeoutError(f"`picket {' '.join(words)}` was not content in 30 s")
+        raise TimeoutError(f"`picket {' '.join(words)}` was not content in {upgrade.STEP_S} s")
 
     def upgrade_host(self, host: int) -> None:
         """The runbook's steps."""
@@ -167,7 +198,7 @@ class Client:
         )
 
     def read_books(self) -> bool:
-        columns = ("local_sat", "htlcs")
+        columns = ("local_sat", "htlcs", "capacity_sat")
         return (
             self.call("history", "history")
             and self.call("fees", "fees", keep=self.own_fees)
@@ -183,15 +214,26 @@ class Client:
         while not self.stopped.wait(pause_s * random.uniform(0.5, 1.5)):
             act()
 
+    def while_loaded(self, act: Callable[[], object]) -> None:
+        """Leaves what `act` starts on the chain time to confirm before the books are read."""
+        if time.time() < self.load_end - 10:
+            act()
+
     def run(self) -> None:
         fee_pause_s = max(1.5, (self.load_end - time.time()) / 900)
+        close_pause_s = min(CLOSE_EVERY_S, (self.load_end - time.time()) / 3)
+        peers = [row["peer"] for row in self.rows("channels") if row["channel"] in self.partners]
         chores: list[tuple[float, Callable[[], object]]] = [
             *((0.05, partial(self.watch, host)) for host in HOSTS),
             *((fee_pause_s, partial(self.lower_fee, c, itertools.count(1))) for c in self.priced),
             (2, partial(self.call, "address", "wallet", "address")),
             (3, partial(self.read_forwards, "forwards", "--since", "2s")),
             (20, partial(self.call, "history", "history")),
-            (min(CLOSE_EVERY_S, (self.load_end - time.time()) / 3), self.force_close),
+            (close_pause_s, partial(self.close, "close", "--force")),
+            (close_pause_s, partial(self.close, "agreed close")),
+            (WALLET_EVERY_S, partial(self.while_loaded, partial(self.open, peers))),
+            (WALLET_EVERY_S, partial(self.while_loaded, self.withdraw)),
+            (WALLET_EVERY_S, partial(self.while_loaded, self.reorganise)),
         ]
         threads = [threading.Thread(target=self.repeat, args=chore) for chore in chores]
         if upgrade.installed(self.folder, HOSTS[0]).exists():

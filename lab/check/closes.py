@@ -8,9 +8,10 @@ from math import inf
 
 from finding import Result
 from money import describe
+from penalties import must_be_punished
 from record import Record
 from state import ANCHOR_SAT, CONTEST_DELAY, Commitment, balance_script, commitments
-from wire import NODE, PEER, Htlc
+from wire import NODE, OTHER, PEER, Htlc
 
 # A smaller HTLC may be dust, or not worth its claim's fee.
 SMALL_SAT = 2000
@@ -40,7 +41,7 @@ def output_fate(record: Record, outpoint: str, htlc: Htlc) -> Fate | None:
     """What became of an output, unless its spender shows that it was another HTLC's."""
     if (spender := record.spenders.get(outpoint)) is None:
         return Fate.UNCLAIMED if htlc.expiry + PATIENCE < last_height(record) else Fate.WAITING
-    *proofs, script = spender.witnesses[spender.inputs.index(outpoint)]
+    *proofs, script = spender.witness_for(outpoint)
     if hashlib.new("ripemd160", htlc.whole_hash).digest() not in script:
         return None
     is_claim = any(hashlib.sha256(proof).digest() == htlc.whole_hash for proof in proofs)
@@ -52,15 +53,15 @@ def fates_on_chain(record: Record) -> dict[Htlc, Fate]:
     closes = {close.channel: close for close in confirmed(record)}
     htlcs = chain(record.wire.incoming.values(), *record.wire.outgoing.values())
     closed = [htlc for htlc in htlcs if htlc.channel in closes]
-    fates = {htlc: Fate.FORFEIT for htlc in closed if closes[htlc.channel].is_revoked}
+    forfeit = {channel for channel, close in closes.items() if must_be_punished(record, close)}
+    fates = {htlc: Fate.FORFEIT for htlc in closed if htlc.channel in forfeit}
     by_amount = defaultdict(list)
     for htlc in sorted(closed, key=lambda htlc: -(htlc.ended or inf)):
         by_amount[htlc.channel, htlc.msat // 1000].append(htlc)
     for channel, close in closes.items():
-        sent = close.transaction
-        outputs = {f"{sent.txid}:{i}": sat for i, (sat, _) in enumerate(sent.outputs)}
+        outputs = close.transaction.outpoints
         for outpoint in sorted(outputs, key=lambda outpoint: outpoint not in record.spenders):
-            sat = outputs[outpoint]
+            sat, _ = outputs[outpoint]
             for htlc in by_amount[channel, sat] if sat != ANCHOR_SAT else []:
                 if htlc not in fates and (found := output_fate(record, outpoint, htlc)):
                     fates[htlc] = found
@@ -108,16 +109,46 @@ def payments_end(record: Record) -> Result:
     return result
 
 
+def node_balance(close: Commitment) -> str | None:
+    """On the node's own commitment, that is the largest output that is not the peer's."""
+    outputs, theirs = close.transaction.outpoints, balance_script(close.channel, OTHER[close.owner])
+    if close.owner == PEER:
+        return next((outpoint for outpoint, (_, to) in outputs.items() if to == theirs), None)
+    return max((sat, outpoint) for outpoint, (sat, to) in outputs.items() if to != theirs)[1]
+
+
 def balance_is_swept(record: Record) -> Result:
-    """On the node's own commitment, its balance is the largest output that is not the peer's."""
     result = Result()
     for close in confirmed(record):
-        sent, peers = close.transaction, balance_script(close.channel, PEER)
-        is_due = (sent.height or 0) + CONTEST_DELAY + PATIENCE < last_height(record)
-        if close.owner == NODE:
-            _, index = max((sat, i) for i, (sat, to) in enumerate(sent.outputs) if to != peers)
-            sweep = record.spenders.get(f"{sent.txid}:{index}")
+        sent, delay = close.transaction, CONTEST_DELAY if close.owner == NODE else 0
+        is_due = (sent.height or 0) + delay + PATIENCE < last_height(record)
+        if outpoint := node_balance(close):
+            sweep = record.spenders.get(outpoint)
             is_swept = sweep is not None and sweep.txid in record.by_node
             if is_swept or is_due:
                 result.expect(is_swept, f"{close.channel.name}, closed at {record.when(sent.at)}")
+    return result
+
+
+def agreed_closes_pay(record: Record) -> Result:
+    """It ends on chain with no HTLC, and pays the node what the wire adds up to, fee-free.
+
+    Until then it may wait for an HTLC whose other channel closed.
+    """
+    confirmed_calls = {call.asked for call in record.answered("agreed close")}
+    result = Result()
+    for channel in record.channels:
+        close = record.spenders.get(channel.funding)
+        if close and close.obscured_number is None:
+            paid, owed = [sat for sat, _ in close.outputs], channel.node_msat // 1000
+            failure = f"{channel.name} paid {paid} for {owed}, with {len(channel.pending)} HTLCs"
+            result.expect(owed in paid and not channel.pending, failure)
+        elif channel.name in confirmed_calls:
+            others = (
+                htlc.channel
+                for name in {pending.hash for pending in channel.pending}
+                for htlc in (record.wire.incoming[name], *record.wire.outgoing.get(name, []))
+            )
+            may_wait = any(other.funding in record.spenders for other in others)
+            result.expect(may_wait, f"{channel.name} did not close by agreement")
     return result

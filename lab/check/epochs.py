@@ -74,8 +74,7 @@ def superseded_is_silent(record: Record) -> Result:
 
     A slow reader's bytes lose their arrival times while they wait, so they prove nothing.
     """
-    slow = {channel.facts["peer"] for channel in record.channels if channel.facts["slow"]}
-    spans, result = terms(record), Result()
+    spans, result, slow = terms(record), Result(), record.slow_peers
     heard = [
         (c.host, c.first, c.last) for c in record.wire.connections.values() if c.peer not in slow
     ]

@@ -55,7 +55,7 @@ def balances_agree(record: Record) -> Result:
         for channel in record.channels:
             if channel.is_open and all(htlc.hash in judged for htlc in channel.pending):
                 wire = [channel.node_msat // 1000, 0], channel.capacity_msat - channel.node_msat
-                told = call.answer.get(channel.name), channel.facts["peer_balance_msat"]
+                told = call.answer.get(channel.name, [])[:2], channel.facts["peer_balance_msat"]
                 result.expect(told == wire, f"{channel.name}: node and peer say {told}, not {wire}")
     return result
 

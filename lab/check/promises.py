@@ -8,8 +8,10 @@ import availability
 import closes
 import epochs
 import money
+import penalties
 import service
 import state
+import wallet
 from finding import Result
 from record import Record
 
@@ -33,10 +35,13 @@ CHECKS: dict[str, Callable[[Record], Result]] = {
     "A payment on a closed channel ends rightly": closes.payments_end,
     "The node sweeps its balance after a close": closes.balance_is_swept,
     "The node fails no payment of healthy peers": money.fails_no_payment,
-    "A cheat is punished": state.punishes,
+    "A cheat is punished": penalties.punishes,
     "A rolling upgrade completes": api.upgrade_completes,
     "A confirmed fee change holds": api.fee_changes_hold,
     "A confirmed force close happens": api.closes_happen,
+    "A close by agreement pays the node's balance": closes.agreed_closes_pay,
+    "A channel is opened once, and safely": wallet.opens_once,
+    "A withdrawal is paid once": wallet.withdraws_once,
     "Each deposit address is new": api.addresses_are_new,
     "The forwarding ledger is exact": money.ledger_is_exact,
     "Any host answers": api.any_host_answers,
@@ -54,6 +59,7 @@ def describe(record: Record) -> None:
     print(f"{end - start:.0f} s, {len(record.channels):,} channels, {rate:.0f} payments a second.")
     print(f"{len(struck)} faults, {overlapping} of them during another: {kinds}.")
     print(f"Service was due for {sum(b - a for a, b in served):.0f} s.")
+    print(f"The chain was reorganised {len(record.calls['reorganisation'])} times.")
     for fault in record.end["faults"]:
         if fault["no_effect"]:
             print(f"The fault at {record.when(fault['start'])} had no effect: {fault['no_effect']}")

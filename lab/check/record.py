@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from chain import FAUCET, parse
-from wire import Channel, Wire
+from wire import NODE, Channel, Wire
 
 FORMAT = 1
 
@@ -41,10 +41,15 @@ class Record:
     def __post_init__(self) -> None:
         """Puts the channels in the lab's order, with what the lab and its peers say of each."""
         self.channels: list[Channel] = []
-        for first, last in zip(self.start["channels"], self.end["channels"], strict=True):
+        at_end = self.end["channels"][: len(self.start["channels"])]
+        for first, last in zip(self.start["channels"], at_end, strict=True):
             channel = self.wire.channels[first["id"]]
             channel.name, channel.facts = short_id(first["short_id"]), first | last
             self.channels.append(channel)
+        self.opened = [c for c in self.wire.channels.values() if c.funder == NODE]
+        for channel in self.opened:
+            channel.name, channel.facts = channel.funding, {"closure": None, "steady": False}
+        self.slow_peers = {c.facts["peer"] for c in self.channels if c.facts["slow"]}
         sent = (b for b in self.end["broadcasts"] if FAUCET.hex() not in b["hex"])
         self.transactions = [parse(broadcast) for broadcast in sent]
         confirmed = (tx for tx in self.transactions if tx.height is not None)

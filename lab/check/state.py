@@ -1,6 +1,5 @@
-"""Checks that the node never acts on a stale state, and that it punishes a peer who does."""
+"""Checks that the node never acts on a stale state."""
 
-from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from hashlib import sha256
@@ -53,13 +52,15 @@ def balance_script(channel: Channel, side: str) -> bytes:
 
 
 def commitments(record: Record) -> Iterator[Commitment]:
-    by_funding = {channel.facts["funding"]: channel for channel in record.channels}
+    by_funding = {channel.funding: channel for channel in record.wire.channels.values()}
     for transaction in record.transactions:
-        if channel := by_funding.get(transaction.inputs[0]):
+        channel = by_funding.get(transaction.inputs[0])
+        if channel and transaction.obscured_number is not None:
             scripts = [script for _, script in transaction.outputs]
             paid = [side for side in OTHER if balance_script(channel, side) in scripts]
             owner = OTHER[paid[0]] if paid else NODE if transaction.host else PEER
-            points = b"".join(channel.sides[side].payment_basepoint for side in (PEER, NODE))
+            funder_first = channel.funder, OTHER[channel.funder]
+            points = b"".join(channel.sides[side].payment_basepoint for side in funder_first)
             number = transaction.obscured_number ^ int.from_bytes(sha256(points).digest()[-6:])
             yield Commitment(channel, owner, number, transaction)
 
@@ -83,34 +84,12 @@ def broadcasts_latest(record: Record) -> Result:
 def closes_only_when_told(record: Record) -> Result:
     excused = {cheat.channel.name for cheat in cheats(record)}
     excused |= {call.asked for call in record.calls["close"]}
-    spent = {commitment.channel for commitment in commitments(record)}
+    agreed = {call.asked for call in record.calls["agreed close"]}
+    forced = {commitment.channel for commitment in commitments(record)}
     result = Result()
-    for channel in record.channels:
+    for channel in record.channels + record.opened:
         if channel.name not in excused:
-            is_open = channel.is_open and channel not in spent
-            result.expect(is_open, f"{channel.name} closed: {channel.facts['closure']}")
-    return result
-
-
-def punishes(record: Record) -> Result:
-    def taken_after(parent: Transaction, index: int) -> float:
-        """Blocks until the node had an output, or what the cheater's second stage made of it."""
-        outpoint = f"{parent.txid}:{index}"
-        spender = record.spenders.get(outpoint)
-        if spender is None or spender.height is None or parent.height is None:
-            return float("inf")
-        if spender.txid in record.by_node:
-            return spender.height - parent.height
-        return spender.height - parent.height + taken_after(spender, spender.inputs.index(outpoint))
-
-    delays: dict[Channel, float] = defaultdict(float)
-    for cheat in cheats(record):
-        for index, (sat, script) in enumerate(cheat.transaction.outputs):
-            is_owed = sat != ANCHOR_SAT and script != balance_script(cheat.channel, NODE)
-            if is_owed and cheat.transaction.height is not None:
-                delay = taken_after(cheat.transaction, index)
-                delays[cheat.channel] = max(delays[cheat.channel], delay)
-    result = Result(figure=f"worst {max(delays.values(), default=0):.0f} blocks")
-    for channel, delay in delays.items():
-        result.expect(delay < CONTEST_DELAY, f"{channel.name}: the penalty took {delay} blocks")
+            is_open = channel.is_open and channel.funding not in record.spenders
+            is_right = (is_open or channel.name in agreed) and channel not in forced
+            result.expect(is_right, f"{channel.name} closed: {channel.facts['closure']}")
     return result

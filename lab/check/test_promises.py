@@ -11,19 +11,22 @@ import unittest
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import patch
 
 import api
 import availability
 import closes
 import epochs
 import money
+import penalties
 import record
 import service
 import state
+import wallet
 from finding import Result
 from promises import CHECKS
 from record import Call, Json, Record
-from wire import FAIL, FULFILL, NODE, PEER, REESTABLISH, REVOKE, SIGNED, Wire
+from wire import FAIL, FULFILL, FUNDING_SIGNED, NODE, PEER, REESTABLISH, REVOKE, SIGNED, Wire
 
 Check = Callable[[Record], Result]
 Line = list[str]
@@ -48,9 +51,14 @@ class Doctored(unittest.TestCase):
         self.end: Json = json.loads(json.dumps(TRUE.end))
         self.calls = {what: list(calls) for what, calls in TRUE.calls.items()}
 
+    def doctored(self) -> Record:
+        return Record(TRUE.start, self.end, Wire(" ".join(x) for x in self.lines), self.calls)
+
     def caught_by(self, check: Check) -> None:
-        wire = Wire(" ".join(line) for line in self.lines)
-        self.assertTrue(check(Record(TRUE.start, self.end, wire, self.calls)).breaches)
+        self.assertTrue(check(self.doctored()).breaches)
+
+    def never_broadcast(self, txids: set[str]) -> None:
+        self.end["broadcasts"] = [b for b in self.end["broadcasts"] if b["txid"] not in txids]
 
     def said(self, sender: str, kind: str) -> list[Line]:
         wanted = (line for line in self.lines if line[SENDER : KIND + 1] == [sender, kind])
@@ -75,6 +83,8 @@ class Doctored(unittest.TestCase):
         for line in self.said(NODE, kind):
             line[TIME] = str(float(line[TIME]) + END - START)
 
+
+class Breaches(Doctored):
     def test_the_true_record_passes_and_exercises_every_check(self) -> None:
         for promise, check in CHECKS.items():
             with self.subTest(promise):
@@ -114,7 +124,7 @@ class Doctored(unittest.TestCase):
         for broadcast in self.end["broadcasts"]:
             if broadcast["host"]:
                 broadcast["confirmed_height"] = None
-        self.caught_by(state.punishes)
+        self.caught_by(penalties.punishes)
 
     def test_a_byte_from_the_first_holder_after_its_epoch(self) -> None:
         first = next(line for line in self.lines if line[SENDER] == NODE)
@@ -153,8 +163,11 @@ class Doctored(unittest.TestCase):
 
     def test_an_htlc_that_was_paid_out_and_never_claimed(self) -> None:
         claims = {tx.txid for tx in TRUE.transactions if any(len(w) == 5 for w in tx.witnesses)}
-        self.end["broadcasts"] = [b for b in self.end["broadcasts"] if b["txid"] not in claims]
-        self.caught_by(closes.payments_end)
+        # The one that the node claims in the sample is of 1,102 sat.
+        with patch.object(closes, "SMALL_SAT", 1102):
+            self.assertEqual(closes.payments_end(TRUE).breaches, [])
+            self.never_broadcast(claims)
+            self.caught_by(closes.payments_end)
 
     def test_a_payer_left_waiting_for_a_closed_channel(self) -> None:
         to_closed = (
@@ -182,7 +195,7 @@ class Doctored(unittest.TestCase):
 
     def test_a_balance_one_satoshi_off(self) -> None:
         told = TRUE.answered("last channels")[-1].answer
-        self.change_call("last channels", answer={c: [sat + 1, n] for c, (sat, n) in told.items()})
+        self.change_call("last channels", answer={c: [r[0] + 1, *r[1:]] for c, r in told.items()})
         self.caught_by(money.balances_agree)
 
     def test_a_ledger_that_lacks_a_forward(self) -> None:
@@ -229,3 +242,128 @@ class Doctored(unittest.TestCase):
         _, end = max(availability.spans(TRUE, lambda s: s.faults == 0), key=lambda s: s[1] - s[0])
         self.calls["fees"].append(Call("fees", "", end - 0.2, end - 0.1, None, error="unavailable"))
         self.caught_by(api.any_host_answers)
+
+    def test_an_upgrade_that_sticks_on_a_separate_machine(self) -> None:
+        step = {"asked": {"action": "upgrade"}, "start": START, "end": START + 31}
+        self.end["faults"].append(step | {"no_effect": None})
+        self.caught_by(api.upgrade_completes)
+
+    def test_an_agreed_close_that_nobody_asked_for(self) -> None:
+        self.calls["agreed close"] = []
+        self.caught_by(state.closes_only_when_told)
+
+    def test_an_agreed_close_that_never_happens(self) -> None:
+        self.change_call("agreed close", asked=next(c.name for c in TRUE.channels if c.is_open))
+        self.caught_by(closes.agreed_closes_pay)
+
+    def test_an_agreed_close_that_pays_a_satoshi_too_little(self) -> None:
+        asked = TRUE.answered("agreed close")[0].asked
+        owed = next(c.node_msat // 1000 for c in TRUE.channels if c.name == asked)
+        paid, less = (sat.to_bytes(8, "little").hex() for sat in (owed, owed - 1))
+        for broadcast in self.end["broadcasts"]:
+            broadcast["hex"] = broadcast["hex"].replace(paid, less)
+        self.caught_by(closes.agreed_closes_pay)
+
+    def test_a_funding_that_leaves_before_the_peer_has_signed(self) -> None:
+        last = [x for x in self.lines if x[SENDER : KIND + 1] == [PEER, FUNDING_SIGNED]][-1]
+        last[TIME] = str(END + 100)
+        self.caught_by(wallet.opens_once)
+
+    def test_a_funded_channel_that_the_node_forgot(self) -> None:
+        sat, told = TRUE.answered("opening")[0].asked, TRUE.answered("last channels")[-1].answer
+        self.change_call("last channels", answer={c: r for c, r in told.items() if r[2] != sat})
+        self.caught_by(wallet.opens_once)
+
+    def test_a_confirmed_opening_that_is_never_funded(self) -> None:
+        self.never_broadcast({TRUE.answered("opening")[0].answer[0]["channel_point"][:64]})
+        self.caught_by(wallet.opens_once)
+
+    def test_a_confirmed_withdrawal_that_a_reorganisation_loses(self) -> None:
+        for broadcast in self.end["broadcasts"]:
+            if broadcast["txid"] == TRUE.answered("withdrawal")[0].answer[0]["txid"]:
+                broadcast["confirmed_height"] = None
+        self.caught_by(wallet.withdraws_once)
+
+    def test_a_withdrawal_that_is_paid_twice(self) -> None:
+        txid = TRUE.answered("withdrawal")[0].answer[0]["txid"]
+        paid = next(b for b in self.end["broadcasts"] if b["txid"] == txid)
+        other_coin = paid["hex"][:14] + "77" * 32 + paid["hex"][78:]
+        self.end["broadcasts"].append(paid | {"txid": "88" * 32, "hex": other_coin})
+        self.caught_by(wallet.withdraws_once)
+
+
+class UnstoredSecret(Doctored):
+    """The wire ends as a peer revokes what it later broadcasts, and no penalty follows."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.cheat = state.cheats(TRUE)[0]
+        self.name = self.cheat.channel.facts["id"]
+        self.penalties = {
+            tx.txid
+            for tx in TRUE.transactions
+            for outpoint in self.cheat.transaction.outpoints.keys() & tx.inputs
+            if len(tx.witness_for(outpoint)) == 3
+        }
+        self.never_broadcast(self.penalties)
+        revocations = [x for x in self.lines if x[SENDER:BODY] == [PEER, REVOKE, self.name]]
+        self.revocation = revocations[self.cheat.number]
+        self.later = self.end_after(self.revocation)
+
+    def end_after(self, last: Line) -> list[Line]:
+        end = next(i for i, line in enumerate(self.lines) if line is last) + 1
+        self.lines, later = self.lines[:end], self.lines[end:]
+        return later
+
+    def then(self, sender: str, kind: str, body: str) -> None:
+        self.lines.append([*self.revocation[:SENDER], sender, kind, self.name, "x" + body])
+
+    def test_it_need_not_be_punished(self) -> None:
+        cut = self.doctored()
+        self.assertEqual(penalties.punishes(cut).breaches, [])
+        self.assertEqual(closes.balance_is_swept(cut).breaches, [])
+        self.assertIn("1 with no time to store", penalties.punishes(cut).figure)
+
+    def test_the_node_must_still_sweep_its_balance(self) -> None:
+        self.never_broadcast({TRUE.spenders[closes.node_balance(self.cheat) or ""].txid})
+        self.caught_by(closes.balance_is_swept)
+
+    def test_its_host_went_on_signing(self) -> None:
+        until = float(self.revocation[TIME]) + 2 * penalties.STORING_S
+        self.lines += [x for x in self.later if x[CHANNEL] != self.name and float(x[TIME]) < until]
+        self.caught_by(penalties.punishes)
+
+    def test_the_node_signed_the_next_commitment(self) -> None:
+        self.then(NODE, SIGNED, "00")
+        self.caught_by(penalties.punishes)
+
+    def test_the_node_answered_a_later_signature(self) -> None:
+        self.then(PEER, SIGNED, "00")
+        self.then(NODE, REVOKE, "00")
+        self.then(NODE, REVOKE, "00")
+        self.caught_by(penalties.punishes)
+
+    def test_a_successor_reported_the_revocation(self) -> None:
+        self.then(NODE, REESTABLISH, f"{1000:016x}{self.cheat.number + 1:016x}")
+        self.caught_by(penalties.punishes)
+
+    def test_the_peer_revoked_another(self) -> None:
+        self.then(PEER, REVOKE, "")
+        self.caught_by(penalties.punishes)
+
+    def test_the_node_took_an_output_with_the_secret(self) -> None:
+        self.end = TRUE.end
+        cut = self.doctored()
+        self.assertTrue(penalties.must_be_punished(cut, state.cheats(cut)[0]))
+
+    def test_the_node_forwarded_what_the_revocation_locked_in(self) -> None:
+        self.lines += self.later
+        add, _ = self.forward()
+        name = TRUE.wire.incoming[add[BODY][33:49]].channel.facts["id"]
+        rest = self.end_after(add)
+        signed = next(x for x in rest if x[SENDER:BODY] == [NODE, SIGNED, add[CHANNEL]])
+        for more, has_acted in (([], False), ([signed], True)):
+            self.lines += more
+            cut = self.doctored()
+            cheat = replace(self.cheat, channel=cut.wire.channels[name])
+            self.assertEqual(penalties.acted_on_revocation(cut, cheat), has_acted)

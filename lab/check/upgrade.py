@@ -9,6 +9,7 @@ from pathlib import Path
 
 from availability import HOSTS
 
+STEP_S = 30
 # The lab starts one program for all hosts, and names the host only in the configuration's path.
 DISPATCH = """#!/bin/sh
 case "$*" in *host-2/*) n=2 ;; *host-3/*) n=3 ;; *) n=1 ;; esac
@@ -51,8 +52,8 @@ def restart(folder: Path, host: int, service: str) -> None:
     if old is None:
         raise TimeoutError(f"no `picket {service}` runs")
     os.kill(old, signal.SIGTERM)
-    for _ in range(300):
+    for _ in range(STEP_S * 10):
         time.sleep(0.1)
         if supervisor(folder, host, service) not in (old, None):
             return
-    raise TimeoutError(f"`picket {service}` did not restart in 30 s")
+    raise TimeoutError(f"`picket {service}` did not restart in {STEP_S} s")

@@ -8,7 +8,7 @@ from typing import Any
 
 NODE, PEER = "node", "peer"
 OTHER = {NODE: PEER, PEER: NODE}
-OPEN, ACCEPT, FUNDING_CREATED, FUNDING_SIGNED = "32", "33", "34", "35"
+OPEN, ACCEPT, FUNDING_CREATED, FUNDING_SIGNED, SHUTDOWN = "32", "33", "34", "35", "38"
 ADD, FULFILL, FAIL, SIGNED, REVOKE, MALFORMED, REESTABLISH = (
     "128", "130", "131", "132", "133", "135", "136",
 )  # fmt: skip
@@ -40,20 +40,48 @@ class Side:
     htlcs: dict[str, Htlc] = field(default_factory=dict)
 
 
+@dataclass(slots=True)
+class Connection:
+    """When the node's bytes arrived on it."""
+
+    peer: int
+    host: str
+    first: float
+    last: float
+    last_promise: float = 0  # Of a new signature or secret.
+
+
+@dataclass(slots=True)
+class Revocation:
+    """A peer's latest, and what the node has shown of it."""
+
+    peer_signed: int  # `Side.signed` of the peer, when it first sent this.
+    sent: list[tuple[float, str]] = field(default_factory=list)  # When, and to which host.
+    is_reported: bool = False  # In a `channel_reestablish` of the node's.
+
+
 @dataclass(eq=False)
 class Channel:
+    funder: str
     capacity_msat: int
     node_msat: int
+    funding: str = ""
+    funding_signed: float | None = None
+    is_shut_down: bool = False
     sides: dict[str, Side] = field(default_factory=lambda: {NODE: Side(), PEER: Side()})
     signatures: dict[int, int] = field(default_factory=dict)
     secrets: dict[int, bytes] = field(default_factory=dict)
     promise_times: list[float] = field(default_factory=list)  # Of new signatures and secrets.
+    revocation: Revocation = field(default_factory=lambda: Revocation(0))
+    # The HTLCs that the peer has added or ended, by the node's commitment that first had that.
+    unacknowledged: list[tuple[int, Htlc]] = field(default_factory=list)
+    acknowledged: list[Htlc] = field(default_factory=list)  # By the node's latest signature.
     name: str = ""
     facts: dict[str, Any] = field(default_factory=dict)
 
     @property
     def is_open(self) -> bool:
-        return self.facts["closure"] is None
+        return self.facts["closure"] is None and not self.is_shut_down
 
     @property
     def pending(self) -> list[Htlc]:
@@ -67,16 +95,6 @@ class Stream:
     next_signature: int
     next_revocation: int
     unsigned: list[Update] = field(default_factory=list)
-
-
-@dataclass(slots=True)
-class Connection:
-    """When the node's bytes arrived on it."""
-
-    peer: int
-    host: str
-    first: float
-    last: float
 
 
 class Wire:
@@ -102,31 +120,38 @@ class Wire:
             self.connections[link].last = max(at, self.connections[link].last)
         channel, stream = self.channels.get(name), self._streams.get((link, name, sender))
         if channel is None:
-            self._open(kind, name, bytes.fromhex(body))
+            self._open(sender, kind, name, bytes.fromhex(body))
         elif kind == REESTABLISH:
             self._reestablish(at, link, name, sender, int(body[:16], 16), int(body[16:], 16))
         elif kind == FUNDING_SIGNED:
+            channel.funding_signed = at
             self._streams |= {(link, name, side): Stream(1, 0) for side in OTHER}
+        elif kind == SHUTDOWN:
+            channel.is_shut_down = True
         elif kind in (ADD, FULFILL, FAIL, MALFORMED, SIGNED, REVOKE):
             if stream is None:
                 self.breaches["stale"].append((at, channel, f"{kind} before reestablishing"))
             elif kind == SIGNED:
-                self._sign(at, channel, sender, stream, body)
+                self._sign(at, link, channel, sender, stream, body)
+            elif kind == REVOKE and sender == NODE:
+                self._reveal(at, link, channel, stream, body)
             elif kind == REVOKE:
-                self._revoke(at, channel, sender, stream, body)
+                self._revoke(at, host, channel, stream)
             else:
                 stream.unsigned.append((kind, body, at))
 
-    def _open(self, kind: str, name: str, body: bytes) -> None:
+    def _open(self, sender: str, kind: str, name: str, body: bytes) -> None:
         if kind == OPEN:
-            channel = Channel(int.from_bytes(body[32:40]) * 1000, int.from_bytes(body[40:48]))
-            channel.sides[PEER].payment_basepoint = body[154:187]
+            capacity, push = int.from_bytes(body[32:40]) * 1000, int.from_bytes(body[40:48])
+            channel = Channel(sender, capacity, push if sender == PEER else capacity - push)
+            channel.sides[sender].payment_basepoint = body[154:187]
             self._opening[body[24:32].hex()] = channel
         elif kind == ACCEPT:
-            self._opening[name].sides[NODE].payment_basepoint = body[106:139]
+            self._opening[name].sides[sender].payment_basepoint = body[106:139]
         elif kind == FUNDING_CREATED:
-            funded = int.from_bytes(body[24:32]) ^ int.from_bytes(body[32:34])
-            self.channels[f"{funded:016x}"] = self._opening[name]
+            index = int.from_bytes(body[32:34])
+            self._opening[name].funding = f"{body[31::-1].hex()}:{index}"
+            self.channels[f"{int.from_bytes(body[24:32]) ^ index:016x}"] = self._opening[name]
 
     def _reestablish(
         self, at: float, link: str, name: str, sender: str, commitment: int, revocation: int
@@ -139,6 +164,7 @@ class Wire:
             return
         channel = self.channels[name]
         node = channel.sides[NODE]
+        channel.revocation.is_reported |= revocation >= channel.sides[PEER].revoked
         self.seen["stale"] += 1
         # Revoking n takes commitment n + 1, and signing n takes the revocation of n - 2.
         if commitment < node.revoked + 1 or revocation < node.signed - 1:
@@ -146,7 +172,9 @@ class Wire:
             done = f"revoked {node.revoked} and signed {node.signed}"
             self.breaches["stale"].append((at, channel, f"{said}, but had {done}"))
 
-    def _sign(self, at: float, channel: Channel, sender: str, stream: Stream, body: str) -> None:
+    def _sign(
+        self, at: float, link: str, channel: Channel, sender: str, stream: Stream, body: str
+    ) -> None:
         number, updates, side = stream.next_signature, stream.unsigned, channel.sides[sender]
         stream.next_signature, stream.unsigned = number + 1, []
         if sender == NODE:
@@ -155,14 +183,23 @@ class Wire:
             self.seen["retransmitted"] += number in channel.signatures
             if channel.signatures.setdefault(number, state) != state:
                 self.breaches["conflict"].append((at, channel, f"two states at height {number}"))
-        if number > side.signed:
-            side.signed = number
-            if sender == NODE:
-                channel.promise_times.append(at)
-            for update in updates:
-                self._apply(channel, sender, *update)
+        if number <= side.signed:
+            return
+        side.signed = number
+        htlcs = [htlc for update in updates if (htlc := self._apply(channel, sender, *update))]
+        if sender == PEER:
+            channel.unacknowledged += [(number, htlc) for htlc in htlcs]
+            return
+        self._promise(at, link, channel)
+        waiting = channel.unacknowledged
+        channel.acknowledged = [htlc for first, htlc in waiting if first <= side.revoked]
+        del waiting[: len(channel.acknowledged)]
 
-    def _apply(self, channel: Channel, sender: str, kind: str, body: str, at: float) -> None:
+    def _promise(self, at: float, link: str, channel: Channel) -> None:
+        channel.promise_times.append(at)
+        self.connections[link].last_promise = at
+
+    def _apply(self, channel: Channel, sender: str, kind: str, body: str, at: float) -> Htlc | None:
         number = body[:16]
         if kind == ADD:
             whole_hash, expiry = bytes.fromhex(body[32:96]), int(body[96:104], 16)
@@ -172,25 +209,30 @@ class Wire:
                 self.outgoing[htlc.hash].append(htlc)
             else:
                 self.incoming[htlc.hash] = htlc
-            return
+            return htlc
         ended = channel.sides[OTHER[sender]].htlcs.pop(number, None)
         if ended is None:
             self.breaches["stale"].append((at, channel, f"{sender} ends no HTLC: {number}"))
-            return
+            return None
         ended.settled, ended.ended = kind == FULFILL, at
         if ended.settled:
             channel.node_msat += ended.msat if sender == NODE else -ended.msat
+        return ended
 
-    def _revoke(self, at: float, channel: Channel, sender: str, stream: Stream, body: str) -> None:
-        number, side = stream.next_revocation, channel.sides[sender]
+    def _revoke(self, at: float, host: str, channel: Channel, stream: Stream) -> None:
         stream.next_revocation += 1
-        side.revoked = max(side.revoked, number + 1)
-        if sender == PEER:
-            return
-        secret = bytes.fromhex(body)
+        peer = channel.sides[PEER]
+        if stream.next_revocation > peer.revoked:
+            peer.revoked, channel.revocation = stream.next_revocation, Revocation(peer.signed)
+        channel.revocation.sent.append((at, host))
+
+    def _reveal(self, at: float, link: str, channel: Channel, stream: Stream, body: str) -> None:
+        number, node, secret = stream.next_revocation, channel.sides[NODE], bytes.fromhex(body)
+        stream.next_revocation += 1
+        node.revoked = max(node.revoked, number + 1)
         self.seen["secret"] += 1
         if number not in channel.secrets:
-            channel.promise_times.append(at)
+            self._promise(at, link, channel)
         known = channel.secrets.setdefault(number, secret)
         if known != secret or not derives_earlier(secret, number, channel.secrets):
             self.breaches["secret"].append((at, channel, f"secret {number} is not of its chain"))
