@@ -43,6 +43,9 @@ pub struct Other {
     pub member: Option<Member>,
     /// The cluster as its etcd sees it, quorum or not. `None` if that does not answer.
     pub roster: Option<Vec<Seat>>,
+    /// That lists two voters, and its log adds no third. The list alone may be from the past: an
+    /// etcd that starts goes through the memberships in its log again.
+    pub has_two_voters: bool,
 }
 
 /// A place in etcd's membership.
@@ -244,13 +247,12 @@ impl Standoff {
             return false;
         };
         let seat_of = |host| roster.iter().find(|seat| seat.host == Some(host));
-        let voters = roster.iter().filter(|seat| !seat.learner).count();
-        // A learner might have been promoted without the partner's knowing, and gone further.
+        // The partner's own disk may predate a promotion.
         let third_is_behind = match third.member {
             Some(third) => third.end() <= member.end(),
             None => seat_of(third.host).is_none(),
         };
-        voters == 2
+        partner.has_two_voters
             && seat_of(self.host).is_some_and(|s| !s.learner && s.member_id == own.member_id)
             && third_is_behind
     }

@@ -102,6 +102,7 @@ fn row(report: &Report) -> String {
     let notes = [
         (vitals.is_leader, ", leader"),
         (!vitals.has_leader(), ", no quorum"),
+        (report.is_behind, ", behind"),
         (vitals.is_full, ", store full"),
     ];
     let notes: String =

@@ -60,6 +60,10 @@ impl Disk {
         wal::holds(&self.member_folder().join("member/wal"), head)
     }
 
+    pub fn adds_voter(&self) -> io::Result<bool> {
+        wal::adds_voter(&self.member_folder().join("member/wal"))
+    }
+
     pub fn check_identity(&self) -> Result<()> {
         let Some(found) = self.read(IDENTITY)? else { return Ok(()) };
         ensure!(

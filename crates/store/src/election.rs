@@ -38,7 +38,7 @@ enum Role {
     Other,
 }
 
-fn hex_id<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
+pub fn hex_id<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
     u64::from_str_radix(&String::deserialize(input)?, 16).map_err(serde::de::Error::custom)
 }
 

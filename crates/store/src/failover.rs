@@ -6,14 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use picket_config::{HostId, Service};
-use prost::Message;
-use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use tokio::{join, select};
 
 use crate::election::{self, Patience, RaftState};
 use crate::membership::COMMIT_DEADLINE;
 use crate::mesh::{ANSWER_DEADLINE, Host};
+use crate::raft::{self, Message};
 use crate::{Report, Vitals};
 
 /// How often a follower's supervisor asks whether the leader's process answers.
@@ -97,7 +96,9 @@ async fn elect(host: &Host, leader: HostId, known: Vitals) -> Result<()> {
         let (a, b) = join!(a, b);
         if let Some((index, state)) = election::candidate(known.leader_id, [a?, b?]) {
             tracing::info!(%leader, candidate = %followers[index], "etcd's leader is silent");
-            stand(host, followers[index], state, known).await?;
+            Message::stand(state, known.leader_id)
+                .send(host, followers[index], known.cluster_id)
+                .await?;
         }
         sleep(ELECTION_STEP).await;
     }
@@ -106,42 +107,8 @@ async fn elect(host: &Host, leader: HostId, known: Vitals) -> Result<()> {
 
 /// `None` for a member that does not serve clients. After a start it votes long before it does.
 async fn raft_state(host: &Host, of: HostId) -> Result<Option<RaftState>> {
-    #[derive(Deserialize)]
-    struct Published {
-        #[serde(rename = "raft.status")]
-        raft: RaftState,
-    }
-    if host.memory.lock().report_of(of, host.config.host).is_none_or(|r| r.vitals.is_none()) {
+    if host.memory.lock().vitals_of(of, host.config.host).is_none() {
         return Ok(None);
     }
-    let address = host.config.address(of, Service::EtcdClient);
-    let published: Published =
-        host.client.get_json(address, "/debug/vars", ANSWER_DEADLINE).await?;
-    Ok(Some(published.raft))
-}
-
-/// Raft's `MsgTimeoutNow`, with which a leader that steps down has a follower stand at once.
-#[derive(Message)]
-struct TimeoutNow {
-    #[prost(int32, tag = "1")]
-    kind: i32,
-    #[prost(uint64, tag = "2")]
-    to: u64,
-    #[prost(uint64, tag = "3")]
-    from: u64,
-    /// A member that has moved on to a later term ignores the message.
-    #[prost(uint64, tag = "4")]
-    term: u64,
-}
-
-/// Sends that message in the silent leader's stead. If it fails, etcd's own timeout still holds.
-async fn stand(host: &Host, candidate: HostId, state: RaftState, known: Vitals) -> Result<()> {
-    let message = TimeoutNow { kind: 14, to: state.id, from: known.leader_id, term: state.term };
-    let version = host.memory.lock().report.version.clone();
-    let headers =
-        [("X-Etcd-Cluster-ID", format!("{:x}", known.cluster_id)), ("X-Server-Version", version)];
-    let address = host.config.address(candidate, Service::EtcdPeer);
-    let body = message.encode_to_vec();
-    host.client.post_with_headers(address, "/raft", &headers, body, ANSWER_DEADLINE).await?;
-    Ok(())
+    raft::status(host, of).await.map(Some)
 }

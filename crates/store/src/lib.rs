@@ -5,6 +5,7 @@
 //! when `admission` finds that safe. That module, `custody`, `election` and `upkeep` do no I/O.
 
 mod admission;
+mod catch_up;
 mod command;
 mod custody;
 mod disk;
@@ -16,8 +17,10 @@ mod leadership;
 mod log_access;
 mod membership;
 mod mesh;
+mod raft;
 mod report;
 mod running;
+mod seat;
 mod supervisor;
 mod survey;
 pub mod testimony;

@@ -41,6 +41,13 @@ impl Quorum {
         Ok(Quorum { client, roster })
     }
 
+    /// The host of the member that this one follows.
+    pub async fn leader(&mut self, config: &Config) -> Result<Option<HostId>> {
+        let id = self.client.status().await?.leader();
+        let seat = self.roster.seats(config).into_iter().find(|seat| seat.member_id == id);
+        Ok(seat.context("etcd has lost its leader")?.host)
+    }
+
     /// Removes `host`'s member, and any at an address that is no longer configured.
     pub async fn evict(&mut self, config: &Config, host: HostId) -> Result<()> {
         for seat in self.roster.seats(config) {

@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::admission::{Founding, Member};
-use crate::custody::Custody;
+use crate::custody::{Custody, Sighting};
 use crate::disk::Disk;
 use crate::wal::Log;
 use crate::{Phase, Report, Vitals};
@@ -72,9 +72,19 @@ impl Memory {
         Some((HostId::ALL.into_iter().find(leads)?, known))
     }
 
-    /// The latest report of any host that answers.
-    pub fn report_of(&self, host: HostId, own_host: HostId) -> Option<&Report> {
-        if host == own_host { Some(&self.report) } else { self.others[host.index()].as_ref() }
+    /// The latest answer of any host's member, while it answers.
+    pub fn vitals_of(&self, host: HostId, own_host: HostId) -> Option<Vitals> {
+        if host == own_host {
+            self.report.vitals
+        } else {
+            self.others[host.index()].as_ref()?.vitals
+        }
+    }
+
+    /// How far each supervisor that answers saw this host's member get.
+    pub fn sightings(&self, of: HostId) -> impl Iterator<Item = Sighting> {
+        let reports = self.others.iter().flatten().chain([&self.report]);
+        reports.filter_map(move |report| report.sightings[of.index()])
     }
 
     /// The other hosts whose members could commit a write.
@@ -123,6 +133,12 @@ impl Host {
         self.client.get_json(address, "/v1/member", DISK_DEADLINE).await.ok()
     }
 
+    /// Whether another host's log may give a member a vote. With no answer, it may.
+    pub async fn ask_adds_voter(&self, host: HostId) -> bool {
+        let address = self.config.address(host, Service::StoreMesh);
+        self.client.get_json(address, "/v1/adds-voter", DISK_DEADLINE).await.unwrap_or(true)
+    }
+
     pub async fn ask_holds(&self, host: HostId, text: &str) -> bool {
         let address = self.config.address(host, Service::StoreMesh);
         let answers = host == self.config.host || self.memory.lock().others[host.index()].is_some();
@@ -157,6 +173,7 @@ pub fn router(host: Arc<Host>) -> Router {
         .route("/v1/report", get(report))
         .route("/v1/member", get(member))
         .route("/v1/holds", post(holds))
+        .route("/v1/adds-voter", get(adds_voter))
         .route("/v1/override", post(accept_override))
         .with_state(host)
 }
@@ -173,6 +190,10 @@ async fn member(State(host): State<Arc<Host>>) -> Answer<Member> {
 
 async fn holds(State(host): State<Arc<Host>>, Json(text): Json<String>) -> Answer<bool> {
     host.on_disk(move |disk| disk.holds(text.as_bytes())).await.map(Json).map_err(internal)
+}
+
+async fn adds_voter(State(host): State<Arc<Host>>) -> Answer<bool> {
+    host.on_disk(Disk::adds_voter).await.map(Json).map_err(internal)
 }
 
 async fn accept_override(State(host): State<Arc<Host>>) -> Answer<()> {

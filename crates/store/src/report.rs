@@ -25,6 +25,8 @@ pub struct Report {
     pub version: String,
     /// How long its disk's latest sync took, or has taken so far.
     pub sync: Duration,
+    /// Whether it has gone for seconds without applying what its leader had committed.
+    pub is_behind: bool,
     /// The slowest of the last few seconds' syncs.
     pub(crate) worst_sync: Duration,
     /// Whether this host has been running the active instance for a while.
@@ -36,9 +38,11 @@ pub struct Report {
 }
 
 impl Report {
-    /// Whether the member votes, knows a leader, and is not busy with upkeep.
+    /// Whether the member votes, keeps up with a leader, and is not busy with upkeep.
     pub fn is_healthy(&self) -> bool {
-        self.phase == Phase::Voting && self.vitals.is_some_and(|vitals| vitals.has_leader())
+        self.phase == Phase::Voting
+            && !self.is_behind
+            && self.vitals.is_some_and(|vitals| vitals.has_leader())
     }
 }
 

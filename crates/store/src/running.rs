@@ -1,7 +1,7 @@
-//! Tends a running member: watches it, promotes it, and does its upkeep.
+//! Tends a running member: watches it, and does its upkeep.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use etcd_client::{AlarmAction, AlarmOptions, AlarmType, Client, CompactionOptions};
@@ -14,7 +14,7 @@ use crate::disk::Disk;
 use crate::membership::{self, Quorum};
 use crate::mesh::{ANSWER_DEADLINE, Host, POLL};
 use crate::upkeep::{self, Chore};
-use crate::{Phase, Vitals, failover, leadership, survey};
+use crate::{Phase, Vitals, catch_up, failover, leadership};
 
 /// After a chore, so that the reports show its effect before the next is chosen.
 const REST: Duration = Duration::from_secs(1);
@@ -22,10 +22,15 @@ const REST: Duration = Duration::from_secs(1);
 /// The longest that rewriting the database may take.
 const REWRITE_DEADLINE: Duration = Duration::from_secs(300);
 
+/// A member is behind once it has lacked an entry for this long after its leader committed it.
+const TOLERATED_LAG: Duration = Duration::from_secs(2);
+
 pub async fn tend(host: &Host) -> Infallible {
     select! {
         never = watch(host) => never,
+        never = watch_lag(host) => never,
         never = work(host) => never,
+        never = catch_up::tend(host) => never,
         never = failover::tend(host) => never,
         never = leadership::tend(host) => never,
     }
@@ -74,18 +79,36 @@ async fn watch(host: &Host) -> Infallible {
     }
 }
 
+async fn watch_lag(host: &Host) -> Infallible {
+    let (mut goal, mut set_at) = (0, Instant::now());
+    loop {
+        sleep(POLL).await;
+        let mut memory = host.memory.lock();
+        let Some(own) = memory.report.vitals else { continue };
+        let mut others = memory.others.iter().flatten().filter_map(|report| report.vitals);
+        let leader = others.find(|other| other.member_id == own.leader_id);
+        if own.applied >= goal || own.is_leader {
+            (goal, set_at) = (leader.map_or(0, |leader| leader.committed), Instant::now());
+        }
+        let is_behind = set_at.elapsed() > TOLERATED_LAG;
+        if is_behind && !memory.report.is_behind {
+            tracing::warn!(own.applied, goal, "the member is behind its leader");
+        }
+        memory.report.is_behind = is_behind;
+    }
+}
+
 async fn work(host: &Host) -> Infallible {
-    let mut settled = false;
+    let mut founded = false;
     let mut back_off = REST;
     loop {
         sleep(POLL).await;
-        let Some(own) = host.memory.lock().report.vitals else { continue };
-        let outcome = if own.is_learner {
-            promote(host, own).await
-        } else if !settled {
-            settle(host, own).await.map(|()| settled = true)
-        } else {
+        let vitals = host.memory.lock().report.vitals;
+        let Some(own) = vitals.filter(|own| !own.is_learner) else { continue };
+        let outcome = if founded {
             do_upkeep(host, own).await
+        } else {
+            end_founding(host).await.map(|()| founded = true)
         };
         match outcome {
             Ok(()) => back_off = REST,
@@ -101,36 +124,8 @@ async fn work(host: &Host) -> Infallible {
     }
 }
 
-/// etcd would promote a learner at 90% of the leader's index, which on an old cluster is far behind.
-async fn promote(host: &Host, own: Vitals) -> Result<()> {
-    let others = host.memory.lock().healthy_others();
-    let Some(goal) = others.iter().filter_map(|(_, r)| r.vitals).map(|v| v.committed).max() else {
-        return Ok(());
-    };
-    while host.memory.lock().report.vitals.is_none_or(|now| now.applied < goal) {
-        sleep(POLL / 4).await;
-    }
-    let mut quorum = survey::quorum(host).await.context("no quorum to promote the learner")?;
-    let seats = quorum.roster.seats(&host.config);
-    if seats.iter().any(|seat| seat.member_id == own.member_id && seat.learner) {
-        quorum.promote(own.member_id).await.context("cannot promote the learner")?;
-    }
-    Ok(())
-}
-
-/// Finishes what the member's admission left for its first quorum.
-async fn settle(host: &Host, own: Vitals) -> Result<()> {
-    if let Some(absent) = host.on_disk(Disk::eviction).await? {
-        let client = membership::connect(&host.config, &host.tls, host.config.host).await?;
-        let mut quorum = Quorum::prove(client).await?;
-        // If it came back in time to win the election, the quorum has all that it applied.
-        // Only this member's word counts: one that was paused may still take itself for the leader.
-        let leader = host.memory.lock().leader(host.config.host);
-        if !leader.is_some_and(|(leader, by)| leader == absent && by.member_id == own.member_id) {
-            quorum.evict(&host.config, absent).await?;
-        }
-        host.on_disk(|disk| disk.set_eviction(None)).await?;
-    }
+/// A member that has been part of a quorum never founds a cluster again.
+async fn end_founding(host: &Host) -> Result<()> {
     host.on_disk(Disk::end_founding).await?;
     host.memory.lock().founding = Founding::No;
     Ok(())

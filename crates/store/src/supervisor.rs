@@ -17,7 +17,7 @@ use crate::etcd::{self, Entry};
 use crate::membership::Quorum;
 use crate::mesh::{self, ANSWER_DEADLINE, Host, POLL};
 use crate::wal::Log;
-use crate::{Grounds, Phase, leadership, running, survey, version};
+use crate::{Grounds, Phase, leadership, running, seat, survey, version};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
@@ -53,7 +53,7 @@ struct Supervisor<'a> {
     version: Version,
     /// How many times in a row etcd has exited by itself soon after starting.
     crashes: u32,
-    /// etcd last exited by itself, as it does when it has been removed.
+    /// etcd was last removed, or exited by itself as it does when it learns that.
     seat_in_doubt: bool,
 }
 
@@ -61,6 +61,12 @@ struct Admitted {
     grounds: Grounds,
     entry: Entry,
     log: Option<Log>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum End {
+    Exited,
+    Removed,
 }
 
 impl Supervisor<'_> {
@@ -72,14 +78,16 @@ impl Supervisor<'_> {
             sleep(POLL / 10).await;
         }
         loop {
-            if let Err(error) = self.run_once().await {
-                self.host.set_phase(Phase::Failed(format!("{error:#}")));
+            match self.run_once().await {
+                Ok(End::Removed) => continue,
+                Ok(End::Exited) => {}
+                Err(error) => self.host.set_phase(Phase::Failed(format!("{error:#}"))),
             }
             sleep(RESTART_DELAY).await;
         }
     }
 
-    async fn run_once(&mut self) -> Result<()> {
+    async fn run_once(&mut self) -> Result<End> {
         let host = self.host;
         let stopped_at = Instant::now();
         let Admitted { grounds, entry, log } = loop {
@@ -99,25 +107,31 @@ impl Supervisor<'_> {
             (memory.report.grounds, memory.report.pid) = (Some(grounds), child.id());
         }
         host.set_phase(Phase::Silent);
-        let status = select! {
-            status = child.wait() => status?,
+        let end = select! {
+            _ = child.wait() => End::Exited,
+            () = seat::hold(host, log.map(|log| log.member_id)) => End::Removed,
             never = running::tend(host) => match never {},
         };
+        if end == End::Removed {
+            tracing::warn!("the member has been removed");
+            child.start_kill()?;
+        }
+        let status = child.wait().await?;
 
         let log = host.on_disk(Disk::log).await;
         tracing::warn!(%status, "etcd exited");
         let short = started_at.elapsed() < SHORT_LIFE;
-        self.seat_in_doubt = status.code().is_some();
+        self.seat_in_doubt = status.code().is_some() || end == End::Removed;
         self.crashes = if short && self.seat_in_doubt { self.crashes + 1 } else { 0 };
         {
             let mut memory = host.memory.lock();
             memory.custody.exited(log.unwrap_or(None));
             memory.short_lives = if short { memory.short_lives + 1 } else { 0 };
             (memory.report.vitals, memory.report.pid, memory.last_vitals) = (None, None, None);
-            memory.report.silent_leader = None;
+            (memory.report.silent_leader, memory.report.is_behind) = (None, false);
         }
         host.set_phase(Phase::Stopped);
-        Ok(())
+        Ok(end)
     }
 
     /// Takes one step towards starting. `None` asks for another.
@@ -140,7 +154,8 @@ impl Supervisor<'_> {
             Some(_) if self.crashes >= 2 => Step::Replace,
             Some(quorum) => {
                 let seats = quorum.roster.seats(&host.config);
-                admission::with_quorum(own, &seats, &survey::sightings(host))
+                let sightings = Vec::from_iter(host.memory.lock().sightings(host.config.host));
+                admission::with_quorum(own, &seats, &sightings)
             }
             None => admission::without_quorum(&self.standoff(own, stopped_at).await),
         };

@@ -4,7 +4,6 @@ use picket_config::{HostId, Service};
 use tokio::join;
 
 use crate::admission::{HolderWord, Other};
-use crate::custody::Sighting;
 use crate::membership::{self, Quorum, Roster};
 use crate::mesh::Host;
 use crate::testimony;
@@ -22,12 +21,6 @@ pub async fn quorum(host: &Host) -> Option<Quorum> {
     None
 }
 
-/// How far the other supervisors saw this host's member get.
-pub fn sightings(host: &Host) -> Vec<Sighting> {
-    let memory = host.memory.lock();
-    memory.others.iter().flatten().filter_map(|r| r.sightings[host.config.host.index()]).collect()
-}
-
 /// The cluster as another host's etcd sees it. etcd answers this with no quorum.
 pub async fn roster(host: &Host, other: HostId) -> Option<Roster> {
     host.ask(other, Service::EtcdPeer, "/members").await
@@ -36,7 +29,10 @@ pub async fn roster(host: &Host, other: HostId) -> Option<Roster> {
 pub async fn others(host: &Host) -> [Other; 2] {
     let [a, b] = host.config.host.others().map(async |other| {
         let (member, roster) = join!(host.ask_member(other), roster(host, other));
-        Other { host: other, member, roster: roster.map(|roster| roster.seats(&host.config)) }
+        let roster = roster.map(|roster| roster.seats(&host.config));
+        let lists_two = roster.iter().flatten().filter(|seat| !seat.learner).count() == 2;
+        let has_two_voters = lists_two && !host.ask_adds_voter(other).await;
+        Other { host: other, member, roster, has_two_voters }
     });
     join!(a, b).into()
 }

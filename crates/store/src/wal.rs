@@ -54,6 +54,8 @@ struct Metadata {
 
 #[derive(Message)]
 struct Entry {
+    #[prost(bool, tag = "1")]
+    is_change: bool,
     #[prost(uint64, tag = "2")]
     term: u64,
     #[prost(uint64, tag = "3")]
@@ -61,6 +63,16 @@ struct Entry {
     #[prost(bytes, tag = "4")]
     data: Vec<u8>,
 }
+
+/// The data of an entry that changes the membership.
+#[derive(Message)]
+struct Change {
+    #[prost(int32, tag = "2")]
+    kind: i32,
+}
+
+const ADD_VOTER: i32 = 0;
+const REMOVE: i32 = 1;
 
 #[derive(Message)]
 struct HardState {
@@ -103,7 +115,7 @@ pub fn holds(folder: &Path, head: &[u8]) -> io::Result<bool> {
             let data = record.data.as_slice();
             match record.kind {
                 ENTRY => {
-                    let Entry { term, index, data } = Entry::decode(data)?;
+                    let Entry { term, index, data, .. } = Entry::decode(data)?;
                     entries.split_off(&index);
                     entries.insert(index, (term, Write::decode(&data)));
                 }
@@ -125,6 +137,30 @@ pub fn holds(folder: &Path, head: &[u8]) -> io::Result<bool> {
     let [committed, uncommitted] = [entries, uncommitted]
         .map(|entries| Vec::from_iter(entries.into_values().filter_map(|(_, write)| write)));
     Ok(heads::reaches(&committed, &uncommitted, head))
+}
+
+/// Whether this log gives a member a vote, with no committed removal after that.
+pub fn adds_voter(folder: &Path) -> io::Result<bool> {
+    let (mut changes, mut commit) = (BTreeMap::new(), 0);
+    for segment in segments(folder)? {
+        scan(&segment, |record| {
+            match record.kind {
+                ENTRY => {
+                    let entry = Entry::decode(record.data.as_slice())?;
+                    changes.split_off(&entry.index);
+                    if entry.is_change {
+                        changes.insert(entry.index, Change::decode(entry.data.as_slice())?.kind);
+                    }
+                }
+                STATE => commit = HardState::decode(record.data.as_slice())?.commit,
+                _ => {}
+            }
+            Ok(())
+        })?;
+    }
+    let latest_first = changes.into_iter().rev();
+    let mut since = latest_first.take_while(|&(index, kind)| kind != REMOVE || index > commit);
+    Ok(since.any(|(_, kind)| kind == ADD_VOTER))
 }
 
 fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
@@ -228,13 +264,18 @@ mod tests {
         }
 
         fn entry(self, term: u64, index: u64) -> Segment {
-            self.with(ENTRY, Entry { term, index, data: Vec::new() })
+            self.with(ENTRY, Entry { term, index, ..Entry::default() })
         }
 
         /// An entry with a transaction that only compares the head with the letter `head`.
         fn probe(self, term: u64, index: u64, head: u8) -> Segment {
             let data = vec![0x32, 5, 0x0a, 3, 0x3a, 1, head];
-            self.with(ENTRY, Entry { term, index, data })
+            self.with(ENTRY, Entry { term, index, data, is_change: false })
+        }
+
+        fn change(self, index: u64, kind: i32) -> Segment {
+            let data = Change { kind }.encode_to_vec();
+            self.with(ENTRY, Entry { term: 1, index, data, is_change: true })
         }
 
         fn commit(self, commit: u64) -> Segment {
@@ -277,6 +318,22 @@ mod tests {
         assert!(!holds(logged().commit(5)));
         assert!(!holds(logged().entry(2, 5).commit(6)));
         assert!(!holds(snapshot(2, 90).commit(90)));
+    }
+
+    #[test]
+    fn a_vote_stands_until_a_removal_commits() {
+        let adds_voter = |segment: Segment| {
+            let folder = tempfile::tempdir().unwrap();
+            fs::write(folder.path().join("0.wal"), segment.0).unwrap();
+            adds_voter(folder.path()).unwrap()
+        };
+        let removed = || Segment::new().change(3, ADD_VOTER).change(5, REMOVE);
+        let learning = || removed().change(6, 3).commit(6);
+        assert!(!adds_voter(Segment::new().entry(1, 5)));
+        assert!(adds_voter(removed().commit(4)));
+        assert!(!adds_voter(learning()));
+        assert!(adds_voter(learning().change(7, ADD_VOTER)), "it may have committed unseen");
+        assert!(!adds_voter(learning().change(7, ADD_VOTER).entry(2, 7)));
     }
 
     #[test]

@@ -21,7 +21,7 @@ fn view(host: usize, cluster: [Option<Member>; 3]) -> Standoff {
     let others = HOSTS[host].others().map(|other| {
         let member = cluster[other.index()];
         let runs = member.is_some_and(|m| m.trust == Trust::Vouched && !m.failing);
-        Other { host: other, member, roster: runs.then(seats) }
+        Other { host: other, member, roster: runs.then(seats), has_two_voters: false }
     });
     Standoff {
         host: HOSTS[host],
@@ -163,10 +163,13 @@ fn a_holder_vouches_only_for_a_head_in_the_log_that_will_win() {
 #[test]
 fn one_of_two_voters_needs_only_the_other() {
     let mut facts = one_host_missing(Forgot);
+    facts.others[0].has_two_voters = true;
     facts.others[0].roster.as_mut().unwrap()[2].learner = true;
     assert_eq!(without_quorum(&facts), Step::Wait(Waiting::ForHost(HOSTS[2])));
     facts.others[0].roster.as_mut().unwrap().pop();
     assert_eq!(without_quorum(&facts), Step::Start(SafePartner));
+    facts.others[0].has_two_voters = false;
+    assert_eq!(without_quorum(&facts), Step::Wait(Waiting::ForHost(HOSTS[2])));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::fs;
 use std::future::pending;
 use std::net::{IpAddr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -103,6 +104,14 @@ impl Cluster {
         self.signal_member(host, libc::SIGCONT).await;
     }
 
+    /// From its next start, this host runs `script` in etcd's place.
+    pub fn wrap_etcd(&mut self, host: HostId, script: &str) {
+        let path = self.folder.path().join(format!("{host}.etcd"));
+        fs::write(&path, format!("#!/bin/bash\n{script}\n")).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+        self.configs[host.index()].store.etcd = path;
+    }
+
     pub fn wipe(&self, host: HostId) {
         let store = self.config(host).store_dir();
         fs::rename(store, self.folder.path().join(rand::random::<u64>().to_string())).unwrap();
@@ -142,6 +151,14 @@ impl Cluster {
 
     pub async fn member_ids(&self) -> [u64; 3] {
         self.healthy().await.map(|vitals| vitals.member_id)
+    }
+
+    /// Waits until `host` has a new member among three voters.
+    pub async fn replaced(&self, host: HostId, old_ids: [u64; 3]) {
+        let is_new = |ids: &[u64; 3]| ids[host.index()] != old_ids[host.index()];
+        eventually("a new member", async || Some(self.member_ids().await).filter(is_new)).await;
+        let members = self.client(host).await.member_list().await.unwrap();
+        assert_eq!(members.members().len(), 3);
     }
 
     /// The leader, then the followers.

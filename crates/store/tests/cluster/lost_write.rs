@@ -1,13 +1,16 @@
 //! A write is on two disks, and one of them forgets it.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::routing::get;
 use picket_config::{HostId, Service};
 use picket_store::testimony::{self, Testimony};
 use picket_store::{Grounds, Waiting};
+use serde_json::{Value, json};
 use tokio::process::{Child, Command};
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, eventually};
 
 struct Cast {
     remembers: HostId,
@@ -88,6 +91,48 @@ async fn three_hosts_that_restart_together_keep_the_write() {
         }
         cluster.assert_all_read("new").await;
     }
+}
+
+/// An etcd that starts goes through its log's past memberships again, and shows each on its peer port.
+#[tokio::test]
+async fn a_list_of_two_members_from_the_past_admits_nobody() {
+    let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
+    cluster.restore(forgets);
+    let real_etcd = cluster.config(remembers).store.etcd.clone();
+    cluster.wrap_etcd(remembers, r#"[ "$1" = --version ] && exec etcd "$1"; exec sleep 1000"#);
+    for host in HostId::ALL {
+        cluster.start(host);
+    }
+    let held = eventually("one member to be held back", async || {
+        let started = async |host| Some(cluster.report(host).await?.pid.is_some());
+        let started = [started(remembers).await?, started(forgets).await?, started(lags).await?];
+        match started {
+            [true, true, false] => Some(lags),
+            [true, false, true] => Some(forgets),
+            _ => None,
+        }
+    })
+    .await;
+
+    let config = cluster.config(remembers);
+    let mut two = Vec::new();
+    for host in [remembers, held] {
+        let address = config.address(host, Service::StoreMesh);
+        let member: Value =
+            cluster.mesh.get_json(address, "/v1/member", Duration::from_secs(9)).await.unwrap();
+        let url = config.url(host, Service::EtcdPeer);
+        two.push(json!({ "id": member["log"]["member_id"], "peerURLs": [url] }));
+    }
+    let router = axum::Router::new().route("/members", get(async || Json(two)));
+    let address = config.listen(Service::EtcdPeer);
+    let port = tokio::spawn(picket_mesh::serve(address, &config.tls().unwrap(), router).unwrap());
+    cluster.waits(held, Waiting::HeldBack).await;
+
+    port.abort();
+    cluster.kill_host(remembers).await;
+    cluster.configs[remembers.index()].store.etcd = real_etcd;
+    cluster.start(remembers);
+    cluster.assert_all_read("new").await;
 }
 
 /// Stands in for an instance that holds epoch 1, with `head` as its last acknowledged write.

@@ -1,5 +1,6 @@
 //! Supervisors against real etcd members.
 
+mod catch_up;
 mod fixture;
 mod leadership;
 mod lost_write;

@@ -6,14 +6,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use picket_config::HostId;
 use picket_store::{Grounds, Waiting};
 
-use crate::fixture::{Cluster, eventually};
-
-async fn replaced(cluster: &Cluster, host: HostId, old_ids: [u64; 3]) {
-    let is_new = |ids: &[u64; 3]| ids[host.index()] != old_ids[host.index()];
-    eventually("a new member", async || Some(cluster.member_ids().await).filter(is_new)).await;
-    let members = cluster.client(host).await.member_list().await.unwrap();
-    assert_eq!(members.members().len(), 3);
-}
+use crate::fixture::Cluster;
 
 /// Waits until the other supervisors have seen `host` get further than it is now.
 async fn advance(cluster: &Cluster, host: HostId) {
@@ -47,6 +40,19 @@ async fn a_majority_of_hosts_restarts_beside_the_survivor() {
 }
 
 #[tokio::test]
+async fn one_of_two_voters_restarts_with_the_third_host_missing() {
+    let mut cluster = Cluster::new().found().await;
+    let (ids, [leader, follower, missing]) = (cluster.member_ids().await, cluster.roles().await);
+    cluster.kill_host(missing).await;
+    cluster.client(leader).await.member_remove(ids[missing.index()]).await.unwrap();
+    cluster.write(leader, "new").await;
+    cluster.kill_host(follower).await;
+    cluster.start(follower);
+    assert_eq!(cluster.read(follower).await, "new");
+    assert_eq!(cluster.report(follower).await.unwrap().grounds, Some(Grounds::SafePartner));
+}
+
+#[tokio::test]
 async fn a_restarted_host_keeps_its_member() {
     let mut cluster = Cluster::new().found().await;
     let (ids, [leader, follower, _]) = (cluster.member_ids().await, cluster.roles().await);
@@ -67,7 +73,7 @@ async fn a_disk_swapped_under_a_living_supervisor_is_replaced() {
         cluster.signal_member(host, libc::SIGSTOP).await;
         lose_disk(&cluster, host);
         cluster.kill_member(host).await;
-        replaced(&cluster, host, ids).await;
+        cluster.replaced(host, ids).await;
         cluster.assert_all_read("new").await;
     }
 }
@@ -81,7 +87,7 @@ async fn a_host_that_returns_with_an_old_disk_is_replaced() {
     cluster.kill_host(leader).await;
     cluster.restore(leader);
     cluster.start(leader);
-    replaced(&cluster, leader, ids).await;
+    cluster.replaced(leader, ids).await;
     cluster.assert_all_read("new").await;
 }
 
@@ -94,7 +100,7 @@ async fn a_member_that_cannot_open_its_database_is_replaced() {
     let database = cluster.config(follower).store_dir().join("etcd/member/snap/db");
     fs::write(database, [0xAA; 1 << 16]).unwrap();
     cluster.start(follower);
-    replaced(&cluster, follower, ids).await;
+    cluster.replaced(follower, ids).await;
     cluster.assert_all_read("new").await;
 }
 
@@ -110,7 +116,7 @@ async fn init_on_one_wiped_host_never_founds_a_second_cluster() {
     cluster.start(wiped);
     cluster.waits(wiped, Waiting::ForFounders).await;
     cluster.start(missing);
-    replaced(&cluster, wiped, ids).await;
+    cluster.replaced(wiped, ids).await;
     cluster.assert_all_read("new").await;
 }
 
@@ -129,7 +135,7 @@ async fn a_host_moves_to_a_new_address() {
     let authority_key = cluster.config(moved).path.with_file_name("../ca.key");
     picket_config::certify::issue(cluster.config(moved), &authority_key).unwrap();
     cluster.start(moved);
-    replaced(&cluster, moved, ids).await;
+    cluster.replaced(moved, ids).await;
     for host in [first, second] {
         cluster.kill_host(host).await;
         cluster.start(host);

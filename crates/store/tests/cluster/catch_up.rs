@@ -1,0 +1,92 @@
+//! Members that have fallen behind, or have lost their seats.
+
+use std::time::Duration;
+
+use picket_config::{HostId, Service};
+use tokio::task::JoinSet;
+
+use crate::fixture::{Cluster, eventually};
+
+/// How many bytes of Raft messages a member has received since it started.
+async fn received_bytes(cluster: &Cluster, host: HostId) -> f64 {
+    let address = cluster.config(host).listen(Service::EtcdClient);
+    let page = cluster.mesh.get(address, "/metrics", Duration::from_secs(10)).await.unwrap();
+    let page = String::from_utf8(page.into()).unwrap();
+    let counts = page.lines().filter(|l| l.starts_with("etcd_network_peer_received_bytes_total"));
+    counts.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+}
+
+/// Left alone, etcd 3.4 would send the old leader a megabyte or more for each entry that it must drop.
+#[tokio::test]
+async fn a_deposed_leader_catches_up_without_a_search_through_its_uncommitted_entries() {
+    const UNCOMMITTED: usize = 300;
+    let mut cluster = Cluster::new().found().await;
+    let [deposed, a, b] = cluster.roles().await;
+    let client = cluster.client(deposed).await;
+    cluster.write(deposed, "old").await;
+
+    tokio::join!(cluster.kill_member(a), cluster.kill_member(b));
+    let mut writes = JoinSet::new();
+    for mut client in vec![client; UNCOMMITTED] {
+        writes.spawn(async move { client.put("lost", "", None).await });
+    }
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    cluster.kill_host(deposed).await;
+
+    // A second successor starts its search at the end of a log that is longer than the old leader's.
+    cluster.write(a, "new").await;
+    let mut client = cluster.client(a).await;
+    for size in [vec![1; UNCOMMITTED], vec![100_000; 12]].concat() {
+        eventually("a write", async || client.put("filler", vec![0; size], None).await.ok()).await;
+    }
+    let [a, b] = [a, b].map(|host| cluster.until(host, "an answer", |r| r.is_healthy()));
+    let vitals = <[_; 2]>::from(tokio::join!(a, b)).map(|report| report.vitals.unwrap());
+    let first = usize::from(vitals[1].is_leader);
+    let mut client = cluster.client(deposed.others()[first]).await;
+    client.move_leader(vitals[1 - first].member_id).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    cluster.start(deposed);
+    cluster.assert_all_read("new").await;
+    let received_mb = received_bytes(&cluster, deposed).await / 1e6;
+    assert!(received_mb < UNCOMMITTED as f64 / 2.0, "it was sent {received_mb:.0} MB");
+    println!("it was sent {received_mb:.0} MB");
+}
+
+/// etcd serves clients only once it has announced itself. A snapshot often cuts that off, and the
+/// next try is 7 s later.
+#[tokio::test]
+async fn a_learner_gets_its_vote_before_it_serves_clients() {
+    let mut cluster = Cluster::new().found().await;
+    let [leader, wiped, _] = cluster.roles().await;
+    cluster.write(leader, "new").await;
+    let old_id = cluster.member_ids().await[wiped.index()];
+    cluster.kill_host(wiped).await;
+    cluster.wipe(wiped);
+    // It takes clients on a port that nobody knows.
+    let config = cluster.config(wiped);
+    let (url, ip) = (config.url(wiped, Service::EtcdClient), config.ip(wiped));
+    cluster.wrap_etcd(wiped, &format!(r#"exec etcd "${{@/'{url}'/https://{ip}:0}}""#));
+    cluster.start(wiped);
+
+    let mut client = cluster.client(leader).await;
+    eventually("three voters", async || {
+        let list = client.member_list().await.ok()?;
+        let voters = list.members().iter().filter(|m| !m.is_learner() && m.id() != old_id);
+        (voters.count() == 3).then_some(())
+    })
+    .await;
+    assert_eq!(cluster.report(wiped).await.unwrap().vitals, None);
+}
+
+/// A removed etcd that runs can take seconds to exit. One that is stopped never does.
+#[tokio::test]
+async fn a_removed_member_is_replaced_without_waiting_for_it_to_exit() {
+    let cluster = Cluster::new().found().await;
+    let (ids, [leader, removed, _]) = (cluster.member_ids().await, cluster.roles().await);
+    cluster.write(leader, "new").await;
+    cluster.signal_member(removed, libc::SIGSTOP).await;
+    cluster.client(leader).await.member_remove(ids[removed.index()]).await.unwrap();
+    cluster.replaced(removed, ids).await;
+    cluster.assert_all_read("new").await;
+}
