@@ -88,5 +88,5 @@ fn tweak(first: &Point, second: &Point) -> SecretKey {
 fn revocation_key(theirs: &Base, ours: (&SecretKey, &Point)) -> PublicKey {
     let their_part = curve::multiply(&theirs.key, tweak(&theirs.bytes, ours.1).secret_bytes());
     let our_part = ours.0.mul_tweak(&tweak(ours.1, &theirs.bytes).into()).expect(UNLIKELY);
-    their_part.expect(UNLIKELY).combine(&curve::public_key(&our_part)).expect(UNLIKELY)
+    curve::add(&their_part.expect(UNLIKELY), &curve::public_key(&our_part)).expect(UNLIKELY)
 }

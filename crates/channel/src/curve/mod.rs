@@ -1,19 +1,16 @@
 //! Every curve operation that channels need, in one place.
 
-mod generator;
+mod library;
 mod multiples;
 mod tally;
 
-use std::sync::LazyLock;
-
-use bitcoin::secp256k1::{self, PublicKey, Scalar, Secp256k1, SecretKey, VerifyOnly, ecdh, ecdsa};
-use ring::digest;
+use bitcoin::secp256k1::{PublicKey, SecretKey, ecdsa};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
+use self::library::Summand;
 pub use self::multiples::prepare;
 pub use self::tally::Operation;
-
-static CONTEXT: LazyLock<Secp256k1<VerifyOnly>> = LazyLock::new(Secp256k1::verification_only);
 
 /// An ECDSA signature in its 64-byte wire form.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,19 +31,19 @@ impl From<Signature> for ecdsa::Signature {
 /// Signs `digest` with an RFC 6979 nonce, so that signing again gives the same bytes.
 pub fn sign(digest: [u8; 32], secret: &SecretKey) -> ecdsa::Signature {
     Operation::Sign.note();
-    generator::sign(digest, secret)
+    library::sign(digest, secret)
 }
 
 /// Whether `signature` is `key`'s on `digest`, in the low-S form that Bitcoin relays.
 pub fn verify(digest: [u8; 32], signature: &ecdsa::Signature, key: &PublicKey) -> bool {
     Operation::Verify.note();
-    CONTEXT.verify_ecdsa(&secp256k1::Message::from_digest(digest), signature, key).is_ok()
+    library::verify(digest, signature, key)
 }
 
 /// The public key of `secret`.
 pub fn public_key(secret: &SecretKey) -> PublicKey {
     Operation::PublicKey.note();
-    generator::public_key(secret)
+    Summand::of_secret(secret).into()
 }
 
 /// `base`, if any, plus `factor` times the generator. Its timing gives `factor` away, so that must
@@ -58,12 +55,17 @@ pub(crate) fn tweak(base: Option<&PublicKey>, factor: &SecretKey) -> Option<Publ
 
 pub(crate) fn multiply(point: &PublicKey, factor: [u8; 32]) -> Option<PublicKey> {
     Operation::Multiply.note();
-    point.mul_tweak(&CONTEXT, &Scalar::from_be_bytes(factor).ok()?).ok()
+    Summand::from(point).times(factor).map(PublicKey::from)
+}
+
+/// `None` if the two cancel out.
+pub(crate) fn add(one: &PublicKey, other: &PublicKey) -> Option<PublicKey> {
+    Summand::sum(&[&one.into(), &other.into()]).map(PublicKey::from)
 }
 
 pub(crate) fn shared_secret(point: &PublicKey, secret: &SecretKey) -> [u8; 32] {
     Operation::SharedSecret.note();
-    ecdh::SharedSecret::new(point, secret).secret_bytes()
+    library::shared_secret(point, secret)
 }
 
 /// A secret key from the output of a hash.
@@ -72,8 +74,5 @@ pub(crate) fn secret(hash: [u8; 32]) -> SecretKey {
 }
 
 pub(crate) fn hash_pair(first: &[u8], second: &[u8]) -> [u8; 32] {
-    let mut context = digest::Context::new(&digest::SHA256);
-    context.update(first);
-    context.update(second);
-    context.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes")
+    Sha256::new().chain_update(first).chain_update(second).finalize().into()
 }

@@ -9,13 +9,13 @@ use std::sync::LazyLock;
 use arrayvec::ArrayVec;
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 
-use super::generator::Summand;
+use super::library::Summand;
 
 /// For each byte of a number, what its values from 1 up stand for. 522 KB, made in about 20 ms.
 static MULTIPLES: LazyLock<Vec<Vec<Summand>>> = LazyLock::new(|| {
     let row = |place| {
         let unit = super::secret(std::array::from_fn(|at| u8::from(at == place)));
-        let unit = Summand::from(&super::generator::public_key(&unit));
+        let unit = Summand::of_secret(&unit);
         let next = |last: &Summand| Summand::sum(&[last, &unit]);
         std::iter::successors(Some(unit), next).take(255).collect()
     };

@@ -1,0 +1,218 @@
+//! The arithmetic, from a newer libsecp256k1 than the one under `bitcoin`.
+//!
+//! The newer one signs and makes public keys a quarter faster or more, and the rest a little. Its
+//! Rust wrapper blinds the context afresh after every use of a secret, at more than the cost of the
+//! use, so these functions go to the C library, blinded once.
+
+use std::ptr::{self, NonNull};
+use std::slice;
+use std::sync::LazyLock;
+
+use bitcoin::secp256k1::ecdsa::Signature;
+use bitcoin::secp256k1::{PublicKey, SecretKey};
+use ring::rand::{SystemRandom, generate};
+use secp256k1_sys as ffi;
+use sha2::digest::generic_array::GenericArray;
+
+type Compression =
+    unsafe extern "C" fn(state: *mut [u32; 8], blocks: *const [u8; 64], count: usize);
+
+unsafe extern "C" {
+    /// The crate builds this function and does not declare it.
+    #[link_name = "rustsecp256k1_v0_14_context_set_sha256_compression"]
+    fn set_sha256_compression(context: NonNull<ffi::Context>, compression: Compression);
+}
+
+/// SHA-256 by the processor's own instructions, where it has them. With the library's portable
+/// code, hashing for the nonce is a sixth of a signature's cost.
+unsafe extern "C" fn compress(state: *mut [u32; 8], blocks: *const [u8; 64], count: usize) {
+    // SAFETY: the library passes its own state, and `count` whole blocks apart from it.
+    let (state, blocks) = unsafe { (&mut *state, slice::from_raw_parts(blocks, count)) };
+    for block in blocks {
+        sha2::compress256(state, slice::from_ref(GenericArray::from_slice(block)));
+    }
+}
+
+struct Context(NonNull<ffi::Context>);
+
+// SAFETY: the context is never changed or freed once it is made, and the library allows any
+// number of threads to use one through const pointers.
+unsafe impl Sync for Context {}
+// SAFETY: as above. It is plain memory, tied to no thread.
+unsafe impl Send for Context {}
+
+static CONTEXT: LazyLock<Context> = LazyLock::new(|| {
+    let blinding: [u8; 32] =
+        generate(&SystemRandom::new()).expect("the kernel has entropy").expose();
+    // SAFETY: the flag is the documented one, nothing else has the context yet, `compress` has the
+    // type that the library's header gives, and the seed has the 32 bytes that are read.
+    unsafe {
+        let context = ffi::secp256k1_context_create(ffi::SECP256K1_START_NONE);
+        set_sha256_compression(context, compress);
+        assert_eq!(ffi::secp256k1_context_randomize(context, blinding.as_ptr()), 1);
+        Context(context)
+    }
+});
+
+pub(super) fn sign(digest: [u8; 32], secret: &SecretKey) -> Signature {
+    let (context, mut compact) = (CONTEXT.0.as_ptr(), [0; 64]);
+    // SAFETY: digest and secret have 32 bytes and the output 64, and the signature is read only
+    // after the first call has written it.
+    unsafe {
+        // With no function named, the nonce is RFC 6979's.
+        let (mut signature, nonce) = (ffi::Signature::new(), None);
+        let (digest, secret) = (digest.as_ptr(), secret.as_ref().as_ptr());
+        let signed =
+            ffi::secp256k1_ecdsa_sign(context, &mut signature, digest, secret, nonce, ptr::null());
+        assert_eq!(signed, 1);
+        ffi::secp256k1_ecdsa_signature_serialize_compact(context, compact.as_mut_ptr(), &signature);
+    }
+    Signature::from_compact(&compact).expect("the library's own signature parses")
+}
+
+pub(super) fn verify(digest: [u8; 32], signature: &Signature, key: &PublicKey) -> bool {
+    let (context, compact, Summand(key)) =
+        (CONTEXT.0.as_ptr(), signature.serialize_compact(), key.into());
+    // SAFETY: the digest has 32 bytes and the compact form 64, the key is one that the library
+    // wrote, and the signature is read only if the first call has written it.
+    unsafe {
+        let mut signature = ffi::Signature::new();
+        ffi::secp256k1_ecdsa_signature_parse_compact(context, &mut signature, compact.as_ptr()) == 1
+            && ffi::secp256k1_ecdsa_verify(context, &signature, digest.as_ptr(), &key) == 1
+    }
+}
+
+pub(super) fn shared_secret(point: &PublicKey, secret: &SecretKey) -> [u8; 32] {
+    let (context, Summand(point), mut shared) = (CONTEXT.0.as_ptr(), point.into(), [0; 32]);
+    let (output, secret) = (shared.as_mut_ptr(), secret.as_ref().as_ptr());
+    // SAFETY: the point is one that the library wrote, and the secret has 32 bytes. So has the
+    // output, which is what the default hash, SHA-256, writes.
+    let done =
+        unsafe { ffi::secp256k1_ecdh(context, output, &point, secret, None, ptr::null_mut()) };
+    assert_eq!(done, 1);
+    shared
+}
+
+/// A point as this version of the library holds it. Points pass between the versions
+/// uncompressed, so that parsing them takes no square root.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
+pub(super) struct Summand(ffi::PublicKey);
+
+impl Summand {
+    /// The public key of `secret`.
+    pub(super) fn of_secret(secret: &SecretKey) -> Summand {
+        // SAFETY: the secret has 32 bytes, and the key is read only after the call has written it.
+        unsafe {
+            let (context, mut key) = (CONTEXT.0.as_ptr(), ffi::PublicKey::new());
+            assert_eq!(
+                ffi::secp256k1_ec_pubkey_create(context, &mut key, secret.as_ref().as_ptr()),
+                1
+            );
+            Summand(key)
+        }
+    }
+
+    /// `None` if `factor` is zero, or not below the curve's order. Its timing gives `factor` away.
+    pub(super) fn times(mut self, factor: [u8; 32]) -> Option<Summand> {
+        let context = CONTEXT.0.as_ptr();
+        // SAFETY: the key is one that the library wrote, and the factor has 32 bytes.
+        let done =
+            unsafe { ffi::secp256k1_ec_pubkey_tweak_mul(context, &mut self.0, factor.as_ptr()) };
+        (done == 1).then_some(self)
+    }
+
+    /// `None` if the points cancel out.
+    pub(super) fn sum(points: &[&Summand]) -> Option<Summand> {
+        assert!(!points.is_empty());
+        // SAFETY: a reference to a transparent wrapper is a pointer to a valid key, there are
+        // as many as are said, and the sum is read only if the call has written it.
+        unsafe {
+            let (context, mut sum) = (CONTEXT.0.as_ptr(), ffi::PublicKey::new());
+            let (first, count) = (points.as_ptr().cast(), points.len());
+            (ffi::secp256k1_ec_pubkey_combine(context, &mut sum, first, count) == 1)
+                .then_some(Summand(sum))
+        }
+    }
+}
+
+impl From<&PublicKey> for Summand {
+    fn from(key: &PublicKey) -> Summand {
+        let bytes = key.serialize_uncompressed();
+        // SAFETY: the input has the length given, and the key is read only after the call has
+        // written it.
+        unsafe {
+            let (context, mut key) = (CONTEXT.0.as_ptr(), ffi::PublicKey::new());
+            let (first, length) = (bytes.as_ptr(), bytes.len());
+            assert_eq!(ffi::secp256k1_ec_pubkey_parse(context, &mut key, first, length), 1);
+            Summand(key)
+        }
+    }
+}
+
+impl From<Summand> for PublicKey {
+    fn from(Summand(key): Summand) -> PublicKey {
+        let (context, mut bytes) = (CONTEXT.0.as_ptr(), [0; 65]);
+        let (mut length, form) = (bytes.len(), ffi::SECP256K1_SER_UNCOMPRESSED);
+        let output = bytes.as_mut_ptr();
+        // SAFETY: the key is one that the library wrote, and the output has `length` bytes.
+        unsafe { ffi::secp256k1_ec_pubkey_serialize(context, output, &mut length, &key, form) };
+        PublicKey::from_slice(&bytes).expect("the library's own key parses")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::secp256k1::{Message, Scalar, Secp256k1, ecdh};
+
+    use super::*;
+    use crate::curve::{hash_pair, secret};
+
+    fn key(purpose: &[u8], index: u8) -> SecretKey {
+        secret(hash_pair(purpose, &[index]))
+    }
+
+    #[test]
+    fn both_versions_of_the_library_give_the_same_bytes() {
+        let older = Secp256k1::new();
+        for index in 0..=255 {
+            let (key, other, digest) = (key(b"key", index), key(b"other", index), [index; 32]);
+            let point = other.public_key(&older);
+            assert_eq!(PublicKey::from(Summand::of_secret(&key)), key.public_key(&older));
+            assert_eq!(sign(digest, &key), older.sign_ecdsa(&Message::from_digest(digest), &key));
+            assert_eq!(
+                shared_secret(&point, &key),
+                ecdh::SharedSecret::new(&point, &key).secret_bytes()
+            );
+            // The first digest is zero and the last is past the curve's order, so both are refused.
+            let product = Scalar::from_be_bytes(digest).ok().map(|by| point.mul_tweak(&older, &by));
+            assert_eq!(
+                Summand::from(&point).times(digest).map(PublicKey::from),
+                product.and_then(Result::ok)
+            );
+        }
+    }
+
+    #[test]
+    fn only_the_keys_own_low_signature_on_that_digest_verifies() {
+        let older = Secp256k1::new();
+        for index in 0..=255 {
+            let (signer, digest) = (key(b"key", index), hash_pair(b"digest", &[index]));
+            let [point, other] = [signer, key(b"other", index)].map(|key| key.public_key(&older));
+            let signature = older.sign_ecdsa(&Message::from_digest(digest), &signer);
+            assert!(verify(digest, &signature, &point));
+            assert!(!verify(digest, &signature, &other));
+            assert!(!verify(digest, &signature, &point.negate(&older)));
+            assert!(!verify(hash_pair(b"other", &[index]), &signature, &point));
+
+            let compact = signature.serialize_compact();
+            let (mut high, mut flipped) = (compact, compact);
+            high[32..]
+                .copy_from_slice(SecretKey::from_slice(&compact[32..]).unwrap().negate().as_ref());
+            flipped[usize::from(index) / 4] ^= 1 << (index % 4);
+            for wrong in [high, flipped, [0; 64]] {
+                assert!(!verify(digest, &Signature::from_compact(&wrong).unwrap(), &point));
+            }
+        }
+    }
+}
