@@ -3,11 +3,16 @@
 SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
-.PHONY: build deb demo test check simulate bench lint tools test-tools sabotaged
+.PHONY: build deb demo test check simulate bench lint tools test-tools
+.PHONY: build-test-node build-test-lab build-test-sim
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
 HUB_BENCH := $(BIN)/picket-lab bench --out $(TARGET)/bench/hub --with=--other-node=$(BIN)/picket-hub
+# The tests' three builds differ in their features. With a folder each, they can run side by side.
+NODE := --locked --release -p picket --target-dir $(TARGET)/node
+LAB := --locked --release --workspace --exclude picket
+SIM := --locked --release -p picket-sim --features sabotage --test sabotage --target-dir $(TARGET)/sim
 export PATH := $(PATH):$(TARGET)/tools/bin:/usr/sbin:/sbin
 
 # The node is built apart from the lab, so that the lab's features of LDK never reach it.
@@ -22,19 +27,27 @@ deb: tools
 demo: build
 	$(BIN)/picket-lab demo --report $(TARGET)/reports/demo.json
 
-# The sabotaged node comes first, so that the shipped one is what stays in $(BIN).
-test: test-tools sabotaged
+test: test-tools build-test-node build-test-lab build-test-sim
 	python3 -m unittest discover lab/check
-	cargo nextest run --locked --release -p picket --no-tests=pass
-	cargo build --locked --release -p picket
-	cargo nextest run --locked --release --workspace --exclude picket
-	cargo nextest run --locked --release -p picket-sim --features sabotage --test sabotage
+	cargo nextest run $(NODE) --no-tests=pass
+	cargo nextest run $(LAB)
+	cargo nextest run $(SIM)
 	$(BIN)/picket-lab scale
-	cargo nextest run --locked --release --workspace --exclude picket --profile full-size
+	cargo nextest run $(LAB) --profile full-size
 
-sabotaged: tools
-	cargo build --locked --release -p picket --features sabotage
-	cp $(BIN)/picket $(BIN)/picket-sabotaged
+# The tests look for both nodes beside the lab.
+build-test-node: tools
+	cargo build $(NODE) --features sabotage
+	install -D $(TARGET)/node/release/picket $(BIN)/picket-sabotaged
+	cargo test $(NODE) --no-run
+	cargo build $(NODE)
+	install -D $(TARGET)/node/release/picket $(BIN)/picket
+
+build-test-lab: tools
+	cargo test $(LAB) --no-run
+
+build-test-sim: tools
+	cargo test $(SIM) --no-run
 
 # Random faults under full load, judged from outside the lab. `make check SEED=7` repeats a plan.
 DURATION := 600
