@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use etcd_client::proto::{PbTxnOpRequest, PbTxnRequest, PbTxnResponse};
 use http_body_util::{BodyExt, Full};
 use parking_lot::{Condvar, Mutex};
 use picket_config::{Config, Service};
@@ -52,32 +53,6 @@ enum State {
     Idle,
     Set,
     Holding(Box<LateWrite>),
-}
-
-/// The part of etcd's `TxnResponse` that says whether the comparison held.
-#[derive(Message)]
-struct TxnResponse {
-    #[prost(bool, tag = "2")]
-    succeeded: bool,
-}
-
-/// The keys that etcd's `TxnRequest` puts if its comparison holds.
-#[derive(Message)]
-struct TxnRequest {
-    #[prost(message, repeated, tag = "2")]
-    success: Vec<Operation>,
-}
-
-#[derive(Message)]
-struct Operation {
-    #[prost(message, tag = "2")]
-    put: Option<Put>,
-}
-
-#[derive(Message)]
-struct Put {
-    #[prost(string, tag = "1")]
-    key: String,
 }
 
 impl Relay {
@@ -124,7 +99,7 @@ impl Relay {
             let body = body.collect().await?.to_bytes();
             let message = body.get(FRAME_HEADER_BYTES..);
             let message = message.with_context(|| format!("etcd answered {:?}", head.headers))?;
-            Ok(TxnResponse::decode(message)?.succeeded)
+            Ok(PbTxnResponse::decode(message)?.succeeded)
         })
     }
 }
@@ -142,8 +117,11 @@ impl Trap {
 
 /// A bare renewal can name batches too, in the range that it trims.
 fn puts_batch(body: &[u8]) -> bool {
-    let txn = TxnRequest::decode(&body[FRAME_HEADER_BYTES..]).expect("an instance sent it");
-    txn.success.into_iter().filter_map(|op| op.put).any(|put| put.key.starts_with(keys::BATCHES))
+    let txn = PbTxnRequest::decode(&body[FRAME_HEADER_BYTES..]).expect("an instance sent it");
+    txn.success.into_iter().any(|operation| match operation.request {
+        Some(PbTxnOpRequest::RequestPut(put)) => put.key.starts_with(keys::BATCHES.as_bytes()),
+        _ => false,
+    })
 }
 
 async fn pass_on(call: Request<Body>, member: Channel, trap: Arc<Trap>) -> Result<Response<Body>> {
