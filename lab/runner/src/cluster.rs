@@ -18,8 +18,8 @@ use picket_testbed::{Attach, CHAIN_ADDRESS, CommittedChannel, Fault, Host, SentM
 use tempfile::TempDir;
 
 use crate::load::ledger::FEERATE_PER_KW;
+use crate::sharing::Sharing;
 
-const PEERS_NICENESS: i32 = 5;
 const RELAY_PAUSE: Duration = Duration::from_millis(1);
 
 /// Which node runs, and where.
@@ -104,24 +104,24 @@ impl Cluster {
         let chain = Client::connect(setup.node.chain.unwrap_or(CHAIN_ADDRESS))?;
         // The node refuses channels until it has seen a block.
         chain.mine(1)?;
-        let testbed = Arc::new(start_hosts(&setup, &scratch).context("the hosts did not start")?);
+        let sharing = Sharing::here(setup.node.attach.is_none());
+        let testbed = start_hosts(&setup, &scratch, sharing).context("the hosts did not start")?;
+        let testbed = Arc::new(testbed);
 
         let addressing = match (setup.node.peers_address, picket_testbed::peer_address(0).ip()) {
             (Some(address), _) => Addressing::PortEach { address },
             (None, IpAddr::V4(first)) => Addressing::AddressEach { first },
             (None, IpAddr::V6(_)) => unreachable!("the lab's network is IPv4"),
         };
-        let mut options = picket_peers::Options {
+        let options = picket_peers::Options {
+            threads: sharing.peer_threads,
             seed: setup.seed,
             feerate_per_kw: FEERATE_PER_KW,
             reports_wire: setup.reports_wire,
             ..picket_peers::Options::new(testbed.node_id(), testbed.node_addresses(), addressing)
         };
-        if setup.node.attach.is_none() {
-            options.threads = threads_beside_hosts(options.threads);
-        }
         let (swarm, observations) =
-            with_low_priority(|| Swarm::start(options, setup.peers, chain.clone()))?;
+            sharing.start_peers(|| Swarm::start(options, setup.peers, chain.clone()))?;
         let swarm = Arc::new(swarm);
         relay(observations, &swarm, &testbed, observe);
 
@@ -157,26 +157,7 @@ impl Cluster {
     }
 }
 
-/// How many of `cores` the peers get a thread for. With one for each, a nearly full machine leaves
-/// threads queueing on some cores while others idle.
-fn threads_beside_hosts(cores: usize) -> usize {
-    cores.min(10).max(cores * 5 / 8)
-}
-
-/// Real peers have machines of their own. These share one with the hosts, and a burst on all of
-/// their threads must not keep a store member or a lease from its core.
-fn with_low_priority<T: Send>(start_threads: impl FnOnce() -> T + Send) -> T {
-    thread::scope(|scope| {
-        let starter = scope.spawn(|| {
-            // On Linux this holds for one thread, and for those that it starts.
-            rustix::process::nice(PEERS_NICENESS).ok();
-            start_threads()
-        });
-        starter.join().expect("the peers start")
-    })
-}
-
-fn start_hosts(setup: &Setup, scratch: &TempDir) -> Result<Testbed> {
+fn start_hosts(setup: &Setup, scratch: &TempDir, sharing: Sharing) -> Result<Testbed> {
     let node = setup.node.clone();
     if let Some(cluster) = node.attach {
         ensure!(
@@ -199,6 +180,7 @@ fn start_hosts(setup: &Setup, scratch: &TempDir) -> Result<Testbed> {
         other_node: node.other_node,
         environment: [("PATH".into(), path)].into_iter().chain(sabotage).collect(),
         node_cpus: (0..node_cores).collect(),
+        niceness: sharing.hosts_niceness,
         floating_address: setup.floating_address,
         relays_store: node.relays_store,
         faults: setup.faults.clone(),

@@ -21,6 +21,8 @@ pub struct Options {
     pub environment: Vec<(String, String)>,
     /// The CPUs that the node may use, counted among those that the lab may. Empty means all.
     pub node_cpus: Vec<usize>,
+    /// How far everything on the hosts gives way to the lab, from 0 to 19.
+    pub niceness: i32,
     /// Whether the cluster is given [`crate::FLOATING_ADDRESS`].
     pub floating_address: bool,
     /// Whether the instances reach the store through a [`crate::Relay`].
@@ -41,6 +43,7 @@ impl Options {
             other_node: None,
             environment: Vec::new(),
             node_cpus: Vec::new(),
+            niceness: 0,
             floating_address: false,
             relays_store: false,
             faults: Vec::new(),

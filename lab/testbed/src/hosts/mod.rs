@@ -71,6 +71,7 @@ impl Hosts {
                     log: config.path.with_file_name(format!("{}.log", service.name())),
                     environment: options.environment.clone(),
                     cpus: if service == Service::Node { options.node_cpus.clone() } else { vec![] },
+                    niceness: options.niceness,
                 })
             });
             let disk = Disk::new(&config.data_dir, &options.faults)?;

@@ -1,5 +1,6 @@
 //! What `/proc` says about the hosts' processes.
 
+use std::fs;
 use std::time::Duration;
 
 use nix::unistd::Pid;
@@ -8,12 +9,29 @@ use procfs::process::{Process, all_processes};
 use crate::patience::wait_until;
 
 const PATIENCE: Duration = Duration::from_secs(20);
+const OWN_SESSION: &str = "/proc/self/autogroup";
 
 /// The living processes of the session that `leader` started.
 pub(super) fn in_session(leader: Pid) -> Vec<Pid> {
     let processes = all_processes().into_iter().flatten().flatten();
     let pids = processes.map(|process| Pid::from_raw(process.pid));
     pids.filter(|&pid| nix::unistd::getsid(Some(pid)) == Ok(leader) && !is_dead(pid)).collect()
+}
+
+/// Where Linux divides the cores among sessions first, a process's own niceness counts only within
+/// its session. Call this repeatedly: the kernel takes ten such requests a second from a user.
+pub(super) fn set_session_niceness(leader: u32, niceness: i32) {
+    if niceness == 0 {
+        return;
+    }
+    let path = format!("/proc/{leader}/autogroup");
+    // Until the leader has called `setsid`, its session is the lab's.
+    if let (Ok(its), Ok(ours)) = (fs::read_to_string(&path), fs::read_to_string(OWN_SESSION))
+        && its != ours
+        && !its.ends_with(&format!("nice {niceness}\n"))
+    {
+        fs::write(path, niceness.to_string()).ok();
+    }
 }
 
 /// Waits until every thread has stopped or ended.

@@ -29,6 +29,7 @@ pub(super) struct Launch {
     pub(super) log: PathBuf,
     pub(super) environment: Vec<(String, String)>,
     pub(super) cpus: Vec<usize>,
+    pub(super) niceness: i32,
     /// The program does its work in a child, and restarts that itself.
     pub(super) supervises: bool,
 }
@@ -137,7 +138,10 @@ impl Unit {
     pub(super) fn tend(&mut self, stack: &Stack) -> Result<Option<ExitStatus>> {
         let held_down = self.orders.off || (self.orders.barred && !self.launch.supervises);
         if let Some(leader) = &mut self.leader {
-            let Some(status) = leader.try_wait()? else { return Ok(None) };
+            let Some(status) = leader.try_wait()? else {
+                process::set_session_niceness(leader.id(), self.launch.niceness);
+                return Ok(None);
+            };
             self.stop();
             if !held_down {
                 self.may_start_at = Instant::now() + RESTART_DELAY;
@@ -151,9 +155,11 @@ impl Unit {
         Ok(None)
     }
 
-    /// Must run on a thread of its own, which keeps the CPU set and the filter.
+    /// Must run on a thread of its own, which keeps the CPU set, the niceness and the filter.
     fn spawn(&self) -> Result<Child> {
-        let Launch { service, program, config, log, environment, cpus, supervises } = &self.launch;
+        let Launch { service, program, config, log, environment, cpus, niceness, supervises } =
+            &self.launch;
+        rustix::process::nice(*niceness)?;
         let births = Births::of_this_thread()?;
         let (barred, born, refused) =
             (self.barred.clone(), self.births.clone(), self.last_refusal.clone());
