@@ -10,6 +10,7 @@ use picket_lab::{
     Cluster, Measure, Node, Options, Report, Scenario, Setup, Verdict, Workload, executable, run,
     run_beside,
 };
+use picket_log::{Epoch, Sequence, Takeover, keys};
 use picket_peers::Step;
 use picket_testbed::{Host, isolated};
 
@@ -157,16 +158,30 @@ fn a_write_without_the_epoch_compare_is_caught() {
 }
 
 /// The head stays right, as it does when a successor with no fence writes over a late write.
+fn write_over(scenario: &Scenario, batch_key: &str) {
+    scenario.assert_nothing_stale();
+    let mut put = scenario.etcdctl(Host::ALL[0], &["put", batch_key, "late"]);
+    assert!(put.status().unwrap().success());
+    assert_eq!(scenario.testbed.audit().uncommitted.count, 1);
+}
+
 #[test]
 fn a_batch_that_is_written_twice_is_counted() {
     isolated(|| {
         let scenario = Scenario::start(Setup::with_peers(2));
-        scenario.assert_nothing_stale();
-        let first = scenario.log_keys().start;
-        let mut put = scenario.etcdctl(Host::ALL[0], &["put", first.trim(), "late"]);
-        assert!(put.status().unwrap().success());
-        let counted = || (scenario.testbed.audit().uncommitted.count == 1).then_some(());
-        scenario.eventually("the audit to count it", counted);
+        write_over(&scenario, scenario.log_keys().start.trim());
+    });
+}
+
+#[test]
+fn a_successors_batch_that_is_written_twice_is_counted() {
+    isolated(|| {
+        let scenario = Scenario::start(Setup::with_peers(2));
+        let epoch = keys::epoch(Epoch(scenario.take_over().epoch));
+        scenario.pay(0, 1, 1_000);
+        let mut get = scenario.etcdctl(Host::ALL[0], &["get", &epoch, "--print-value-only"]);
+        let takeover: Takeover = serde_json::from_slice(&get.output().unwrap().stdout).unwrap();
+        write_over(&scenario, &keys::batch(Sequence(takeover.after.0 + 1)));
     });
 }
 

@@ -1,5 +1,6 @@
 //! The cluster under test.
 
+use std::collections::HashMap;
 use std::fmt::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -259,6 +260,12 @@ impl Testbed {
     /// The node's channels as committed now.
     pub fn committed_channels(&self) -> Result<Vec<CommittedChannel>> {
         self.view.committed_channels()
+    }
+
+    /// By channel id, how many of the peer's commitments the log shows as revoked. It needs no
+    /// quorum, and is empty for another node's log.
+    pub fn committed_revocations(&self) -> HashMap<[u8; 32], u64> {
+        self.view.committed_revocations()
     }
 
     /// What the report should mention, such as a service that exited by itself.

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use picket_config::Config;
 use picket_log::{Head, Sequence, Takeover, keys};
 use tokio::runtime::Runtime;
+use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval_at, timeout};
 
 use super::timeline::Timeline;
@@ -21,8 +22,12 @@ const REWRITES_EVERY: Duration = Duration::from_secs(1);
 /// After this long the connection is dropped, so that TCP's back-off cannot outlast a fault.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// Polls until the returned runtime is dropped.
-pub(super) fn poll(config: &Config, timeline: &Arc<Mutex<Timeline>>) -> Result<Runtime> {
+/// Polls until the returned runtime is dropped. `hurry` has every question asked at once.
+pub(super) fn poll(
+    config: &Config,
+    timeline: &Arc<Mutex<Timeline>>,
+    hurry: &watch::Sender<()>,
+) -> Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(1).thread_name("store-view").enable_all().build()?;
     let options = Some(picket_store::connect_options(&config.tls()?));
@@ -30,7 +35,9 @@ pub(super) fn poll(config: &Config, timeline: &Arc<Mutex<Timeline>>) -> Result<R
         for question in [Question::Head, Question::Status, Question::Rewrites] {
             let (endpoint, options, timeline) =
                 (endpoint.clone(), options.clone(), timeline.clone());
-            runtime.spawn(Poller { host, endpoint, options, question, timeline }.run());
+            runtime.spawn(
+                Poller { host, endpoint, options, question, timeline }.run(hurry.subscribe()),
+            );
         }
     }
     Ok(runtime)
@@ -54,7 +61,7 @@ struct Poller {
 }
 
 impl Poller {
-    async fn run(self) {
+    async fn run(self, mut hurry: watch::Receiver<()>) {
         let period = match self.question {
             Question::Head => READ_EVERY,
             Question::Status => STATUS_EVERY,
@@ -65,7 +72,10 @@ impl Poller {
         turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut client = None;
         loop {
-            turns.tick().await;
+            tokio::select! {
+                _ = turns.tick() => {}
+                Ok(()) = hurry.changed() => {}
+            }
             if !matches!(timeout(PATIENCE, self.ask(&mut client)).await, Ok(Ok(()))) {
                 client = None;
                 tokio::time::sleep(STATUS_EVERY).await;
@@ -99,21 +109,25 @@ impl Poller {
                 );
             }
             Question::Rewrites => {
-                let local = GetOptions::new().with_serializable();
+                let began = Instant::now();
                 let start = self.timeline.lock().latest.as_ref().map(|head| head.start);
-                let takeovers = client.get(keys::EPOCHS, Some(local.clone().with_prefix())).await?;
+                // This read is linearizable, so the member's own copy is recent enough for the rest.
+                let takeovers =
+                    client.get(keys::EPOCHS, Some(GetOptions::new().with_prefix())).await?;
                 for record in takeovers.kvs() {
                     let takeover: Takeover = serde_json::from_slice(record.value())?;
                     let first = Sequence(takeover.after.0 + 1);
                     if Some(first) < start {
                         continue;
                     }
-                    let key_only = Some(local.clone().with_keys_only());
+                    let key_only = Some(GetOptions::new().with_serializable().with_keys_only());
                     let reply = client.get(keys::batch(first), key_only).await?;
                     if reply.kvs().iter().any(|batch| batch.version() > 1) {
                         self.timeline.lock().rewritten.insert(first);
                     }
                 }
+                let mut timeline = self.timeline.lock();
+                timeline.rewrites_known_until = timeline.rewrites_known_until.max(began);
             }
         }
         Ok(())

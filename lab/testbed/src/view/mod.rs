@@ -9,6 +9,7 @@ mod tap;
 mod timeline;
 mod uncommitted;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
@@ -18,6 +19,7 @@ use parking_lot::{Mutex, MutexGuard};
 use picket_config::Config;
 use picket_log::{Observed, Observer, Sequence};
 use tokio::runtime::Runtime;
+use tokio::sync::watch;
 
 use self::auditor::{Auditor, Evidence};
 use self::flows::Flows;
@@ -74,6 +76,7 @@ pub(crate) struct View {
     capture: Arc<Mutex<Capture>>,
     auditor: Arc<Mutex<Auditor>>,
     evidence: Sender<Evidence>,
+    hurry: watch::Sender<()>,
     _threads: (Observer, Runtime, [Ticker; 2]),
 }
 
@@ -98,7 +101,8 @@ impl View {
             }
             log.send(observed).ok();
         })?;
-        let pollers = members::poll(config, &timeline)?;
+        let hurry = watch::Sender::new(());
+        let pollers = members::poll(config, &timeline, &hurry)?;
 
         let (evidence, collected) = mpsc::channel();
         let (tap, flows) = (Tap::open()?, Flows::new(config));
@@ -114,7 +118,14 @@ impl View {
                 auditing.lock().advance(AUDIT_LAG)
             })?,
         ];
-        Ok(Self { timeline, capture, auditor, evidence, _threads: (observer, pollers, tickers) })
+        Ok(Self {
+            timeline,
+            capture,
+            auditor,
+            evidence,
+            hurry,
+            _threads: (observer, pollers, tickers),
+        })
     }
 
     pub(crate) fn timeline(&self) -> MutexGuard<'_, Timeline> {
@@ -148,8 +159,12 @@ impl View {
 
     pub(crate) fn audit(&self) -> Audit {
         let now = Instant::now();
-        let (auditor, _) = self.catch_up(now);
+        self.hurry.send_replace(());
+        let (auditor, caught_up) = self.catch_up(now);
         let mut audit = auditor.audit.clone();
+        if caught_up && !wait_until(PATIENCE, || self.timeline().rewrites_known_until >= now) {
+            audit.blind_spots.push("the store did not say whether a batch was written over".into());
+        }
         for batch in &self.timeline().rewritten {
             audit.uncommitted.add(|| format!("batch {batch} was committed, and then written over"));
         }
@@ -159,6 +174,10 @@ impl View {
                 .push(format!("the store could not be read to judge {count} packets and messages"));
         }
         audit
+    }
+
+    pub(crate) fn committed_revocations(&self) -> HashMap<[u8; 32], u64> {
+        self.auditor.lock().replica.revocations()
     }
 
     pub(crate) fn committed_channels(&self) -> Result<Vec<CommittedChannel>> {

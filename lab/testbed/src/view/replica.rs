@@ -1,11 +1,11 @@
 //! The node's state, rebuilt from the committed log and held at a chosen batch.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Result, anyhow};
-use picket_channel::ChannelKey;
+use picket_channel::{Channel, ChannelKey, Event};
 use picket_log::{Observed, Sequence};
 use picket_router::{Item, Record, State};
 
@@ -14,7 +14,8 @@ use crate::{CommittedChannel, Content, Tally};
 
 pub(super) struct Replica {
     log: Receiver<Observed>,
-    next: Option<Observed>,
+    /// Taken from `log`, and not applied yet.
+    ahead: VecDeque<Observed>,
     /// `None` for another node's log, which the lab cannot read.
     state: Option<State>,
     /// The batch that `state` is at. `None` while it is being loaded.
@@ -26,7 +27,7 @@ pub(super) struct Replica {
 impl Replica {
     pub(super) fn new(log: Receiver<Observed>, is_readable: bool) -> Self {
         let state = is_readable.then(State::default);
-        Self { log, next: None, state, sequence: None, keys: HashMap::new() }
+        Self { log, ahead: VecDeque::new(), state, sequence: None, keys: HashMap::new() }
     }
 
     pub(super) fn is_readable(&self) -> bool {
@@ -38,7 +39,7 @@ impl Replica {
     /// instance that did not know what was committed, and goes to `unknown`.
     pub(super) fn advance(&mut self, wanted: Sequence, unknown: &mut Tally) -> bool {
         while self.sequence.is_none_or(|reached| reached < wanted) {
-            let Some(observed) = self.next.take().or_else(|| self.log.try_recv().ok()) else {
+            let Some(observed) = self.ahead.pop_front().or_else(|| self.log.try_recv().ok()) else {
                 return false;
             };
             match observed {
@@ -51,7 +52,7 @@ impl Replica {
                     if self.sequence.is_some() && sequence > wanted =>
                 {
                     self.sequence = Some(wanted);
-                    self.next = Some(observed);
+                    self.ahead.push_front(observed);
                 }
                 Observed::Record { epoch, sequence, bytes } => {
                     if let Err(error) = self.apply(&bytes) {
@@ -83,6 +84,26 @@ impl Replica {
             return false;
         };
         state.link(key).is_none_or(|link| uncommitted::is_covered(content, &link.channel))
+    }
+
+    /// Each channel's count of the peer's revocations, in all of the log that has arrived.
+    pub(super) fn revocations(&mut self) -> HashMap<[u8; 32], u64> {
+        let Some(state) = &self.state else { return HashMap::new() };
+        let count = |channel: &Channel| {
+            (channel.key(), channel.remote_number().0 - u64::from(channel.awaits_revocation()))
+        };
+        let mut counts: HashMap<_, _> = state.links().map(|link| count(&link.channel)).collect();
+        self.ahead.extend(self.log.try_iter());
+        let records = self.ahead.iter().filter_map(|observed| match observed {
+            Observed::Record { bytes, .. } => Record::decode(bytes).ok(),
+            _ => None,
+        });
+        counts.extend(records.flatten().filter_map(|item| match item {
+            Item::Channel(key, Event::PeerRevoked { number, .. }) => Some((key, number.next().0)),
+            Item::Link(image) => Some(count(&image.channel)),
+            _ => None,
+        }));
+        self.keys.iter().filter_map(|(id, key)| Some((*id, *counts.get(key)?))).collect()
     }
 
     pub(super) fn channels(&self) -> Vec<CommittedChannel> {

@@ -41,6 +41,8 @@ pub(crate) struct Timeline {
     pub(super) bounds: VecDeque<Bound>,
     /// Batches that were committed more than once.
     pub(super) rewritten: BTreeSet<Sequence>,
+    /// `rewritten` has all that were written over before this.
+    pub(super) rewrites_known_until: Instant,
     /// The Raft term and id of the last known leader.
     leader: (u64, u64),
     last_read_began: Instant,
@@ -58,6 +60,7 @@ impl Timeline {
             latest: None,
             bounds: VecDeque::new(),
             rewritten: BTreeSet::new(),
+            rewrites_known_until: since,
             leader: (0, 0),
             last_read_began: since,
         }
