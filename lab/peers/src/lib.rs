@@ -16,6 +16,7 @@ mod observation;
 mod offers;
 mod opening;
 mod peer;
+mod placement;
 mod report;
 mod script;
 mod shard;

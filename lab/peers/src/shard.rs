@@ -17,12 +17,12 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use socket2::Socket;
 
-use crate::chain::Advance;
+use crate::chain::{Advance, Block};
 use crate::ldk::{Watch, take_shortcuts};
 use crate::peer::{Peer, Timer};
 use crate::shared::Shared;
 use crate::timers::{Lane, Timers};
-use crate::{Addressing, PeerIndex, PeerSpec, net};
+use crate::{Addressing, Payment, PeerIndex, PeerSpec, net};
 
 pub(crate) const WAKER: Token = Token(usize::MAX);
 const WILDCARD_LISTENER: Token = Token(usize::MAX - 1);
@@ -64,6 +64,8 @@ pub(crate) struct Shard {
     context: Rc<Context>,
     wildcard: Option<Socket>,
     callers_wait: bool,
+    /// The peer whose LDK has been given payments, and not been asked for its output yet.
+    paying: Option<PeerIndex>,
     pub peers: BTreeMap<PeerIndex, Peer>,
     pub stopped: bool,
 }
@@ -94,7 +96,15 @@ impl Shard {
         };
         let peer = |(index, spec)| Ok((index, Peer::new(context.clone(), index, spec, port, tip)?));
         let peers = specs.into_iter().map(peer).collect::<io::Result<_>>()?;
-        Ok(Self { poll, context, wildcard, callers_wait: false, peers, stopped: false })
+        Ok(Self {
+            poll,
+            context,
+            wildcard,
+            callers_wait: false,
+            paying: None,
+            peers,
+            stopped: false,
+        })
     }
 
     pub fn run(mut self, commands: &Receiver<Command>) {
@@ -135,6 +145,26 @@ impl Shard {
     /// Commands go ahead of sockets and timers, so that payments start on time in a busy round.
     fn obey(&mut self, commands: &Receiver<Command>) {
         commands.try_iter().for_each(|command| command(self));
+        self.finish_paying();
+    }
+
+    /// LDK walks all of a peer's channels to collect its output, so payments in a row share a walk.
+    pub fn pay(&mut self, payer: PeerIndex, payment: Payment, now: Instant) {
+        if self.paying != Some(payer) {
+            self.finish_paying();
+        }
+        self.peer(payer).pay(payment, now);
+        self.paying = Some(payer);
+    }
+
+    fn finish_paying(&mut self) {
+        if let Some(payer) = self.paying.take() {
+            self.peer(payer).catch_up();
+        }
+    }
+
+    fn peer(&mut self, peer: PeerIndex) -> &mut Peer {
+        self.peers.get_mut(&peer).expect("a shard is asked only about its own peers")
     }
 
     /// Waits for a socket, a command or a timer. `epoll_wait` would round up to a millisecond.
@@ -152,7 +182,8 @@ impl Shard {
 
     /// Acts on a peer, and then lets it do all that follows.
     pub fn with<T>(&mut self, peer: PeerIndex, act: impl FnOnce(&mut Peer) -> T) -> T {
-        let peer = self.peers.get_mut(&peer).expect("a shard is asked only about its own peers");
+        self.finish_paying();
+        let peer = self.peer(peer);
         let result = act(peer);
         peer.catch_up();
         result
@@ -183,24 +214,36 @@ impl Shard {
         }
         for block in &advance.blocks {
             self.context.tip.set(Some((block.header, block.height)));
-            for (position, (txid, tx)) in block.transactions.iter().enumerate() {
+            self.confirm_fundings(block);
+            for (position, (_, tx)) in block.transactions.iter().enumerate() {
                 let spends = tx.input.iter().map(|input| Watch::Spend(input.previous_output));
                 let watches = self.context.watches.borrow();
-                let watchers = spends
-                    .chain([Watch::Transaction(*txid)])
-                    .filter_map(|watch| watches.get(&watch));
+                let watchers = spends.filter_map(|watch| watches.get(&watch));
                 let mut watchers: Vec<PeerIndex> = watchers.copied().collect();
                 drop(watches);
                 watchers.sort();
                 watchers.dedup();
                 for peer in watchers {
-                    self.with(peer, |peer| peer.confirm(block, position));
+                    self.with(peer, |peer| peer.confirm(block, &[position]));
                 }
             }
             for peer in self.peers.values_mut().filter(|peer| peer.wants_block(block.height)) {
                 peer.show_tip();
                 peer.catch_up();
             }
+        }
+    }
+
+    /// LDK may sign announcements for all of a peer's channels at each call, so these share one.
+    fn confirm_fundings(&mut self, block: &Block) {
+        let mut positions = BTreeMap::<PeerIndex, Vec<usize>>::new();
+        for (position, (txid, _)) in block.transactions.iter().enumerate() {
+            if let Some(peer) = self.context.watches.borrow().get(&Watch::Transaction(*txid)) {
+                positions.entry(*peer).or_default().push(position);
+            }
+        }
+        for (peer, positions) in positions {
+            self.with(peer, |peer| peer.confirm(block, &positions));
         }
     }
 }

@@ -101,6 +101,8 @@ pub struct PeerSpec {
     pub keeps_revoked_states: bool,
     /// Whether it asks the node for gossip and builds a graph from it.
     pub follows_gossip: bool,
+    /// How busy it is expected to be, beside the others. Threads get equal sums of this.
+    pub load: f64,
 }
 
 impl Default for PeerSpec {
@@ -115,6 +117,7 @@ impl Default for PeerSpec {
             second_connection: SecondConnection::Replace,
             keeps_revoked_states: false,
             follows_gossip: false,
+            load: 1.0,
         }
     }
 }

@@ -14,6 +14,7 @@ use picket_simchain::Client;
 
 use crate::chain::{self, Follower};
 use crate::peer::Peer;
+use crate::placement::place;
 use crate::shard::{self, Command, Shard};
 use crate::shared::Shared;
 use crate::{
@@ -54,6 +55,8 @@ pub struct Swarm {
     pub(crate) shared: Arc<Shared>,
     chain: Client,
     shards: Vec<Mailbox>,
+    /// By peer, its place in `shards`.
+    homes: Vec<usize>,
     threads: Vec<JoinHandle<()>>,
     /// The follower runs until this is dropped.
     _following: Sender<()>,
@@ -83,12 +86,19 @@ impl Swarm {
             observations,
             broadcasts,
         });
-        let mut swarm =
-            Self { shared, chain, shards: Vec::new(), threads: Vec::new(), _following: following };
+        let homes = place(&peers.iter().map(|spec| spec.load).collect::<Vec<_>>(), threads);
+        let mut swarm = Self {
+            shared,
+            chain,
+            shards: Vec::new(),
+            homes,
+            threads: Vec::new(),
+            _following: following,
+        };
 
         let (started, starts) = mpsc::channel();
-        for first in 0..threads {
-            let specs = peers.iter().enumerate().skip(first).step_by(threads);
+        for home in 0..threads {
+            let specs = peers.iter().enumerate().filter(|(index, _)| swarm.homes[*index] == home);
             let specs = specs.map(|(index, spec)| (PeerIndex(index), spec.clone())).collect();
             let (poll, (commands, inbox)) = (Poll::new()?, mpsc::channel());
             let waker = Arc::new(Waker::new(poll.registry(), shard::WAKER)?);
@@ -103,7 +113,7 @@ impl Swarm {
                     }
                     Err(error) => drop(started.send(Err(error))),
                 };
-            swarm.threads.push(thread::Builder::new().name(format!("peers-{first}")).spawn(run)?);
+            swarm.threads.push(thread::Builder::new().name(format!("peers-{home}")).spawn(run)?);
         }
         starts.iter().take(threads).collect::<Result<(), _>>()?;
 
@@ -126,7 +136,7 @@ impl Swarm {
 
     fn shard_of(&self, peer: PeerIndex) -> &Mailbox {
         assert!(peer.0 < self.shared.identities.len(), "the swarm has no peer {}", peer.0);
-        &self.shards[peer.0 % self.shards.len()]
+        &self.shards[self.homes[peer.0]]
     }
 
     /// Commands to one peer run in the order given.
@@ -175,7 +185,8 @@ impl Swarm {
         let (now, hash) = (Instant::now(), payment.id.hash());
         let earlier = self.shared.payments.insert(hash, payment);
         assert!(earlier.is_none(), "payment id {} was used before", payment.id.0);
-        self.tell(self.shared.peer_of(payment.from), move |peer| peer.pay(payment, now));
+        let payer = self.shared.peer_of(payment.from);
+        self.shard_of(payer).tell(move |shard| shard.pay(payer, payment, now));
     }
 
     /// Ends one payment's hold now, or cancels it if it has not begun.
@@ -241,7 +252,12 @@ impl Swarm {
     /// Broadcasts a revoked commitment. With a second stage, the cheater also mines two blocks, so
     /// that no penalty comes between.
     pub fn cheat(&self, cheat: Cheat) -> Result<CheatReport, Error> {
-        let plot = self.ask(cheat.channel, move |peer| peer.cheat(cheat))?;
+        self.cheat_among(u64::MAX, cheat)
+    }
+
+    /// As [`Swarm::cheat`], but only the channel's first `states` commitments count as revoked.
+    pub fn cheat_among(&self, states: u64, cheat: Cheat) -> Result<CheatReport, Error> {
+        let plot = self.ask(cheat.channel, move |peer| peer.cheat(cheat, states))?;
         if cheat.second_stage {
             self.chain.mine_with(vec![plot.commitment]).map_err(chain_error)?;
             self.chain.mine_with(plot.next_block).map_err(chain_error)?;

@@ -11,6 +11,8 @@ use super::socket;
 
 /// How often a slow reader reads.
 const SLOW_READ_PERIOD: Duration = Duration::from_millis(50);
+/// A peer handles a chunk in one go, while its thread starts no payment.
+const CHUNK_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Delay {
@@ -105,7 +107,8 @@ impl<Mark> Link<Mark> {
             self.ended = bytes.is_empty();
             let pause = self.read_limit.map(|rate| bytes.len() as f64 / rate.max(1) as f64);
             let due = (arrived + self.inbound_delay).max(self.first_delivery);
-            self.inbound.push_back(Chunk { due, arrived, bytes });
+            let pieces = bytes.chunks(CHUNK_BYTES).chain(self.ended.then_some(&[][..]));
+            self.inbound.extend(pieces.map(|piece| Chunk { due, arrived, bytes: piece.to_vec() }));
             if let Some(seconds) = pause {
                 self.next_read = Some(now + Duration::from_secs_f64(seconds));
                 return;

@@ -83,10 +83,6 @@ impl Peer {
         self.channels.values().any(|channel| channel.wanted.is_some())
     }
 
-    pub(super) fn has_closed_channel(&self) -> bool {
-        self.channels.values().any(|channel| channel.closure.is_some())
-    }
-
     /// Negotiates one channel at a time, as nodes limit a peer's unfunded channels.
     pub(super) fn open_next(&mut self) {
         if self.current.is_none() || self.channels.values().any(|channel| channel.is_negotiating) {
@@ -215,6 +211,7 @@ impl Peer {
     }
 
     pub(super) fn note_closure(&mut self, index: ChannelIndex, closure: Closure) {
+        self.has_closed_channel = true;
         let channel = self.channel_mut(index);
         (channel.wanted, channel.is_negotiating, channel.is_live) = (None, false, false);
         if channel.closure.is_none() {
@@ -239,8 +236,9 @@ impl Peer {
 
     pub fn reports(&self) -> Vec<ChannelReport> {
         let open = self.ldk.manager.list_channels();
+        let open: HashMap<_, _> = open.iter().map(|open| (open.user_channel_id, open)).collect();
         let report = |(&index, channel): (&ChannelIndex, &Channel)| {
-            let details = open.iter().find(|details| details.user_channel_id == index.0 as u128);
+            let details = open.get(&(index.0 as u128)).copied();
             let details = details.filter(|_| channel.closure.is_none());
             let pending_htlcs = details.map_or(0, |details| {
                 details.pending_inbound_htlcs.len() + details.pending_outbound_htlcs.len()

@@ -63,12 +63,12 @@ pub(crate) struct Plot {
 }
 
 impl Peer {
-    pub fn cheat(&mut self, cheat: Cheat) -> Result<Plot, String> {
+    pub fn cheat(&mut self, cheat: Cheat, states: u64) -> Result<Plot, String> {
         let channel = &self.channels[&cheat.channel];
         let (channel_id, _) =
             channel.funding.filter(|_| channel.closure.is_none()).ok_or("it is not open")?;
         let signer = self.ldk.signers.of(cheat.channel).ok_or("it is not open")?;
-        let (parameters, number, commitment) = choose(&signer, cheat)?;
+        let (parameters, number, commitment) = choose(&signer, cheat, states)?;
         let tx = sign(&signer, &parameters, &commitment);
         let txid = tx.compute_txid();
 
@@ -172,9 +172,11 @@ impl Peer {
 fn choose(
     signer: &RecordingSigner,
     cheat: Cheat,
+    states: u64,
 ) -> Result<(ChannelTransactionParameters, u64, HolderCommitmentTransaction), &'static str> {
     let history = signer.history.lock();
-    let revoked = history.own_commitments.iter().enumerate().take(history.revoked as usize);
+    let revoked =
+        history.own_commitments.iter().enumerate().take(history.revoked.min(states) as usize);
     let fitting =
         revoked.rev().filter(|(_, state)| !cheat.with_htlcs || !state.nondust_htlcs().is_empty());
     let (number, commitment) = fitting

@@ -27,6 +27,8 @@ const SET_UP_REDIAL: Duration = Duration::from_millis(250);
 /// A peer pings after this fraction of its silence timeout, and so notices a silence between 0.8
 /// and 1 timeouts after it began.
 const PINGS_PER_TIMEOUT: u32 = 5;
+/// After this long on one connection, a thread looks for payments to start.
+const TURN: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -186,7 +188,7 @@ impl Peer {
         }
     }
 
-    /// Writes and delivers what is due.
+    /// Writes and delivers what is due. What a turn leaves over is due at once.
     fn serve(&mut self, serial: u32, now: Instant) {
         let written = self.connections.get_mut(&serial).map(|c| c.link.write(now));
         for (revocation, at) in written.unwrap_or_default() {
@@ -202,6 +204,9 @@ impl Peer {
                 return self.discard(serial);
             }
             self.receive(serial, &chunk.bytes, chunk.arrived);
+            if now.elapsed() > TURN {
+                return;
+            }
         }
     }
 

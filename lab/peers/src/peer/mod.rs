@@ -8,7 +8,7 @@ mod onchain;
 mod paying;
 mod receiving;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::rc::Rc;
@@ -86,8 +86,11 @@ pub(crate) struct Peer {
     by_id: HashMap<ChannelId, ChannelIndex>,
     /// Whether a channel's short id or the node's policy may have changed.
     terms_changed: bool,
+    has_closed_channel: bool,
     has_cheated: bool,
 
+    /// The channels on which payments may be waiting.
+    queues: BTreeSet<ChannelIndex>,
     sending: HashMap<PaymentHash, Sending>,
     payments_sent: u64,
     holding: HashMap<PaymentHash, crate::Payment>,
@@ -141,7 +144,9 @@ impl Peer {
             channels: BTreeMap::new(),
             by_id: HashMap::new(),
             terms_changed: false,
+            has_closed_channel: false,
             has_cheated: false,
+            queues: BTreeSet::new(),
             sending: HashMap::new(),
             payments_sent: 0,
             holding: HashMap::new(),
@@ -203,7 +208,7 @@ impl Peer {
                 self.ldk.manager.process_pending_htlc_forwards();
             }
             let mut events = take_events(&self.ldk.manager);
-            if self.has_closed_channel() {
+            if self.has_closed_channel {
                 events.extend(take_events(&*self.ldk.monitors));
             }
             events.into_iter().for_each(|event| self.handle(event));

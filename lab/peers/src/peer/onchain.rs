@@ -36,19 +36,25 @@ impl Peer {
         self.stir();
     }
 
-    pub fn confirm(&mut self, block: &Block, position: usize) {
-        let (txid, tx) = &block.transactions[position];
-        for channel in self.channels.values_mut() {
-            if channel.funding.is_some_and(|(_, funding)| tx.input[0].previous_output == funding) {
-                channel.spent_by = Some(*txid);
+    /// Shows the transactions at these `positions` of a block.
+    pub fn confirm(&mut self, block: &Block, positions: &[usize]) {
+        let mut shown = Vec::new();
+        for &position in positions {
+            let (txid, tx) = &block.transactions[position];
+            let spent = tx.input[0].previous_output;
+            for channel in self.channels.values_mut() {
+                if channel.funding.is_some_and(|(_, funding)| spent == funding) {
+                    channel.spent_by = Some(*txid);
+                }
             }
+            shown.push((position, tx));
         }
         // A cheater's LDK is stopped, or it would broadcast its true state against the cheat.
         if self.has_cheated {
-            return self.follow_cheat(block.height, tx);
+            return shown.iter().for_each(|(_, tx)| self.follow_cheat(block.height, tx));
         }
         for listener in self.listeners() {
-            listener.transactions_confirmed(&block.header, &[(position, tx)], block.height);
+            listener.transactions_confirmed(&block.header, &shown, block.height);
         }
         self.show_tip();
     }

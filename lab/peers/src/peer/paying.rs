@@ -48,6 +48,7 @@ impl Peer {
             return self.step(order.payment.id, Step::Ended(Outcome::Abandoned));
         }
         channel.waiting.push_back(order);
+        self.queues.insert(index);
         self.offer_waiting();
         if !self.channels[&index].waiting.is_empty() {
             self.set_timer(order.deadline, Timer::Patience(index));
@@ -68,11 +69,15 @@ impl Peer {
 
     pub(super) fn offer_waiting(&mut self) {
         let mut orders = Vec::new();
-        for channel in self.channels.values_mut().filter(|channel| channel.is_live) {
-            let room = usize::from(MAX_HTLCS - channel.slots_used).min(channel.waiting.len());
-            orders.extend(channel.waiting.drain(..room));
-            channel.slots_used += room as u16;
-        }
+        self.queues.retain(|index| {
+            let channel = self.channels.get_mut(index).expect("channels stay");
+            if channel.is_live {
+                let room = usize::from(MAX_HTLCS - channel.slots_used).min(channel.waiting.len());
+                orders.extend(channel.waiting.drain(..room));
+                channel.slots_used += room as u16;
+            }
+            !channel.waiting.is_empty()
+        });
         orders.into_iter().for_each(|order| self.offer(order));
     }
 

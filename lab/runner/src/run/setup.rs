@@ -20,15 +20,28 @@ pub fn describe(workload: &Workload, population: &Population, node: Node) -> Set
         push_msat: channel.pushed.0,
         announced: population.peers[channel.peer].dialable,
     });
+    let peers = population.peers.iter().enumerate().zip(loads(workload, population));
     Setup {
         node,
-        peers: population.peers.iter().enumerate().map(|(i, p)| spec(workload, i, p)).collect(),
+        peers: peers.map(|((i, p), load)| PeerSpec { load, ..spec(workload, i, p) }).collect(),
         channels: channels.collect(),
         floating_address: workload.floating_address,
         faults: workload.faults.clone(),
         seed: workload.seed.0 as u64,
         ..Setup::default()
     }
+}
+
+/// Each peer's share of the payments' two ends, plus its share of the channels, which are set up,
+/// reestablished and sampled whatever their traffic.
+fn loads(workload: &Workload, population: &Population) -> Vec<f64> {
+    let mut loads = vec![0.0; population.peers.len()];
+    for channel in &population.channels {
+        let class = &workload.peers[population.peers[channel.peer].class];
+        let traffic = (class.send_weight + class.receive_weight) / class.channels as f64;
+        loads[channel.peer] += traffic + 1.0 / population.channels.len() as f64;
+    }
+    loads
 }
 
 fn spec(workload: &Workload, index: usize, peer: &Peer) -> PeerSpec {

@@ -1,7 +1,7 @@
 //! Peers that broadcast revoked commitments.
 
 use bitcoin::{FeeRate, OutPoint, Transaction};
-use picket_peers::{Answer, ChannelIndex, Cheat, Event, Outcome};
+use picket_peers::{Answer, ChannelIndex, Cheat, Event, Message, Outcome, PeerIndex, Verdict};
 use picket_simchain::Fees;
 
 use crate::books::ANCHOR;
@@ -67,6 +67,36 @@ fn the_oldest_and_the_newest_revoked_states_are_punished_with_their_htlcs() {
         stage.assert_failed_by_node(pending);
         stage.audit(&[1, 2, 3, 4].map(|channel| due(channel, &revoked[channel - 1])));
         assert!(stage.is_open(0));
+    });
+}
+
+/// What a workload's cheater does when its last revocation was lost with the active.
+#[test]
+fn the_newest_state_that_the_store_shows_revoked_is_punished() {
+    with_peers(2, |stage| {
+        let channel = ChannelIndex(1);
+        let id = stage.swarm.channel(channel).unwrap().channel_id;
+        let by_peer = || stage.swarm.channels()[1].revoked_states;
+        let by_store = || stage.testbed.committed_revocations()[&id];
+        stage.pay(0, 1, 10_000);
+        stage.wait_for_rest(1, 0);
+        let revoked = by_peer();
+        assert_eq!(by_store(), revoked);
+
+        let lose_revocations = |_, message: &mut Message| match message {
+            Message::RevokeAndACK(_) => Verdict::Withhold,
+            _ => Verdict::Pass,
+        };
+        stage.swarm.set_script(PeerIndex(1), Some(Box::new(lose_revocations)));
+        stage.send(stage.payment(0, 1, 10_000));
+        stage.eventually("the peer to revoke", || (by_peer() > revoked).then_some(()));
+        let cheat = Cheat { channel, states_back: 1, with_htlcs: false, second_stage: false };
+        let report = stage.swarm.cheat_among(by_store(), cheat).unwrap();
+        assert_eq!(report.commitment, revoked - 1);
+        stage.confirm([stage.funding(1)]);
+        await_penalties(stage, &stage.chain.transaction(report.txid).unwrap().unwrap().tx);
+        stage.mine(1);
+        assert_punished(stage, 1);
     });
 }
 
