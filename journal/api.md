@@ -44,3 +44,21 @@ segment's summary carries its sum.
 
 A wrong guess in the first test of the tools: it lowered the fee of the channel that its next payment
 left by, and still expected the old fee to be earned. The test now changes the other channel.
+
+## A change that came back
+
+The independent check cut a standby's outbound packets for 9 s. A fee change that it had passed on timed
+out, went again on a new connection, and was confirmed. Two later changes were confirmed too. Then the
+kernel retransmitted the first copy, and the active applied it. We had called these changes harmless to
+repeat, which is true only if nothing comes between.
+
+| Option | Verdict |
+|---|---|
+| Reset the abandoned connection | Covers the kernel's queue, and not a copy that is on the wire or in a frozen active's socket |
+| The active remembers each call's id | It must remember for as long as TCP retries, about 15 minutes |
+| Never send again within an epoch | One dead idle connection would fail a call on a healthy cluster |
+| **Each copy names the head that the standby had seen, and expires 2 s of the holder's clock later** | Chosen, and the only one built. The standby sends again only once it has seen the copy expire |
+
+The order holds only if a copy that was let in finishes before the next starts, so changes now take turns.
+That also ended a lost update that we found by reading: two calls at once, for the base fee and for the
+rate, each wrote back the other's old value.

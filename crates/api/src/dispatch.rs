@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::extract::{Request, State};
-use axum::http::HeaderValue;
 use axum::http::request::Parts;
 use axum::response::Response;
 use http_body_util::BodyExt;
 use picket_config::{Config, HostId, Service};
-use picket_log::Epoch;
+use picket_log::{Epoch, Head};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use tonic::service::Routes;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
@@ -21,8 +21,9 @@ use tower::ServiceExt;
 
 use crate::access::{Call, Tokens};
 use crate::instance::Instance;
+use crate::stamp::Stamp;
 
-/// Marks a call that a standby passed on, which is never passed on again.
+/// Holds the [`Stamp`] of a call that a standby passed on. That is never passed on again.
 const PASSED_ON: &str = "picket-passed-on";
 const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// How long a call waits for there to be an active instance.
@@ -35,7 +36,14 @@ pub struct Dispatcher {
     pub tokens: Tokens,
     local: Routes,
     hosts: Vec<Channel>,
+    /// Settings change one call at a time, in order of arrival. A call reads what it does not set.
+    setting: Arc<Mutex<()>>,
 }
+
+/// The other host has finished with a call, and says to try again.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Declined(String);
 
 /// How to reach a host's API, trusting only the cluster's authority.
 pub fn endpoint(config: &Config, host: HostId, ca_pem: &[u8]) -> anyhow::Result<Endpoint> {
@@ -60,7 +68,7 @@ impl Dispatcher {
         let config = &instance.config;
         let connect = |host| Ok(endpoint(config, host, ca_pem.as_bytes())?.connect_lazy());
         let hosts = HostId::ALL.into_iter().map(connect).collect::<anyhow::Result<_>>()?;
-        Ok(Self { tokens: Tokens::read(config)?, instance, local, hosts })
+        Ok(Self { tokens: Tokens::read(config)?, instance, local, hosts, setting: Arc::default() })
     }
 
     async fn answer(&self, request: Request) -> Result<Response, Status> {
@@ -69,27 +77,42 @@ impl Dispatcher {
         let body = axum::body::to_bytes(body, MAX_REQUEST_BYTES).await.map_err(|_| {
             Status::resource_exhausted(format!("a request has at most {MAX_REQUEST_BYTES} bytes"))
         })?;
-        let was_passed_on = parts.headers.insert(PASSED_ON, HeaderValue::from(1)).is_some();
+        let passed_on = parts.headers.remove(PASSED_ON);
+        let stamp = passed_on.as_ref().and_then(Stamp::from_header).filter(|_| call != Call::Read);
+        // A copy that went unanswered, and may yet arrive.
+        let mut stray: Option<Stamp> = None;
+        let mut obstacle = "no instance is active; see `picket status`".to_owned();
 
         let give_up = Instant::now() + PATIENCE;
         loop {
             let status = self.instance.member.status();
-            if call == Call::Status || self.instance.is_serving(&status) {
-                let Ok(response) = self.local.clone().oneshot(rebuild(&parts, &body)).await;
-                return Ok(response.map(Body::new));
+            let head = status.head.as_ref();
+            if stamp.zip(head).is_some_and(|(stamp, head)| stamp.has_expired(head)) {
+                return Err(Status::unavailable("the call reached the active instance too late"));
             }
-            let mut obstacle = "no instance is active; see `picket status`".to_owned();
-            if let Some((epoch, host)) = self.holder(&status).filter(|_| !was_passed_on) {
-                match self.pass_on(epoch, host, rebuild(&parts, &body)).await {
+            if call == Call::Status || self.instance.is_serving(&status) {
+                return self.answer_here(call, rebuild(&parts, &body)).await;
+            }
+            if let Some(head) = head.filter(|_| passed_on.is_none())
+                && let Some(host) = self.other_holder(head)
+                && stray.is_none_or(|stray| stray.has_expired(head))
+            {
+                let mut copy = rebuild(&parts, &body);
+                copy.headers_mut().insert(PASSED_ON, Stamp::of(head).to_header());
+                match self.pass_on(head.epoch, host, copy).await {
                     Ok(response) => return Ok(response),
                     Err(error) if call == Call::Spend => {
                         let advice = "it may have taken effect, so look before you repeat it";
                         return Err(Status::unavailable(format!("{host}: {error}; {advice}")));
                     }
-                    Err(error) => obstacle = format!("{host}: {error}"),
+                    Err(error) => {
+                        let is_stray = call == Call::Set && !error.is::<Declined>();
+                        stray = is_stray.then(|| Stamp::of(head));
+                        obstacle = format!("{host}: {error}");
+                    }
                 }
             }
-            if was_passed_on || Instant::now() >= give_up {
+            if passed_on.is_some() || Instant::now() >= give_up {
                 return Err(Status::unavailable(
                     status.offline.map_or(obstacle, |o| o.to_string()),
                 ));
@@ -98,11 +121,27 @@ impl Dispatcher {
         }
     }
 
+    async fn answer_here(
+        &self,
+        call: Call,
+        request: Request<tonic::body::Body>,
+    ) -> Result<Response, Status> {
+        let answer = self.local.clone().oneshot(request);
+        let Ok(response) = if call == Call::Set {
+            let turn = self.setting.clone().lock_owned().await;
+            // The turn lasts until the change is made, even if the caller hangs up.
+            let in_turn = async move { (answer.await, turn).0 };
+            tokio::spawn(in_turn).await.map_err(|error| Status::internal(error.to_string()))?
+        } else {
+            answer.await
+        };
+        Ok(response.map(Body::new))
+    }
+
     /// The other host that holds the lease, as far as this one knows.
-    fn holder(&self, status: &picket_log::Status) -> Option<(Epoch, HostId)> {
-        let head = status.head.as_ref().filter(|head| head.released.is_none())?;
-        let host = head.host.parse().ok().filter(|&host| host != self.instance.config.host)?;
-        Some((head.epoch, host))
+    fn other_holder(&self, head: &Head) -> Option<HostId> {
+        let host = head.host.parse().ok().filter(|_| head.released.is_none())?;
+        (host != self.instance.config.host).then_some(host)
     }
 
     async fn pass_on(
@@ -114,7 +153,8 @@ impl Dispatcher {
         let exchange = async {
             let response = self.hosts[host.index()].clone().oneshot(request).await?;
             if let Some(status) = Status::from_header_map(response.headers()) {
-                anyhow::ensure!(status.code() != Code::Unavailable, "{}", status.message());
+                let declined = Declined(status.message().to_owned());
+                anyhow::ensure!(status.code() != Code::Unavailable, declined);
                 return Ok(status.into_http());
             }
             // Read to the end first, so that an active that dies halfway costs only a retry.

@@ -15,6 +15,7 @@ mod node;
 mod operator;
 mod server;
 mod short_id;
+mod stamp;
 mod watch;
 
 pub use node::{Failure, Member, Node};

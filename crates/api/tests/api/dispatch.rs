@@ -1,12 +1,13 @@
 //! Tokens, and getting a call to the active instance.
 
+use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
-use picket_api::model::Stage;
+use picket_api::model::{Fees, Stage};
 use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::lnrpc::*;
-use picket_config::HostId;
+use picket_config::{HostId, Service};
 use picket_log::{Cause, Offline};
 use tonic::Code;
 
@@ -93,6 +94,59 @@ fn a_payment_of_unknown_outcome_is_not_made_again() {
     let error = across_a_takeover(&cluster, || cluster.picket(&send)).unwrap_err();
     assert!(error.contains("may have taken effect"), "{error}");
     assert_eq!(cluster.world.lock().count("withdraw"), 1);
+}
+
+#[test]
+fn a_change_that_was_passed_on_long_ago_is_refused() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().take_over(HostId::ALL[0], Cause::LeaseExpired);
+    cluster.world.lock().renewed_ms = 9_000;
+    let arrive = |stamp: &str| {
+        let change =
+            PolicyUpdateRequest { global: true, time_lock_delta: 80, ..Default::default() };
+        let mut copy = tonic::Request::new(change);
+        copy.metadata_mut().insert("picket-passed-on", stamp.parse().unwrap());
+        cluster.wait(cluster.lnd(0).update_channel_policy(copy)).err().map(|error| error.code())
+    };
+    assert_eq!([arrive("2 6999"), arrive("1 9000")], [Some(Code::Unavailable); 2]);
+    assert_eq!(cluster.world.lock().count("set_fees"), 0);
+    assert_eq!(arrive("2 7000"), None);
+}
+
+#[test]
+fn an_unanswered_change_is_sent_again_only_once_its_first_copy_would_be_refused() {
+    let mut cluster = Cluster::start(&[Stage::Active]);
+    cluster.stop_api(0);
+    let port = TcpListener::bind(cluster.configs[0].listen(Service::Api)).unwrap();
+    let cluster = &cluster;
+    std::thread::scope(|scope| {
+        let calling = scope.spawn(|| cluster.picket("fees --all --rate-ppm 9 --host 2"));
+        drop(port.accept().unwrap());
+        port.set_nonblocking(true).unwrap();
+        std::thread::sleep(Duration::from_millis(500));
+        assert!(port.accept().is_err(), "it was sent again at once");
+        cluster.world.lock().renewed_ms = 2_001;
+        port.set_nonblocking(false).unwrap();
+        drop(port.accept().unwrap());
+        cluster.world.lock().take_over(HostId::ALL[2], Cause::LeaseExpired);
+        calling.join().unwrap().unwrap();
+    });
+}
+
+#[test]
+fn two_changes_at_once_to_different_fees_both_hold() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.picket("channels").unwrap();
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    std::thread::scope(|scope| {
+        for change in ["fees --all --rate-ppm 9", "fees --all --base-msat 7"] {
+            scope.spawn(|| cluster.picket(change).unwrap());
+        }
+        std::thread::sleep(Duration::from_millis(500));
+        cluster.world.lock().stuck = None;
+    });
+    let fees = Vec::from_iter(cluster.world.lock().fees.values().copied());
+    assert_eq!(fees, [Fees { rate_ppm: 9, base_msat: 7, ..DEFAULT_FEES }]);
 }
 
 #[test]

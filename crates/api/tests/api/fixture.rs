@@ -34,6 +34,8 @@ pub const DEFAULT_FEES: Fees = Fees { base_msat: 1000, rate_ppm: 100, expiry_del
 pub struct World {
     pub takeovers: Vec<Takeover>,
     pub offline: Option<Offline>,
+    /// The holder's clock, as its latest head gives it.
+    pub renewed_ms: u64,
     pub stages: Vec<Stage>,
     pub fees: BTreeMap<ChannelKey, Fees>,
     pub closes: BTreeMap<ChannelKey, Close>,
@@ -209,7 +211,7 @@ impl Member for Scripted {
             sequence: Default::default(),
             start: Default::default(),
             lease_ms: 500,
-            renewed_ms: 0,
+            renewed_ms: world.renewed_ms,
             hash: Default::default(),
             released: None,
         };

@@ -1,0 +1,36 @@
+//! Keeps a change that a standby passed on from taking effect late.
+//!
+//! A copy that the standby has given up on can still arrive, from its kernel's queue, and undo a
+//! later change. So each copy names the head that the standby had seen, the active refuses it once
+//! the log has moved well past that, and the standby sends no other copy before then.
+
+use axum::http::HeaderValue;
+use picket_log::{Epoch, Head};
+
+/// On the holder's clock. A standby's head is seldom more than one commit old.
+const VALID_MS: u64 = 2_000;
+
+#[derive(Clone, Copy)]
+pub struct Stamp {
+    epoch: Epoch,
+    renewed_ms: u64,
+}
+
+impl Stamp {
+    pub fn of(head: &Head) -> Self {
+        Self { epoch: head.epoch, renewed_ms: head.renewed_ms }
+    }
+
+    pub fn has_expired(self, head: &Head) -> bool {
+        (head.epoch, head.renewed_ms.saturating_sub(VALID_MS)) > (self.epoch, self.renewed_ms)
+    }
+
+    pub fn to_header(self) -> HeaderValue {
+        format!("{} {}", self.epoch.0, self.renewed_ms).try_into().expect("it is digits")
+    }
+
+    pub fn from_header(header: &HeaderValue) -> Option<Self> {
+        let (epoch, renewed_ms) = header.to_str().ok()?.split_once(' ')?;
+        Some(Self { epoch: Epoch(epoch.parse().ok()?), renewed_ms: renewed_ms.parse().ok()? })
+    }
+}
