@@ -51,7 +51,7 @@ vouches for the other. Without this rule a power cut in that window needed an op
 | A "clean shutdown" note on the disk | It is rolled back with the disk. Trust lives only in a supervisor's memory. |
 | Remove a missing host at once, so that the two left vouch for each other | A partitioned host looks the same as a dead one, and would no longer make a quorum when it returned. |
 | `--force-new-cluster` for the override | It drops entries past the saved commit index, which on a follower can include the last acknowledged write. The override instead lets an empty member vote once, so that the survivor commits its whole log. |
-| etcd's own check for promotion | It passes at 90% of the leader's index, which on an old cluster is days behind. We wait until the learner has applied what was committed. |
+| etcd's own check for promotion | It passes at 90% of the leader's index, which on an old cluster is days behind. We wait until the learner has synced what was committed. |
 | `--strict-reconfig-check` | It refuses to add a member for 5 s after any other connects. Our changes follow a fresh commit. |
 
 ## What went wrong on the way
@@ -74,3 +74,9 @@ vouches for the other. Without this rule a power cut in that window needed an op
   must be in the log that will win the election. It does not model a full store, which refuses a swap
   that would otherwise hold: a head that was the very first write after a full store can still be
   found in a log that ends before the alarm was cleared.
+- The rule for two voters took the partner's list of members from its peer port. An etcd that starts goes
+  through its log's membership changes again, founding included, and shows each list on the way. On an
+  overloaded machine, `three_hosts_that_restart_together_keep_the_write` met a list of two: the member that
+  was held back started, and **the write was lost**. That test had passed in every earlier run.
+  `a_list_of_two_members_from_the_past_admits_nobody` holds such a list still. The partner's log must now also
+  show no vote given since its last committed removal. A promotion cannot commit without that log.

@@ -97,10 +97,43 @@ round trip between hosts. It moves 3 s after a takeover, so as not to drop a wri
 
 ## A member that did not catch up
 
-Open. In the independent check of `e55c82a`, etcd's leader was cut off for 8 s. Its successor was killed and
-restarted meanwhile. After the heal the first member's streams were up, and it applied nothing for 37 s.
+In the independent check of `e55c82a`, etcd's leader was cut off for 8 s, and its successor was killed meanwhile.
+After the heal the first member's streams were up, and it applied nothing for 37 s.
 
-Our guess, which is not tested: a restarted member keeps no entries from before its last snapshot, so the first
-member needed a snapshot, and Raft sends nothing more until that transfer is reported done or failed. etcd logs a
-transfer only below our log level. The supervisors already compare commit indexes, so the likely cure is to have
-them notice one that stands still, and move the lead, which resets what the leader knows of each follower.
+We guessed at a snapshot that was never reported done, and meant to cure it by moving the lead. Both were wrong.
+The logs showed a leader that had run for minutes, so it needed no snapshot, and a follower that answered its
+heartbeats. Reading Raft 3.4 gave the cause. A deposed leader's log ends in entries that never committed. Its first
+successor starts from before them, but a second starts after them and steps back one entry for each refusal. Each
+try carries 1 MB, and each heartbeat sends the try again. When that is more than the link carries, every step queues
+longer than the last. Moving the lead would only have restarted the search. etcd 3.5 steps back a term at a time.
+
+Loopback hides this, so we limited it with `tbf`. Each cell is one run of the test in `catch_up.rs`: what the old
+leader was sent, and the time from its start until it answered a read.
+
+| Uncommitted entries, link | etcd alone | With a hint |
+|---|---|---|
+| 300, no limit | 323 to 382 MB; 1.2 to 3.0 s | 7 to 34 MB; 1.0 s, and 3.7 s on a busier machine |
+| 40, 400 Mbit/s | 96 MB; 2.1 s | 20 MB; 2.7 s on the busier machine |
+| 40, 200 Mbit/s | 273 MB; 11.3 s | 20 MB; 4.0 s on the busier machine |
+| 300, 200 Mbit/s | Not run | 8 MB; 2.4 s on the busier machine |
+
+The supervisors know how far each member had committed. So the leader's sends it one refusal in the follower's name,
+with that index, and the search ends at its first try. A refusal only makes a leader send more, so a wrong one costs
+time. We did not build three others: a forged acknowledgement, which could claim entries that were never synced;
+slower heartbeats, which only move the limit to a slower link; and replacing the member, which needs the two others.
+
+Nothing had reported the member either. One that lags its leader by 2 s now counts as unhealthy, so the lead does not
+move to it, and `picket store status` fails.
+
+## Thirteen seconds with two voters
+
+The same check lost a second host 13 s after a removed member woke, and the node stalled for 23 s. The replacement
+itself had taken under a second. The rest was waiting for etcd:
+
+| Wait | Cause | Now |
+|---|---|---|
+| 5 s | A removed etcd waits for a stream to time out before it exits | Its supervisor sees it gone from the others' list, proves that by a write, and kills it |
+| 1 s | The pause before any restart | Skipped after a removal |
+| 7 s | etcd serves clients only after announcing itself through Raft. Applying a snapshot reopens its connections, which lost that proposal, and the retry comes after 7 s | The learner's supervisor reads its progress from the leader, and promotes it unannounced |
+
+The removal of an absent member waited for the same announcement, and now goes through either member that serves.
