@@ -87,9 +87,7 @@ impl Log {
 
     /// Sends what was appended now, because output waits for it.
     pub fn hurry(&self) {
-        let is_news = self
-            .with_queue(|queue| queue.has_work() && !std::mem::replace(&mut queue.hurried, true));
-        if is_news {
+        if self.with_queue(Queue::hurry) {
             (self.0.wake)();
         }
     }

@@ -146,6 +146,7 @@ impl Holder {
 
     fn handle_commit(&mut self, now: Time) {
         let InFlight { write, term, position } = self.in_flight.take().expect("one was in flight");
+        self.log.with_queue(|queue| queue.is_writing = false);
         self.counters.commits += 1;
         self.counters.commit_time_us += now.since(write.first_sent).as_micros() as u64;
         self.counters.written_bytes += write.size_bytes() as u64;
@@ -246,7 +247,7 @@ impl Holder {
         let position = piece.map(|piece| piece.to).unwrap_or_default();
         (self.in_flight, self.last_sent) = (Some(InFlight { write, term, position }), now);
 
-        self.log.with_queue(|queue| queue.size = self.batcher.size());
+        self.log.with_queue(|queue| (queue.size, queue.is_writing) = (self.batcher.size(), true));
         if was_congested && !self.log.is_congested() {
             self.lease.keeper.wake_all();
         }

@@ -18,6 +18,8 @@ const QUICK_LOG_BYTES: u64 = 48 << 20;
 #[derive(Default)]
 pub(crate) struct Queue {
     pub hurried: bool,
+    /// A write is in flight, and the holder looks at the queue when it ends.
+    pub is_writing: bool,
     pub is_store_slow: bool,
     pub leave: Option<Leave>,
     stream: BytesMut,
@@ -79,6 +81,11 @@ impl Queue {
         !self.stream.is_empty() || self.finish.is_some()
     }
 
+    /// Asks for what waits to be sent at once. True if the holder must be woken to see that.
+    pub fn hurry(&mut self) -> bool {
+        self.has_work() && !std::mem::replace(&mut self.hurried, true) && !self.is_writing
+    }
+
     pub fn wants_checkpoint(&self) -> bool {
         // Images are a twelfth of all writes while that keeps the log quick, and at most a quarter.
         let times = |factor| self.size.image_bytes.saturating_mul(factor);
@@ -120,6 +127,18 @@ pub(super) fn split_record(stream: &[u8]) -> Option<(&[u8], &[u8])> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn hurrying_wakes_an_idle_holder_once_and_leaves_word_for_one_that_is_writing() {
+        let mut queue = Queue::default();
+        assert!(!queue.hurry() && !queue.hurried);
+        queue.push(b"first");
+        assert!(queue.hurry() && !queue.hurry());
+        queue.take(100);
+        queue.is_writing = true;
+        queue.push(b"second");
+        assert!(!queue.hurry() && queue.hurried);
+    }
 
     #[test]
     fn the_log_is_long_for_its_images_only_while_it_loads_quickly() {
