@@ -1,6 +1,7 @@
 //! A worker thread: it gives one shard its sockets, its mail, the time and the log.
 
 use std::sync::mpsc::Receiver;
+use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 use picket_log::{Gate, GateState, Held, Position};
@@ -63,6 +64,7 @@ impl Worker {
             self.carry_out(output);
             replies.drain(..).for_each(|reply| reply());
 
+            sleep(self.shard.shortest_turn().saturating_sub(self.last_turn.elapsed()));
             let read =
                 !self.active.journal.log.is_congested() && !self.active.workers.are_backed_up();
             self.endpoint.poll(

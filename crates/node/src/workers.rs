@@ -11,6 +11,8 @@ use tokio::sync::oneshot;
 
 /// With this much mail undelivered, no worker reads from its peers. That bounds the inboxes.
 const MAX_UNDELIVERED_MAIL: usize = 16_384;
+/// With this much, even mail that can wait wakes its worker, so that it never stops the reading.
+const MAX_WAITING_MAIL: usize = MAX_UNDELIVERED_MAIL / 16;
 
 /// Runs on a worker, within a turn. What it returns runs once that turn's record is in the log.
 pub type Job = Box<dyn FnOnce(&mut Shard) -> Box<dyn FnOnce()> + Send>;
@@ -84,13 +86,18 @@ impl Workers {
         0..self.inboxes.len()
     }
 
-    /// Delivers a turn's mail, with one wake-up for each shard that it names.
+    /// Delivers a turn's mail, with at most one wake-up for each shard that it names.
     pub fn post(&self, mut mail: Vec<(ShardId, Mail)>) {
-        self.undelivered.fetch_add(mail.len(), Relaxed);
+        let undelivered = self.undelivered.fetch_add(mail.len(), Relaxed) + mail.len();
         mail.sort_by_key(|(shard, _)| *shard);
         while let Some(&(shard, _)) = mail.last() {
             let first = mail.partition_point(|(other, _)| *other < shard);
-            self.send(shard, Task::Mail(mail.drain(first..).map(|(_, mail)| mail).collect()));
+            let bundle: Vec<_> = mail.drain(first..).map(|(_, mail)| mail).collect();
+            if undelivered < MAX_WAITING_MAIL && bundle.iter().all(Mail::can_wait) {
+                self.leave(shard, Task::Mail(bundle));
+            } else {
+                self.send(shard, Task::Mail(bundle));
+            }
         }
     }
 
@@ -103,8 +110,12 @@ impl Workers {
     }
 
     fn send(&self, shard: ShardId, task: Task) {
-        let (inbox, waker) = &self.inboxes[shard];
-        inbox.send(task).expect("workers run until the process ends");
-        waker.wake().expect("a worker can be woken");
+        self.leave(shard, task);
+        self.inboxes[shard].1.wake().expect("a worker can be woken");
+    }
+
+    /// The worker finds `task` at its next turn, which is within a second.
+    fn leave(&self, shard: ShardId, task: Task) {
+        self.inboxes[shard].0.send(task).expect("workers run until the process ends");
     }
 }

@@ -10,6 +10,13 @@ use crate::ShardId;
 #[derive(Clone, Debug)]
 pub struct Mail(pub(crate) Letter);
 
+impl Mail {
+    /// Whether no payment waits for it, so that it may wait for the shard's next turn.
+    pub fn can_wait(&self) -> bool {
+        matches!(self.0, Letter::Acknowledge(..))
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum Letter {
     /// To the outgoing side, which from now on is the only one that may fail the payment.

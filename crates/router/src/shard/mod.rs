@@ -174,6 +174,13 @@ impl Shard {
         self.pacing.is_busy() || self.line.is_crowded()
     }
 
+    /// How long to let input gather, from the start of one turn to the next. Behind a backlog it
+    /// has gathered already.
+    pub fn shortest_turn(&self) -> Duration {
+        let is_behind = self.line.is_crowded() || self.patience().is_zero();
+        if is_behind { Duration::ZERO } else { self.pacing.shortest_turn() }
+    }
+
     /// Says whether commits take so long that they gather updates by themselves.
     pub fn set_store_slow(&mut self, is_slow: bool) {
         self.line.is_store_slow = is_slow;

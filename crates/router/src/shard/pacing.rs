@@ -27,6 +27,8 @@ const MOST_UPDATES_COUNTED: usize = 8;
 /// How much of its allowance a channel may use ahead.
 const CREDIT: Duration = Duration::from_millis(400);
 const LONGEST_SILENCE: Duration = Duration::from_millis(150);
+/// Waking for each message costs a busy shard more than this wait is worth, beside its rests.
+const SHORTEST_TURN_IF_BUSY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct Pacing {
@@ -63,6 +65,10 @@ impl Pacing {
 
     pub(super) fn is_busy(&self) -> bool {
         self.time_per_commitment >= TIME_PER_COMMITMENT_IF_BUSY / 2
+    }
+
+    pub(super) fn shortest_turn(&self) -> Duration {
+        if self.is_busy() { SHORTEST_TURN_IF_BUSY } else { Duration::ZERO }
     }
 
     /// Takes `messages` if the channel is silent.
@@ -125,6 +131,18 @@ mod tests {
         assert_eq!(signatures(2, false, (10, 1)), 2_000);
         assert_eq!(signatures(2, false, (1_000, 1)), 26);
         assert_eq!(signatures(2, true, (1_000, 1)), 68);
+    }
+
+    #[test]
+    fn input_gathers_only_while_the_shard_is_busy() {
+        let mut pacing = Pacing::default();
+        for (commitments, shortest_turn) in
+            [(500, Duration::ZERO), (1_000, SHORTEST_TURN_IF_BUSY), (0, Duration::ZERO)]
+        {
+            (0..commitments).for_each(|key| pacing.signed(ChannelKey(key), 1, 1, Duration::ZERO));
+            pacing.tick(Duration::ZERO);
+            assert_eq!(pacing.shortest_turn(), shortest_turn);
+        }
     }
 
     #[test]

@@ -390,6 +390,16 @@ impl Fixture {
         while self.step() {}
     }
 
+    /// As [`settle`](Self::settle), but mail that can wait never arrives. Says how much that was.
+    pub fn settle_without_waiting_mail(&mut self) -> usize {
+        let mut left_out = 0;
+        while self.step() {
+            left_out += self.mail.iter().filter(|(_, mail)| mail.can_wait()).count();
+            self.mail.retain(|(_, mail)| !mail.can_wait());
+        }
+        left_out
+    }
+
     pub fn wait(&mut self, seconds: u64) {
         for _ in 0..seconds {
             self.now.online += Duration::from_secs(1);

@@ -53,6 +53,16 @@ fn a_takeover_after_any_step_finishes_each_payment_once() {
 }
 
 #[test]
+fn no_payment_waits_for_mail_that_can_wait() {
+    let mut node = two_payments_after(0).unwrap();
+    assert_eq!(node.settle_without_waiting_mail(), 2);
+    assert_each_ended_once(&node);
+    take_over_and_reconnect(&mut node);
+    node.settle();
+    assert_each_ended_once(&node);
+}
+
+#[test]
 fn a_log_trimmed_to_a_checkpoint_that_overlaps_payments_loses_nothing() {
     for gap in [0, 1, 3, 7] {
         for mut node in (0..).map_while(two_payments_after) {
