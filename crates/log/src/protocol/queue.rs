@@ -11,8 +11,9 @@ use crate::{Position, Release};
 
 /// Below this a log loads so fast that no checkpoint is worth its writes.
 const SMALLEST_LOG_BYTES: u64 = 16 << 20;
-/// Up to this a log loads in about a lease, which a cold start may have to wait out anyway.
-const QUICK_LOG_BYTES: u64 = 48 << 20;
+/// Up to this a log loads in about a second. Under heavy load 4,000 channels need that much,
+/// because their images then hold thousands of onions.
+const QUICK_LOG_BYTES: u64 = 96 << 20;
 
 /// What the application has handed over and the holder has not yet taken.
 #[derive(Default)]
@@ -142,7 +143,7 @@ mod tests {
 
     #[test]
     fn the_log_is_long_for_its_images_only_while_it_loads_quickly() {
-        for (image_mb, limit_mb) in [(0, 16), (1, 16), (3, 36), (5, 48), (12, 48), (50, 200)] {
+        for (image_mb, limit_mb) in [(0, 16), (1, 16), (3, 36), (8, 96), (24, 96), (50, 200)] {
             let wants_checkpoint = |since_start_bytes| {
                 let size = LogSize { since_start_bytes, image_bytes: image_mb << 20 };
                 Queue { size, ..Queue::default() }.wants_checkpoint()
