@@ -67,14 +67,19 @@ impl Channel {
             && self.incoming.is_empty()
             && self.outgoing.is_empty()
             && self.session.adds.is_empty()
-            && self.session.feerate.is_none()
+    }
+
+    /// We wait for this, but a peer need not: a fee update changes no balance, and Core Lightning
+    /// proposes its close before it has revoked for one, and then never does.
+    fn is_feerate_agreed(&self) -> bool {
+        self.session.feerate.is_none()
             && self.local.feerate == self.remote.feerate
             && !self.awaits_revocation()
     }
 
     pub(super) fn propose_close(&mut self, env: &Env, effects: &mut Effects) {
         let our_turn = self.terms.funder == Side::Local && self.session.closing_fee.is_none();
-        if our_turn && self.is_drained() && !self.stopped {
+        if our_turn && self.is_drained() && self.is_feerate_agreed() && !self.stopped {
             let fee = self.closing_cost(env.feerate.max(Feerate::FLOOR));
             self.send_closing_signed(env, fee, &self.closing_transaction(fee), effects);
         }

@@ -6,6 +6,9 @@ use picket_channel::*;
 use crate::network::{ACCEPTED, LINKS, Network, OPENED, Setup, Status};
 use crate::peer::SIGNED;
 
+const SHUTDOWN: u16 = 38;
+const CLOSING_SIGNED: u16 = 39;
+
 fn start_close(network: &mut Network, link: usize, by: Side) {
     match by {
         Side::Local => {
@@ -93,6 +96,27 @@ fn a_share_near_the_dust_limits_closes_cooperatively() {
         assert!(our_close(&network, link).is_some());
         assert_eq!(our_close(&network, link), their_close(&network, link));
     }
+}
+
+/// LDK waits for the fee update, so its two messages are taken from a twin that had none.
+#[test]
+fn a_close_is_agreed_although_the_funder_never_revokes_for_its_last_fee_update() {
+    let mut twin = Network::new();
+    start_close(&mut twin, ACCEPTED, Side::Remote);
+    let shutdown = twin.intercept(ACCEPTED, SHUTDOWN);
+    twin.hub.receive(ACCEPTED, decode(&shutdown).unwrap()).unwrap();
+    let too_low = twin.intercept(ACCEPTED, CLOSING_SIGNED);
+    twin.hub.receive(ACCEPTED, decode(&too_low).unwrap()).unwrap();
+    let offer = twin.intercept(ACCEPTED, CLOSING_SIGNED);
+
+    let mut network = Network::new();
+    network.peers[ACCEPTED].set_feerate(2_000);
+    network.peers[ACCEPTED].manager.timer_tick_occurred();
+    network.step_until(|network| network.channel(ACCEPTED).awaits_revocation());
+    for message in [shutdown, offer] {
+        network.hub.receive(ACCEPTED, decode(&message).unwrap()).unwrap();
+    }
+    assert_pays_hub(&network, ACCEPTED, &our_close(&network, ACCEPTED).unwrap());
 }
 
 /// lnd #2741: a close raced an update, and the broadcast commitment was then revoked.
