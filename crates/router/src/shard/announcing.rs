@@ -1,7 +1,7 @@
 //! Keeps what the node says about each of its channels true: to the channel's peer directly, and
 //! to everyone else through the catalog.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Bound::{Excluded, Unbounded};
 
@@ -26,6 +26,8 @@ pub(super) struct Announcing {
     reviewed: Option<ChannelKey>,
     /// Channels whose peer has our `announcement_signatures` on its present connection.
     signed: BTreeSet<ChannelKey>,
+    /// `announcement_signatures` that came before their channel was ready.
+    early: BTreeMap<ChannelKey, AnnouncementSignatures>,
     /// Channels whose peer has reconnected, and may have missed our last update.
     pub(super) untold: BTreeSet<ChannelKey>,
     /// Changes to the catalog, which wait until this turn's record is in the log.
@@ -35,6 +37,7 @@ pub(super) struct Announcing {
 impl Announcing {
     pub(super) fn forget(&mut self, channel: &Channel) {
         self.signed.remove(&channel.key());
+        self.early.remove(&channel.key());
         self.unpublished.extend(channel.scid().map(|scid| (scid, None)));
     }
 }
@@ -45,6 +48,14 @@ impl Shard {
     pub(super) fn channel_reestablished(&mut self, key: ChannelKey) {
         self.announcing.signed.remove(&key);
         self.announcing.untold.insert(key);
+    }
+
+    /// Both sides have sent `channel_ready`.
+    pub(super) fn channel_ready(&mut self, key: ChannelKey) {
+        if let Some(theirs) = self.announcing.early.remove(&key) {
+            self.learn_signatures(self.state.links[&key].channel.peer(), &theirs);
+        }
+        self.announce(key);
     }
 
     pub(super) fn review_announcements(&mut self) {
@@ -163,6 +174,11 @@ impl Shard {
         let id = theirs.channel_id.into();
         let Some(&key) = self.contacts[&peer].channels.get(&id) else { return };
         let channel = &self.state.links[&key].channel;
+        // The peer may see blocks first, and Core Lightning's can overtake its `channel_ready`.
+        if !channel.is_ready() {
+            self.announcing.early.insert(key, theirs.clone());
+            return;
+        }
         let scid = ShortChannelId(theirs.short_channel_id);
         let Some(ours) = self.announcement(channel).filter(|ours| ours.scid() == scid) else {
             let text = format!("{scid} is not this channel, or it is not to be announced");

@@ -128,6 +128,12 @@ impl Shard {
         }
     }
 
+    /// Changes what is known of a connected `peer`, which is logged once it has a channel.
+    pub(super) fn learn_about(&mut self, peer: NodeId, learn: impl Fn(&mut Peer)) {
+        self.update_peer(peer, &learn);
+        learn(&mut self.session_mut(peer).expect("the peer is connected").introduction);
+    }
+
     /// Tells `peer` why, and hangs up.
     pub(super) fn disconnect(&mut self, peer: NodeId, channel: ChannelId, reason: &str) {
         tracing::warn!(%peer, %channel, reason, "disconnecting a peer");

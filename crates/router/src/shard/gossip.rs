@@ -9,7 +9,7 @@ use picket_channel::{DecodeError, NodeId};
 use picket_gossip::{Message, PeerProfile, Revision};
 
 use super::Shard;
-use crate::{Item, Peer};
+use crate::Item;
 
 /// Gossip gets a slice of a turn this often, however many peers ask for it.
 const INTERVAL: Duration = Duration::from_millis(20);
@@ -64,13 +64,11 @@ impl Shard {
         let introduction = &self.session(peer).expect("the peer is connected").introduction;
         let last = self.state.peers.get(&peer).unwrap_or(introduction).announced_at;
         let Some(profile) = PeerProfile::verify(announcement, peer, last) else { return };
-        let learn = |known: &mut Peer| {
+        self.learn_about(peer, |known| {
             known.announced_at = profile.timestamp;
             known.alias.clone_from(&profile.alias);
             known.addresses.clone_from(&profile.addresses);
-        };
-        self.update_peer(peer, learn);
-        learn(&mut self.session_mut(peer).expect("the peer is connected").introduction);
+        });
         self.keep_connected(peer);
     }
 

@@ -283,7 +283,7 @@ impl Shard {
 
     fn react(&mut self, key: ChannelKey, notice: Notice) {
         match notice {
-            Notice::Ready => self.announce(key),
+            Notice::Ready => self.channel_ready(key),
             Notice::LockedIn(id) => self.route(key, id),
             Notice::Preimage { source, preimage } => self.report_preimage(key, source, preimage),
             Notice::Resolved { source, outcome, .. } => self.report_outcome(key, source, outcome),

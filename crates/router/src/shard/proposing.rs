@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct OpenRequest {
     /// The other end.
     pub peer: NodeId,
-    /// Where to dial it, unless it is connected.
+    /// Where to dial it.
     pub address: Option<SocketAddr>,
     /// The channel.
     pub proposal: Proposal,
@@ -99,10 +99,17 @@ impl Shard {
         }
     }
 
-    fn propose(&mut self, key: ChannelKey, OpenRequest { peer, proposal, .. }: OpenRequest) {
+    fn propose(&mut self, key: ChannelKey, request: OpenRequest) {
+        let OpenRequest { peer, address, proposal, .. } = request;
         if !self.chain.is_fresh {
             return self.end_proposal(key, "the node is not in step with the chain");
         }
+        // A peer that dialled us and announces nothing could not be dialled after a takeover.
+        self.learn_about(peer, |known| {
+            if known.addresses.is_empty() {
+                known.addresses.extend(address);
+            }
+        });
         let mut effects = Effects::default();
         match Opening::propose(&self.settings.env(&self.chain), key, peer, proposal, &mut effects) {
             Ok(opening) => self.await_peer(peer, opening, effects),

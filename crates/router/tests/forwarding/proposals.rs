@@ -1,5 +1,7 @@
 //! A public channel that the node opens to a third peer, whose side is played by hand.
 
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use picket_channel::*;
@@ -10,6 +12,8 @@ use picket_router::{Connection, OpenRequest, Shard};
 use crate::fixture::*;
 
 const ANNOUNCEMENT_SIGNATURES: [u8; 2] = 259u16.to_be_bytes();
+/// Where the operator says that the peer is. The peer has dialled us from another address.
+const LISTENING: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9000);
 
 /// What the shard sends after `input`.
 fn answer(shard: &mut Shard, input: impl FnOnce(&mut Shard)) -> Vec<Vec<u8>> {
@@ -25,7 +29,7 @@ fn after_funding_created(test: impl FnOnce(&mut Shard, ChannelKey, &Env, Opening
     let shard = &mut node.shards[picket_router::Directory::new(2).shard_of_peer(&peer)];
     shard.handle_connected(peer, Connection(99), ([127, 0, 0, 1], 9735).into(), true);
     let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: true };
-    let key = shard.open(OpenRequest { peer, address: None, proposal, feerate: None });
+    let key = shard.open(OpenRequest { peer, address: Some(LISTENING), proposal, feerate: None });
 
     let open = read(&answer(shard, |_| ())[0][2..]).unwrap();
     let funder = shard.settings().keys.node_id();
@@ -68,4 +72,41 @@ fn the_peers_announcement_signatures_are_answered_only_before_a_shutdown() {
             assert_eq!(answered, !is_closing);
         });
     }
+}
+
+#[test]
+fn announcement_signatures_that_come_before_the_channel_is_ready_are_answered_once_it_is() {
+    for is_confirmed_first in [false, true] {
+        after_funding_created(|shard, key, env, mut opening, created| {
+            let (peer, mut effects) = (env.keys.node_id(), Effects::default());
+            let Ok(Progress::Funded(mut channel)) = opening.handle(env, created, &mut effects)
+            else {
+                panic!("the peer refused the funding");
+            };
+            shard.handle_message(peer, &effects.messages.remove(0));
+            let scid = ShortChannelId::new(TIP, 1, 0);
+            channel.funding_confirmed(env, scid, &mut effects);
+            let announcement = Announcement::of(&channel, env.keys, env.chain_hash).unwrap();
+            let sent = answer(shard, |shard| {
+                if is_confirmed_first {
+                    shard.handle_finding(key, Finding::Confirmed(scid));
+                }
+                shard.handle_message(peer, &announcement.signatures(env.keys, channel.id()));
+                shard.handle_message(peer, &effects.messages[0]);
+                shard.handle_finding(key, Finding::Confirmed(scid));
+            });
+            assert!(sent.iter().any(|bytes| bytes.starts_with(&ANNOUNCEMENT_SIGNATURES)));
+            assert!(shard.state().link(key).unwrap().channel.announcement().is_some());
+        });
+    }
+}
+
+#[test]
+fn a_peer_that_dialled_us_is_redialled_at_the_address_that_the_operator_gave() {
+    after_funding_created(|shard, _, env, mut opening, created| {
+        let (peer, mut effects) = (env.keys.node_id(), Effects::default());
+        opening.handle(env, created, &mut effects).unwrap();
+        shard.handle_message(peer, &effects.messages[0]);
+        assert_eq!(shard.finish_turn(|_, _, _| ()).dials, [(peer, Some(vec![LISTENING]))]);
+    });
 }
