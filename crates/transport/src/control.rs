@@ -1,8 +1,9 @@
 //! The BOLT 1 messages that stay inside the transport: `init`, `ping` and `pong`.
 
-use lightning::ln::msgs::{Init, Ping, Pong};
+use bitcoin::constants::ChainHash;
+use lightning::ln::msgs::{DecodeError, Init, Ping, Pong};
 use lightning::types::features::InitFeatures;
-use lightning::util::ser::{LengthReadable, Writeable};
+use lightning::util::ser::{LengthLimitedRead, LengthReadable, Readable, WithoutLength, Writeable};
 
 use crate::Options;
 use crate::connection::Ended;
@@ -20,6 +21,24 @@ pub enum Disposal {
     Deliver,
     Answer(Vec<u8>),
     Ignore,
+}
+
+/// A peer's `init` without its `remote_addr`, which LDK refuses if the address is of a new type.
+struct PeerInit {
+    features: InitFeatures,
+    networks: Option<Vec<ChainHash>>,
+}
+
+impl LengthReadable for PeerInit {
+    fn read_from_fixed_length_buffer<R: LengthLimitedRead>(r: &mut R) -> Result<Self, DecodeError> {
+        let features = InitFeatures::read(r)? | InitFeatures::read(r)?;
+        let mut networks: Option<WithoutLength<Vec<ChainHash>>> = None;
+        #[expect(clippy::drop_non_drop, reason = "it is inside the macro")]
+        {
+            lightning::decode_tlv_stream!(r, { (1, networks, option) });
+        }
+        Ok(PeerInit { features, networks: networks.map(|chains| chains.0) })
+    }
 }
 
 pub fn init(options: &Options) -> Vec<u8> {
@@ -40,7 +59,7 @@ pub fn accept_init(message: &[u8], options: &Options) -> Result<InitFeatures, En
     let (INIT, body) = split(message)? else {
         return Err(Ended::Violation("its first message was not init"));
     };
-    let init: Init = parse(body)?;
+    let init: PeerInit = parse(body)?;
     if init.features.requires_unknown_bits_from(&options.features) {
         return Err(Ended::Violation("it requires a feature that this node lacks"));
     }

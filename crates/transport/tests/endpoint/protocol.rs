@@ -37,6 +37,14 @@ fn an_unacceptable_first_message_ends_the_connection_unannounced() {
 }
 
 #[test]
+fn an_init_may_name_an_address_of_an_unknown_type() {
+    let node = Node::start();
+    let mut peer = Peer::dial(&node, &KeyPair::random());
+    peer.send(&[&EMPTY_INIT[..], &[3, 3], &[99, 1, 2]].concat()).unwrap();
+    node.expect_connected();
+}
+
+#[test]
 fn pings_are_answered_inside_the_transport() {
     let node = Node::start();
     let (mut peer, _) = node.connect();
