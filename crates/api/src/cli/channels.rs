@@ -1,4 +1,4 @@
-//! `peers`, `channels`, `open`, `close` and `vouch`.
+//! `id`, `peers`, `channels`, `open`, `close` and `vouch`.
 
 use std::collections::BTreeMap;
 
@@ -64,6 +64,12 @@ struct PeerRow {
 
 pub async fn open_channels(session: &mut Session) -> Result<Vec<Channel>> {
     Ok(session.lnd.list_channels(ListChannelsRequest::default()).await?.into_inner().channels)
+}
+
+pub async fn id(mut session: Session, printer: Printer<'_>) -> Result<()> {
+    let node = session.lnd.get_info(GetInfoRequest {}).await?.into_inner();
+    let row = |uri: &String| row![node.identity_pubkey, uri];
+    printer.print(["node_id", "uri"], node.uris.iter().map(row))
 }
 
 pub async fn peers(mut session: Session, printer: Printer<'_>) -> Result<()> {

@@ -24,6 +24,8 @@ pub enum Command {
     History(Common),
     /// Make the active instance hand over to a standby, and wait until it has
     Handover(With<cluster::Handover>),
+    /// Show the node's id, and the addresses at which peers reach it
+    Id(Common),
     /// List peers
     Peers(Common),
     /// List channels
@@ -97,9 +99,10 @@ pub fn run_to(command: Command, out: &mut dyn Write) -> Result<()> {
 
 async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
     let (common, access) = match &command {
-        Command::Status(common) | Command::History(common) | Command::Peers(common) => {
-            (common, Access::Read)
-        }
+        Command::Status(common)
+        | Command::History(common)
+        | Command::Id(common)
+        | Command::Peers(common) => (common, Access::Read),
         Command::Channels(With { common, .. }) | Command::Forwards(With { common, .. }) => {
             (common, Access::Read)
         }
@@ -116,6 +119,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Status(_) => cluster::status(session, printer).await,
         Command::History(_) => cluster::history(session, printer).await,
         Command::Handover(with) => with.own.run(session, printer).await,
+        Command::Id(_) => channels::id(session, printer).await,
         Command::Peers(_) => channels::peers(session, printer).await,
         Command::Channels(with) => with.own.run(session, printer).await,
         Command::Open(with) => with.own.run(session, printer).await,

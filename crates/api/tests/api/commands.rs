@@ -29,6 +29,14 @@ fn a_peers_text_stays_text_in_every_format() {
 }
 
 #[test]
+fn id_tells_peers_whom_to_dial_and_where() {
+    let row = &Cluster::start(&[]).json("id")[0];
+    let (id, address) = row["uri"].as_str().unwrap().split_once('@').unwrap();
+    assert!(id == row["node_id"] && id.len() == 66);
+    address.parse::<std::net::SocketAddr>().unwrap();
+}
+
+#[test]
 fn status_works_without_this_hosts_instance_and_fails_with_the_reason_when_offline() {
     let mut cluster = Cluster::start(&[]);
     cluster.stop_api(1);
