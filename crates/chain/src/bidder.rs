@@ -7,6 +7,7 @@ use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid, We
 use picket_channel::{ChannelKey, Height};
 use picket_onchain::{Bid, Claim, Feerates, Parent};
 
+use crate::fundings::Fundings;
 use crate::node::Journal;
 use crate::state::{Attempt, Record};
 use crate::wallet::{Coin, Wallet};
@@ -87,6 +88,36 @@ impl<'a> Bidder<'a> {
         }
     }
 
+    /// Raises the unconfirmed payment that holds the most of the wallet as change, because `starved`
+    /// has found no coin. Returns the child that does so, if a new one is to be broadcast.
+    pub fn free_change(
+        &mut self,
+        key: ChannelKey,
+        starved: &Claim,
+        since: Height,
+        fundings: &Fundings,
+    ) -> Option<Txid> {
+        let state = self.journal.state();
+        let payments = state.live_attempts().map(|(_, attempt)| attempt);
+        let payments = payments.filter(|attempt| attempt.bid.is_none() && attempt.is_due(fundings));
+        let payment = payments.max_by_key(|payment| self.wallet.received(payment.tx()))?;
+        let (vout, secret) = self.wallet.key_for(payment.tx())?;
+        let parent = Parent { tx: payment.tx().clone(), fee: payment.fee };
+        drop(state);
+        let child = Claim::child_of(parent, vout, secret);
+        let child = Claim {
+            // The starved claim needs its own time after this one.
+            deadline: Some(self.height),
+            stake: child.stake.min(starved.stake),
+            holds_up_a_forward: starved.holds_up_a_forward,
+            ..child
+        };
+        match self.pursue(key, &child, since) {
+            Outcome::Raised(txid) => Some(txid),
+            Outcome::Unchanged | Outcome::Starved => None,
+        }
+    }
+
     /// The attempt `txid` for the anchor in `claim`, spending `anchor` instead. It takes the same
     /// coins, so only one of the two can confirm, and it needs no record of its own.
     pub fn redirect(&self, claim: &Claim, txid: Txid, anchor: OutPoint) -> Transaction {
@@ -116,8 +147,9 @@ impl<'a> Bidder<'a> {
     fn candidates(&self, claim: &Claim, own: &BTreeSet<Txid>) -> impl Iterator<Item = &Coin> {
         // A replacement may not add an unconfirmed input (BIP 125, rule 2), so the first child of a
         // commitment that is in the mempool can evict nothing. Trying would strand both claims.
-        let is_in_mempool =
-            |parent: &Parent| parent.fee / billed(parent.tx.weight()) >= self.market.floor;
+        let is_in_mempool = |parent: &Parent| {
+            Feerates::padded(parent.fee / billed(parent.tx.weight())) >= self.market.floor
+        };
         let may_evict = !own.is_empty() || !claim.parent.as_ref().is_some_and(is_in_mempool);
         let rank = move |coin: &Coin| match self.spenders.get(&coin.outpoint) {
             Some(txid) if own.contains(txid) => Some(0),

@@ -11,6 +11,8 @@ use picket_onchain::deadlines::{FINAL, is_buried};
 use picket_onchain::{Bid, Feerates, Progress, Spend, Trail, View};
 use serde::{Deserialize, Serialize};
 
+use crate::fundings::Fundings;
+
 /// The deepest reorganisation that can be followed.
 pub(crate) const REORG_WINDOW: usize = 288;
 
@@ -80,7 +82,7 @@ pub struct Close {
 /// A signed transaction of ours, which is broadcast at every block until it ends.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
-    /// The channel that it funds or claims from. None for a withdrawal.
+    /// The channel that it funds, claims from or frees a coin for. None for a withdrawal.
     pub key: Option<ChannelKey>,
     /// The transaction, after its unconfirmed parent if it has one.
     pub package: Vec<Transaction>,
@@ -95,6 +97,11 @@ pub(crate) struct Attempt {
 impl Attempt {
     pub fn tx(&self) -> &Transaction {
         self.package.last().expect("a package is never empty")
+    }
+
+    /// A funding transaction may go out only once its channel is watched, and so has a commitment.
+    pub fn is_due(&self, fundings: &Fundings) -> bool {
+        self.key.is_none_or(|key| fundings.contains(key))
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = OutPoint> {

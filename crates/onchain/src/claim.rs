@@ -29,7 +29,7 @@ pub struct Claim {
     pub stake: Amount,
     /// Whether an incoming HTLC waits for it, so that a delay would close a second channel.
     pub holds_up_a_forward: bool,
-    /// The unconfirmed closing transaction, if this claim spends it in order to pay for it.
+    /// The unconfirmed transaction, if this claim spends it in order to pay for it.
     pub parent: Option<Parent>,
 }
 
@@ -80,13 +80,13 @@ impl Input {
 }
 
 impl Claim {
-    /// A child for a cooperative close, which pays for it out of our own output `vout`. That must be
-    /// the P2WPKH output of `key`.
-    pub fn for_cooperative_close(close: Parent, vout: u32, key: SecretKey) -> Claim {
+    /// A child that pays for `parent` out of our own output `vout`. That must be the P2WPKH output
+    /// of `key`.
+    pub fn child_of(parent: Parent, vout: u32, key: SecretKey) -> Claim {
         let public = bitcoin::PublicKey::new(curve::public_key(&key));
         let input = Input {
-            outpoint: OutPoint::new(close.tx.compute_txid(), vout),
-            value: close.tx.output[vout as usize].value,
+            outpoint: OutPoint::new(parent.tx.compute_txid(), vout),
+            value: parent.tx.output[vout as usize].value,
             sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
             key,
             before: Vec::new(),
@@ -100,7 +100,7 @@ impl Claim {
             lock_time: LockTime::ZERO,
             deadline: None,
             holds_up_a_forward: false,
-            parent: Some(close),
+            parent: Some(parent),
         }
     }
 

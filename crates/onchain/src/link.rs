@@ -99,7 +99,7 @@ pub struct View {
 /// The fee market, each rate at least the one before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Feerates {
-    /// The least that the mempool accepts.
+    /// The least that the mempool accepts, [padded](Feerates::padded).
     pub floor: FeeRate,
     /// For confirmation within about two hours.
     pub normal: FeeRate,
@@ -110,6 +110,13 @@ pub struct Feerates {
 impl Feerates {
     /// The lowest rate that the node ever pays.
     pub const LEAST: FeeRate = FeeRate::from_sat_per_kwu(Feerate::FLOOR.0 as u64);
+
+    /// A rate by weight that pays bitcoind's `rate`, which is charged on whole virtual bytes.
+    /// Rounding up to those adds under 1% to any transaction.
+    pub fn padded(rate: FeeRate) -> FeeRate {
+        let sat_per_kwu = rate.to_sat_per_kwu();
+        FeeRate::from_sat_per_kwu(sat_per_kwu + sat_per_kwu.div_ceil(100))
+    }
 
     /// The rate for commitments that we fund, and for cooperative closes.
     pub fn for_channels(&self) -> Feerate {

@@ -107,7 +107,7 @@ impl Case {
             Some(Closure::Cooperative(tx)) => {
                 let capacity = self.enforcer.channel().terms().capacity;
                 let child = is_slow.then(|| wallet.key_for(tx)).flatten().map(|(vout, key)| {
-                    Claim::for_cooperative_close(Parent::closing(tx.clone(), capacity), vout, key)
+                    Claim::child_of(Parent::closing(tx.clone(), capacity), vout, key)
                 });
                 (Some(tx.clone()), child)
             }

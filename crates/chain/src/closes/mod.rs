@@ -80,6 +80,7 @@ impl Closes {
 
         claims.sort_by_key(|(_, claim)| claim.deadline.unwrap_or(Height(u32::MAX)));
         let mut bidder = Bidder::new(&self.journal, wallet, height, market);
+        let package = |txid| self.journal.state().attempts[&txid].package.clone();
         for (key, claim) in claims {
             if claim.is_timeout() {
                 review.contested.extend(claim.inputs.iter().map(|input| input.outpoint));
@@ -87,7 +88,7 @@ impl Closes {
             let since = self.journal.state().closes[&key].since;
             match bidder.pursue(key, &claim, since) {
                 Outcome::Raised(txid) => {
-                    review.broadcasts.push(self.journal.state().attempts[&txid].package.clone());
+                    review.broadcasts.push(package(txid));
                     // Ours may be kept out by the peer's commitment, which no package can replace
                     // once it has two descendants. Raising that one serves the deadline as well.
                     if claim.parent.is_some() && claim.deadline.is_some() && since < height {
@@ -96,7 +97,15 @@ impl Closes {
                         review.broadcasts.extend(anchors.into_iter().map(child));
                     }
                 }
-                Outcome::Starved => review.starved_claims += 1,
+                Outcome::Starved => {
+                    if review.starved_claims == 0
+                        && claim.deadline.is_some()
+                        && let Some(txid) = bidder.free_change(key, &claim, since, fundings)
+                    {
+                        review.broadcasts.push(package(txid));
+                    }
+                    review.starved_claims += 1;
+                }
                 Outcome::Unchanged => {}
             }
         }

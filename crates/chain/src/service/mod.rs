@@ -239,10 +239,7 @@ impl Running {
         let mut review = self.closes.review(&self.fundings, &mut self.wallet, height, self.market);
         if self.rebroadcast.replace(hash) != Some(hash) {
             let state = self.journal.state();
-            // A funding transaction waits until its channel is watched, and so has a commitment.
-            let due = state
-                .live_attempts()
-                .filter(|(_, attempt)| attempt.key.is_none_or(|key| self.fundings.contains(key)));
+            let due = state.live_attempts().filter(|(_, attempt)| attempt.is_due(&self.fundings));
             let fresh: HashSet<_> = review.broadcasts.iter().cloned().collect();
             review.broadcasts.extend(
                 due.map(|(_, attempt)| &attempt.package)

@@ -71,8 +71,10 @@ impl Running {
                 coin.txout.value;
         }
         let state = self.journal.state();
-        balance.unconfirmed =
-            state.live_attempts().map(|(_, attempt)| self.wallet.received(attempt.tx())).sum();
+        // A child that raises a payment takes the place of that payment's change.
+        let raised: HashSet<_> = reserved.iter().map(|outpoint| outpoint.txid).collect();
+        let last = state.live_attempts().filter(|(txid, _)| !raised.contains(*txid));
+        balance.unconfirmed = last.map(|(_, attempt)| self.wallet.received(attempt.tx())).sum();
         balance
     }
 }

@@ -103,7 +103,7 @@ impl Poller {
     }
 
     fn feerates(&self) -> Result<Feerates> {
-        let floor = self.rpc.relay_floor()?.max(Feerates::LEAST);
+        let floor = Feerates::padded(self.rpc.relay_floor()?).max(Feerates::LEAST);
         let estimates = self.rpc.estimates(&[12, 2])?;
         let normal = estimates[0].unwrap_or(floor).max(floor);
         Ok(Feerates { floor, normal, urgent: estimates[1].unwrap_or(normal).max(normal) })

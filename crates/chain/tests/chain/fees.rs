@@ -1,10 +1,12 @@
 //! Getting claims confirmed when blocks are full, and the wallet that pays for it.
 
 use bitcoin::{Amount, ScriptBuf, TxOut};
-use picket_onchain::CloseKind;
+use picket_channel::ChannelKey;
 use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, GRACE};
+use picket_onchain::{CloseKind, ToChain};
 
-use crate::world::{CAPACITY, DEPOSIT, PEER, US, World, with_and_without_takeovers};
+use crate::host::KEY;
+use crate::world::{CAPACITY, DEPOSIT, PEER, US, World, eventually, with_and_without_takeovers};
 
 /// Mines a block at a time, each after our next offer, until `outpoint` is spent.
 fn bid_until_confirmed(world: &mut World, outpoint: bitcoin::OutPoint) -> bitcoin::Transaction {
@@ -121,6 +123,67 @@ fn a_withdrawal_that_was_logged_is_paid_once_by_the_successor() {
     world.until("the payment", |world| world.chain.transaction(txid).unwrap().is_some());
     (0..2).for_each(|_| world.mine(1));
     assert_eq!(world.hosts[PEER].wallet().to_sat(), DEPOSIT + 1_000_000);
+}
+
+#[test]
+fn a_withdrawal_enters_a_full_mempool_whatever_its_weight_rounds_to() {
+    let mut world = World::new(false);
+    world.set_fees(20, 20, 1);
+    world.mine(1);
+    let to = world.hosts[PEER].service().new_address().unwrap();
+    let txid = world.hosts[US].service().withdraw(&to, Amount::from_sat(100_000), None).unwrap();
+    let sent = eventually("the payment", || world.chain.broadcasts().unwrap().pop());
+    assert!(sent.tx.compute_txid() == txid && sent.tx.weight().to_wu() % 4 != 0);
+    assert_eq!(sent.rejection, None);
+}
+
+/// Leaves our commitment, with an HTLC to time out, waiting for a fee while blocks are full.
+fn force_close_in_a_fee_spike(world: &mut World, take_the_coin: impl FnOnce(&mut World)) {
+    let payment = world.lock_in(US, 500_000, 20);
+    world.hosts[PEER].crash();
+    world.set_fees(1, 30, 1);
+    take_the_coin(world);
+    world.set_fees(1, 30, 30);
+    world.mine_to(payment.expiry.plus(GRACE));
+    world.hosts[US].force_close();
+    world.until("a claim to starve", |world| {
+        world.hosts[US].service().with_state(|state| state.balance().starved_claims > 0)
+    });
+}
+
+#[test]
+fn a_slow_withdrawal_is_raised_when_a_claim_needs_its_change() {
+    with_and_without_takeovers(|mut world| {
+        let to = world.hosts[PEER].service().new_address().unwrap();
+        force_close_in_a_fee_spike(&mut world, |world| {
+            world.hosts[US].service().withdraw(&to, Amount::from_sat(100_000), None).unwrap();
+        });
+        let change = world.hosts[US].service().with_state(|state| state.balance().unconfirmed);
+        assert!(change.to_sat() < DEPOSIT - CAPACITY, "it is counted once");
+        let (funding, deadline) = (world.funding, world.height().plus(CONFIRM));
+        bid_until_confirmed(&mut world, funding);
+        assert!(world.height() <= deadline);
+        world.set_fees(1, 1, 1);
+        world.audit(CloseKind::LocalForce, -100_000, 40_000);
+    });
+}
+
+#[test]
+fn a_funding_that_has_no_commitment_is_not_sent_although_a_claim_needs_its_change() {
+    let mut world = World::open(false);
+    force_close_in_a_fee_spike(&mut world, |world| {
+        let (key, output) = (ChannelKey(KEY.0 + 1), output(100_000));
+        world.hosts[US].service().send(ToChain::Fund { key, output, feerate: None });
+        world.until("the coin to be taken", |world| world.hosts[US].wallet() == Amount::ZERO);
+    });
+    (0..2).for_each(|_| world.mine(1));
+    // Broadcasts keep their order, so the funding would be out before this one.
+    let height = world.height().0;
+    let sent = eventually("our commitment at this tip", || {
+        let sent = world.chain.broadcasts().unwrap();
+        sent.iter().any(|sent| sent.height == height).then_some(sent)
+    });
+    assert!(sent.iter().all(|sent| !sent.tx.output.contains(&output(100_000))));
 }
 
 #[test]
