@@ -14,7 +14,7 @@ import record
 import upgrade
 from client import Client
 
-AUDITS = ("superseded_messages", "uncommitted_messages")
+AUDITS = ("superseded_messages", "uncommitted_messages", "cheats_unpunished")
 
 
 def run(options: argparse.Namespace) -> int:
