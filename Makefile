@@ -8,7 +8,6 @@ SHELL := bash
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
-HUB_BENCH := $(BIN)/picket-lab bench --out $(TARGET)/bench/hub --with=--other-node=$(BIN)/picket-hub
 # The tests' three builds differ in their features. With a folder each, they can run side by side.
 NODE := --locked --release -p picket --target-dir $(TARGET)/node
 LAB := --locked --release --workspace --exclude picket
@@ -63,10 +62,8 @@ simulate: tools
 	MODEL_WRITES=5 cargo test --locked --release -p picket-sim --test model
 
 bench: build
-	$(BIN)/picket-lab bench --out $(TARGET)/bench all
 	cargo build --locked --release -p picket-hub
-	$(HUB_BENCH) rate --cores 16 --from 100
-	$(HUB_BENCH) workloads peak host-loss
+	$(BIN)/picket-lab bench --out $(TARGET)/bench all
 
 # A folder of its own lets this run beside a build.
 lint: tools

@@ -10,6 +10,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
+use picket_config::{Config, Service};
 use picket_peers::{
     Addressing, ChannelInfo, ChannelSpec, Content, Event, Observation, PeerSpec, Received, Swarm,
 };
@@ -90,6 +91,8 @@ pub struct Cluster {
     pub chain: Client,
     /// The channels of the [`Setup`], in its order.
     pub channels: Vec<ChannelInfo>,
+    /// Whether another program runs in Picket's place, whose books the lab cannot read.
+    pub(crate) runs_other_node: bool,
     _chain_process: Option<ChainProcess>,
     _scratch: TempDir,
 }
@@ -133,6 +136,7 @@ impl Cluster {
             testbed,
             chain,
             channels,
+            runs_other_node: setup.node.other_node.is_some(),
             _chain_process: chain_process,
             _scratch: scratch,
         })
@@ -143,6 +147,21 @@ impl Cluster {
         let committed = self.testbed.committed_channels()?;
         let by_id: HashMap<_, _> = committed.iter().map(|c| (c.channel_id, *c)).collect();
         Ok(self.channels.iter().map(|info| by_id.get(&info.channel_id).copied()).collect())
+    }
+
+    /// These metrics of the active instance, if it exports them all. No check may rest on them.
+    pub(crate) fn metrics(&self, names: &[String]) -> Option<Vec<f64>> {
+        let host = self.testbed.active();
+        let address =
+            Config::load(&self.testbed.config_path(host)).ok()?.address(host, Service::Health);
+        let config =
+            ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(2)));
+        let request = config.build().new_agent().get(format!("http://{address}/metrics"));
+        let text = request.call().ok()?.body_mut().read_to_string().ok()?;
+        let value = |name: &String| {
+            text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+        };
+        names.iter().map(value).collect()
     }
 
     /// `etcdctl ARGUMENTS` against one host's store member.

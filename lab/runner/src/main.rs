@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
 use clap::Parser;
+use picket_lab::bench::Act;
 use picket_lab::{Options, Report, Workload};
 
 #[global_allocator]
@@ -39,6 +40,9 @@ struct RunArgs {
     /// Use this share of the workload's peers, channels and rates, for a small machine
     #[arg(long, value_name = "SHARE", default_value_t = 1.0, value_parser = share)]
     scale: f64,
+    /// Have this go on beside the load. What came of it is the report's last note
+    #[arg(long, value_name = "ACT", conflicts_with = "attach")]
+    beside: Option<Act>,
     #[command(flatten)]
     options: Options,
 }
@@ -84,9 +88,10 @@ fn run(args: RunArgs) -> Result<u8> {
         args.options.node.attach.as_ref().map_or_else(picket_testbed::enter, |_| Ok(()))?;
         Ok(workload.scaled(args.scale))
     });
-    let report = match ready {
-        Ok(workload) => picket_lab::run(&workload, &args.options),
-        Err(error) => Report::not_run(&error),
+    let report = match (ready, args.beside) {
+        (Ok(workload), Some(act)) => act.run(&workload, &args.options),
+        (Ok(workload), None) => picket_lab::run(&workload, &args.options),
+        (Err(error), _) => Report::not_run(&error),
     };
     write(&report)?;
     println!("{report}");

@@ -1,5 +1,9 @@
 //! The benchmarks. Each is a series of ordinary runs, whose workload files and reports are kept.
 
+mod acts;
+mod all;
+mod guests;
+mod paths;
 mod rate;
 mod soak;
 mod takeovers;
@@ -9,6 +13,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
+pub use self::acts::Act;
 use self::trial::{Draft, Trials};
 use crate::Measure;
 use crate::report::figure;
@@ -25,7 +30,7 @@ const SPEED_WORKLOADS: [&str; 8] = [
     "fleet",
 ];
 
-/// Measure the node. The figures are printed last, as Markdown tables
+/// Measure the node. The figures are printed as Markdown tables
 #[derive(clap::Args)]
 pub struct Args {
     /// Where workload files, reports and plots go
@@ -43,7 +48,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Benchmark {
-    /// All of the below but the soak, with their defaults. Takes about an hour
+    /// All of the below but the soak, and the LDK hub beside them. Takes about 45 minutes
     All,
     /// Run workloads as they are [default: those with a target for speed or size]
     Workloads {
@@ -56,6 +61,10 @@ enum Benchmark {
     Overload(rate::Overload),
     /// Repeat a workload's first fault, for the median and the worst outage
     Takeovers(takeovers::Series),
+    /// Time the other peers' payments beside a flooding peer, a slow reader and the like
+    Neighbours,
+    /// Time a cold start and a single hot channel, small and large
+    Paths,
     /// Forward ten million payments, with a crash early and late. Takes 40 minutes
     Soak(soak::Soak),
 }
@@ -65,29 +74,22 @@ pub fn bench(args: Args) -> Result<()> {
     let trials = Trials { out: args.out, workloads: args.workloads, options: args.with };
     std::fs::create_dir_all(&trials.out)?;
     let tables = match args.benchmark {
-        Benchmark::Workloads { names } => vec![workloads(&trials, names)?],
-        Benchmark::Rate(search) => vec![search.run(&trials)?.0],
-        Benchmark::Overload(overload) => vec![overload.run(&trials)?],
-        Benchmark::Takeovers(series) => vec![series.run(&trials)?],
-        Benchmark::Soak(soak) => vec![soak.run(&trials)?],
-        Benchmark::All => {
-            let fixed = workloads(&trials, Vec::new())?;
-            let takeovers = defaults::<takeovers::Series>().run(&trials)?;
-            let (rates, overload) = defaults::<rate::Search>().run(&trials)?;
-            let overload = overload.map(|overload| overload.run(&trials)).transpose()?;
-            [fixed, takeovers, rates].into_iter().chain(overload).collect()
-        }
-    };
-    println!("\nReports and plots are in {}.\n\n{}", trials.out.display(), tables.join("\n"));
+        Benchmark::Workloads { names } if names.is_empty() => workloads(&trials, &SPEED_WORKLOADS),
+        Benchmark::Workloads { names } => workloads(&trials, &names),
+        Benchmark::Rate(search) => search.run(&trials).map(|(tables, _)| tables),
+        Benchmark::Overload(overload) => overload.run(&trials),
+        Benchmark::Takeovers(series) => series.run(&trials),
+        Benchmark::Neighbours => paths::neighbours(&trials),
+        Benchmark::Paths => paths::small_and_large(&trials),
+        Benchmark::Soak(soak) => soak.run(&trials),
+        Benchmark::All => return all::run(&trials),
+    }?;
+    println!("\nReports and plots are in {}.\n\n{tables}", trials.out.display());
     Ok(())
 }
 
-fn defaults<T: clap::Parser>() -> T {
-    T::parse_from(["picket-lab"])
-}
-
-fn workloads(trials: &Trials, mut names: Vec<String>) -> Result<String> {
-    const COLUMNS: [Measure; 9] = [
+fn workloads(trials: &Trials, files: &[impl AsRef<str>]) -> Result<String> {
+    const COLUMNS: [Measure; 10] = [
         Measure::FirstForwardS,
         Measure::ResumeP99S,
         Measure::FailedByNode,
@@ -97,18 +99,22 @@ fn workloads(trials: &Trials, mut names: Vec<String>) -> Result<String> {
         Measure::CompletedPerS,
         Measure::NodeCpuMsPerAttempt,
         Measure::NodeRssMb,
+        Measure::StoreMb,
     ];
-    if names.is_empty() {
-        names = SPEED_WORKLOADS.map(String::from).into();
-    }
     let mut rows = Vec::new();
-    for name in names {
-        let trial = trials.run(&name, &Draft::read(trials, &name)?, None)?;
-        let figures = COLUMNS.map(|measure| figure(trial.measured[&measure]));
-        rows.push([name, trial.verdict.to_string()].into_iter().chain(figures).collect());
+    for name in files.iter().map(AsRef::as_ref) {
+        let trial = trials.run(name, &Draft::read(trials, name)?, None)?;
+        let costs = [trial.run.node_cpu_to_crypto_floor, trial.run.store_bytes_per_attempt];
+        let verdict = vec![name.into(), trial.outcome()];
+        rows.push([verdict, trial.figures(&COLUMNS), costs.map(figure).into()].concat());
     }
-    let heading = COLUMNS.map(|measure| measure.to_string()).join(" | ");
-    Ok(table(&format!("workload | verdict | {heading}"), rows))
+    let costs = "times the floor | store_bytes_per_attempt";
+    Ok(table(&format!("workload | verdict | {} | {costs}", names(&COLUMNS)), rows))
+}
+
+/// The measures' names, as cells of a heading.
+fn names(measures: &[Measure]) -> String {
+    measures.iter().map(Measure::to_string).collect::<Vec<_>>().join(" | ")
 }
 
 /// A Markdown table. The `heading` has its cells joined already.

@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 
-use super::table;
-use super::trial::{Draft, Second, Trial, Trials};
+use super::trial::{Draft, Second, Trials};
+use super::{names, table};
+use crate::load::arrivals;
 use crate::report::figure;
 use crate::report::plot::Plot;
 use crate::{Measure, Verdict};
@@ -11,24 +12,29 @@ use crate::{Measure, Verdict};
 const RAMP_S: f64 = 5.0;
 /// The search ends when the rates that held and failed are this close.
 const PRECISION: f64 = 1.1;
-/// The step up or down until one rate has held and one has failed.
-const STRIDE: f64 = 1.5;
+/// The first step from a guess. One that is right within this takes two trials.
+const STRIDE: f64 = 1.09;
 const LOWEST_RATE: f64 = 10.0;
 
-/// A rate holds if `capacity.toml` passes at it, with 98% of it completed.
+/// A rate holds if `capacity.toml` passes at it, with 98% of what was offered completed.
 #[derive(clap::Parser)]
 pub struct Search {
     /// The numbers of cores to keep the node to
     #[arg(long, value_delimiter = ',', default_value = "1,2,4,8,16")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     cores: Vec<u16>,
-    /// The first rate to try, in attempts a second
-    #[arg(long, default_value_t = 600)]
-    from: u32,
+    /// The rates at which the first searches start. Later ones carry on from the last two results
+    #[arg(long, value_delimiter = ',', default_value = "450,880")]
+    #[arg(value_parser = clap::value_parser!(u32).range(10..))]
+    from: Vec<u32>,
     /// How long each rate must hold
     #[arg(long, default_value_t = 20)]
     seconds: u32,
 }
+
+/// The highest rate that held, for each number of cores at which one did.
+#[derive(Default)]
+pub struct Curve(pub Vec<(u16, f64)>);
 
 #[derive(clap::Args)]
 pub struct Overload {
@@ -42,7 +48,7 @@ pub struct Overload {
 
 /// `capacity.toml` at another rate.
 fn at_rate(trials: &Trials, rate: f64, seconds: u32) -> Result<Draft> {
-    let (start, end, completed) = (rate / 10.0, RAMP_S + f64::from(seconds), rate * 0.98);
+    let (start, end) = (rate / 10.0, RAMP_S + f64::from(seconds));
     let load = toml::toml! {
         duration_s = end
         phases = [
@@ -50,17 +56,21 @@ fn at_rate(trials: &Trials, rate: f64, seconds: u32) -> Result<Draft> {
             { until_s = end, rate_per_s = rate },
         ]
     };
-    Ok(Draft::read(trials, "capacity")?
-        .with(load)
-        .expecting(toml::toml!(completed_per_s = completed)))
+    let workload = Draft::read(trials, "capacity")?.with(load);
+    // Of the arrivals as drawn: at a low rate, chance alone moves their number by over 2%.
+    let arrivals = arrivals::schedule(&workload.0.to_string().parse()?);
+    let offered = arrivals.iter().filter(|arrival| arrival.at >= RAMP_S).count();
+    let completed = 0.98 * offered as f64 / f64::from(seconds);
+    Ok(workload.expecting(toml::toml!(completed_per_s = completed)))
 }
 
 /// The next rate to try, given the highest that held and the lowest that failed.
 fn next_rate(first: f64, held: Option<f64>, failed: Option<f64>) -> Option<f64> {
     let rate = match (held, failed) {
         (None, None) => first,
-        (Some(held), None) => held * STRIDE,
-        (None, Some(failed)) => failed / STRIDE,
+        // The further from the guess, the longer the step.
+        (Some(held), None) => held * (STRIDE * held / first).min(2.0),
+        (None, Some(failed)) => failed / (STRIDE * first / failed).min(2.0),
         (Some(held), Some(failed)) if failed / held > PRECISION => (held * failed).sqrt(),
         _ => return None,
     };
@@ -68,53 +78,72 @@ fn next_rate(first: f64, held: Option<f64>, failed: Option<f64>) -> Option<f64> 
 }
 
 impl Search {
-    /// The table, and an overload of the most cores that the lab could still saturate twice over.
-    pub fn run(self, trials: &Trials) -> Result<(String, Option<Overload>)> {
+    /// The tables of the highest rates and of every trial, and the rates themselves.
+    pub fn run(self, trials: &Trials) -> Result<(String, Curve)> {
+        const COLUMNS: [Measure; 4] = [
+            Measure::ThroughP50Ms,
+            Measure::ThroughP99Ms,
+            Measure::CompletedPerS,
+            Measure::NodeCpuMsPerAttempt,
+        ];
         let machine_cores = std::thread::available_parallelism()?.get();
-        let (mut rows, mut found) = (Vec::new(), Vec::<(u16, f64)>::new());
-        for &cores in self.cores.iter().filter(|cores| usize::from(**cores) <= machine_cores) {
-            let first = found.last().map_or(self.from.into(), |(_, rate)| rate * STRIDE);
-            let (mut held, mut failed) = (None::<(f64, Trial)>, None::<(f64, Trial)>);
-            let rate_of = |trial: &Option<(f64, Trial)>| trial.as_ref().map(|(rate, _)| *rate);
-            while let Some(rate) = next_rate(first, rate_of(&held), rate_of(&failed)) {
+        let (mut highest, mut rows, mut curve) = (Vec::new(), Vec::new(), Curve::default());
+        let counts = self.cores.iter().filter(|cores| usize::from(**cores) <= machine_cores);
+        for (index, &cores) in counts.enumerate() {
+            let given = self.from.get(index).copied().map(f64::from);
+            let first = given.or(curve.guess()).unwrap_or(self.from[0].into());
+            let (mut held, mut failed) = (None, None);
+            while let Some(rate) = next_rate(first, held, failed) {
                 let workload = at_rate(trials, rate, self.seconds)?;
                 let trial = trials.run(&format!("rate-{cores}-{rate}"), &workload, Some(cores))?;
-                let side = if trial.verdict == Verdict::Passed { &mut held } else { &mut failed };
-                *side = Some((rate, trial));
+                *(if trial.verdict == Verdict::Passed { &mut held } else { &mut failed }) =
+                    Some(rate);
+                let floor = figure(trial.run.node_cpu_to_crypto_floor);
+                let asked = vec![cores.to_string(), rate.to_string()];
+                rows.push([asked, trial.figures(&COLUMNS), vec![floor, trial.outcome()]].concat());
             }
-            let measured = |measure| figure(held.as_ref().and_then(|(_, t)| t.measured[&measure]));
-            let by_lab = failed.as_ref().is_some_and(|(_, t)| t.verdict == Verdict::Invalid);
-            rows.push(vec![
-                cores.to_string(),
-                figure(rate_of(&held)),
-                measured(Measure::ThroughP99Ms),
-                measured(Measure::NodeCpuMsPerAttempt),
-                format!(
-                    "{} ({})",
-                    figure(rate_of(&failed)),
-                    if by_lab { "the lab fell behind" } else { "a check failed" }
-                ),
-            ]);
-            found.extend(rate_of(&held).map(|rate| (cores, rate)));
+            highest.push(vec![cores.to_string(), figure(held), figure(failed)]);
+            curve.0.extend(held.map(|rate| (cores, rate)));
         }
-        let points = found.iter().map(|(cores, rate)| (f64::from(*cores), *rate));
-        let plot = Plot {
-            title: "The highest rate that holds".into(),
-            x_label: "the node's cores",
-            y_label: "attempts a second",
-            lines: vec![("rate".into(), points.collect())],
-            ..Plot::default()
-        };
-        trials.plot("rate", plot)?;
-
-        let highest = found.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
-        let overload = found.iter().rfind(|(_, rate)| rate * 2.0 <= highest).or(found.first());
-        let overload =
-            overload.map(|&(cores, rate)| Overload { highest: rate as u32, cores: Some(cores) });
-        let heading =
-            "cores | attempts a second | through_p99_ms | node_cpu_ms_per_attempt | did not hold";
-        Ok((table(heading, rows), overload))
+        plot(trials, &[("rate", &curve)])?;
+        let heading = format!("cores | offered | {} | times the floor | verdict", names(&COLUMNS));
+        let highest = table("cores | highest rate that held | lowest that did not", highest);
+        Ok((format!("{highest}\n{}", table(&heading, rows)), curve))
     }
+}
+
+impl Curve {
+    /// The next point, if the rate grows as it last did.
+    pub fn guess(&self) -> Option<f64> {
+        match self.0[..] {
+            [.., (_, before), (_, last)] => Some(last * (last / before).clamp(1.0, 2.0)),
+            _ => self.0.last().map(|(_, rate)| *rate),
+        }
+    }
+
+    /// An overload of the most cores that the lab could still saturate twice over.
+    pub fn overload(&self) -> Option<Overload> {
+        let highest = self.0.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
+        let (cores, rate) =
+            self.0.iter().rfind(|(_, rate)| rate * 2.0 <= highest).or(self.0.first())?;
+        Some(Overload { highest: *rate as u32, cores: Some(*cores) })
+    }
+}
+
+/// Plots named curves together.
+pub fn plot(trials: &Trials, curves: &[(&str, &Curve)]) -> Result<()> {
+    let line = |(name, curve): &(&str, &Curve)| {
+        (name.to_string(), curve.0.iter().map(|&(cores, rate)| (cores.into(), rate)).collect())
+    };
+    let plot = Plot {
+        title: "The highest rate that holds".into(),
+        x_label: "the node's cores",
+        y_label: "attempts a second",
+        lines: curves.iter().map(line).collect(),
+        rising: true,
+        ..Plot::default()
+    };
+    trials.plot("rate", plot)
 }
 
 impl Overload {
@@ -144,14 +173,16 @@ impl Overload {
         };
         trials.plot("overload", plot)?;
 
-        let mut row = vec![figure(self.cores.map(f64::from)), figure(Some(highest * 2.0))];
-        let measures = [Measure::CompletedPerS, Measure::NodeRssMb, Measure::Takeovers];
-        row.extend(measures.map(|measure| figure(trial.measured[&measure])));
-        row.push(trial.verdict.to_string());
-        Ok(table(
-            "cores | offered | completed_per_s | node_rss_mb | takeovers | verdict",
-            vec![row],
-        ))
+        let measures = [
+            Measure::CompletedPerS,
+            Measure::ThroughP99Ms,
+            Measure::FailedByNode,
+            Measure::NodeRssMb,
+            Measure::Takeovers,
+        ];
+        let asked = vec![figure(self.cores.map(f64::from)), figure(Some(highest * 2.0))];
+        let row = [asked, trial.figures(&measures), vec![trial.outcome()]].concat();
+        Ok(table(&format!("cores | offered | {} | verdict", names(&measures)), vec![row]))
     }
 }
 
@@ -170,6 +201,16 @@ mod tests {
                 (limit / PRECISION..=limit).contains(&held.unwrap_or(0.0)),
                 "{limit}: {held:?}"
             );
+        }
+    }
+
+    #[test]
+    fn a_good_guess_takes_two_trials() {
+        for first in [80.0, 450.0, 4_000.0] {
+            let above = next_rate(first, Some(first), None);
+            assert_eq!(next_rate(first, Some(first), above), None);
+            let below = next_rate(first, None, Some(first));
+            assert_eq!(next_rate(first, below, Some(first)), None);
         }
     }
 }

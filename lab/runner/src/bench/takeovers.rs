@@ -9,7 +9,7 @@ use crate::report::figure;
 use crate::report::plot::Plot;
 use crate::{Measure, Seconds};
 
-/// The calm before the first fault and after the last, so that some payments are undisturbed.
+/// The calm before the first fault, so that some payments are undisturbed.
 const CALM: Seconds = 8.0;
 
 #[derive(clap::Parser)]
@@ -18,10 +18,10 @@ pub struct Series {
     #[arg(default_values = ["host-loss", "crash", "handover", "refusing-peers"])]
     names: Vec<String>,
     /// Takeovers of each kind
-    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 21, value_parser = clap::value_parser!(u32).range(1..))]
     count: u32,
     /// Seconds from the end of one fault to the start of the next
-    #[arg(long, default_value_t = 8)]
+    #[arg(long, default_value_t = 5)]
     rest: u32,
 }
 
@@ -43,10 +43,8 @@ impl Series {
             let finite = all[0].iter().copied().filter(|time| time.is_finite());
             lines.push((name.clone(), (1..).map(f64::from).zip(finite).collect()));
 
-            let mut row = vec![name.clone(), trial.verdict.to_string()];
-            row.extend(
-                [Measure::Takeovers, Measure::FailedByNode].map(|m| figure(trial.measured[&m])),
-            );
+            let mut row = vec![name.clone(), trial.outcome()];
+            row.extend(trial.figures(&[Measure::Takeovers, Measure::FailedByNode]));
             row.extend(all.map(|mut times| {
                 [0.5, 1.0].map(|share| figure(percentile(&mut times, share))).join(" / ")
             }));
@@ -57,6 +55,7 @@ impl Series {
             x_label: "takeovers, from the fastest to the slowest",
             y_label: "seconds",
             lines,
+            rising: true,
             ..Plot::default()
         };
         trials.plot("takeovers", plot)?;
@@ -77,7 +76,7 @@ impl Series {
                 fault
             })
             .collect();
-        let (count, end) = (self.count, 2.0 * CALM + f64::from(self.count) * period);
+        let (count, end) = (self.count, CALM + f64::from(self.count) * period);
         phase.insert("until_s".into(), end.into());
         let phases = vec![phase];
         let repeated = toml::toml! {

@@ -1,6 +1,7 @@
 //! One run of a benchmark, in a process of its own so that none inherits another's memory.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -8,9 +9,11 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
+use crate::report::figure;
 use crate::report::plot::Plot;
-use crate::{Measure, Seconds, Verdict};
+use crate::{Measure, Seconds, Verdict, executable};
 
+#[derive(Clone)]
 pub struct Trials {
     pub out: PathBuf,
     pub workloads: PathBuf,
@@ -28,11 +31,22 @@ pub struct Trial {
     pub measured: BTreeMap<Measure, Option<f64>>,
     pub faults: Vec<Outage>,
     pub timeline: Vec<Second>,
+    pub run: Totals,
+    pub notes: Vec<String>,
+}
+
+#[derive(Deserialize)]
+pub struct Totals {
+    pub channels: usize,
+    pub store_bytes_per_attempt: Option<f64>,
+    pub node_cpu_to_crypto_floor: Option<f64>,
 }
 
 #[derive(Deserialize)]
 pub struct Outage {
     pub struck_s: Seconds,
+    pub clock_start_s: Seconds,
+    pub takeovers_after_s: Vec<Seconds>,
     pub first_forward_s: Option<Seconds>,
     pub resume_p99_s: Option<Seconds>,
     pub outage_s: Option<Seconds>,
@@ -42,6 +56,21 @@ pub struct Outage {
 pub struct Second {
     pub attempted: f64,
     pub completed: f64,
+}
+
+impl Trial {
+    /// The verdict and its reasons, without their examples.
+    pub fn outcome(&self) -> String {
+        let reasons = self.reasons.iter().filter_map(|reason| reason.split(';').next());
+        match self.verdict {
+            Verdict::Passed => self.verdict.to_string(),
+            _ => format!("**{}**: {}", self.verdict, reasons.collect::<Vec<_>>().join("; ")),
+        }
+    }
+
+    pub fn figures(&self, measures: &[Measure]) -> Vec<String> {
+        measures.iter().map(|measure| figure(self.measured[measure])).collect()
+    }
 }
 
 impl Draft {
@@ -57,6 +86,14 @@ impl Draft {
         self
     }
 
+    /// Replaces the load with a steady one.
+    pub fn steady(self, rate: f64, seconds: Seconds) -> Self {
+        self.with(toml::toml! {
+            duration_s = seconds
+            phases = [{ until_s = seconds, rate_per_s = rate }]
+        })
+    }
+
     /// Replaces or adds fields of `[expect]`.
     pub fn expecting(mut self, limits: toml::Table) -> Self {
         let expect = self.0.entry("expect").or_insert(toml::Table::new().into());
@@ -66,17 +103,38 @@ impl Draft {
 }
 
 impl Trials {
+    /// These trials with one more option for each run, unless they have it already.
+    pub fn with(&self, option: &str, value: impl Display) -> Self {
+        let mut trials = self.clone();
+        if !self.has(option) {
+            trials.options.push(format!("{option}={value}"));
+        }
+        trials
+    }
+
+    fn has(&self, option: &str) -> bool {
+        self.options.iter().any(|given| given.starts_with(option))
+    }
+
+    /// The same trials of the LDK hub, which keep their files apart.
+    pub fn of_hub(&self) -> Result<Self> {
+        let hub = self.with("--other-node", executable("picket-hub")?.display());
+        let out = self.out.join("hub");
+        fs::create_dir_all(&out)?;
+        Ok(Self { out, ..hub })
+    }
+
     pub fn run(&self, name: &str, workload: &Draft, node_cores: Option<u16>) -> Result<Trial> {
         let [file, report] = ["toml", "json"].map(|kind| self.out.join(format!("{name}.{kind}")));
         let mut fields = workload.0.clone();
         // The lab cannot read another node's books, and what is not measured never passes.
-        if self.options.iter().any(|option| option.starts_with("--other-node"))
+        if self.has("--other-node")
             && let Some(toml::Value::Table(expect)) = fields.get_mut("expect")
         {
             expect.remove("balance_mismatches");
         }
         fs::write(&file, fields.to_string())?;
-        println!("\n== {name}");
+        println!("\n== {}", file.display());
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("run").arg(&file).arg("--report").arg(&report).args(&self.options);
         command.args(node_cores.map(|cores| format!("--node-cores={cores}")));

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use plotters::chart::SeriesLabelPosition::{UpperLeft, UpperRight};
 use plotters::prelude::*;
 
 const COLORS: [RGBColor; 4] =
@@ -14,6 +15,8 @@ pub struct Plot {
     pub x_label: &'static str,
     pub y_label: &'static str,
     pub logarithmic: bool,
+    /// For a few points that rise to the right: each gets a dot, and the legend moves left.
+    pub rising: bool,
     pub lines: Vec<(String, Vec<(f64, f64)>)>,
     pub marks: Vec<(String, Range<f64>)>,
 }
@@ -61,15 +64,16 @@ impl Plot {
             chart.draw_series([Text::new(label.clone(), (span.start, top), ("sans-serif", 14))])?;
         }
         for ((name, points), color) in self.lines.iter().zip(COLORS.into_iter().cycle()) {
-            let style = color.stroke_width(2);
+            let style = color.filled().stroke_width(2);
+            let line = LineSeries::new(points.iter().map(|(x, y)| (*x, height(*y))), style);
             chart
-                .draw_series(LineSeries::new(points.iter().map(|(x, y)| (*x, height(*y))), style))?
+                .draw_series(line.point_size(if self.rising { 3 } else { 0 }))?
                 .label(name)
                 .legend(move |(x, y)| PathElement::new([(x, y), (x + 16, y)], style));
         }
         let mut legend = chart.configure_series_labels();
         legend
-            .position(SeriesLabelPosition::UpperRight)
+            .position(if self.rising { UpperLeft } else { UpperRight })
             .label_font(("sans-serif", 15))
             .background_style(WHITE.mix(0.8))
             .draw()?;

@@ -257,6 +257,6 @@ impl<'a> Driver<'a> {
             return false;
         }
         record.balances = audit::read_books(self.cluster, self.clock).ok();
-        judge::balances::at_rest(record)
+        self.cluster.runs_other_node || judge::balances::at_rest(record)
     }
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use cpu_time::ThreadTime;
 use picket_channel::curve::Operation;
-use picket_config::{Config, Service};
 
 use super::Clock;
 use crate::{Cluster, Seconds, Workload};
@@ -33,24 +32,13 @@ pub fn measure(cluster: &Cluster, workload: &Workload, clock: Clock) -> Option<S
         timed += SAMPLE_SIZE;
         clock.sleep_until(workload.duration_s.min(clock.now() + SAMPLE_EVERY));
     }
-    let done =
-        counts(cluster)?.into_iter().zip(before).map(|(after, before)| after.checked_sub(before));
+    let done = counts(cluster)?.into_iter().zip(before).map(|(after, before)| after - before);
     let each = kinds.iter().map(|(_, spent)| spent.as_secs_f64() / f64::from(timed.max(1)));
-    done.zip(each).map(|(count, cost)| Some(count? as f64 * cost)).sum()
+    done.zip(each).map(|(count, cost)| (count >= 0.0).then_some(count * cost)).sum()
 }
 
 /// The active instance's count of each operation, if it exports them.
-fn counts(cluster: &Cluster) -> Option<Vec<u64>> {
-    let host = cluster.testbed.active();
-    let address =
-        Config::load(&cluster.testbed.config_path(host)).ok()?.address(host, Service::Health);
-    let config =
-        ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(2)));
-    let request = config.build().new_agent().get(format!("http://{address}/metrics"));
-    let metrics = request.call().ok()?.body_mut().read_to_string().ok()?;
-    let count = |operation: Operation| {
-        let name = format!("picket_curve_{}_operations_total ", operation.name());
-        metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
-    };
-    Operation::ALL.into_iter().map(count).collect()
+fn counts(cluster: &Cluster) -> Option<Vec<f64>> {
+    let names = Operation::ALL.map(|it| format!("picket_curve_{}_operations_total", it.name()));
+    cluster.metrics(&names)
 }

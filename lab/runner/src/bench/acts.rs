@@ -1,0 +1,130 @@
+//! Things that go on beside a workload's load. The run's figures stay those of its own payments.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::hashes::Hash;
+use bitcoin::{Amount, ScriptBuf, TxOut, WPubkeyHash};
+use picket_peers::{MAX_HTLCS, Message, PeerIndex};
+use picket_simchain::faucet;
+
+use super::guests::Guests;
+use crate::judge::percentile;
+use crate::report::figure;
+use crate::{Cluster, Options, Report, Verdict, Workload, run_beside};
+
+/// More than one core can verify.
+const ANNOUNCEMENTS_PER_MS: u32 = 40;
+const MANY_CHANNELS: usize = 1_000;
+/// About a megabyte.
+const FULL_BLOCK: usize = 8_000;
+const TIP_POLL_PERIOD: Duration = Duration::from_millis(10);
+
+/// Something to do to the node while it carries a workload.
+#[derive(Clone, Copy, Debug, clap::ValueEnum, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Act {
+    /// A new peer probes through one pair of channels: one at a time, then with every slot taken
+    PaymentFlood,
+    /// A new peer sends 40,000 announcements a second, each with a signature to check
+    GossipFlood,
+    /// One new peer opens a channel, and then 1,000 do at once
+    Openings,
+    /// Empty and full blocks come in turn
+    Blocks,
+}
+
+impl Act {
+    /// As [`crate::run`]. The last note says what came of the act, and a run without it is invalid.
+    pub fn run(self, workload: &Workload, options: &Options) -> Report {
+        let mut outcome = None;
+        let mut report = run_beside(workload, options, |cluster, start| {
+            let end = start + Duration::from_secs_f64(workload.duration_s);
+            outcome = Some(match self {
+                Self::PaymentFlood => flood_payments(cluster, end),
+                Self::GossipFlood => flood_gossip(cluster, end),
+                Self::Openings => open_channels(cluster),
+                Self::Blocks => mine_blocks(cluster, end),
+            });
+        });
+        match outcome {
+            Some(Ok(note)) => report.notes.push(note),
+            Some(Err(error)) => {
+                report.reasons.push(format!("{self} did not take effect: {error:#}"));
+                if report.verdict == Verdict::Passed {
+                    report.verdict = Verdict::Invalid;
+                }
+            }
+            None => {}
+        }
+        report
+    }
+}
+
+fn flood_payments(cluster: &Cluster, end: Instant) -> Result<String> {
+    let mut guests = Guests::join(cluster, 2)?;
+    guests.open([0, 1])?;
+    let single = guests.probe(1, Instant::now() + Duration::from_secs(2))?;
+    let flood = guests.probe(MAX_HTLCS, end)?;
+    Ok(format!("{single:.0} probes a second one at a time, {flood:.0} with {MAX_HTLCS} in flight"))
+}
+
+fn flood_gossip(cluster: &Cluster, end: Instant) -> Result<String> {
+    const NODE_ANNOUNCEMENT: u16 = 257;
+    let (guests, flooder) = (Guests::join(cluster, 1)?, PeerIndex(0));
+    guests.open([0])?;
+    // It is the peer's own and newer than any, so only checking its signature shows it to be wrong.
+    let (signature, features, timestamp, rest) = ([7; 64], [0; 2], [0xff; 4], [0; 3 + 32 + 2]);
+    let node_id = guests.swarm.identity(flooder).0.serialize();
+    let body = [&signature[..], &features, &timestamp, &node_id, &rest].concat();
+    let (mut due, mut sent) = (Instant::now(), 0);
+    while due < end {
+        for _ in 0..ANNOUNCEMENTS_PER_MS {
+            guests.swarm.send(flooder, Message::Raw(NODE_ANNOUNCEMENT, body.clone()));
+        }
+        (due, sent) = (due + Duration::from_millis(1), sent + ANNOUNCEMENTS_PER_MS);
+        sleep(due - Instant::now());
+    }
+    Ok(format!("{sent} announcements offered, {} disconnections", guests.disconnections()))
+}
+
+fn open_channels(cluster: &Cluster) -> Result<String> {
+    let guests = Guests::join(cluster, 1 + MANY_CHANNELS)?;
+    let (one, many) = (guests.open([0])?, guests.open(1..=MANY_CHANNELS)?);
+    Ok(format!(
+        "with confirmations, one channel took {one:.2?} and {MANY_CHANNELS} took {many:.2?}"
+    ))
+}
+
+fn mine_blocks(cluster: &Cluster, end: Instant) -> Result<String> {
+    let output = || TxOut {
+        value: Amount::from_sat(10_000),
+        script_pubkey: ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array(rand::random())),
+    };
+    let mut kinds = [(0, Vec::new()), (FULL_BLOCK, Vec::new())];
+    while Instant::now() < end {
+        for (size, times) in &mut kinds {
+            // The node polls the chain, and a block may come at any point between two polls.
+            sleep(Duration::from_millis(rand::random_range(400..800)));
+            let txs = (0..*size).map(|_| faucet::transaction(vec![output(), output()]));
+            cluster.chain.mine_with(txs.collect())?;
+            times.push(time_to_tip(cluster)?.as_secs_f64() * 1e3);
+        }
+    }
+    let spreads = kinds.map(|(size, mut times)| {
+        let spread = [0.5, 1.0].map(|share| figure(percentile(&mut times, share).map(f64::round)));
+        format!("{} ms for {} blocks of {size} transactions", spread.join(" / "), times.len())
+    });
+    Ok(format!("until the node's tip moved, median / worst: {}", spreads.join("; ")))
+}
+
+fn time_to_tip(cluster: &Cluster) -> Result<Duration> {
+    let (began, height) = (Instant::now(), cluster.chain.tip()?.height);
+    let name = ["picket_block_height".into()];
+    while cluster.metrics(&name).context("the node did not give its height")?[0] < height.into() {
+        ensure!(began.elapsed() < Duration::from_secs(30), "the node did not reach block {height}");
+        sleep(TIP_POLL_PERIOD);
+    }
+    Ok(began.elapsed())
+}
