@@ -6,9 +6,9 @@ Most figures come from one machine, where hosts are no distance apart and share 
 peers. We wanted twenty takeovers of each kind on separate machines beside the baseline, the rate with
 the peers elsewhere, and ten million attempts.
 
-Machines were scarce: we had four of 4 cores, for 17 minutes. **The rate with the peers elsewhere and
-the long run were not taken there, and the baseline has fewer than twenty takeovers.** The later sections
-ran on one machine.
+Machines were scarce: we had four of 4 cores for 17 minutes, and later five of 8 cores for the rate.
+**The long run was not taken there, and the baseline has fewer than twenty takeovers.** The sections
+after the rate ran on one machine.
 
 ## Takeovers on four machines
 
@@ -79,6 +79,61 @@ Its epoch comes as early, and after a crash 30 ms earlier, so all of the gain li
 of that gain is the lab's:** today's peers cost less, and serve payments ahead of handshakes. The old lab
 also calls a crash a host loss, and so gives its peers the allowance for silence. The two builds ran once
 each, not in turn.
+
+## The rate on five machines
+
+Three virtual machines of 8 cores were the hosts, with the node kept to some of their cores and etcd free.
+One or two more ran the peers. Two labs each took half of the peers and half of the rate, and both had to
+pass; their hottest channel then carries less than one lab's. Round trips were 2 to 5 ms, through tunnels
+that took up to half a core of each machine. The build was `f601b73`.
+
+Each row is a new cluster and the trial of `picket-lab bench rate`, with 98% of the nominal rate to complete.
+The rates were chosen by hand, and the active was whichever host won. The waits are the worse lab's, and
+the cores are those in use in the busiest 15 s. No run failed a payment or had a takeover.
+
+| Node's cores | Offered | Labs | Active | p50 / p99 ms | Completed | Cores used: node | Busier lab's machine | Held |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 450 | 1 | 2 | 21 / 163 | 447 | 0.61 | 2.4 | yes |
+| 1 | 560 | 1 | 3 | 29 / 173 | 560 | 0.74 | 2.5 | yes |
+| 1 | 620 | 1 | 3 | 28 / 173 | 620 | 0.75 | 2.9 | yes |
+| 1 | 680 | 1 | 1 | 53 / 448 | 643 | 0.85 | 3.3 | **no** |
+| 2 | 900 | 1 | 2 | 25 / 167 | 902 | 1.22 | 3.3 | yes |
+| 2 | 1,000 | 1 | 3 | 25 / 168 | 996 | 1.21 | 3.5 | yes |
+| 2 | 1,100 | 1 | 1 | 160 / 729 | 1,051 | 1.62 | 4.1 | **no** |
+| 2 | 1,100 | 1 | 2 | 72 / 264 | 1,091 | 1.62 | 3.7 | **no** |
+| 2 | 1,200 | 1 | 1 | 144 / 601 | 1,143 | 1.65 | 4.3 | **no** |
+| 2 | 1,320 | 1 | 3 | 36 / 180 | 1,311 | 1.56 | 3.4 | yes |
+| 4 | 1,500 | 1 | 1 | 47 / 213 | 1,483 | 2.39 | 4.9 | yes |
+| 4 | 1,700 | 2 | 2 | 30 / 173 | 1,695 | 2.32 | 3.8 | yes |
+| 4 | 2,000 | 2 | 2 | 36 / 177 | 1,988 | 2.24 | 4.1 | yes |
+| 4 | 2,200 | 2 | 3 | 31 / 172 | 2,185 | 2.33 | 4.3 | yes |
+| 4 | 2,400 | 2 | 3 | 35 / 177 | 2,377 | 2.42 | 4.7 | yes |
+| 4 | 2,700 | 2 | 2 | 161 / 999 | 2,399 | 2.81 | 4.6 | **no** |
+| 4 | 3,000 | 2 | 3 | 155 / 892 | 2,750 | 3.63 | 4.5 | **no** |
+| 8 | 2,000 | 2 | 3 | 17 / 160 | 1,977 | 2.74 | 4.3 | yes |
+| 8 | 2,200 | 2 | 2 | 50 / 201 | 2,167 | 3.15 | 4.5 | yes |
+| 8 | 2,400 | 2 | 3 | 145 / 921 | 2,250 | 3.70 | 4.3 | **no** |
+| 8 | 2,400 | 2 | 2 | 30 / 172 | 2,364 | 2.92 | 4.7 | yes |
+| 8 | 2,700 | 2 | 3 | 46 / 400 | 2,617 | 3.08 | 5.0 | **no** |
+| 8 | 3,000 | 2 | 3 | 180 / 1,038 | 2,736 | 3.60 | 5.0 | **no** |
+| 8 | 3,000 | 2 | 2 | 120 / 877 | 2,826 | 4.23 | 5.2 | **no** |
+| 8 | 3,300 | 2 | 1 | 281 / 1,699 | 2,868 | 3.74 | 4.9 | **no** |
+| 8 | 3,300 | 2 | 3 | 407 / 1,942 | 2,736 | 3.76 | 4.7 | **no** |
+| 8 | 3,600 | 2 | 1 | 816 / 3,308 | 2,734 | 4.31 | 4.7 | **no** |
+| 8 | 3,600 | 2 | 3 | 327 / 2,098 | 2,859 | 3.81 | 5.1 | **no** |
+
+- **The hosts differ.** Host 1 was the slowest and host 3 the fastest, which is why two cores held 1,320 and
+  not 1,100. The figure for 2 cores is therefore 1,000, the highest below any failure. For 8 it is 2,200.
+- **Up to 4 cores the node is the limit.** Trials failed once it used 80 to 90% of its cores, but for one at
+  70%. The peers' machines were never over two thirds busy.
+- **At 8 cores the log is the limit.** Completions level off at 2,700 to 2,900 a second, with no thread of the
+  node or the peers over 60% busy. At 3,300 offered, the active spent 87 to 95% of the time in commits. They
+  took 18 to 19 ms and carried 210 to 230 KB each, against a full batch of 256 KiB. With one write in flight,
+  that is 11 MB a second. We did not find out whether larger batches would help, or whether the tunnels or
+  etcd would then bound it.
+
+We had expected the rate to keep growing with the peers out of the way. It was about 40% higher than on one
+machine at 1 and 4 cores, on other processors, and lower at 8.
 
 ## A stand-in for distance
 
