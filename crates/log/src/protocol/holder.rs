@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::batch_size::BatchSize;
 use super::batcher::Batcher;
 use super::hedge::{HedgedWrite, Outcome};
 use super::lease::{Lease, Term};
@@ -39,6 +40,7 @@ pub struct Holder {
     log: Log,
     lease: Lease,
     batcher: Batcher,
+    batch_size: BatchSize,
     /// When the swap was first sent.
     began: Time,
     last_sent: Time,
@@ -81,6 +83,7 @@ impl Holder {
         lease.begin(now, won.began, won.term);
         let holder = Self {
             batcher: Batcher::new(&config.key, won.size),
+            batch_size: BatchSize::new(config.batch_bytes, config.timings.resend),
             config,
             outbox,
             others,
@@ -150,6 +153,7 @@ impl Holder {
         self.counters.commits += 1;
         self.counters.commit_time_us += now.since(write.first_sent).as_micros() as u64;
         self.counters.written_bytes += write.size_bytes() as u64;
+        self.batch_size.committed(write.size_bytes(), now.since(write.first_sent));
         self.committed.head = Some(write.next.clone());
 
         // A host that was out of reach at the takeover may know better than the store.
@@ -209,11 +213,10 @@ impl Holder {
         let idle = now.since(self.last_sent);
         let must_write = idle >= self.config.timings.renew || self.leaving.is_some();
         let is_slow = self.lease.is_store_slow();
-        // At the usual batch size, this is most of etcd's 1.5 MiB.
-        let limit_bytes = self.config.batch_bytes * if is_slow { 23 } else { 4 } / 4;
+        let limit_bytes = self.batch_size.limit_bytes(is_slow);
         let is_full = self.log.with_queue(|queue| {
             queue.is_store_slow = is_slow;
-            queue.waiting_bytes() >= limit_bytes
+            queue.waiting_bytes() >= self.batch_size.full_bytes(is_slow)
         });
         // On a slow store, answers to what was just released would miss this write by a moment, and
         // wait for two. A quarter of a commit lets them join it.

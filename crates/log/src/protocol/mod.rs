@@ -5,6 +5,7 @@
 //! [`TICK`]. The etcd driver does that, and so does the simulation. Calls may be lost, delayed
 //! and reordered.
 
+mod batch_size;
 mod batcher;
 mod calls;
 mod description;
@@ -38,8 +39,8 @@ use crate::{HolderId, Timings};
 /// The longest that a driver may leave a machine without calling `advance`.
 pub const TICK: Duration = Duration::from_millis(5);
 
-/// The usual size of a full batch. On a slow store it is four times this, which is 1 MiB and
-/// within etcd's stock limit of 1.5 MiB.
+/// The usual size of a full batch. Behind a backlog or on a slow store it grows, within etcd's
+/// stock limit of 1.5 MiB.
 pub const BATCH_BYTES: usize = 256 << 10;
 
 /// The settings of one instance.

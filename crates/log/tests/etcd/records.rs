@@ -3,6 +3,7 @@
 use std::sync::mpsc;
 use std::time::Duration;
 
+use picket_log::protocol::BATCH_BYTES;
 use picket_log::*;
 
 use crate::fixture::{Cluster, commit, wait_until};
@@ -42,6 +43,20 @@ fn the_head_is_readable_and_the_records_are_not() {
         everything.contains(&format!("v1 epoch=1 holder=host-0/{} seq=1 from=1", first.holder))
     );
     assert!(!everything.contains("revocation"));
+}
+
+#[test]
+fn a_backlog_goes_in_larger_batches_and_arrives_whole() {
+    let cluster = Cluster::start();
+    let patient = |options: &mut Options| options.timings.resend = Duration::from_millis(450);
+    let first = cluster.instance_with(0, patient);
+    let log = first.lead();
+    let standby = cluster.instance(1).wait_hot();
+    let record: Vec<u8> = (0..32 * BATCH_BYTES).map(|at| (at % 251) as u8).collect();
+    commit(&log, &record);
+    wait_until("the standby", || !standby.records().is_empty());
+    assert!(standby.records() == [record]);
+    assert!(first.handle.status().head.unwrap().sequence.0 < 32);
 }
 
 #[test]

@@ -1,0 +1,79 @@
+//! How much one write carries. Only one is in flight, so this bounds the rate on a distant store.
+
+use std::time::Duration;
+
+pub(super) struct BatchSize {
+    usual_bytes: usize,
+    /// A batch grows only as far as it would commit within this.
+    quick_commit: Duration,
+    /// What would have committed in that time, at the pace of the last write.
+    quick_bytes: usize,
+}
+
+impl BatchSize {
+    /// A write that takes longer than `resend` is copied, which a narrow link can least afford.
+    pub fn new(usual_bytes: usize, resend: Duration) -> Self {
+        Self { usual_bytes, quick_commit: resend * 3 / 4, quick_bytes: 0 }
+    }
+
+    /// So much is sent without waiting for more.
+    pub fn full_bytes(&self, is_store_slow: bool) -> usize {
+        // At the usual batch size, this is most of etcd's 1.5 MiB.
+        if is_store_slow { self.usual_bytes * 23 / 4 } else { self.usual_bytes }
+    }
+
+    /// The most that the next batch may hold.
+    pub fn limit_bytes(&self, is_store_slow: bool) -> usize {
+        self.full_bytes(is_store_slow).max(self.quick_bytes.min(4 * self.usual_bytes))
+    }
+
+    /// A write of so many bytes has committed in `time`.
+    pub fn committed(&mut self, size_bytes: usize, time: Duration) {
+        self.quick_bytes = (size_bytes as f64 * self.quick_commit.div_duration_f64(time)) as usize;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::BATCH_BYTES;
+
+    const RESEND: Duration = Duration::from_millis(40);
+
+    /// The size and the commit time of each batch behind an endless backlog.
+    fn batches(round_trip_ms: f64, mb_per_s: f64) -> Vec<(usize, Duration)> {
+        let mut size = BatchSize::new(BATCH_BYTES, RESEND);
+        let write = |_| {
+            let bytes = size.limit_bytes(false);
+            let time = Duration::from_secs_f64(round_trip_ms / 1e3 + bytes as f64 / mb_per_s / 1e6);
+            size.committed(bytes, time);
+            (bytes, time)
+        };
+        (0..20).map(write).collect()
+    }
+
+    #[test]
+    fn a_batch_grows_fourfold_where_the_round_trip_is_the_cost() {
+        let batches = batches(15.0, 100.0);
+        assert_eq!((batches[0].0, batches[19].0), (BATCH_BYTES, 4 * BATCH_BYTES));
+    }
+
+    #[test]
+    fn growth_never_makes_a_write_late_enough_to_be_copied() {
+        for (round_trip_ms, mb_per_s) in [(0.0, 14.0), (5.0, 20.0), (25.0, 100.0)] {
+            let batches = batches(round_trip_ms, mb_per_s);
+            assert!(batches[19].0 > BATCH_BYTES && batches.iter().all(|(_, time)| *time < RESEND));
+        }
+        assert!(batches(1.0, 5.0).iter().all(|(bytes, _)| *bytes == BATCH_BYTES));
+    }
+
+    #[test]
+    fn no_commit_time_takes_a_batch_past_the_stores_limit() {
+        let mut size = BatchSize::new(BATCH_BYTES, RESEND);
+        for time in [Duration::ZERO, Duration::MAX] {
+            size.committed(1 << 20, time);
+            assert!((BATCH_BYTES..=1 << 20).contains(&size.limit_bytes(false)));
+            assert_eq!(size.limit_bytes(true), 1_472 << 10);
+        }
+    }
+}
