@@ -34,7 +34,8 @@ pub async fn tend(host: &Host) -> Infallible {
 async fn time_syncs(host: &Host) -> Infallible {
     let mut times = VecDeque::from([Duration::ZERO; SYNCS_REMEMBERED]);
     loop {
-        sleep(POLL).await;
+        // A disk that stays slow is needed for etcd's own syncs, so this takes a tenth of its time.
+        sleep((9 * times[0].min(times[1])).clamp(POLL, 50 * POLL)).await;
         let began = Instant::now();
         let mut probe = pin!(host.on_disk(Disk::probe_sync));
         times.pop_back();

@@ -22,6 +22,7 @@ use crate::{
 };
 
 const SAVE_MARK_EVERY: Duration = Duration::from_millis(250);
+const SAVE_MARK_WITHIN: Duration = Duration::from_secs(5);
 
 /// The application's state, built from committed records.
 pub trait Replica {
@@ -182,10 +183,13 @@ async fn hold(
 }
 
 async fn keep_mark_saved(handle: Handle) {
+    let mut took = Duration::ZERO;
     loop {
-        tokio::time::sleep(SAVE_MARK_EVERY).await;
-        let handle = handle.clone();
+        // A slow disk is needed for the store's own syncs, so this takes a tenth of its time.
+        tokio::time::sleep((9 * took).clamp(SAVE_MARK_EVERY, SAVE_MARK_WITHIN)).await;
+        let (handle, began) = (handle.clone(), Time::now());
         _ = tokio::task::spawn_blocking(move || handle.save_mark()).await;
+        took = Time::now().since(began);
     }
 }
 

@@ -21,6 +21,8 @@ struct Host {
     reported_after: CallId,
     /// Whether it answered the last time, or `None` before the first time.
     reachable: Option<bool>,
+    /// Since when no process that could be a holder has answered. A holder is always a witness.
+    vacant_since: Option<Time>,
     asked: Option<Time>,
     unanswered: Option<CallId>,
 }
@@ -60,6 +62,8 @@ impl Others {
             return;
         }
         host.reachable = Some(matches!(answer, Answer::Report(_)));
+        let is_vacant = !matches!(answer, Answer::Report(Report { witness: true, .. }));
+        host.vacant_since = host.vacant_since.or(host.asked).filter(|_| is_vacant);
         if let Answer::Report(report) = answer {
             if host.report.as_ref().is_none_or(|last| last.mark != report.mark) {
                 host.reported_after = outbox.latest();
@@ -80,6 +84,14 @@ impl Others {
             (Some(true), Some(asked)) => {
                 asked >= time && (host.unanswered.is_none() || now.since(asked) >= PATIENCE)
             }
+        })
+    }
+
+    /// Whether the holder of `head` has left questions unanswered for as long as its lease.
+    pub fn miss_holder(&self, now: Time, head: &Head) -> bool {
+        self.hosts.iter().any(|host| {
+            host.report.as_ref().is_some_and(|report| report.host == head.host)
+                && host.vacant_since.is_some_and(|since| now.since(since) >= head.lease())
         })
     }
 

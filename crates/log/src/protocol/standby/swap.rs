@@ -38,7 +38,7 @@ impl Standby {
             {
                 (self.silence.seen, release.to.as_deref())
             }
-            Some(head) if head.released.is_none() && self.probes.show_holder_gone(timings) => {
+            Some(head) if head.released.is_none() && self.is_holder_gone(now, head) => {
                 (self.silence.expiry(head, timings), None)
             }
             _ => return false,
@@ -54,6 +54,14 @@ impl Standby {
             && self.others.have_answered_since(now, doubting_since, self.newest.as_ref())
             && self.marks().all(|(mark, _)| log.contains(mark))
             && self.halt().is_none()
+    }
+
+    /// A holder that a stall keeps from renewing still answers its host's port. If it does not, one
+    /// probe is enough, where a run of them would take seconds on a slow store.
+    fn is_holder_gone(&self, now: Time, head: &Head) -> bool {
+        self.probes.show_holder_gone(&self.config.timings)
+            || self.probes.confirm_head_after(CallId::default())
+                && self.others.miss_holder(now, head)
     }
 
     fn memory_survived(&self) -> bool {
