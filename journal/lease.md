@@ -75,8 +75,26 @@ commits what its predecessor had known.
 Each figure is one run, and 500,000 simulation seeds pass with the last. Inheriting is less code and also covers a release. The store counts as slow only if
 the swap was slow too, or a backlog after a recovered disk would be handled as if the disk were still slow.
 
-**99% of channels still misses 10 s after a power loss.** The lease and four probes in turn take about
-5 s, and the payments that pile up meanwhile then drain at one write of 1.44 MiB a commit. We looked at
-three more cuts and built none. Earlier probes would end the holder's pacing, which doubles its commits.
-Fewer probes would not outlast a large write's resend, which takes two commits. A cap below 5 s gains a
-second here and stops a store with slower disks.
+The lease and four probes in turn then still took about 5 s. We turned down three cuts. Earlier probes would
+end the holder's pacing, which doubles its commits. Fewer probes would not outlast a large write's resend, which
+takes two commits. A cap below 5 s gains a second here and stops a store with slower disks.
+
+What we had overlooked is that probes only tell a stalled holder from a lost one, and the holder's own port tells
+that too, with no disk. So one probe is now enough once that port has been silent for the lease's length, or has
+answered for a new process. One run of each, in turn, on ten cores of a machine with a load average above 100:
+
+| Build | New epoch | First forward | 99% of channels |
+|---|---|---|---|
+| Four probes | 7.3 s | 11.6 s | 15.3 s |
+| One probe when the holder is missed | 4.0 s | 7.7 s | 12.5 s |
+| The same, with cheaper curve arithmetic and the rarer syncs below | 4.4 s | 6.8 s | 10.9 s |
+
+**99% of channels still misses 10 s there.** A payment needs about ten commits in turn, and those that piled up drain
+at one write of 1.44 MiB a commit.
+
+## Our own syncs on a slow disk
+
+The lab's slow disk adds a delay to each sync, however many there are. The independent check limited a disk to 60
+operations a second instead, where a sync takes 8 to 10, and the node made only 2.5 commits a second. By count, the mark
+(two syncs every 250 ms) and the supervisor's timing of the disk (one every 100 ms) were asking for more than etcd. Each
+now rests nine times as long as it took. The supervisor waits for two slow syncs first, or one hiccup would move the lead.

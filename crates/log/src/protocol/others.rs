@@ -127,3 +127,33 @@ impl Others {
         reachable.filter_map(|host| host.report.as_ref())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the holder is missed after its host gave these answers, asked 250 ms apart.
+    fn is_missed(answers: &[Option<bool>]) -> bool {
+        let (holder, hash) = ("0".repeat(16), "A".repeat(22));
+        let head = format!("v1 epoch=1 holder=a/{holder} seq=0 from=1 lease=750 at=0 hash={hash}");
+        let (mut others, mut outbox, mut now) =
+            (Others::new(1), Outbox::default(), Time::default());
+        for witness in answers {
+            now = now + ASK_EVERY;
+            others.advance(now, Time::default(), &mut outbox);
+            let report = |witness| Report { host: "a".into(), witness, ..Report::default() };
+            let answer = witness.map(report).map_or(Answer::Failed, Answer::Report);
+            others.handle(outbox.pop().unwrap().id, &answer, &outbox);
+        }
+        others.miss_holder(now, &Head::parse(head.as_bytes()).unwrap())
+    }
+
+    #[test]
+    fn a_holder_is_missed_after_a_whole_lease_of_silence_or_of_a_new_process() {
+        let (holder, silence, new_process) = (Some(true), None, Some(false));
+        assert!(is_missed(&[holder, silence, silence, silence, silence]));
+        assert!(is_missed(&[holder, silence, silence, new_process, new_process]));
+        assert!(!is_missed(&[holder, silence, silence, silence]));
+        assert!(!is_missed(&[holder, silence, silence, holder, silence]));
+    }
+}
