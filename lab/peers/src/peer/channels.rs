@@ -23,6 +23,10 @@ use crate::{
 const ANCHORS_MSAT: u64 = 2 * 330_000;
 /// The wait after the node refuses a channel, as it may while it has many unfunded ones.
 const REOPEN_WAIT: Duration = Duration::from_millis(250);
+/// A peer negotiates one channel at a time for each this many that it has. Each takes two round
+/// trips, and nodes limit a peer's unfunded channels.
+const CHANNELS_PER_NEGOTIATION: usize = 16;
+const MOST_NEGOTIATIONS: usize = 32;
 /// Parts of the reasons for which LDK closes a channel over a signature or secret.
 const FAILED_VERIFICATION: [&str; 6] = [
     "signature from peer",
@@ -83,14 +87,20 @@ impl Peer {
         self.channels.values().any(|channel| channel.wanted.is_some())
     }
 
-    /// Negotiates one channel at a time, as nodes limit a peer's unfunded channels.
+    /// Starts as many negotiations as may run at once.
     pub(super) fn open_next(&mut self) {
-        if self.current.is_none() || self.channels.values().any(|channel| channel.is_negotiating) {
-            return;
+        let most = (self.channels.len() / CHANNELS_PER_NEGOTIATION).clamp(1, MOST_NEGOTIATIONS);
+        while self.current.is_some()
+            && self.channels.values().filter(|channel| channel.is_negotiating).count() < most
+            && let Some((index, spec)) = self.channels.iter().find_map(|(&index, channel)| {
+                Some((index, channel.wanted.filter(|_| !channel.is_negotiating)?))
+            })
+        {
+            self.negotiate(index, spec);
         }
-        let next =
-            self.channels.iter().find_map(|(&index, channel)| Some((index, channel.wanted?)));
-        let Some((index, spec)) = next else { return };
+    }
+
+    fn negotiate(&mut self, index: ChannelIndex, spec: ChannelSpec) {
         let mut config = ldk_config();
         config.channel_handshake_config.announce_for_forwarding = spec.announced;
         let (node_id, user_id) = (self.node_id(), index.0 as u128);
@@ -107,7 +117,6 @@ impl Peer {
             Err(error) => {
                 self.channel_mut(index).wanted = None;
                 self.shared().channels.write()[index.0].refusal = Some(format!("{error:?}"));
-                self.open_next();
             }
         }
     }
