@@ -93,6 +93,8 @@ pub enum Service {
     StuckAt(u32),
     /// It refuses to estimate fees, as a bitcoind with `-blocksonly` does.
     WithoutEstimates,
+    /// It names no unconfirmed spender of any output, as if those had gone straight to miners.
+    HidesSpenders,
 }
 
 /// One JSON-RPC call that the chain received.

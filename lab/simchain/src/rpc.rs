@@ -59,7 +59,7 @@ impl Session<'_> {
     fn dispatch(&mut self, method: &str, params: &Value) -> Result<Value, Error> {
         let headers = self.chain.ledger.tip().height;
         let height = match self.service {
-            Service::Normal | Service::WithoutEstimates => headers,
+            Service::Normal | Service::WithoutEstimates | Service::HidesSpenders => headers,
             Service::StuckAt(height) => height.min(headers),
             Service::WarmingUp => return Err(error(IN_WARMUP, "Loading block index…")),
         };
@@ -88,6 +88,9 @@ impl Session<'_> {
                 "mempoolminfee": btc_per_kvb(fees.relay_floor),
                 "minrelaytxfee": btc_per_kvb(FeeRate::BROADCAST_MIN),
             })),
+            "gettxspendingprevout" if matches!(self.service, Service::HidesSpenders) => {
+                param(params, 0)
+            }
             "gettxspendingprevout" => {
                 let outputs: Vec<Value> = param(params, 0)?;
                 outputs.into_iter().map(|output| self.with_spender(output)).collect()

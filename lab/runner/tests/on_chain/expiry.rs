@@ -52,6 +52,8 @@ fn a_silent_payer_is_made_to_pay_on_chain_before_its_htlc_expires() {
 #[test]
 fn a_receiver_that_claims_after_the_expiry_still_gets_the_payer_charged() {
     with_peers(3, |stage| {
+        // Or the node might read the preimage from the mempool, before the block shows it.
+        stage.chain.set_service(0, Service::HidesSpenders).unwrap();
         let payment = stage.hold_for(0, 1, 50_000, 60, Answer::Settle);
         stage.set_presence(1, Presence::Offline);
         stage.swarm.release(payment.id);
