@@ -98,7 +98,7 @@ passed, and so did `overlapping-disks.toml`, at 9.6 s. Each ran once.
 | `resume_p99_s` never ended when a hub cheated just after a fault | Samples that paid through it waited for ever | They are sent again through another partner |
 | By reading: a sample that a second fault silenced kept the first fault's allowance | | It gets the larger |
 | A takeover while every quorum includes a slow disk took 10.6 and 10.5 s in `rolling-trouble.toml`, and 12.5 s in a small run | At 300 ms a sync the lease grows to 4 s, and a payment needs many commits in turn | Shortened, not closed: see `lease.md` |
-| A peer with 300 channels made 37% of payments start late, in one run beside five others | The peer is one LDK node on one thread: see `lab-cost.md` | Open |
+| A peer with 300 channels made 37% of payments start late, in one run beside five others | The peer is one LDK node on one thread | Eased: see `lab-cost.md` |
 
 ## An independent review of the changes since `f26fb79`
 
@@ -139,12 +139,31 @@ Their first run there passed 462 of 464.
 - **The relay kept back the wrong write.** It looked for a batch's key anywhere in the request, and an epoch's
   first renewal names those keys in the range that it trims. That renewal is fenced, so the `no_fence` test saw
   it refused. The relay now decodes the request and requires a put.
-- **`every_field.toml` is too much for two cores, and that is open.** In three runs it was invalid once, missed
+- **`every_field.toml` was too much for two cores.** In three runs it was invalid once, missed
   10 s by 0.3 s once, and passed once. We guessed that one busy peer held up the others on its thread, but with
   eight threads instead of two it was invalid 3 of 3 times. At 40% of its size it passed 5 of 5 (`b769421`). We took
   that back: an independent review found it a lighter load with the cause unknown, which could hide a real
-  slowness on starved hosts.
+  slowness on starved hosts. The cause was the lab's share of the cores: see `lab-cost.md`.
 
 The full-size stage then passed there in one go, 16 of 16.
 
-That review also found that the count of batches written twice can miss one in a run's last second.
+That review also found that the count of batches written twice could miss one in a run's last second. The audit
+now asks once more, after a linearizable read. Its test used to wait for the count; now it expects it at once, in the
+first epoch and in the second.
+
+A later run of the lab's 166 small tests on two cores failed one. In
+`a_receiver_that_claims_after_the_expiry_still_gets_the_payer_charged`, the payment must stay open until a block shows
+the receiver's claim. But the claim waits in the mempool, where the node rightly looks for preimages, so the test
+raced that look. We infer this from the code and from the node's log, which shows no close and no failure. The
+chain now hides unconfirmed spenders in that test, so only the block can settle the payment. No assertion changed.
+
+## Where the time of CI went
+
+Of 28.6 minutes, the full-size runs take 17 and must have the machine to themselves.
+
+| Waste, from one run's timestamps | Done |
+|---|---|
+| Three builds with different features ran in turn in one folder, for 6.3 minutes | Each has a folder, and they run side by side before any test |
+| Tests that need the whole machine came up in mid-run, and it idled for about 100 s until a slow test ended | They go first |
+
+No test overlaps with a build, and no more tests run at once than before.

@@ -101,9 +101,73 @@ Of 4.6 s for 4,000 channels on ten cores, 0.8 s starts the hosts, 1.6 s opens th
 rest mostly waits for three blocks. Mining those early would save about a second a run. We did not,
 because the format fixes the chain's pace. The audit takes under 0.1 s.
 
-## Three peers with 300 channels each
+## Few peers with many channels
 
-With `crash.toml`'s hub traffic on three such peers, two runs beside compilers were invalid: 6 and 7% of payments
-started late, and in the first 99% of channels took 8.7 s. After the crash, the three peers' threads were the busiest
-on the machine. Their profile is flat: curve work, and LDK's walks over all of a node's channels for each
-payment. A peer is one LDK node on one thread, so we found nothing of the lab's own to remove.
+With `crash.toml`'s hub traffic on three peers of 300 channels each, two runs beside compilers were invalid: 6 and 7%
+of payments started late. The peers' profile looked flat, and we concluded that the lab had nothing of its own to
+remove. Timing each step of a thread showed otherwise.
+
+| Found | Done |
+|---|---|
+| Peers were dealt to threads by number, so a hub shared its thread with a tenth of all the others | The busiest go first, each to the least loaded thread |
+| After a takeover one read held hundreds of messages, and its thread started no payment for up to 140 ms of CPU time | Reads are handled 4 KiB at a time, with a look for payments after 5 ms |
+| LDK walks all of a peer's channels whenever its output is collected, and so did the lab, twice | Payments in a row share one walk. The lab's own two are gone |
+| Each funding was shown to LDK by itself, and each call may sign announcements for all channels | One call for a block's fundings |
+| A peer opened one channel at a time, at two round trips each | One at a time for every 16 that it has, up to 32 |
+
+`crash.toml` cut to 24 s and two kills, on ten cores of a busy machine. One run each, so only the large differences
+mean anything. The earlier runs also had `perf` and the timing on. We did not measure the changes apart.
+
+| Hubs | Before: late, 99% of channels, set-up | After |
+|---|---|---|
+| 3 × 300 channels, with 45% of the traffic | 0.3%, 1.7 s, 10 s | 0, 0.8 s, 9 s |
+| 2 × 1,000, with 45% | **1.7%**, 2.3 s, 40 s | 0.03%, 0.9 s, 18 s |
+| 4 × 1,000, and no other peer | | 0.6%, 1.8 s, 18 s |
+| 2 × 1, and no other peer | | 0, 0.3 s, 2 s |
+| 3 × 300 at 100 ms, and no other peer | 0.07%, 1.0 s, **69 s**, with all changes but the last | 0, 0.9 s, 9 s |
+
+A peer is still one LDK node on one thread, and LDK lists all its channels for every payment. So the third row is
+near the limit at 400 a second. Going further means several LDK nodes behind one key and one connection; that was
+not built. Nor did we count a payment as started when it is queued for its payer. That would have ended the
+invalid runs, by charging the lab's delay to the node. The node admits 128 unconfirmed channels a peer, which
+bounds the set-up at about 60 channels a second for each.
+
+## Two cores
+
+`every_field.toml` passed about one run in three on two cores. `perf` on those cores, in a run that just passed:
+
+| Who | Share of the two cores |
+|---|---|
+| The three etcd members | 33%, and 25% while no payment moves |
+| The instances and supervisors | 23% |
+| The peers | 12% |
+| The lab's disks, store reader, chain and audit | 16% |
+| Idle | 14%, nearly none of it while a backlog drains |
+
+The driver was never late. A peer's step of 4 ms of CPU time took 50 to 90 ms, so its thread had under a tenth of a
+core. Linux divides the cores among sessions first, and each of the hosts' six services has one. The whole lab had a
+seventh share, and within that the peers ran at niceness 5 behind the disks' threads. The store uses what it is given:
+with more time it commits smaller batches. So the backlog of the partition at 32 s waited for the peers.
+
+| Option | Started late | 99% of channels after the partition |
+|---|---|---|
+| As it was, two runs | 0.8%, 0.04% | 9.7 s, 7.7 s |
+| etcd with `GOMAXPROCS=1` | 0.4% | 8.9 s |
+| Peers at niceness 0 | 0.6% | 7.7 s |
+| The lab's session at three times the weight | 0 | 8.4 s |
+| Both of those | 0 | 5.2 s |
+| **Peers at niceness 0, and the hosts at 5**, three runs | 0 | 6.2 s, 5.0 s, 5.4 s |
+
+The takeover itself comes 4.2 to 4.8 s after that fault, because the active must first find that it is cut off.
+Our guess had been the peers' niceness alone, and that was not enough. Raising the lab's weight needs root and
+would raise its user's shell too, so the hosts are lowered, each process and each session. This holds below seven
+cores only. Larger machines are scheduled as before. We did not try a kernel that ignores sessions, as in most containers.
+
+Six more runs in a row then passed, beside compilers on the other cores. None started a payment late, and the slowest
+resume of each took 5.7 to 6.8 s. No run has failed since the change.
+
+Left as they are:
+
+- The audit's 100 linearizable reads a second are part of etcd's idle cost. Fewer would catch less.
+- An instance makes 16,384 handshake keys when it starts, in half a second of CPU time. A former active does
+  that while its successor recovers.

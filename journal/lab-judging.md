@@ -108,3 +108,25 @@ These ran three at a time at a load of 100 to 155, and were not repeated on a qu
 | `freeze-16000.toml` at 5%, on two cores shared with that load | 27% | 1,078 payments were unresolved at the end. The lab got a fifth of a core, and the store's supervisors found etcd's leader silent and called an election about once a second for 45 s. |
 
 No stale-state check found anything in them.
+
+## Two counts that are wider than the promises
+
+Promise 6 excludes dust on a force-closed channel, and promise 7 a commitment whose revocation never committed. The
+workload format makes neither exception, so neither count was narrowed.
+
+**Dust.** No workload closes an honest channel, so there such a payment is a fault. Only a client of the independent
+check does, and each case in the report says when its channel closed.
+
+**A revocation that died with the active.** The peer took a state for revoked as soon as it had released the secret.
+To see the case often, we killed the active of `small.toml` at 120 payments a second, and had 20 peers cheat 0.1 s later
+with their newest revoked state. In three runs 8, 11 and 10 went unpunished. No node could have punished them.
+
+| Option | Why not |
+|---|---|
+| Excuse a cheat whose revocation is not in the log | It would also excuse a node that drops revocations |
+| Call the run invalid | A sensible workload could then never pass |
+| Have the cheater wait for the commit | It could no longer cheat during an outage |
+| **Count `states_back` from the last revocation in the log** | Chosen. Every cheat is then one that the promise covers, and every one counts |
+
+The same three runs then passed. The lab reads ahead in the log for this, without moving its audit on, and needs no
+quorum. A workload no longer broadcasts a state whose revocation is on its way and commits afterwards.
