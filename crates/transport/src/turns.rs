@@ -9,17 +9,19 @@ use crate::ConnId;
 
 #[derive(Clone, Copy)]
 pub enum Class {
-    /// Peers that the node keeps connected, dials included.
+    /// Peers that the node keeps connected.
     Kept,
+    /// Kept peers in mid-handshake.
+    Opening,
     /// Callers that have not sent `init` yet. Kept peers are among them.
     Caller,
     Stranger,
 }
 
-const TURNS_PER_POLL: [usize; 3] = [32, 16, 2];
+const TURNS_PER_POLL: [usize; 4] = [32, 16, 16, 2];
 
 #[derive(Default)]
-pub struct Turns([VecDeque<ConnId>; 3]);
+pub struct Turns([VecDeque<ConnId>; 4]);
 
 impl Turns {
     pub fn join(&mut self, class: Class, conn: ConnId) {
@@ -34,9 +36,10 @@ impl Turns {
         !self.0[class as usize].is_empty()
     }
 
-    /// Takes this poll's share from the front of each line.
-    pub fn next_round(&mut self) -> Vec<ConnId> {
-        let lines = self.0.iter_mut().zip(TURNS_PER_POLL);
+    /// Takes this poll's share from the front of each line, and for handshakes that of `polls`.
+    pub fn next_round(&mut self, polls: usize) -> Vec<ConnId> {
+        let [kept, opening, caller, stranger] = TURNS_PER_POLL;
+        let lines = self.0.iter_mut().zip([kept, opening * polls, caller * polls, stranger]);
         lines.flat_map(|(line, share)| line.drain(..share.min(line.len()))).collect()
     }
 }

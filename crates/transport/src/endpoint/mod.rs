@@ -34,6 +34,10 @@ pub(crate) const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
 
 const READINESS_PER_POLL: usize = 1024;
+/// A worker that stays away from its sockets for several of these has missed polls, and handshakes
+/// make up for them. They would otherwise crawl whenever the connected peers have a backlog.
+const USUAL_TURN: Duration = Duration::from_millis(3);
+const MOST_POLLS_MISSED: f64 = 32.0;
 
 /// The connections of the peers that one worker owns.
 pub struct Endpoint {
@@ -61,6 +65,8 @@ pub struct Endpoint {
     held: BinaryHeap<Reverse<(Position, ConnId)>>,
     sweep: upkeep::Sweep,
     events: Vec<Event>,
+    /// When the last poll returned.
+    returned: Instant,
 }
 
 impl Endpoint {
@@ -96,6 +102,7 @@ impl Endpoint {
             held: BinaryHeap::new(),
             sweep: upkeep::Sweep::new(),
             events: Vec::new(),
+            returned: Instant::now(),
         };
         endpoint.listen()?;
         Ok(endpoint)
@@ -112,6 +119,8 @@ impl Endpoint {
     /// One call does a bounded amount of reading, shared fairly among peers. With `read` false it
     /// reads, accepts and dials nothing, so that TCP holds the peers back.
     pub fn poll(&mut self, timeout: Duration, read: bool, events: &mut Vec<Event>) {
+        let turns = self.returned.elapsed().div_duration_f64(USUAL_TURN);
+        let polls = turns.clamp(1.0, MOST_POLLS_MISSED) as usize;
         self.follow_gate();
         self.flush();
         self.wait(timeout.min(self.idle_time(read)));
@@ -119,15 +128,16 @@ impl Endpoint {
         self.flush();
         if read {
             self.adopt_arrivals();
-            self.serve_turns();
+            self.serve_turns(polls);
             if self.is_open() {
-                self.accept();
-                self.dial();
+                self.accept(polls);
+                self.dial(polls);
             }
         }
         self.sweep(read);
         self.flush();
         events.append(&mut self.events);
+        self.returned = Instant::now();
     }
 
     /// Dials `peer` now and whenever it is not connected, trying `addresses` in turn. Peers are

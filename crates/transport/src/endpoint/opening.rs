@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
 use mio::Interest;
+use picket_log::GateState;
 
 use super::{Endpoint, LISTENER, token_of};
 use crate::ConnId;
@@ -28,12 +29,12 @@ impl Endpoint {
         Ok(())
     }
 
-    pub(super) fn accept(&mut self) {
+    pub(super) fn accept(&mut self, polls: usize) {
         let now = Instant::now();
         if self.accept_at.is_none_or(|due| due > now) {
             return;
         }
-        for _ in 0..ACCEPTS_PER_POLL {
+        for _ in 0..ACCEPTS_PER_POLL * polls {
             match self.accept_one(now) {
                 Ok(true) => {}
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
@@ -73,10 +74,10 @@ impl Endpoint {
 
     /// Dials are paced by the worker's own backlog, not by a count of open attempts: peers that
     /// have answered go first, and a peer that never answers holds nobody's place.
-    pub(super) fn dial(&mut self) {
+    pub(super) fn dial(&mut self, polls: usize) {
         let now = Instant::now();
-        let dials = if self.turns.has_waiting(Class::Kept) { 1 } else { DIALS_PER_POLL };
-        for _ in 0..dials {
+        let dials = if self.turns.has_waiting(Class::Opening) { 1 } else { DIALS_PER_POLL };
+        for _ in 0..dials * polls {
             let Some((peer, address)) = self.plan.take_due(now) else { return };
             self.floating.iter().for_each(|floating| floating.free_peer_at(address, &self.gate));
             match GatedSocket::dial(Some(self.shared.options.listen.ip()), address, &self.gate) {
@@ -112,6 +113,10 @@ impl Endpoint {
 
     pub(super) fn adopt_arrivals(&mut self) {
         while let Ok(connection) = self.arrivals.try_recv() {
+            // Our own view of the gate may be older than the call.
+            if self.gate.state() == GateState::Offline {
+                continue;
+            }
             // Other workers keep accepting when this one is full, so it needs a limit of its own.
             if self.callers.len() >= 2 * self.caller_room()
                 && let Some(surplus) = self.callers.surplus()

@@ -25,6 +25,7 @@ impl Endpoint {
         }
         connection.input = Input::Queued;
         let class = match connection.phase {
+            Phase::Opening if connection.kept => Class::Opening,
             _ if connection.kept => Class::Kept,
             Phase::Opening => Class::Caller,
             Phase::Live | Phase::Closing => Class::Stranger,
@@ -32,9 +33,9 @@ impl Endpoint {
         self.turns.join(class, conn);
     }
 
-    pub(super) fn serve_turns(&mut self) {
+    pub(super) fn serve_turns(&mut self, polls: usize) {
         let mut buffer = [0; TURN_BYTES];
-        for conn in self.turns.next_round() {
+        for conn in self.turns.next_round(polls) {
             let Some(connection) = self.connections.get_mut(conn) else { continue };
             connection.input = Input::Drained;
             let served = if connection.is_authenticated() {

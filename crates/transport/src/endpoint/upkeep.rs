@@ -48,12 +48,12 @@ impl Endpoint {
 
     fn go_offline(&mut self) {
         (self.listener, self.accept_at) = (None, None);
-        self.arrivals.try_iter().for_each(drop);
         for conn in self.connections.keys().collect::<Vec<_>>() {
             self.end(conn, Ended::ByUs);
         }
         self.held.clear();
         self.to_flush.clear();
+        self.adopt_arrivals();
     }
 
     fn listen_again(&mut self) {
@@ -73,7 +73,7 @@ impl Endpoint {
         let tick = LONGEST_TICK.min(limits.silence.min(limits.handshake_timeout) / 40);
         self.sweep.due = now + tick;
         if self.state == GateState::Offline {
-            self.arrivals.try_iter().for_each(drop);
+            self.adopt_arrivals();
         }
         if !(read && self.is_open()) {
             return;
