@@ -103,6 +103,11 @@ impl Log {
         self.0.congested.load(SeqCst)
     }
 
+    /// Whether a recent commit took too long for the usual lease.
+    pub fn is_store_slow(&self) -> bool {
+        self.0.queue.lock().is_store_slow
+    }
+
     /// Whether the log since its start has grown long for the size of the last checkpoint's images.
     pub fn wants_checkpoint(&self) -> bool {
         self.0.queue.lock().wants_checkpoint()

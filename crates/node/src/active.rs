@@ -7,7 +7,7 @@ use bitcoin::constants::ChainHash;
 use picket_channel::{Keys, Limits};
 use picket_config::Config;
 use picket_log::Log;
-use picket_router::{Directory, Item, Policy, Profile, Record, Settings};
+use picket_router::{Backlog, Directory, Item, Policy, Profile, Record, Settings};
 use picket_transport::Prepared;
 use picket_transport::floating::{Floating, FloatingAddress};
 
@@ -53,6 +53,7 @@ impl Standing {
             },
             max_expiry: config.fees.max_expiry,
             reconnect_wait: config.node.reconnect_wait(),
+            backlog: Backlog::default(),
         });
         let directory = Arc::new(Directory::new(config.node.workers()));
         let owners = directory.clone();

@@ -5,7 +5,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 use picket_log::{Gate, GateState, Held, Position};
-use picket_router::{Connection, Now, Output, Shard};
+use picket_router::{Connection, Now, Output, Shard, Store};
 use picket_transport::{ConnId, Endpoint, Event};
 use slotmap::{Key, KeyData};
 
@@ -14,8 +14,6 @@ use crate::workers::Task;
 
 /// How often a worker that has stopped reading looks again.
 const HELD_BACK: Duration = Duration::from_millis(2);
-/// A commit that takes this long shows a slow store, and not just a busy machine.
-const SLOW_COMMIT: Duration = Duration::from_millis(250);
 
 pub struct Worker {
     shard: Shard,
@@ -25,8 +23,6 @@ pub struct Worker {
     gate: Gate,
     /// This shard's latest record. All that the shard says follows from records up to it.
     logged: Position,
-    /// A record whose commit is being timed, and when it was logged.
-    timed: Option<(Position, Instant)>,
     online: Duration,
     last_turn: Instant,
 }
@@ -35,7 +31,7 @@ impl Worker {
     pub fn new(shard: Shard, endpoint: Endpoint, inbox: Receiver<Task>, active: Active) -> Self {
         let gate = active.journal.log.gate();
         let (logged, online, last_turn) = (Position::default(), Duration::ZERO, Instant::now());
-        Self { shard, endpoint, inbox, active, gate, logged, timed: None, online, last_turn }
+        Self { shard, endpoint, inbox, active, gate, logged, online, last_turn }
     }
 
     pub fn run(mut self) -> ! {
@@ -43,7 +39,11 @@ impl Worker {
         let mut replies = Vec::new();
         loop {
             self.advance_time();
-            self.time_store();
+            let log = &self.active.journal.log;
+            self.shard.set_store(Store {
+                is_slow: log.is_store_slow(),
+                is_congested: log.is_congested(),
+            });
             events.drain(..).for_each(|event| self.handle_event(event));
             while let Ok(task) = self.inbox.try_recv() {
                 match task {
@@ -82,19 +82,6 @@ impl Worker {
         }
         let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.shard.advance(Now { online: self.online, unix_ms: unix.as_millis() as u64 });
-    }
-
-    /// Times one commit after another, and tells the shard whether they are slow.
-    fn time_store(&mut self) {
-        let committed = self.gate.committed();
-        if let Some((position, since)) = self.timed {
-            let is_slow = self.last_turn - since >= SLOW_COMMIT;
-            if is_slow || position <= committed {
-                self.shard.set_store_slow(is_slow);
-            }
-        }
-        let next = (self.logged > committed).then_some((self.logged, self.last_turn));
-        self.timed = self.timed.filter(|(position, _)| *position > committed).or(next);
     }
 
     fn handle_event(&mut self, event: Event) {

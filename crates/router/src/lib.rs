@@ -24,6 +24,6 @@ pub use picket_gossip::{Profile, Update};
 pub use policy::Policy;
 pub use record::{Item, Record, RecordError};
 pub use resume::{Share, resume};
-pub use settings::{Now, Settings, features};
+pub use settings::{Backlog, Now, Settings, Store, features};
 pub use shard::{OpenRequest, Shard, Stats};
 pub use state::{Link, Peer, State};

@@ -26,6 +26,32 @@ pub struct Settings {
     pub max_expiry: u16,
     /// The longest that a payment waits for its outgoing channel.
     pub reconnect_wait: Duration,
+    /// When channels wait in line.
+    pub backlog: Backlog,
+}
+
+/// When channels begin to wait in line for their signatures, and how fast the line moves.
+#[derive(Clone, Copy, Debug)]
+pub struct Backlog {
+    /// The pending HTLCs, over all shards, that make a backlog.
+    pub from_htlcs: usize,
+    /// How many HTLCs a turn then signs or checks before the sockets are read again. At least 1.
+    pub htlcs_per_turn: usize,
+}
+
+impl Default for Backlog {
+    fn default() -> Self {
+        Self { from_htlcs: 6_000, htlcs_per_turn: 128 }
+    }
+}
+
+/// How the store is keeping up.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Store {
+    /// Commits take so long that they gather updates by themselves.
+    pub is_slow: bool,
+    /// So much waits to be written that no more work should be taken in.
+    pub is_congested: bool,
 }
 
 impl Settings {

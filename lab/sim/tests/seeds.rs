@@ -35,6 +35,7 @@ fn every_payment_ends_once_and_as_its_payee_intended() {
     let coverage = pass(Workload::Payments, 300);
     assert!(coverage.counts["payments settled"] > 3_000);
     assert!(coverage.counts["takeovers after silence"] > 100);
+    assert!(coverage.counts["turns that left work in line"] > 300);
 }
 
 #[test]

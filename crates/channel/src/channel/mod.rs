@@ -259,6 +259,11 @@ impl Channel {
         self.is_live() && !self.awaits_revocation()
     }
 
+    /// Whether the peer has offered HTLCs that its next signature will cover.
+    pub fn has_unsigned_offers(&self) -> bool {
+        !self.session.adds.is_empty()
+    }
+
     /// The peer's HTLCs that are in any unrevoked commitment, in order of id.
     pub fn incoming(&self) -> impl ExactSizeIterator<Item = &IncomingHtlc> {
         self.incoming.iter()

@@ -36,8 +36,16 @@ impl Agenda {
         self.times.len()
     }
 
+    pub(super) fn first(&self) -> Option<(Duration, ChannelKey)> {
+        self.order.first().copied()
+    }
+
+    pub(super) fn last(&self) -> Option<(Duration, ChannelKey)> {
+        self.order.last().copied()
+    }
+
     pub(super) fn earliest(&self) -> Option<Duration> {
-        self.order.first().map(|(at, _)| *at)
+        self.first().map(|(at, _)| at)
     }
 
     /// Takes the first channel, unless its time is after `limit`.

@@ -75,6 +75,7 @@ impl Shard {
         for key in contact.channels.values() {
             self.state.links.get_mut(key).expect("contacts list links").channel.disconnected();
             self.pacing.disconnected(*key);
+            self.unchecked.remove(key);
         }
         let longest = self.settings.reconnect_wait;
         let wait = if by_us { longest } else { longest.min(WAIT_AFTER_HANG_UP) };

@@ -1,61 +1,106 @@
-//! Behind a backlog, channels wait in line to sign.
+//! Behind a backlog, channels wait in line to check the peer's signature and to make their own.
 //!
-//! A backlog takes as long as its commitments cost, and one more signature would only queue behind
-//! those that are unanswered. A channel that waits here instead goes on gathering updates, so that
-//! fewer commitments are needed. Each channel has one place in the line, however much it owes.
+//! A backlog takes as long as its commitments cost, and each costs a signature for every pending
+//! HTLC. A channel that waits here goes on gathering updates, and so does its peer, which cannot
+//! sign again until it has our revocation. A payment's early steps go ahead of its late ones, so
+//! the backlog passes through all channels in a few rounds.
 
 use std::time::Duration;
 
 use picket_channel::ChannelKey;
 
 use super::agenda::Agenda;
+use crate::{Backlog, Store};
 
-/// Over all shards. With fewer, unanswered signatures show only that the peers are far away.
-const BACKLOG_HTLCS: usize = 6_000;
-/// Enough to keep a worker busy.
-const ROOM: usize = 24;
+/// A job goes ahead of those of the next stage that have waited for less than this.
+const STAGE_LEAD: Duration = Duration::from_secs(2);
+/// One job in so many is taken from the back, so that some payments end while the rounds go on.
+const EXPRESS_EVERY: usize = 16;
+/// Signatures unanswered at a time, over all shards. More would only queue at the peers.
+const ROOM: usize = 768;
 /// A peer that has not answered by then stops taking up room.
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
-/// After this long a channel signs, room or not. The difference lets forwards go ahead.
-const LONGEST_WAIT_WITH_FORWARDS: Duration = Duration::from_millis(750);
-const LONGEST_WAIT: Duration = Duration::from_millis(1_500);
+/// What a commitment costs by itself, in HTLCs.
+const COMMITMENT_COST: usize = 4;
+const CROWD_CHANNELS: usize = 12;
 
+/// What a channel waits to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Job {
+    Check,
+    Sign,
+}
+
+/// The earliest step of a payment that a job would take.
+#[derive(Clone, Copy)]
+pub(super) enum Stage {
+    /// Taking in the peer's offers.
+    Admit,
+    /// Signing for offers, the peer's or ours.
+    Forward,
+    /// Acknowledgements and outcomes.
+    Finish,
+}
+
+#[derive(Default)]
 pub(super) struct Line {
     /// The HTLCs on this shard's channels.
     pub(super) htlcs: usize,
-    /// Slow commits gather updates by themselves, and leave every signature long unanswered.
-    pub(super) is_store_slow: bool,
-    backlog_htlcs: usize,
-    waiting: Agenda,
+    pub(super) store: Store,
+    /// This shard's share.
+    backlog: Backlog,
+    room: usize,
+    checks: Agenda,
+    signatures: Agenda,
     unanswered: Agenda,
+    served: usize,
+    spent_this_turn: usize,
 }
 
 impl Line {
     /// The line of one of so many shards.
-    pub(super) fn new(shards: usize) -> Self {
-        Self {
-            htlcs: 0,
-            is_store_slow: false,
-            backlog_htlcs: BACKLOG_HTLCS / shards,
-            waiting: Agenda::default(),
-            unanswered: Agenda::default(),
-        }
+    pub(super) fn new(backlog: Backlog, shards: usize) -> Self {
+        let backlog = Backlog { from_htlcs: backlog.from_htlcs / shards, ..backlog };
+        Self { backlog, room: ROOM.div_ceil(shards), ..Self::default() }
     }
 
-    pub(super) fn join(&mut self, key: ChannelKey, has_forwards: bool, now: Duration) {
-        let wait = if has_forwards { LONGEST_WAIT_WITH_FORWARDS } else { LONGEST_WAIT };
-        self.waiting.insert(key, now + wait);
+    /// A channel has one place for each job, however much it owes, and never moves back.
+    pub(super) fn join(&mut self, key: ChannelKey, job: Job, stage: Stage, now: Duration) {
+        self.waiting(job).insert(key, now + STAGE_LEAD * stage as u32);
     }
 
-    /// The next channel to sign, if there is room or it has waited long enough.
-    pub(super) fn pop(&mut self, now: Duration) -> Option<ChannelKey> {
+    pub(super) fn begin_turn(&mut self) {
+        self.spent_this_turn = 0;
+    }
+
+    /// The next job, unless this turn has done its share or the line has to wait.
+    pub(super) fn pop(&mut self, now: Duration) -> Option<(ChannelKey, Job)> {
         while self.unanswered.pop(now).is_some() {}
-        let is_full = self.has_backlog() && self.unanswered.len() >= ROOM;
-        self.waiting.pop(if is_full { now } else { Duration::MAX })
+        let is_spent = self.spent_this_turn >= self.backlog.htlcs_per_turn;
+        if self.has_backlog() && (is_spent || self.must_wait()) {
+            return None;
+        }
+        let is_express = (self.served + 1).is_multiple_of(EXPRESS_EVERY);
+        let ((_, key), job) = if is_express {
+            self.ends(Agenda::last).max()
+        } else {
+            self.ends(Agenda::first).min()
+        }?;
+        self.served += 1;
+        self.waiting(job).remove(key);
+        Some((key, job))
     }
 
-    pub(super) fn signed(&mut self, key: ChannelKey, now: Duration) {
-        self.waiting.remove(key);
+    /// The channel has checked a commitment of so many `htlcs`.
+    pub(super) fn checked(&mut self, key: ChannelKey, htlcs: usize) {
+        self.checks.remove(key);
+        self.spent_this_turn += COMMITMENT_COST + htlcs;
+    }
+
+    /// The channel has signed a commitment of so many `htlcs`.
+    pub(super) fn signed(&mut self, key: ChannelKey, htlcs: usize, now: Duration) {
+        self.signatures.remove(key);
+        self.spent_this_turn += COMMITMENT_COST + htlcs;
         self.unanswered.insert(key, now + ANSWER_WAIT);
     }
 
@@ -63,19 +108,38 @@ impl Line {
         self.unanswered.remove(key);
     }
 
+    pub(super) fn has_backlog(&self) -> bool {
+        self.htlcs >= self.backlog.from_htlcs
+    }
+
     /// Whether there is a backlog, on more than a few channels.
     pub(super) fn is_crowded(&self) -> bool {
-        self.has_backlog() && self.unanswered.len() >= ROOM / 2
+        let channels = self.checks.len() + self.signatures.len() + self.unanswered.len();
+        self.has_backlog() && !self.store.is_slow && channels >= CROWD_CHANNELS
     }
 
-    /// When the line moves even if nobody answers.
+    /// When the line moves even if no peer answers and the store stays as it is.
     pub(super) fn next_move(&self) -> Option<Duration> {
-        let due = self.waiting.earliest()?;
-        Some(self.unanswered.earliest().map_or(due, |room| room.min(due)))
+        self.ends(Agenda::first).next()?;
+        let is_held = self.has_backlog() && self.must_wait();
+        if is_held { self.unanswered.earliest() } else { Some(Duration::ZERO) }
     }
 
-    fn has_backlog(&self) -> bool {
-        self.htlcs >= self.backlog_htlcs && !self.is_store_slow
+    /// A slow store leaves every signature long unanswered, which then says nothing of the peers.
+    fn must_wait(&self) -> bool {
+        self.store.is_congested || !self.store.is_slow && self.unanswered.len() >= self.room
+    }
+
+    fn ends<T>(&self, end: impl Fn(&Agenda) -> Option<T>) -> impl Iterator<Item = (T, Job)> {
+        let ends = [(end(&self.checks), Job::Check), (end(&self.signatures), Job::Sign)];
+        ends.into_iter().filter_map(|(place, job)| Some((place?, job)))
+    }
+
+    fn waiting(&mut self, job: Job) -> &mut Agenda {
+        match job {
+            Job::Check => &mut self.checks,
+            Job::Sign => &mut self.signatures,
+        }
     }
 }
 
@@ -84,50 +148,98 @@ mod tests {
     use super::*;
 
     const START: Duration = Duration::ZERO;
+    const SHARDS: usize = 32;
+    const SHARD_ROOM: usize = ROOM / SHARDS;
 
-    /// A line of a hundred channels on a shard with so many HTLCs.
-    fn line(htlcs: usize) -> Line {
-        let mut line = Line { htlcs, ..Line::new(1) };
-        (0..100).for_each(|key| line.join(ChannelKey(key), false, START));
+    /// A shard with a backlog, where a hundred channels wait to sign outcomes.
+    fn line() -> Line {
+        let mut line = Line::new(Backlog::default(), SHARDS);
+        line.htlcs = line.backlog.from_htlcs;
+        (0..100).for_each(|key| line.join(ChannelKey(key), Job::Sign, Stage::Finish, START));
         line
     }
 
-    fn sign(line: &mut Line, now: Duration) -> Vec<ChannelKey> {
-        std::iter::from_fn(|| line.pop(now).inspect(|key| line.signed(*key, now))).collect()
+    /// Takes one turn, in which each commitment has so many HTLCs.
+    fn turn(line: &mut Line, htlcs: usize, now: Duration) -> Vec<u64> {
+        line.begin_turn();
+        let serve = || {
+            let (key, job) = line.pop(now)?;
+            match job {
+                Job::Check => line.checked(key, htlcs),
+                Job::Sign => line.signed(key, htlcs, now),
+            }
+            Some(key.0)
+        };
+        std::iter::from_fn(serve).collect()
+    }
+
+    fn turns(line: &mut Line, now: Duration) -> Vec<u64> {
+        (0..100).flat_map(|_| turn(line, 0, now)).collect()
     }
 
     #[test]
-    fn nobody_waits_without_a_backlog_or_on_a_slow_store() {
-        assert_eq!(sign(&mut line(BACKLOG_HTLCS - 1), START).len(), 100);
-        let mut slow = Line { is_store_slow: true, ..line(BACKLOG_HTLCS) };
-        assert_eq!(sign(&mut slow, START).len(), 100);
+    fn nobody_waits_without_a_backlog_or_for_room_on_a_slow_store() {
+        let mut quiet = line();
+        quiet.htlcs -= 1;
+        assert_eq!(turn(&mut quiet, 966, START).len(), 100);
+        let mut slow = Line { store: Store { is_slow: true, is_congested: false }, ..line() };
+        assert_eq!(turns(&mut slow, START).len(), 100);
+    }
+
+    #[test]
+    fn nothing_is_added_to_a_congested_log() {
+        let mut line = Line { store: Store { is_slow: true, is_congested: true }, ..line() };
+        line.join(ChannelKey(100), Job::Check, Stage::Admit, START);
+        assert_eq!((turns(&mut line, START), line.next_move()), (vec![], None));
+    }
+
+    #[test]
+    fn a_turn_ends_after_its_share_and_asks_for_the_next_at_once() {
+        let mut line = line();
+        assert_eq!(turn(&mut line, 966, START), [0]);
+        assert_eq!(line.next_move(), Some(START));
     }
 
     #[test]
     fn each_answer_lets_one_channel_sign_and_forwards_go_first() {
-        let mut line = line(BACKLOG_HTLCS);
-        assert_eq!(sign(&mut line, START).len(), ROOM);
-        line.join(ChannelKey(99), true, START);
+        let mut line = line();
+        assert_eq!(turns(&mut line, START).len(), SHARD_ROOM);
+        line.join(ChannelKey(50), Job::Sign, Stage::Forward, START);
         line.answered(ChannelKey(0));
-        assert_eq!(sign(&mut line, START), [ChannelKey(99)]);
+        assert_eq!(turns(&mut line, START), [50]);
+    }
+
+    #[test]
+    fn offers_go_first_but_not_ahead_of_what_has_waited_long() {
+        let mut line = line();
+        line.join(ChannelKey(100), Job::Check, Stage::Admit, STAGE_LEAD);
+        line.join(ChannelKey(101), Job::Check, Stage::Admit, 3 * STAGE_LEAD);
+        assert_eq!(turns(&mut line, 3 * STAGE_LEAD)[..3], [100, 0, 1]);
+    }
+
+    #[test]
+    fn some_outcomes_pass_a_flood_of_offers() {
+        let mut line = line();
+        (100..1_000).for_each(|key| line.join(ChannelKey(key), Job::Check, Stage::Admit, START));
+        assert_eq!(turns(&mut line, START).iter().position(|key| *key < 100), Some(15));
     }
 
     #[test]
     fn a_hot_channel_goes_to_the_back_after_each_signature() {
-        let (mut line, hot, later) = (line(BACKLOG_HTLCS), ChannelKey(0), Duration::from_millis(1));
-        sign(&mut line, START);
+        let (mut line, hot, later) = (line(), ChannelKey(0), Duration::from_millis(1));
+        turns(&mut line, START);
         line.answered(hot);
-        line.join(hot, false, later);
-        assert_eq!(sign(&mut line, later), [ChannelKey(ROOM as u64)]);
+        line.join(hot, Job::Sign, Stage::Finish, later);
+        assert_eq!(turns(&mut line, later), [SHARD_ROOM as u64 - 1]);
     }
 
     #[test]
     fn peers_that_never_answer_hold_up_the_others_for_a_bounded_time() {
-        let mut line = line(BACKLOG_HTLCS);
-        let (mut signed, mut last) = (sign(&mut line, START).len(), START);
+        let mut line = line();
+        let (mut signed, mut last) = (0, START);
         while let Some(now) = line.next_move() {
-            (signed, last) = (signed + sign(&mut line, now).len(), now);
+            (signed, last) = (signed + turns(&mut line, now).len(), now);
         }
-        assert_eq!((signed, last), (100, LONGEST_WAIT));
+        assert_eq!((signed, last), (100, ANSWER_WAIT * (100 / SHARD_ROOM) as u32));
     }
 }

@@ -21,7 +21,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use picket_channel::{Channel, ChannelKey, Effects, Env, NodeId, Notice, Signing};
+use picket_channel::{Channel, ChannelKey, Effects, Env, Message, NodeId, Notice, Signing};
 use picket_history::{Change, Entry};
 use picket_onchain::{ToChain, View};
 use rand_chacha::ChaCha20Rng;
@@ -30,7 +30,7 @@ use self::announcing::Announcing;
 use self::checkpoint::Checkpoint;
 use self::connections::Contact;
 use self::gossip::Audience;
-use self::line::Line;
+use self::line::{Job, Line};
 use self::opening::Openings;
 use self::outgoing::Queue;
 use self::pacing::Pacing;
@@ -38,7 +38,7 @@ pub use self::proposing::OpenRequest;
 use self::proposing::Proposals;
 use self::stalls::Stalls;
 use crate::mail::Letter;
-use crate::{Directory, Item, Mail, Now, Output, Record, Settings, ShardId, State};
+use crate::{Directory, Item, Mail, Now, Output, Record, Settings, ShardId, State, Store};
 
 /// How often waits are checked against their deadlines.
 const TICK: Duration = Duration::from_secs(1);
@@ -69,6 +69,8 @@ pub struct Shard {
     pacing: Pacing,
     stalls: Stalls,
     line: Line,
+    /// Each channel's `commitment_signed` that waits in line, as if it were still on its way.
+    unchecked: BTreeMap<ChannelKey, (NodeId, Message)>,
     announcing: Announcing,
     audience: Audience,
     checkpoint: Checkpoint,
@@ -107,7 +109,7 @@ impl Shard {
         let present = state.peers.iter().filter(|(_, peer)| !peer.absent);
         let awaited = present.map(|(id, _)| (*id, settings.reconnect_wait)).collect();
         let keys: Vec<ChannelKey> = state.links.keys().copied().collect();
-        let line = Line::new(directory.shards());
+        let line = Line::new(settings.backlog, directory.shards());
         let mut shard = Self {
             id,
             settings,
@@ -128,6 +130,7 @@ impl Shard {
             pacing: Pacing::default(),
             stalls: Stalls::default(),
             line,
+            unchecked: BTreeMap::new(),
             announcing: Announcing::default(),
             audience: Audience::default(),
             checkpoint: Checkpoint::default(),
@@ -181,9 +184,9 @@ impl Shard {
         if is_behind { Duration::ZERO } else { self.pacing.shortest_turn() }
     }
 
-    /// Says whether commits take so long that they gather updates by themselves.
-    pub fn set_store_slow(&mut self, is_slow: bool) {
-        self.line.is_store_slow = is_slow;
+    /// Says how the store is keeping up.
+    pub fn set_store(&mut self, store: Store) {
+        self.line.store = store;
     }
 
     /// Sets the time. Call it before each turn.
@@ -216,18 +219,13 @@ impl Shard {
         }
     }
 
-    /// Signs what the turn's inputs left owing, gives `append` the turn's record and the history
+    /// Signs what is owed (behind a backlog, a part of it), gives `append` the turn's record and the history
     /// entries within it (unless there is no record), and returns what follows from that record.
     ///
     /// `append` is also told whether signatures follow. They are made after it returns, so if it
     /// starts the commit, the two overlap.
     pub fn finish_turn(&mut self, append: impl FnOnce(&[u8], Vec<Entry>, bool)) -> Output {
-        while let Some(key) = self.touched.pop_first() {
-            self.line_up(key);
-        }
-        while let Some(key) = self.line.pop(self.now.online) {
-            self.offer_and_sign(key);
-        }
+        self.serve_line();
         self.serve_gossip();
         let record = mem::take(&mut self.record);
         if !record.bytes().is_empty() {
@@ -238,6 +236,22 @@ impl Shard {
         }
         self.publish();
         mem::take(&mut self.output)
+    }
+
+    fn serve_line(&mut self) {
+        self.line.begin_turn();
+        loop {
+            while let Some(key) = self.touched.pop_first() {
+                self.line_up(key);
+            }
+            let Some((key, job)) = self.line.pop(self.now.online) else { return };
+            // Also before signing: our signature then covers more, and the peer's would soon have
+            // to be checked anyway, to read the revocation behind it.
+            self.check_signature(key);
+            if job == Job::Sign {
+                self.offer_and_sign(key);
+            }
+        }
     }
 
     /// Indexes a channel that is in the state, and tells the chain service of it.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use picket_channel::{Channel, ChannelKey, FailureCode, Outcome, Preimage, Source};
 
 use super::Shard;
+use super::line::{Job, Stage};
 use crate::mail::{Forward, Letter, Settle};
 use crate::policy::check_expiry;
 use crate::{Item, Link, Policy};
@@ -85,6 +86,7 @@ impl Shard {
         let Some(channel) = self.channel(key) else { return };
         let (has_forwards, updates) = (self.has_forwards(channel), channel.unsigned_updates());
         let has_updates = has_forwards || updates > 0 && channel.can_sign();
+        let has_offers = has_forwards || channel.incoming().any(|htlc| !htlc.is_locked_in());
         if !channel.awaits_revocation() {
             self.line.answered(key);
         }
@@ -92,8 +94,9 @@ impl Shard {
             return;
         }
         if has_updates {
-            self.line.join(key, has_forwards, self.now.online);
-        } else {
+            let stage = if has_offers { Stage::Forward } else { Stage::Finish };
+            self.line.join(key, Job::Sign, stage, self.now.online);
+        } else if !self.unchecked.contains_key(&key) {
             // It may still owe a fee rate or a closing signature.
             self.offer_and_sign(key);
         }
@@ -130,7 +133,7 @@ impl Shard {
             && link.channel.awaits_revocation()
         {
             self.pacing.signed(key, updates, link.htlcs(), now);
-            self.line.signed(key, now);
+            self.line.signed(key, link.htlcs(), now);
         }
         self.touched.remove(&key);
         refused.into_iter().for_each(|(source, code)| self.refuse(source, code));

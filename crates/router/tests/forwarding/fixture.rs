@@ -140,6 +140,7 @@ impl Fixture {
             policy: POLICY,
             max_expiry: 2016,
             reconnect_wait: Duration::from_secs(90),
+            backlog: Default::default(),
         });
         let directory = Arc::new(Directory::new(2));
         let peer = |shard| Peer {

@@ -12,7 +12,9 @@ use picket_channel::{
     Notice, Opening, Outcome, PaymentHash, Preimage, Progress, Proposal, ShortChannelId, Source,
 };
 use picket_onchain::{Finding, View};
-use picket_router::{Connection, Directory, Mail, Now, Policy, Record, Settings, Shard, State};
+use picket_router::{
+    Backlog, Connection, Directory, Mail, Now, Policy, Record, Settings, Shard, State,
+};
 use rand::Rng;
 
 use super::peer::{Peer, onion};
@@ -23,6 +25,8 @@ use crate::schedule::Schedule;
 
 const TIP: Height = Height(1_000);
 const EXPIRY: Height = Height(1_500);
+/// Signatures then wait in line across turns, as they do behind a backlog.
+const ONE_JOB_A_TURN: Backlog = Backlog { from_htlcs: 0, htlcs_per_turn: 1 };
 const POLICY: Policy = Policy { base_msat: 1_000, rate_ppm: 100, expiry_delta: 80 };
 const PUSHED: Msat = Msat(50_000_000_000);
 
@@ -185,6 +189,7 @@ impl App for Payments {
     const LOAD_GAP_MS: u64 = 600;
 
     fn new(schedule: &mut Schedule) -> Self {
+        let is_behind = schedule.rng.random_ratio(1, 3);
         let settings = Settings {
             keys: Keys::from_seed(&schedule.rng.random()),
             limits: Limits::default(),
@@ -193,6 +198,7 @@ impl App for Payments {
             policy: POLICY,
             max_expiry: 2_016,
             reconnect_wait: Duration::from_secs(90),
+            backlog: if is_behind { ONE_JOB_A_TURN } else { Backlog::default() },
         };
         let chain = View {
             height: TIP,
@@ -266,7 +272,12 @@ impl App for Payments {
                 .shard
                 .advance(Now { online: now, unix_ms: 1_800_000_000_000 + now.as_millis() as u64 });
             worker.mail.drain(..).for_each(|mail| worker.shard.handle_mail(mail));
-            for (to, mail) in worker.finish_turn(io)? {
+            let mail = worker.finish_turn(io)?;
+            if worker.shard.patience().is_zero() {
+                io.schedule.coverage.note("turns that left work in line");
+                worker.wants_turn = true;
+            }
+            for (to, mail) in mail {
                 node.workers[to].mail.push_back(mail);
                 node.workers[to].wants_turn = true;
             }
