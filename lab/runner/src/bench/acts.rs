@@ -7,16 +7,16 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, ScriptBuf, TxOut, WPubkeyHash};
 use picket_peers::{MAX_HTLCS, Message, PeerIndex};
-use picket_simchain::faucet;
+use picket_simchain::{Service, faucet};
 
 use super::guests::Guests;
-use crate::judge::percentile;
-use crate::report::figure;
 use crate::{Cluster, Options, Report, Verdict, Workload, run_beside};
 
 /// More than one core can verify.
 const ANNOUNCEMENTS_PER_MS: u32 = 40;
 const MANY_CHANNELS: usize = 1_000;
+/// Further behind than twelve, the node stops forwarding on purpose.
+const BLOCKS: usize = 10;
 /// About a megabyte.
 const FULL_BLOCK: usize = 8_000;
 const TIP_POLL_PERIOD: Duration = Duration::from_millis(10);
@@ -31,7 +31,7 @@ pub enum Act {
     GossipFlood,
     /// One new peer opens a channel, and then 1,000 do at once
     Openings,
-    /// Empty and full blocks come in turn
+    /// Ten empty blocks come at once, and then ten full ones
     Blocks,
 }
 
@@ -45,7 +45,7 @@ impl Act {
                 Self::PaymentFlood => flood_payments(cluster, end),
                 Self::GossipFlood => flood_gossip(cluster, end),
                 Self::Openings => open_channels(cluster),
-                Self::Blocks => mine_blocks(cluster, end),
+                Self::Blocks => mine_blocks(cluster),
             });
         });
         match outcome {
@@ -97,30 +97,30 @@ fn open_channels(cluster: &Cluster) -> Result<String> {
     ))
 }
 
-fn mine_blocks(cluster: &Cluster, end: Instant) -> Result<String> {
+fn mine_blocks(cluster: &Cluster) -> Result<String> {
+    cluster.chain.set_mining(false)?;
+    let (empty, full) = (catch_up(cluster, 0)?, catch_up(cluster, FULL_BLOCK)?);
+    cluster.chain.set_mining(true)?;
+    Ok(format!(
+        "the node took in {BLOCKS} empty blocks in {empty:.2?}, \
+         and {BLOCKS} of {FULL_BLOCK} transactions in {full:.2?}"
+    ))
+}
+
+/// Shows the node many blocks at once, because asking for its height is slower than one block.
+fn catch_up(cluster: &Cluster, transactions: usize) -> Result<Duration> {
     let output = || TxOut {
         value: Amount::from_sat(10_000),
         script_pubkey: ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array(rand::random())),
     };
-    let mut kinds = [(0, Vec::new()), (FULL_BLOCK, Vec::new())];
-    while Instant::now() < end {
-        for (size, times) in &mut kinds {
-            // The node polls the chain, and a block may come at any point between two polls.
-            sleep(Duration::from_millis(rand::random_range(400..800)));
-            let txs = (0..*size).map(|_| faucet::transaction(vec![output(), output()]));
-            cluster.chain.mine_with(txs.collect())?;
-            times.push(time_to_tip(cluster)?.as_secs_f64() * 1e3);
-        }
+    let chain = &cluster.chain;
+    chain.set_service(0, Service::StuckAt(chain.tip()?.height))?;
+    for _ in 0..BLOCKS {
+        let txs = (0..transactions).map(|_| faucet::transaction(vec![output(), output()]));
+        chain.mine_with(txs.collect())?;
     }
-    let spreads = kinds.map(|(size, mut times)| {
-        let spread = [0.5, 1.0].map(|share| figure(percentile(&mut times, share).map(f64::round)));
-        format!("{} ms for {} blocks of {size} transactions", spread.join(" / "), times.len())
-    });
-    Ok(format!("until the node's tip moved, median / worst: {}", spreads.join("; ")))
-}
-
-fn time_to_tip(cluster: &Cluster) -> Result<Duration> {
-    let (began, height) = (Instant::now(), cluster.chain.tip()?.height);
+    let (height, began) = (chain.tip()?.height, Instant::now());
+    chain.set_service(0, Service::Normal)?;
     let name = ["picket_block_height".into()];
     while cluster.metrics(&name).context("the node did not give its height")?[0] < height.into() {
         ensure!(began.elapsed() < Duration::from_secs(30), "the node did not reach block {height}");

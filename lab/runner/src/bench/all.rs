@@ -11,6 +11,9 @@ use super::takeovers::Series;
 use super::trial::Trials;
 use super::{paths, workloads};
 
+/// Where the search for the hub's highest rate starts.
+const HUB_RATE: f64 = 80.0;
+
 /// The tables so far.
 struct Figures<'a> {
     trials: &'a Trials,
@@ -52,8 +55,10 @@ pub fn run(picket: &Trials) -> Result<()> {
     figures.add("Takeovers", parsed::<Series>("").run(picket))?;
 
     let ours = figures.add_search("Rate by cores", picket, "")?;
-    let mut theirs = figures.add_search("The hub's rate", hub, "--cores 16 --from 80")?;
-    rate::plot(picket, &[("Picket", &ours), ("LDK hub", &theirs)])?;
+    let hub_search = |cores: u16, from: f64| format!("--cores {cores} --from {from}");
+    let mut theirs = figures.add_search("The hub's rate", hub, &hub_search(16, HUB_RATE))?;
+    let plot = |theirs: &Curve| rate::plot(picket, &[("Picket", &ours), ("LDK hub", theirs)]);
+    plot(&theirs)?;
     figures.add("The hub's takeovers", workloads(hub, &["host-loss"]))?;
     figures.add("Picket's, on the same workload", workloads(picket, &["host-loss"]))?;
 
@@ -64,11 +69,10 @@ pub fn run(picket: &Trials) -> Result<()> {
     // The series above already hold `crash.toml`'s and `handover.toml`'s faults to their limits.
     figures.add("Other faults", workloads(picket, &["store-stalls", "refusing-peers"]))?;
 
-    if let Some(rate) = theirs.guess() {
-        let options = format!("--cores 4 --from {rate}");
-        theirs.0.splice(..0, figures.add_search("The hub on fewer cores", hub, &options)?.0);
-        rate::plot(picket, &[("Picket", &ours), ("LDK hub", &theirs)])?;
-    }
+    let from = theirs.0.first().map_or(HUB_RATE, |(_, rate)| *rate);
+    let fewer = figures.add_search("The hub on fewer cores", hub, &hub_search(4, from))?;
+    theirs.0.splice(..0, fewer.0);
+    plot(&theirs)?;
 
     print!("\n{}", figures.text);
     println!("These tables, the reports and the plots are in {}.", picket.out.display());

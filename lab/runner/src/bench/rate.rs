@@ -14,6 +14,8 @@ const RAMP_S: f64 = 5.0;
 const PRECISION: f64 = 1.1;
 /// The first step from a guess. One that is right within this takes two trials.
 const STRIDE: f64 = 1.09;
+/// What the second core is guessed to multiply the rate by.
+const FIRST_GROWTH: f64 = 1.9;
 const LOWEST_RATE: f64 = 10.0;
 
 /// A rate holds if `capacity.toml` passes at it, with 98% of what was offered completed.
@@ -23,10 +25,9 @@ pub struct Search {
     #[arg(long, value_delimiter = ',', default_value = "1,2,4,8,16")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     cores: Vec<u16>,
-    /// The rates at which the first searches start. Later ones carry on from the last two results
-    #[arg(long, value_delimiter = ',', default_value = "450,880")]
-    #[arg(value_parser = clap::value_parser!(u32).range(10..))]
-    from: Vec<u32>,
+    /// The first rate to try, in attempts a second. Later searches carry on from the last results
+    #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(10..))]
+    from: u32,
     /// How long each rate must hold
     #[arg(long, default_value_t = 20)]
     seconds: u32,
@@ -88,10 +89,8 @@ impl Search {
         ];
         let machine_cores = std::thread::available_parallelism()?.get();
         let (mut highest, mut rows, mut curve) = (Vec::new(), Vec::new(), Curve::default());
-        let counts = self.cores.iter().filter(|cores| usize::from(**cores) <= machine_cores);
-        for (index, &cores) in counts.enumerate() {
-            let given = self.from.get(index).copied().map(f64::from);
-            let first = given.or(curve.guess()).unwrap_or(self.from[0].into());
+        for &cores in self.cores.iter().filter(|cores| usize::from(**cores) <= machine_cores) {
+            let first = curve.guess().unwrap_or(self.from.into());
             let (mut held, mut failed) = (None, None);
             while let Some(rate) = next_rate(first, held, failed) {
                 let workload = at_rate(trials, rate, self.seconds)?;
@@ -113,11 +112,11 @@ impl Search {
 }
 
 impl Curve {
-    /// The next point, if the rate grows as it last did.
-    pub fn guess(&self) -> Option<f64> {
+    /// The rate with twice the cores, if it grows as it last did.
+    fn guess(&self) -> Option<f64> {
         match self.0[..] {
             [.., (_, before), (_, last)] => Some(last * (last / before).clamp(1.0, 2.0)),
-            _ => self.0.last().map(|(_, rate)| *rate),
+            _ => self.0.last().map(|(_, rate)| rate * FIRST_GROWTH),
         }
     }
 
