@@ -43,9 +43,27 @@ pub struct Other {
     pub member: Option<Member>,
     /// The cluster as its etcd sees it, quorum or not. `None` if that does not answer.
     pub roster: Option<Vec<Seat>>,
-    /// That lists two voters, and its log adds no third. The list alone may be from the past: an
+    /// That lists two voters, and its log changes neither. The list alone may be from the past: an
     /// etcd that starts goes through the memberships in its log again.
     pub has_two_voters: bool,
+    /// The disk that is being admitted knows of the removal that left those two.
+    pub removal_is_known: bool,
+}
+
+impl Other {
+    fn seat_of(&self, log: Log) -> Option<&Seat> {
+        self.roster.iter().flatten().find(|seat| seat.member_id == log.member_id)
+    }
+
+    fn counts_vote_of(&self, log: Log) -> bool {
+        self.seat_of(log).is_some_and(|seat| !seat.learner)
+    }
+
+    /// Ranks a member by how likely it is to make a quorum with this one. Safety rests on none of it.
+    fn use_for(&self, member: Member) -> (bool, bool) {
+        let counts = |log| self.seat_of(log).map_or(!self.has_two_voters, |seat| !seat.learner);
+        (member.log.is_some_and(counts), !member.failing)
+    }
 }
 
 /// A place in etcd's membership.
@@ -149,7 +167,7 @@ pub enum Step {
     Replace,
     /// Tell the others that all three are ready to found.
     AgreeToFound,
-    /// Stop vouching for a member that will not stay up, so that the other two can go ahead.
+    /// Stop vouching for a member that makes no quorum, so that the other two can go ahead.
     StandAside,
     Wait(Waiting),
 }
@@ -171,7 +189,7 @@ pub fn with_quorum(own: Member, seats: &[Seat], sightings: &[Sighting]) -> Step 
 pub fn without_quorum(facts: &Standoff) -> Step {
     let own = facts.own;
     if own.trust == Trust::Vouched && own.log.is_some() {
-        let blocks = own.failing && facts.blocks_the_others();
+        let blocks = own.failing && facts.blocks_the_others() || facts.gives_way();
         return if blocks { Step::StandAside } else { Step::Start(Grounds::Vouched) };
     }
     if own.founding != Founding::No {
@@ -198,6 +216,10 @@ impl Member {
     fn forgot(&self) -> bool {
         self.trust == Trust::Forgot || self.log.is_none()
     }
+
+    fn needs_admission(&self) -> bool {
+        self.trust != Trust::Vouched || self.log.is_none()
+    }
 }
 
 impl Standoff {
@@ -221,40 +243,55 @@ impl Standoff {
         if self.is_only_partner(a, b) || self.is_only_partner(b, a) {
             return Ok(Grounds::SafePartner);
         }
-        let [a, b] = [a, b].map(|o| o.member.map(|m| (m, o.host)).ok_or(Waiting::ForHost(o.host)));
-        let mut others = [a?, b?];
-        if own.forgot() && others.iter().any(|(member, _)| member.forgot()) {
+        let [a, b] = [a, b].map(|o| o.member.ok_or(Waiting::ForHost(o.host)));
+        let others = [a?, b?];
+        if own.forgot() && others.iter().any(Member::forgot) {
             return Err(Waiting::TwoForgot);
         }
-        // Ties go by host, so that the three supervisors agree on who is held back.
-        others.sort_by_key(|(member, host)| (member.end(), *host));
-        let [(least, least_host), (most, _)] = others;
-        if own.end() >= most.end() {
+        if others.iter().all(|other| own.end() >= other.end()) && !self.gives_way() {
             return Ok(Grounds::MostAdvanced);
         }
-        let least_stays_stopped = least.trust != Trust::Vouched || least.log.is_none();
-        if least_stays_stopped && (own.end(), self.host) > (least.end(), least_host) {
-            return Ok(Grounds::SafePartner);
-        }
-        Err(Waiting::HeldBack)
+        // Either of the other two may join the most advanced, so long as one of them stays stopped.
+        let goes_first = self.rivals().any(|(partner, rival, rival_host)| {
+            let rank = |member: Member, host| (partner.use_for(member), member.end(), host);
+            rival.needs_admission() && rank(own, self.host) > rank(rival, rival_host)
+        });
+        if goes_first { Ok(Grounds::SafePartner) } else { Err(Waiting::HeldBack) }
+    }
+
+    /// Each other host that has the most advanced log, with the third member and its host.
+    fn rivals(&self) -> impl Iterator<Item = (&Other, Member, HostId)> {
+        let [a, b] = &self.others;
+        [(a, b), (b, a)].into_iter().filter_map(|(partner, third)| {
+            let (most, rival) = (partner.member?.end(), third.member?);
+            (most >= rival.end() && most >= self.own.end()).then_some((partner, rival, third.host))
+        })
+    }
+
+    /// Whether this member, if it ran, would hold back one that is of more use to the most advanced:
+    /// it is a learner, has been removed, or keeps dying.
+    pub fn gives_way(&self) -> bool {
+        self.rivals().any(|(partner, rival, _)| {
+            let waits = rival.log.is_some() && rival.needs_admission();
+            waits && partner.use_for(rival) > partner.use_for(self.own)
+        })
     }
 
     /// During a replacement there are two voters, and whatever commits is on both their disks.
     fn is_only_partner(&self, partner: &Other, third: &Other) -> bool {
-        let (Some(member), Some(roster), Some(own)) =
-            (partner.member, &partner.roster, self.own.log)
-        else {
-            return false;
+        let (Some(member), Some(own)) = (partner.member, self.own.log) else { return false };
+        let is_one_of_two = |other: &Other| other.has_two_voters && other.counts_vote_of(own);
+        // The partner's disk may predate a promotion. That took both voters, so this one has it.
+        let no_promotion = match third.member {
+            Some(m) => m.end().min(self.own.end()) <= member.end() || is_one_of_two(third),
+            None => partner.roster.iter().flatten().all(|seat| seat.host != Some(third.host)),
         };
-        let seat_of = |host| roster.iter().find(|seat| seat.host == Some(host));
-        // The partner's own disk may predate a promotion.
-        let third_is_behind = match third.member {
-            Some(third) => third.end() <= member.end(),
-            None => seat_of(third.host).is_none(),
-        };
-        partner.has_two_voters
-            && seat_of(self.host).is_some_and(|s| !s.learner && s.member_id == own.member_id)
-            && third_is_behind
+        // This disk may predate the removal, and make a quorum with the member that was removed.
+        let removed_is_gone =
+            third.member.is_some_and(|m| m.log.is_none_or(|log| partner.seat_of(log).is_some()));
+        let no_old_quorum =
+            removed_is_gone || partner.removal_is_known || self.own.end() >= member.end();
+        is_one_of_two(partner) && no_promotion && no_old_quorum
     }
 
     /// Whether this member has the least log, and another is held back because of it.

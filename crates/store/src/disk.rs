@@ -11,12 +11,13 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use picket_config::{Config, HostId};
 
-use crate::wal::{self, Log};
+use crate::wal::{self, Changes, Log};
 
 const IDENTITY: &str = "identity";
 const FOUNDING: &str = "founding";
@@ -60,8 +61,17 @@ impl Disk {
         wal::holds(&self.member_folder().join("member/wal"), head)
     }
 
-    pub fn adds_voter(&self) -> io::Result<bool> {
-        wal::adds_voter(&self.member_folder().join("member/wal"))
+    pub fn changes(&self) -> io::Result<Changes> {
+        wal::changes(&self.member_folder().join("member/wal"))
+    }
+
+    /// Gives a check of whether the folders that exist now have since been replaced, even by copies.
+    pub fn watch_for_swap(&self) -> impl Fn() -> bool + Send + use<> {
+        let stamp = |path: &PathBuf| fs::metadata(path).ok().map(|m| (m.ino(), m.created().ok()));
+        let member = self.member_folder();
+        let folders = [self.folder.clone(), member.join("member/wal"), member];
+        let stamps = folders.map(|path| (stamp(&path), path));
+        move || stamps.iter().any(|(before, path)| before.is_some() && stamp(path) != *before)
     }
 
     pub fn check_identity(&self) -> Result<()> {

@@ -62,6 +62,14 @@ pub fn candidate(leader: u64, members: [Option<RaftState>; 2]) -> Option<(usize,
     })
 }
 
+/// A candidate that needs the vote of a member that is starting, and the term in which to ask again.
+/// Its request may have gone into the connection to that member's last process.
+pub fn second_try(members: [Option<RaftState>; 2]) -> Option<(usize, RaftState)> {
+    let index = 1 - members.iter().position(Option::is_none)?;
+    let asker = members[index].filter(|asker| asker.role == Role::Candidate)?;
+    Some((index, RaftState { term: asker.term + 1, ..asker }))
+}
+
 /// How long the leader may leave a probe unanswered. On starved hosts every answer is late, and
 /// elections would follow one another.
 pub struct Patience {

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use picket_config::{HostId, Service};
 use tokio::time::{sleep, timeout};
 use tokio::{join, select};
@@ -19,6 +19,8 @@ use crate::{Report, Vitals};
 pub const PROBE_EVERY: Duration = Duration::from_millis(25);
 /// How often it looks at an election that is needed or under way.
 const ELECTION_STEP: Duration = Duration::from_millis(5);
+/// How long a starting member first gets to vote, before it is asked again.
+const VOTE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Runs beside the member.
 pub async fn tend(host: &Host) -> Infallible {
@@ -91,10 +93,17 @@ async fn elect(host: &Host, leader: HostId, known: Vitals) -> Result<()> {
         let named = memory.leader(host.config.host).map(|(named, _)| named);
         named.is_none_or(|named| named == leader && memory.report.silent_leader == Some(leader))
     };
+    let (mut called_at, mut patience) = (Instant::now(), VOTE_PATIENCE);
     while is_needed() {
         let [a, b] = followers.map(|follower| raft_state(host, follower));
         let (a, b) = join!(a, b);
-        if let Some((index, state)) = election::candidate(known.leader_id, [a?, b?]) {
+        let members = [a?, b?];
+        let again = election::second_try(members).filter(|_| called_at.elapsed() > patience);
+        if again.is_some() {
+            patience *= 2;
+        }
+        if let Some((index, state)) = election::candidate(known.leader_id, members).or(again) {
+            called_at = Instant::now();
             tracing::info!(%leader, candidate = %followers[index], "etcd's leader is silent");
             Message::stand(state, known.leader_id)
                 .send(host, followers[index], known.cluster_id)
@@ -108,6 +117,8 @@ async fn elect(host: &Host, leader: HostId, known: Vitals) -> Result<()> {
 /// `None` for a member that does not serve clients. After a start it votes long before it does.
 async fn raft_state(host: &Host, of: HostId) -> Result<Option<RaftState>> {
     if host.memory.lock().vitals_of(of, host.config.host).is_none() {
+        // A candidate asks for each vote once.
+        ensure!(answers(host, of).await, "{of}'s member cannot be asked for its vote yet");
         return Ok(None);
     }
     raft::status(host, of).await.map(Some)

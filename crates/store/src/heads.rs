@@ -3,24 +3,42 @@
 //! That a log names the head proves nothing. A leader that is cut off still logs the writes that
 //! it is sent, and each names the head that it expects, however much the log lacks before it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use picket_log::keys;
 use prost::Message;
 
-/// A fenced write. The head that it expects was committed before it was sent.
-pub struct Write {
-    expected: Vec<u8>,
-    /// `None` if it leaves the head as it is.
-    next: Option<Vec<u8>>,
+/// A Raft entry that bears on the head.
+pub enum Logged {
+    /// A fenced write. The head that it expects was committed before it was sent.
+    Write {
+        expected: Vec<u8>,
+        /// `None` if it leaves the head as it is.
+        next: Option<Vec<u8>>,
+    },
+    /// While any member's alarm is raised, etcd refuses every write.
+    Alarm { member_id: u64, raised: bool },
 }
 
-/// The part of etcd's `InternalRaftRequest` that a fenced write fills in.
+/// The part of etcd's `InternalRaftRequest` that these fill in.
 #[derive(Message)]
 struct Request {
     #[prost(message, tag = "6")]
     txn: Option<Txn>,
+    #[prost(message, tag = "10")]
+    alarm: Option<Alarm>,
 }
+
+#[derive(Message)]
+struct Alarm {
+    #[prost(int32, tag = "1")]
+    action: i32,
+    #[prost(uint64, tag = "2")]
+    member_id: u64,
+}
+
+const RAISE: i32 = 1;
+const CLEAR: i32 = 2;
 
 #[derive(Message)]
 struct Txn {
@@ -50,21 +68,39 @@ struct Put {
     value: Vec<u8>,
 }
 
-impl Write {
-    /// The fenced write in a Raft entry's data, if that is what it holds.
-    pub fn decode(data: &[u8]) -> Option<Write> {
-        let Txn { mut compare, success } = Request::decode(data).ok()?.txn?;
+impl Logged {
+    /// What a Raft entry's data holds, if it is one of these.
+    pub fn decode(data: &[u8]) -> Option<Logged> {
+        let Request { txn, alarm } = Request::decode(data).ok()?;
+        if let Some(Alarm { action: action @ (RAISE | CLEAR), member_id }) = alarm {
+            return Some(Logged::Alarm { member_id, raised: action == RAISE });
+        }
+        let Txn { mut compare, success } = txn?;
         let head = success.into_iter().filter_map(|op| op.put).find(|put| put.key == keys::HEAD);
-        Some(Write { expected: compare.pop()?.value, next: head.map(|put| put.value) })
+        Some(Logged::Write { expected: compare.pop()?.value, next: head.map(|put| put.value) })
     }
 }
 
 /// Whether a log reaches `head`, which was acknowledged, given its last committed writes and those
 /// that follow.
-pub fn reaches(committed: &[Write], uncommitted: &[Write], head: &[u8]) -> bool {
+pub fn reaches(committed: &[Logged], uncommitted: &[Logged], head: &[u8]) -> bool {
     // Each head that the log reaches, and whether a write has replaced it.
     let mut replaced = HashMap::<&[u8], bool>::new();
-    for (place, Write { expected, next }) in committed.iter().chain(uncommitted).enumerate() {
+    let mut alarms = HashSet::new();
+    for (place, logged) in committed.iter().chain(uncommitted).enumerate() {
+        let (expected, next) = match logged {
+            Logged::Write { expected, next } => {
+                (expected, next.as_ref().filter(|_| alarms.is_empty()))
+            }
+            Logged::Alarm { member_id, raised } => {
+                if *raised {
+                    alarms.insert(member_id)
+                } else {
+                    alarms.remove(member_id)
+                };
+                continue;
+            }
+        };
         if place < committed.len() {
             replaced.entry(expected).or_default();
         }
@@ -80,14 +116,18 @@ pub fn reaches(committed: &[Write], uncommitted: &[Write], head: &[u8]) -> bool 
 mod tests {
     use super::*;
 
-    /// In each list, `ab` replaces the head `a` by `b`, and `a` alone is a probe.
+    /// In each list, `ab` replaces the head `a` by `b`, and `a` alone is a probe. `!` raises an
+    /// alarm, `?` lists the alarms and `.` clears it.
     fn reaches(committed: &[&str], uncommitted: &[&str], head: &str) -> bool {
-        let write = |text: &&str| Write {
-            expected: text[..1].into(),
-            next: (text.len() > 1).then(|| text[1..].into()),
+        let write = |text: &&str| match "?!.".find(text) {
+            Some(action) => Logged::decode(&[0x52, 4, 0x08, action as u8, 0x10, 7]),
+            None => Some(Logged::Write {
+                expected: text[..1].into(),
+                next: (text.len() > 1).then(|| text[1..].into()),
+            }),
         };
         let [committed, uncommitted] =
-            [committed, uncommitted].map(|texts| Vec::from_iter(texts.iter().map(write)));
+            [committed, uncommitted].map(|texts| Vec::from_iter(texts.iter().filter_map(write)));
         super::reaches(&committed, &uncommitted, head.as_bytes())
     }
 
@@ -102,5 +142,11 @@ mod tests {
         assert!(!reaches(&["ab"], &["d", "de"], "d"), "it only names the head");
         assert!(!reaches(&["ab"], &["cd"], "d"), "the write before it is missing");
         assert!(!reaches(&["ab"], &["bx", "bc"], "c"), "another write got there first");
+    }
+
+    #[test]
+    fn a_full_store_swaps_nothing() {
+        assert!(!reaches(&["ab", "!", "?", "bc"], &[], "c"));
+        assert!(reaches(&["ab", "!", "bx"], &[".", "bc"], "c"));
     }
 }

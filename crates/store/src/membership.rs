@@ -41,11 +41,12 @@ impl Quorum {
         Ok(Quorum { client, roster })
     }
 
-    /// The host of the member that this one follows.
-    pub async fn leader(&mut self, config: &Config) -> Result<Option<HostId>> {
-        let id = self.client.status().await?.leader();
+    /// The host of the member that this one follows, and its term.
+    pub async fn leader(&mut self, config: &Config) -> Result<(Option<HostId>, u64)> {
+        let status = self.client.status().await?;
+        let id = status.leader();
         let seat = self.roster.seats(config).into_iter().find(|seat| seat.member_id == id);
-        Ok(seat.context("etcd has lost its leader")?.host)
+        Ok((seat.context("etcd has lost its leader")?.host, status.raft_term()))
     }
 
     /// Removes `host`'s member, and any at an address that is no longer configured.
@@ -62,6 +63,8 @@ impl Quorum {
 
     /// Gives this host a new member, with no vote.
     pub async fn add_learner(&mut self, config: &Config) -> Result<Entry> {
+        // The leader silently drops a change until it has applied the one before.
+        *self = Quorum::prove(self.client.clone()).await?;
         let url = config.url(config.host, Service::EtcdPeer);
         let learner = MemberAddOptions::new().with_is_learner();
         let added = self.client.member_add([url], Some(learner)).await;

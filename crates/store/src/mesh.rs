@@ -16,9 +16,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::admission::{Founding, Member};
-use crate::custody::{Custody, Sighting};
+use crate::custody::{Custody, Sighting, Trust};
 use crate::disk::Disk;
-use crate::wal::Log;
+use crate::wal::{Changes, Log};
 use crate::{Phase, Report, Vitals};
 
 /// How often a supervisor looks at its member and at the other hosts.
@@ -49,6 +49,8 @@ pub struct Memory {
     /// How many times in a row etcd has died soon after starting.
     pub short_lives: u32,
     pub overridden: bool,
+    /// The member may be about to start, so the others must count it as running.
+    pub may_start: bool,
 }
 
 impl Memory {
@@ -133,10 +135,9 @@ impl Host {
         self.client.get_json(address, "/v1/member", DISK_DEADLINE).await.ok()
     }
 
-    /// Whether another host's log may give a member a vote. With no answer, it may.
-    pub async fn ask_adds_voter(&self, host: HostId) -> bool {
+    pub async fn ask_changes(&self, host: HostId) -> Option<Changes> {
         let address = self.config.address(host, Service::StoreMesh);
-        self.client.get_json(address, "/v1/adds-voter", DISK_DEADLINE).await.unwrap_or(true)
+        self.client.get_json(address, "/v1/changes", DISK_DEADLINE).await.ok()
     }
 
     pub async fn ask_holds(&self, host: HostId, text: &str) -> bool {
@@ -173,7 +174,7 @@ pub fn router(host: Arc<Host>) -> Router {
         .route("/v1/report", get(report))
         .route("/v1/member", get(member))
         .route("/v1/holds", post(holds))
-        .route("/v1/adds-voter", get(adds_voter))
+        .route("/v1/changes", get(changes))
         .route("/v1/override", post(accept_override))
         .with_state(host)
 }
@@ -185,15 +186,17 @@ async fn report(State(host): State<Arc<Host>>) -> Json<Report> {
 async fn member(State(host): State<Arc<Host>>) -> Answer<Member> {
     host.on_disk(Disk::check_identity).await.map_err(internal)?;
     let log = host.on_disk(Disk::log).await.map_err(internal)?;
-    Ok(Json(host.memory.lock().member(log)))
+    let memory = host.memory.lock();
+    let member = memory.member(log);
+    Ok(Json(if memory.may_start { Member { trust: Trust::Vouched, ..member } } else { member }))
 }
 
 async fn holds(State(host): State<Arc<Host>>, Json(text): Json<String>) -> Answer<bool> {
     host.on_disk(move |disk| disk.holds(text.as_bytes())).await.map(Json).map_err(internal)
 }
 
-async fn adds_voter(State(host): State<Arc<Host>>) -> Answer<bool> {
-    host.on_disk(Disk::adds_voter).await.map(Json).map_err(internal)
+async fn changes(State(host): State<Arc<Host>>) -> Answer<Changes> {
+    host.on_disk(Disk::changes).await.map(Json).map_err(internal)
 }
 
 async fn accept_override(State(host): State<Arc<Host>>) -> Answer<()> {

@@ -13,10 +13,14 @@ use crate::disk::Disk;
 use crate::membership::{self, Quorum, Roster};
 use crate::mesh::{Host, POLL};
 use crate::raft::{self, Lead};
-use crate::survey;
+use crate::wal::Log;
+use crate::{Grounds, survey};
 
-/// Runs beside the member until it has been removed. An empty disk has no `member_id`.
-pub async fn hold(host: &Host, member_id: Option<u64>) {
+/// Runs beside the member until it has been removed. It started on this `log`, if any.
+pub async fn hold(host: &Host, log: Option<Log>, grounds: Grounds) {
+    let member_id = log.map(|log| log.member_id);
+    let did_without = matches!(grounds, Grounds::Holder | Grounds::Operator);
+    let first_term = log.filter(|_| did_without).map(|log| log.end.term + 1);
     let own = |roster: &Roster| {
         let is_own = |seat: &Seat| match member_id {
             Some(id) => seat.member_id == id,
@@ -25,7 +29,7 @@ pub async fn hold(host: &Host, member_id: Option<u64>) {
         roster.seats(&host.config).into_iter().find(is_own)
     };
     let take = async {
-        join!(until_done(|| evict_absent(host)), until_done(|| gain_vote(host, own)));
+        join!(until_done(|| evict_absent(host, first_term)), until_done(|| gain_vote(host, own)));
         std::future::pending().await
     };
     let lose = async {
@@ -55,7 +59,8 @@ async fn until_done<F: Future<Output = Result<bool>>>(step: impl Fn() -> F) {
 }
 
 /// Removes the member that this one's admission did without, as soon as the other two commit.
-async fn evict_absent(host: &Host) -> Result<bool> {
+/// No election since that admission can have been for a term before `first_term`.
+async fn evict_absent(host: &Host, first_term: Option<u64>) -> Result<bool> {
     let Some(absent) = host.on_disk(Disk::eviction).await? else { return Ok(true) };
     let has_leader = |present: &HostId| {
         let vitals = host.memory.lock().vitals_of(*present, host.config.host);
@@ -64,9 +69,21 @@ async fn evict_absent(host: &Host) -> Result<bool> {
     let Some(present) = absent.others().into_iter().find(has_leader) else { return Ok(false) };
     let client = membership::connect(&host.config, &host.tls, present).await?;
     let mut quorum = Quorum::prove(client).await?;
-    // If it came back in time to win the election, the quorum has all that it applied.
+    // If it came back in time to win the first election, the quorum has all that it applied.
     // Its own word would not count: one that was paused may still take itself for the leader.
-    if quorum.leader(&host.config).await? != Some(absent) {
+    let (leader, term) = quorum.leader(&host.config).await?;
+    if leader != Some(absent) || Some(term) > first_term {
+        // If it came back later, it may be half of the quorum.
+        let seats = quorum.roster.seats(&host.config);
+        let votes = |voter| seats.iter().any(|seat| seat.host == Some(voter) && !seat.learner);
+        let runs = |other: HostId| {
+            let memory = host.memory.lock();
+            let report = memory.others[other.index()].as_ref();
+            other == host.config.host || report.is_some_and(|report| report.pid.is_some())
+        };
+        if votes(absent) && !absent.others().into_iter().all(|other| votes(other) && runs(other)) {
+            return Ok(false);
+        }
         quorum.evict(&host.config, absent).await?;
     }
     host.on_disk(|disk| disk.set_eviction(None)).await?;
@@ -77,7 +94,8 @@ async fn evict_absent(host: &Host) -> Result<bool> {
 async fn gain_vote(host: &Host, own: impl Fn(&Roster) -> Option<Seat>) -> Result<bool> {
     let Some(mut quorum) = survey::quorum(host).await else { return Ok(false) };
     let Some(seat) = own(&quorum.roster).filter(|seat| seat.learner) else { return Ok(true) };
-    let leader = quorum.leader(&host.config).await?.context("no leader to promote the learner")?;
+    let leader =
+        quorum.leader(&host.config).await?.0.context("no leader to promote the learner")?;
     let mut goal = None;
     loop {
         let lead: Lead = raft::status(host, leader).await?;

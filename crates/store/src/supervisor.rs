@@ -17,7 +17,7 @@ use crate::etcd::{self, Entry};
 use crate::membership::Quorum;
 use crate::mesh::{self, ANSWER_DEADLINE, Host, POLL};
 use crate::wal::Log;
-use crate::{Grounds, Phase, leadership, running, seat, survey, version};
+use crate::{Grounds, Phase, Report, Waiting, leadership, running, seat, survey, version};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
@@ -67,6 +67,7 @@ struct Admitted {
 enum End {
     Exited,
     Removed,
+    GaveWay,
 }
 
 impl Supervisor<'_> {
@@ -78,8 +79,10 @@ impl Supervisor<'_> {
             sleep(POLL / 10).await;
         }
         loop {
-            match self.run_once().await {
-                Ok(End::Removed) => continue,
+            let end = self.run_once().await;
+            self.host.memory.lock().may_start = false;
+            match end {
+                Ok(End::Removed | End::GaveWay) => continue,
                 Ok(End::Exited) => {}
                 Err(error) => self.host.set_phase(Phase::Failed(format!("{error:#}"))),
             }
@@ -93,9 +96,11 @@ impl Supervisor<'_> {
         let Admitted { grounds, entry, log } = loop {
             match self.try_admission(stopped_at).await? {
                 Some(admitted) => break admitted,
-                None => sleep(POLL).await,
+                None => host.memory.lock().may_start = false,
             }
+            sleep(POLL).await;
         };
+        let was_swapped = host.on_disk(|disk| anyhow::Ok(disk.watch_for_swap())).await?;
         tracing::info!("starting the member: {grounds}");
         let mut child =
             etcd::spawn(&host.config, &self.version, entry).context("cannot run etcd")?;
@@ -103,22 +108,28 @@ impl Supervisor<'_> {
         {
             let mut memory = host.memory.lock();
             memory.custody.admitted(log);
-            memory.overridden = false;
+            (memory.overridden, memory.may_start) = (false, false);
             (memory.report.grounds, memory.report.pid) = (Some(grounds), child.id());
         }
         host.set_phase(Phase::Silent);
         let end = select! {
             _ = child.wait() => End::Exited,
-            () = seat::hold(host, log.map(|log| log.member_id)) => End::Removed,
+            () = seat::hold(host, log, grounds) => End::Removed,
+            () = self.until_in_the_way() => End::GaveWay,
             never = running::tend(host) => match never {},
         };
-        if end == End::Removed {
-            tracing::warn!("the member has been removed");
+        match end {
+            End::Exited => {}
+            End::Removed => tracing::warn!("the member has been removed"),
+            End::GaveWay => tracing::warn!("the member gives way to one that can make a quorum"),
+        }
+        if end != End::Exited {
             child.start_kill()?;
         }
         let status = child.wait().await?;
 
         let log = host.on_disk(Disk::log).await;
+        let was_swapped = host.on_disk(move |_| anyhow::Ok(was_swapped())).await?;
         tracing::warn!(%status, "etcd exited");
         let short = started_at.elapsed() < SHORT_LIFE;
         self.seat_in_doubt = status.code().is_some() || end == End::Removed;
@@ -126,12 +137,33 @@ impl Supervisor<'_> {
         {
             let mut memory = host.memory.lock();
             memory.custody.exited(log.unwrap_or(None));
+            if was_swapped {
+                memory.custody.condemn();
+            } else if end == End::GaveWay {
+                memory.custody.withdraw();
+            }
             memory.short_lives = if short { memory.short_lives + 1 } else { 0 };
             (memory.report.vitals, memory.report.pid, memory.last_vitals) = (None, None, None);
             (memory.report.silent_leader, memory.report.is_behind) = (None, false);
         }
         host.set_phase(Phase::Stopped);
         Ok(end)
+    }
+
+    /// Returns once the running member has held back a more useful one for some time.
+    async fn until_in_the_way(&self) {
+        let host = self.host;
+        let is_in_the_way = async || {
+            let is_held = |other: &Report| other.phase == Phase::Waiting(Waiting::HeldBack);
+            host.memory.lock().others.iter().flatten().any(is_held).then_some(())?;
+            let own = Member { log: host.on_disk(Disk::log).await.ok()?, ..Member::default() };
+            self.standoff(own, Instant::now()).await.gives_way().then_some(())
+        };
+        let mut in_a_row = 0;
+        while in_a_row < 3 {
+            sleep(3 * POLL).await;
+            in_a_row = is_in_the_way().await.map_or(0, |()| in_a_row + 1);
+        }
     }
 
     /// Takes one step towards starting. `None` asks for another.
@@ -157,7 +189,7 @@ impl Supervisor<'_> {
                 let sightings = Vec::from_iter(host.memory.lock().sightings(host.config.host));
                 admission::with_quorum(own, &seats, &sightings)
             }
-            None => admission::without_quorum(&self.standoff(own, stopped_at).await),
+            None => self.without_quorum(own, stopped_at).await,
         };
         // The survey took time, and the step holds only for the disk that it was about.
         if host.on_disk(Disk::log).await? != own.log {
@@ -212,6 +244,18 @@ impl Supervisor<'_> {
         Ok(memory.member(log))
     }
 
+    /// A start that counts on another member staying stopped is announced, and then decided again.
+    /// Of two supervisors that do so at once, at least one sees the other.
+    async fn without_quorum(&self, own: Member, stopped_at: Instant) -> Step {
+        let decide = async || admission::without_quorum(&self.standoff(own, stopped_at).await);
+        let step = decide().await;
+        if step != Step::Start(Grounds::SafePartner) {
+            return step;
+        }
+        self.host.memory.lock().may_start = true;
+        decide().await
+    }
+
     async fn standoff(&self, own: Member, stopped_at: Instant) -> Standoff {
         let host = self.host;
         let ask_holder = own.trust != Trust::Vouched && stopped_at.elapsed() > HOLDER_DELAY;
@@ -233,10 +277,12 @@ impl Supervisor<'_> {
 
     /// For an empty disk that an operator has let take its old seat.
     async fn borrow_roster(&self) -> Result<Entry> {
-        for other in self.host.config.host.others() {
+        // The member that was overridden first may still be starting.
+        for other in self.host.config.host.others().repeat(10) {
             if let Some(roster) = survey::roster(self.host, other).await {
                 return Ok(roster.entry(&self.host.config));
             }
+            sleep(ANSWER_DEADLINE).await;
         }
         self.host.memory.lock().overridden = false;
         anyhow::bail!(

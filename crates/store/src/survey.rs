@@ -4,6 +4,7 @@ use picket_config::{HostId, Service};
 use tokio::join;
 
 use crate::admission::{HolderWord, Other};
+use crate::disk::Disk;
 use crate::membership::{self, Quorum, Roster};
 use crate::mesh::Host;
 use crate::testimony;
@@ -31,8 +32,19 @@ pub async fn others(host: &Host) -> [Other; 2] {
         let (member, roster) = join!(host.ask_member(other), roster(host, other));
         let roster = roster.map(|roster| roster.seats(&host.config));
         let lists_two = roster.iter().flatten().filter(|seat| !seat.learner).count() == 2;
-        let has_two_voters = lists_two && !host.ask_adds_voter(other).await;
-        Other { host: other, member, roster, has_two_voters }
+        let changes = if lists_two { host.ask_changes(other).await } else { None };
+        let two_voters = changes.filter(|changes| {
+            let is_past = roster.iter().flatten().any(|s| changes.removed.contains(&s.member_id));
+            !changes.adds_voter && !is_past
+        });
+        let removal_is_known = match &two_voters {
+            Some(theirs) => {
+                host.on_disk(Disk::changes).await.is_ok_and(|own| own.commit >= theirs.removed_by)
+            }
+            None => false,
+        };
+        let has_two_voters = two_voters.is_some();
+        Other { host: other, member, roster, has_two_voters, removal_is_known }
     });
     join!(a, b).into()
 }

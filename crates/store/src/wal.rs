@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::heads::{self, Write};
+use crate::heads::{self, Logged};
 
 /// A log's last entry. Raft elects by this order: term first, then index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +28,19 @@ pub struct Log {
     /// The latest term that it knows, and its vote in that term.
     pub term: u64,
     pub vote: u64,
+}
+
+/// What a log does to the membership.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Changes {
+    /// It gives a member a vote, with no committed removal after that.
+    pub adds_voter: bool,
+    /// The members whose removal it knows to be committed.
+    pub removed: Vec<u64>,
+    /// An index at or after the last of those removals, and any that the log no longer holds.
+    pub removed_by: u64,
+    /// The last index that it knows to be committed.
+    pub commit: u64,
 }
 
 const METADATA: i64 = 1;
@@ -69,6 +82,8 @@ struct Entry {
 struct Change {
     #[prost(int32, tag = "2")]
     kind: i32,
+    #[prost(uint64, tag = "3")]
+    member_id: u64,
 }
 
 const ADD_VOTER: i32 = 0;
@@ -117,7 +132,7 @@ pub fn holds(folder: &Path, head: &[u8]) -> io::Result<bool> {
                 ENTRY => {
                     let Entry { term, index, data, .. } = Entry::decode(data)?;
                     entries.split_off(&index);
-                    entries.insert(index, (term, Write::decode(&data)));
+                    entries.insert(index, (term, Logged::decode(&data)));
                 }
                 // A snapshot that was received, and not made from these entries, replaces them all.
                 SNAPSHOT => {
@@ -139,17 +154,23 @@ pub fn holds(folder: &Path, head: &[u8]) -> io::Result<bool> {
     Ok(heads::reaches(&committed, &uncommitted, head))
 }
 
-/// Whether this log gives a member a vote, with no committed removal after that.
-pub fn adds_voter(folder: &Path) -> io::Result<bool> {
+/// Reads the changes of membership that this log still holds.
+pub fn changes(folder: &Path) -> io::Result<Changes> {
     let (mut changes, mut commit) = (BTreeMap::new(), 0);
+    // The entries before `unread` were trimmed, or came as a snapshot.
+    let (mut unread, mut last) = (0, 0);
     for segment in segments(folder)? {
         scan(&segment, |record| {
             match record.kind {
                 ENTRY => {
                     let entry = Entry::decode(record.data.as_slice())?;
                     changes.split_off(&entry.index);
+                    if entry.index > last + 1 {
+                        unread = entry.index - 1;
+                    }
+                    last = entry.index;
                     if entry.is_change {
-                        changes.insert(entry.index, Change::decode(entry.data.as_slice())?.kind);
+                        changes.insert(entry.index, Change::decode(entry.data.as_slice())?);
                     }
                 }
                 STATE => commit = HardState::decode(record.data.as_slice())?.commit,
@@ -158,9 +179,17 @@ pub fn adds_voter(folder: &Path) -> io::Result<bool> {
             Ok(())
         })?;
     }
-    let latest_first = changes.into_iter().rev();
-    let mut since = latest_first.take_while(|&(index, kind)| kind != REMOVE || index > commit);
-    Ok(since.any(|(_, kind)| kind == ADD_VOTER))
+    let mut found = Changes { commit, ..Changes::default() };
+    for (index, change) in changes {
+        found.adds_voter |= change.kind == ADD_VOTER;
+        if change.kind == REMOVE && index <= commit {
+            found.removed.push(change.member_id);
+            (found.adds_voter, found.removed_by) = (false, index);
+        }
+    }
+    // A removal that follows the entries may have come in a snapshot.
+    found.removed_by = found.removed_by.max(if commit > last { commit } else { unread });
+    Ok(found)
 }
 
 fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
@@ -274,7 +303,7 @@ mod tests {
         }
 
         fn change(self, index: u64, kind: i32) -> Segment {
-            let data = Change { kind }.encode_to_vec();
+            let data = Change { kind, member_id: index }.encode_to_vec();
             self.with(ENTRY, Entry { term: 1, index, data, is_change: true })
         }
 
@@ -320,13 +349,24 @@ mod tests {
         assert!(!holds(snapshot(2, 90).commit(90)));
     }
 
+    fn changes_of(segment: Segment) -> Changes {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("0.wal"), segment.0).unwrap();
+        changes(folder.path()).unwrap()
+    }
+
+    #[test]
+    fn a_removal_may_be_among_the_entries_that_a_log_lacks() {
+        let removal = || Segment::new().entry(1, 1).change(2, REMOVE).entry(1, 3);
+        assert_eq!(changes_of(removal().commit(3)).removed, [2]);
+        assert_eq!(changes_of(removal().commit(3)).removed_by, 2);
+        assert_eq!(changes_of(removal().commit(90)).removed_by, 90);
+        assert_eq!(changes_of(removal().entry(1, 91).commit(91)).removed_by, 90);
+    }
+
     #[test]
     fn a_vote_stands_until_a_removal_commits() {
-        let adds_voter = |segment: Segment| {
-            let folder = tempfile::tempdir().unwrap();
-            fs::write(folder.path().join("0.wal"), segment.0).unwrap();
-            adds_voter(folder.path()).unwrap()
-        };
+        let adds_voter = |segment| changes_of(segment).adds_voter;
         let removed = || Segment::new().change(3, ADD_VOTER).change(5, REMOVE);
         let learning = || removed().change(6, 3).commit(6);
         assert!(!adds_voter(Segment::new().entry(1, 5)));

@@ -21,7 +21,13 @@ fn view(host: usize, cluster: [Option<Member>; 3]) -> Standoff {
     let others = HOSTS[host].others().map(|other| {
         let member = cluster[other.index()];
         let runs = member.is_some_and(|m| m.trust == Trust::Vouched && !m.failing);
-        Other { host: other, member, roster: runs.then(seats), has_two_voters: false }
+        Other {
+            host: other,
+            member,
+            roster: runs.then(seats),
+            has_two_voters: false,
+            removal_is_known: false,
+        }
     });
     Standoff {
         host: HOSTS[host],
@@ -170,6 +176,53 @@ fn one_of_two_voters_needs_only_the_other() {
     assert_eq!(without_quorum(&facts), Step::Start(SafePartner));
     facts.others[0].has_two_voters = false;
     assert_eq!(without_quorum(&facts), Step::Wait(Waiting::ForHost(HOSTS[2])));
+}
+
+#[test]
+fn a_disk_from_before_the_removal_is_kept_from_the_member_that_was_removed() {
+    let step = |third, removal_is_known| {
+        let mut facts =
+            view(0, [Some(member(0, 5, Forgot)), Some(member(1, 9, Trust::Vouched)), third]);
+        facts.others[0].roster.as_mut().unwrap().pop();
+        facts.others[0] =
+            Other { has_two_voters: true, removal_is_known, ..facts.others[0].clone() };
+        without_quorum(&facts)
+    };
+    assert_eq!(step(None, false), Step::Wait(Waiting::ForHost(HOSTS[2])));
+    assert_eq!(step(None, true), Step::Start(SafePartner));
+    assert_eq!(step(Some(member(2, 6, Trust::Vouched)), false), Step::Wait(Waiting::HeldBack));
+    assert_eq!(step(Some(member(2, 6, Unvouched)), false), Step::Start(SafePartner));
+}
+
+/// What `host` sees when host 3's member is a learner.
+fn with_learner(host: usize, disks: [(u64, Trust); 3], has_two_voters: bool) -> Step {
+    let mut facts = view(host, cluster(disks));
+    for other in &mut facts.others {
+        other.roster.iter_mut().for_each(|seats| seats[2].learner = true);
+        other.has_two_voters = has_two_voters && other.roster.is_some();
+    }
+    without_quorum(&facts)
+}
+
+#[test]
+fn a_learner_with_the_most_advanced_log_holds_neither_voter_back() {
+    for own in [5, 8] {
+        let disks = [(own, Unvouched), (7, Trust::Vouched), (9, Trust::Vouched)];
+        assert_eq!(with_learner(0, disks, true), Step::Start(SafePartner));
+    }
+}
+
+#[test]
+fn a_learner_gives_way_to_the_voter_that_its_promotion_needs() {
+    for learnt in [7, 9] {
+        let step = |host, trust| {
+            with_learner(host, [(5, Unvouched), (9, Trust::Vouched), (learnt, trust)], false)
+        };
+        assert_eq!(step(0, Trust::Vouched), Step::Wait(Waiting::HeldBack));
+        assert_eq!(step(2, Trust::Vouched), Step::StandAside);
+        assert_eq!(step(2, Unvouched), Step::Wait(Waiting::HeldBack));
+        assert_eq!(step(0, Unvouched), Step::Start(SafePartner));
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::net::{IpAddr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use etcd_client::{
@@ -16,7 +17,9 @@ use picket_log::keys::HEAD;
 use picket_store::{Phase, Report, Vitals, Waiting};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::oneshot;
 use tokio::time::sleep;
+use tracing::{Instrument, info_span};
 
 pub struct Cluster {
     pub configs: [Config; 3],
@@ -70,7 +73,7 @@ impl Cluster {
     pub fn start(&mut self, host: HostId) {
         let supervisor = picket_store::supervise(self.config(host).clone(), pending());
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        runtime.spawn(async { supervisor.await.unwrap() });
+        runtime.spawn(async { supervisor.await.unwrap() }.instrument(info_span!("store", %host)));
         self.supervisors[host.index()] = Some(runtime);
     }
 
@@ -82,10 +85,22 @@ impl Cluster {
         eventually("the host to die", async || services.into_iter().all(free).then_some(())).await;
     }
 
+    pub fn runs(&self, host: HostId) -> bool {
+        self.supervisors[host.index()].is_some()
+    }
+
+    /// Stops the supervisor, but not its member, until the result is dropped.
+    pub async fn freeze_supervisor(&self, host: HostId) -> mpsc::Sender<()> {
+        let ((thaw, thawed), (froze, frozen)) = (mpsc::channel(), oneshot::channel());
+        let block = async move { (froze.send(()), thawed.recv()) };
+        self.supervisors[host.index()].as_ref().unwrap().spawn(block);
+        frozen.await.unwrap();
+        thaw
+    }
+
     pub async fn signal_member(&self, host: HostId, signal: i32) -> u32 {
         let pid = eventually("a member", async || self.report(host).await?.pid).await;
-        // SAFETY: `kill` takes no pointers.
-        assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0);
+        assert!(self::signal(pid, signal));
         pid
     }
 
@@ -100,8 +115,14 @@ impl Cluster {
         let founding = self.config(host).store_dir().join("founding");
         self.until(host, "the founding to end", |_| !founding.exists()).await;
         self.signal_member(host, libc::SIGSTOP).await;
-        copy(&self.config(host).store_dir(), &self.folder.path().join(format!("{host}.backup")));
+        self.copy_disk(host);
         self.signal_member(host, libc::SIGCONT).await;
+    }
+
+    /// Replaces the host's backup. Its member must not be running.
+    pub fn copy_disk(&self, host: HostId) {
+        let backup = self.folder.path().join(format!("{host}.backup"));
+        copy(&self.config(host).store_dir(), &backup);
     }
 
     /// From its next start, this host runs `script` in etcd's place.
@@ -114,18 +135,21 @@ impl Cluster {
 
     pub fn wipe(&self, host: HostId) {
         let store = self.config(host).store_dir();
-        fs::rename(store, self.folder.path().join(rand::random::<u64>().to_string())).unwrap();
+        let lost = self.folder.path().join(format!("{host}.lost"));
+        let _ = fs::remove_dir_all(&lost);
+        fs::rename(store, lost).unwrap();
     }
 
     pub fn restore(&self, host: HostId) {
-        self.wipe(host);
         let backup = self.folder.path().join(format!("{host}.backup"));
-        fs::rename(backup, self.config(host).store_dir()).unwrap();
+        let restored = self.folder.path().join("restored");
+        copy(&backup, &restored);
+        self.wipe(host);
+        fs::rename(restored, self.config(host).store_dir()).unwrap();
     }
 
     pub async fn report(&self, host: HostId) -> Option<Report> {
-        let reports = picket_store::reports(self.config(host), &self.mesh).await;
-        reports.into_iter().nth(host.index())?.ok()
+        picket_store::report_of(self.config(host), &self.mesh, host).await.ok()
     }
 
     pub async fn until(&self, host: HostId, what: &str, holds: impl Fn(&Report) -> bool) -> Report {
@@ -213,6 +237,17 @@ impl Drop for Cluster {
     }
 }
 
+/// Whether there was such a process.
+pub fn signal(pid: impl Into<Option<u32>>, signal: i32) -> bool {
+    // SAFETY: `kill` takes no pointers.
+    pid.into().is_some_and(|pid| unsafe { libc::kill(pid as i32, signal) } == 0)
+}
+
 fn copy(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    let copies = || {
+        let _ = fs::remove_dir_all(to);
+        Command::new("cp").arg("-a").args([from, to]).status().unwrap().success()
+    };
+    // A supervisor that was just frozen may still finish renaming a file.
+    assert!(copies() || copies());
 }

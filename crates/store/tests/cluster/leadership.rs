@@ -10,6 +10,8 @@ async fn cluster_without_timeouts() -> Cluster {
     for host in picket_config::HostId::ALL {
         cluster.kill_host(host).await;
         cluster.configs[host.index()].store.election_ms = 50_000;
+        // It is slow to listen, as on a busy host.
+        cluster.wrap_etcd(host, r#"[ "$1" = --version ] || sleep 0.3; exec etcd "$@""#);
         cluster.start(host);
         cluster.healthy().await;
     }

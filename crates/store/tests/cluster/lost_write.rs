@@ -135,6 +135,29 @@ async fn a_list_of_two_members_from_the_past_admits_nobody() {
     cluster.assert_all_read("new").await;
 }
 
+/// The rival looks stopped until it is told of a start, as if it had decided in the same instant.
+#[tokio::test]
+async fn two_supervisors_that_each_count_on_the_other_staying_stopped_do_not_both_start() {
+    let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
+    let (mesh, address) = (cluster.mesh.clone(), cluster.config(lags).listen(Service::StoreMesh));
+    let member = async move || {
+        let asker: Option<Value> =
+            mesh.get_json(address, "/v1/member", Duration::from_secs(9)).await.ok();
+        let trust = asker.map_or(json!("unvouched"), |asker| asker["trust"].clone());
+        let log = json!({ "member_id": 1, "end": { "term": 1, "index": 3 }, "term": 1, "vote": 0 });
+        Json(json!({ "log": log, "trust": trust, "founding": "no", "failing": false }))
+    };
+    let rival = axum::Router::new()
+        .route("/v1/report", get(async || Json(json!({}))))
+        .route("/v1/member", get(member));
+    let config = cluster.config(forgets);
+    let address = config.listen(Service::StoreMesh);
+    tokio::spawn(picket_mesh::serve(address, &config.tls().unwrap(), rival).unwrap());
+    cluster.start(remembers);
+    cluster.start(lags);
+    cluster.waits(lags, Waiting::HeldBack).await;
+}
+
 /// Stands in for an instance that holds epoch 1, with `head` as its last acknowledged write.
 fn holder(
     cluster: &Cluster,
@@ -208,6 +231,8 @@ async fn a_holder_does_not_vouch_for_a_log_that_only_names_its_head() {
 async fn an_operator_can_go_on_from_one_disk() {
     let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
     cluster.wipe(forgets);
+    // It is still starting when the second override is given.
+    cluster.wrap_etcd(remembers, r#"[ "$1" = --version ] || sleep 3; exec etcd "$@""#);
     for (host, reason) in [(remembers, Waiting::ForHost(forgets)), (forgets, Waiting::EmptyDisk)] {
         cluster.start(host);
         cluster.waits(host, reason).await;

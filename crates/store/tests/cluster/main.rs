@@ -7,3 +7,5 @@ mod lost_write;
 mod restarts;
 mod space;
 mod start_up;
+mod torture;
+mod two_voters;

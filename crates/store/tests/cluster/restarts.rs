@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use picket_config::HostId;
 use picket_store::{Grounds, Waiting};
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, signal};
 
 /// Waits until the other supervisors have seen `host` get further than it is now.
 async fn advance(cluster: &Cluster, host: HostId) {
@@ -76,6 +76,38 @@ async fn a_disk_swapped_under_a_living_supervisor_is_replaced() {
         cluster.replaced(host, ids).await;
         cluster.assert_all_read("new").await;
     }
+}
+
+/// The copy is newer than the supervisor's last sighting of the member.
+#[tokio::test]
+async fn a_disk_swapped_for_a_recent_copy_is_not_vouched_for() {
+    let mut cluster = Cluster::new().found().await;
+    let [leader, swapped, missing] = cluster.roles().await;
+    cluster.kill_host(missing).await;
+    let pid = cluster.signal_member(swapped, libc::SIGSTOP).await;
+    let frozen = cluster.freeze_supervisor(swapped).await;
+    cluster.copy_disk(swapped);
+    signal(pid, libc::SIGCONT);
+    cluster.write(leader, "new").await;
+    cluster.restore(swapped);
+    cluster.kill_host(leader).await;
+    signal(pid, libc::SIGKILL);
+    drop(frozen);
+    cluster.waits(swapped, Waiting::ForHost(swapped.others()[0])).await;
+}
+
+#[tokio::test]
+async fn a_member_that_keeps_dying_gives_way_to_one_with_a_lesser_log() {
+    let mut cluster = Cluster::new().found().await;
+    let [most, broken, least] = cluster.roles().await;
+    cluster.kill_host(least).await;
+    cluster.write(most, "new").await;
+    cluster.kill_host(broken).await;
+    cluster.kill_host(most).await;
+    let database = cluster.config(broken).store_dir().join("etcd/member/snap/db");
+    fs::write(database, [0xAA; 1 << 16]).unwrap();
+    HostId::ALL.into_iter().for_each(|host| cluster.start(host));
+    cluster.assert_all_read("new").await;
 }
 
 #[tokio::test]
