@@ -1,10 +1,10 @@
 //! Asks peers to close the listed channels, for as long as the process runs.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bitcoin::Network;
@@ -16,6 +16,36 @@ use picket_log::{Gate, Held, Position};
 use picket_transport::{Endpoint, Event, Limits, Options};
 
 use crate::ChannelList;
+
+/// How long a peer has to act on one request before it gets the next.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// The requests for one peer, which go out one at a time. Core Lightning hangs up at each
+/// `channel_reestablish`, and drops all that came with it. So each connection goes on where the last
+/// one ended.
+#[derive(Default)]
+struct Turns {
+    requests: VecDeque<Vec<u8>>,
+    asked_on_this_connection: usize,
+    due: Option<Instant>,
+}
+
+impl Turns {
+    fn connected(&mut self) {
+        (self.asked_on_this_connection, self.due) = (0, None);
+    }
+
+    fn next(&mut self, now: Instant) -> Option<Vec<u8>> {
+        let is_done = self.asked_on_this_connection == self.requests.len();
+        if is_done || self.due.is_some_and(|due| now < due) {
+            return None;
+        }
+        self.asked_on_this_connection += 1;
+        self.due = Some(now + PAUSE);
+        self.requests.rotate_left(1);
+        self.requests.back().cloned()
+    }
+}
 
 /// Dials every listed peer, and accepts those that dial `listen`.
 pub fn start(
@@ -36,16 +66,16 @@ pub fn start(
     let prepared = picket_transport::endpoints(options, 1)?.remove(0);
     let mut endpoint =
         prepared.open(gate, None).with_context(|| format!("cannot listen on {listen}"))?;
-    let mut requests: HashMap<PublicKey, Vec<Vec<u8>>> = HashMap::new();
+    let mut peers: HashMap<PublicKey, Turns> = HashMap::new();
     for listed in list.channels.values() {
         let id = ChannelId::of_funding(listed.terms.funding);
-        requests.entry(listed.peer.key()).or_default().extend(request(id, keys));
+        peers.entry(listed.peer.key()).or_default().requests.extend(request(id, keys));
     }
-    for &peer in requests.keys() {
+    for &peer in peers.keys() {
         endpoint
             .keep_connected(peer, list.addresses.get(&peer.into()).cloned().unwrap_or_default());
     }
-    thread::Builder::new().name("peers".into()).spawn(move || serve(endpoint, &requests))?;
+    thread::Builder::new().name("peers".into()).spawn(move || serve(endpoint, peers))?;
     Ok(())
 }
 
@@ -64,19 +94,45 @@ fn request(id: ChannelId, keys: &Keys) -> [Vec<u8>; 2] {
     [encode(&reestablish), error(id, "this node has lost its state; please close the channel")]
 }
 
-fn serve(mut endpoint: Endpoint, requests: &HashMap<PublicKey, Vec<Vec<u8>>>) -> ! {
-    let mut events = Vec::new();
+fn serve(mut endpoint: Endpoint, mut peers: HashMap<PublicKey, Turns>) -> ! {
+    let (mut events, mut connected) = (Vec::new(), HashMap::new());
     loop {
-        endpoint.poll(Duration::from_secs(1), true, &mut events);
+        endpoint.poll(PAUSE / 4, true, &mut events);
         for event in events.drain(..) {
-            let Event::Connected { conn, peer, .. } = event else { continue };
-            let Some(messages) = requests.get(&peer) else {
-                tracing::warn!(%peer, "a peer that is not listed connected; is there a newer list?");
-                continue;
-            };
-            for message in messages {
-                endpoint.send(conn, Held::new(Position::default(), message.clone()));
+            match event {
+                Event::Connected { conn, peer, .. } => match peers.get_mut(&peer) {
+                    Some(turns) => {
+                        turns.connected();
+                        connected.insert(conn, peer);
+                    }
+                    None => {
+                        tracing::warn!(%peer, "a peer that is not listed connected; is there a newer list?")
+                    }
+                },
+                Event::Disconnected { conn, .. } => drop(connected.remove(&conn)),
+                _ => {}
             }
         }
+        let now = Instant::now();
+        for (&conn, peer) in &connected {
+            if let Some(message) = peers.get_mut(peer).and_then(|turns| turns.next(now)) {
+                endpoint.send(conn, Held::new(Position::default(), message));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_request_goes_alone_and_a_hang_up_does_not_start_the_list_again() {
+        let mut turns = Turns { requests: [vec![1], vec![2]].into(), ..Turns::default() };
+        let now = Instant::now();
+        assert_eq!([now, now].map(|now| turns.next(now)), [Some(vec![1]), None]);
+        turns.connected();
+        let asked = [0, 0, 1, 2].map(|pauses| turns.next(now + pauses * PAUSE));
+        assert_eq!(asked, [Some(vec![2]), None, Some(vec![1]), None]);
     }
 }
