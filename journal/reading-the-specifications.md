@@ -17,7 +17,7 @@ could be broken without any test failing. So we read the requirement lists besid
 
 The copies of Bitcoin Core were of mixed ages, and some came from forks. None was known to be release
 28, and those of `getrawtransaction` and the error codes were years older. No call, field, unit or code
-differed from what we assume. That is weaker than a run against bitcoind, which is still owed.
+differed from what we assume. That is weaker than [a run against bitcoind](real-software.md).
 
 ## Faults
 
@@ -46,8 +46,5 @@ They were weighed by argument, and no alternative was built. Two were close:
 - **Replayed onions.** A set in memory would be cheap, but a takeover or enough other payments would
   empty it, and a prober can wait for either. Only a logged set keeps the rule.
 
-Two more are not choices, only too small to have been fixed:
-
-- `announcement_signatures` that come before we have seen the funding get a warning, and are not kept.
-  The channel may then wait for the next connection to be announced.
-- LDK refuses an `init` whose `remote_addr` is of an unknown type, and we hang up.
+Two more that this reading left, early `announcement_signatures` and an unknown `remote_addr`, were
+fixed when the node [met real software](real-software.md).
