@@ -87,7 +87,9 @@ fn offline_drops_the_listener_and_connections_until_the_gate_opens() {
     node.keeper.go_offline();
     node.expect_disconnected(&peer, conn, true);
     expect_end(&peer.stream);
-    wait_until("dials are refused", || TcpStream::connect(node.address).is_err());
+    // A reset would show only that one worker's listener has closed.
+    let is_refusal = |error: std::io::Error| error.kind() == std::io::ErrorKind::ConnectionRefused;
+    wait_until("dials are refused", || TcpStream::connect(node.address).is_err_and(is_refusal));
 
     node.keeper.open_until(Time::NEVER);
     let _redialled = Peer::accept(&listener, &key).greet();
