@@ -41,9 +41,11 @@ pub async fn supervise(config: Config, stop: impl Future<Output = ()>) -> Result
     let server = picket_mesh::serve(address, &host.tls, mesh::router(host.clone()))?;
     let [a, b] = host.config.host.others().map(|other| host.watch(other));
     let supervisor = Supervisor { host: &host, version, crashes: 0, seat_in_doubt: false };
+    // Unoptimised builds copy a future at each level, and this one would overflow a thread's stack.
+    let run = Box::pin(supervisor.run());
     select! {
         served = server => Ok(served?),
-        _ = async { join!(a, b, supervisor.run()) } => unreachable!("these never end"),
+        _ = async { join!(a, b, run) } => unreachable!("these never end"),
         () = async { stop.await; leadership::step_down(&host).await } => Ok(()),
     }
 }
@@ -115,8 +117,8 @@ impl Supervisor<'_> {
         let end = select! {
             _ = child.wait() => End::Exited,
             () = seat::hold(host, log, grounds) => End::Removed,
-            () = self.until_in_the_way() => End::GaveWay,
-            never = running::tend(host) => match never {},
+            () = Box::pin(self.until_in_the_way()) => End::GaveWay,
+            never = Box::pin(running::tend(host)) => match never {},
         };
         match end {
             End::Exited => {}

@@ -82,3 +82,20 @@ async fn a_member_that_was_done_without_stays_while_the_quorum_needs_it() {
     cluster.start(partner);
     cluster.replaced(absent, ids).await;
 }
+
+#[tokio::test]
+async fn an_operator_can_let_an_empty_disk_be_the_second_voter() {
+    let mut cluster = Cluster::new().found().await;
+    let (ids, [remembers, wiped, removed]) = (cluster.member_ids().await, cluster.roles().await);
+    cluster.kill_host(removed).await;
+    cluster.client(remembers).await.member_remove(ids[removed.index()]).await.unwrap();
+    cluster.write(remembers, "new").await;
+    cluster.kill_host(wiped).await;
+    cluster.wipe(wiped);
+    cluster.start(wiped);
+    cluster.waits(wiped, Waiting::EmptyDisk).await;
+    picket_store::override_wait(cluster.config(wiped), &cluster.mesh).await.unwrap();
+    assert_eq!(cluster.read(wiped).await, "new");
+    cluster.start(removed);
+    cluster.assert_all_read("new").await;
+}
