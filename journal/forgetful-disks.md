@@ -71,12 +71,68 @@ vouches for the other. Without this rule a power cut in that window needed an op
   either, since such a leader can log a swap without the one before it. Requiring the entry to be
   committed would fail the usual case, because a follower learns of the last commit late. So
   `heads.rs` follows the swaps on from the committed entries, as etcd would apply them, and the head
-  must be in the log that will win the election. It does not model a full store, which refuses a swap
-  that would otherwise hold: a head that was the very first write after a full store can still be
-  found in a log that ends before the alarm was cleared.
+  must be in the log that will win the election. It also follows the alarms of a full store,
+  which refuses a swap that would otherwise hold.
 - The rule for two voters took the partner's list of members from its peer port. An etcd that starts goes
   through its log's membership changes again, founding included, and shows each list on the way. On an
   overloaded machine, `three_hosts_that_restart_together_keep_the_write` met a list of two: the member that
   was held back started, and **the write was lost**. That test had passed in every earlier run.
   `a_list_of_two_members_from_the_past_admits_nobody` holds such a list still. The partner's log must now also
   show no vote given since its last committed removal. A promotion cannot commit without that log.
+
+## A second reading, and faults at random
+
+Two lost writes had been found by luck, so we read the rules again on the assumption of a third. The
+walk through every order of three logs treats all three members as voters that stay up. Most of what
+follows is where that is untrue. Each fix has a test, and each cluster test was seen to fail without
+its fix, except where noted.
+
+| What was wrong | Fix |
+|---|---|
+| **A write could be lost.** One of two voters came back with a disk from before the removal, and was started. To that disk, the removed member is a voter, and it may still run on a frozen host. The test shows the start, not the loss, which needs the other voter to die in the next second. | The disk must know of the removal or be as advanced as its partner, or the third host must show that the removed member is gone or stopped. |
+| **A write could be lost.** A disk swapped under its running member stayed vouched for, if the copy was newer than the last sighting but one. A member that serves no clients yet is never sighted. | The folders' inodes are compared at exit. A copy written over the files in place is still judged by sightings alone. |
+| **An endless wait**, new with the fix above this section. A voter's host died, and the other voter logged a promotion that could not commit. The first came back with the least log, and was held back for a learner. | A member that is of no use to the most advanced one gives way to the one that is held back. |
+| **An endless wait.** The second log belonged to a member that could not open its database. | The same. |
+| **An endless wait.** A learner had the most advanced log, so the two voters were never both started. Shown by a unit test only. | A voter starts if its partner's log is no shorter, or the learner's also shows two voters. |
+| A list of two voters from the past passed if a later removal had left two others. Not reproduced. | A list that names a member which the log removes is from the past. |
+| The member that a holder's word did without kept its seat by winning *any* later election, so it could have diverged first. | Only the first election counts. |
+| That member was removed even when it had returned and was half of the quorum. | The removal waits until the other two vote and run. |
+| A swap that a full store had refused counted as reaching its head. Shown by a unit test only. | `heads.rs` follows the alarms in the last two segments. |
+| An election called for a starting member's vote lost its first request in 13 of 15 runs, probably in the connection to the dead process. That cost etcd's own timeout, and made a test fail under load. | The candidate stands again after 500 ms. |
+
+Giving way makes the choice between two members depend on what a third says, and two supervisors can
+hear different things. So a supervisor that counts on another member staying stopped first reports
+itself as running, and then decides again. We turned down a rule that reasons from each log's commit
+index about a pending promotion: it cured one wait of the three, and etcd does not always write that
+index at once.
+
+Two smaller changes have no failing test behind them. A write now separates a removal from the next
+addition, which timed out in 2 of 319 replacements (and in none of 121 since); the leader drops a change until it has
+applied the one before. And an override of an empty disk waits 10 s for another member's list, after
+the operator's test failed once at a load of 300; we lost its output, so that cause is a guess.
+
+`torture.rs` kills, freezes and restarts members and hosts, and swaps one disk a round, under a client
+that keeps swapping the head. It cuts no links, and its holder never changes epoch.
+
+| Code | Rounds | Result |
+|---|---|---|
+| Before these fixes, with milder faults | 346 | One endless wait (below), and no lost write |
+| With the wait for a missing host taken out | 12 | A lost write in 1 of 6 seeds |
+| With nobody held back | 23 | A lost write in 2 of 8 seeds |
+| With the holder's head unchecked | 8 | Not caught; `lost_write.rs` has the tests for it |
+| With the fixes, as they were added | 248 | No failure |
+
+In the last 136 rounds, on an overloaded machine, writes resumed 1.5 s after healing (3.8 s at worst).
+Three members served after 2.3 s (10.7 s at worst, of which etcd's retry of its announcement is 7 s).
+Random faults found none of the table's bugs, and never made a member give way: those windows are too
+narrow. Reading found them.
+
+### Still open
+
+- After a holder's word has removed one member, a wiped disk among the two voters waits for an
+  operator, with all three hosts up. An empty disk never starts under an old member id, and no quorum
+  can give it a new one. The torture test found this, so its rounds with a holder wipe nothing.
+- The note that a member must be removed is on one disk. We turned down a copy on the partner's: a stale
+  copy would remove a healthy member while the first host is down.
+- A learner that is ahead of both voters, while one voter alone has logged its promotion, still holds
+  the other back until an operator overrides it. That needs a leader to lose the end of its log.
