@@ -68,6 +68,8 @@ All had 4,000 channels and at least 400 payments a second. [The manual](../docs/
 | `c969043`, then `f22332b` from 643 s | Separate machines | 7202 | 1,800 s | 145 | 99% of new payments twice took almost 11 s |
 | 0.1.0, then `9e16c78` from 50 s | Separate machines | 9301 | 1,182 s | 111 | Stopped unjudged, because the build had changed. Its wire and calls showed only those two API errors; payments and the chain could not be judged. |
 | 0.1.0, then `e55c82a` from 50 s | Separate machines | 9402 | 1,950 s | 175 | Three stalls, one slow recovery, one cheat unpunished |
+| 0.2.0, then `487e96c` from 50 s | Separate machines | 9402, from its 586th second | 1,330 s | 128 | 99% of new payments once took 10.4 s |
+| 0.2.0, then `487e96c` from 50 s | Separate machines | 9503, likewise | 1,330 s | 115 | 99% of new payments took 12.0 s and 13.9 s |
 
 ## What it found
 
@@ -103,6 +105,17 @@ secret that it had no time to store, but the check cannot see commits, so it cou
 outgoing packets were cut for 9 s while it passed a fee change to the active. The call succeeded after the
 healing. Two later changes were confirmed and read back, and 5 s after its success the first was in force again.
 The timing fits a first copy that waited in an abandoned connection for TCP's next retransmission.
+With the [fix](api.md), six runs that each had a change caught in the cut showed none. Their timings missed 10 s
+and prove nothing: the load average was over 200, and the lab started half of its payments late.
+
+**Slow returns of a quorum** (`487e96c`). The stalls were gone, but three recoveries were slow, each after a
+time without a quorum:
+
+| Seed, time | 99% took | Until the store worked | Then |
+|---|---|---|---|
+| 9402, 1,092 s | 10.4 s | 4.3 s: a member started 2.7 s late, while its host's instance was frozen | 7,700 payments were waiting |
+| 9503, 916 s | 13.9 s | 5.5 s: a member took 5.2 s to answer while the third was down | 15,600 were waiting |
+| 9503, 156 s | 12.0 s | It already did, after the same 5 s | The only quorum had a disk of 60 operations a second; 19,000 were waiting |
 
 **A handover cuts the API calls that the old active is serving** (seed 9301). The caller is told that the
 host stopped answering.
