@@ -25,7 +25,7 @@ of 101 interleaved rounds, on a loaded AMD EPYC. 0.29 is the `secp256k1` crate u
 
 We guessed that upgrading the crate would be a plain gain. It makes signing and k·G nearly twice as
 slow, because the wrapper blinds its context again after each call. The C library under it is a
-quarter faster, so those two functions call it directly, with a context blinded once. That is the
+quarter faster, so we call it directly, with a context blinded once. That is the
 crate's only `unsafe`, and a test checks that both versions give the same bytes.
 
 Turned down:

@@ -22,6 +22,26 @@ about 100 on 32 cores), from `append` to the gate's wake-up, with a standby watc
 A cold load of the longest log that small batches make (27,048 batches, 16 MB) took 187 ms, without
 the application's `apply`. We did not separate compaction's share of the p99 from the machine's load.
 
+### The size of a batch
+
+On separate machines the log bounded the rate at 2,850 payments a second. Commits ran back to back, at
+18 ms for about 220 KB, with the node at half its cores. We do not know how much of that time was the round
+trip and how much the link's width. A fixed 1 MiB would help in the first case. In the second it would
+take longer than the 40 ms after which a write is copied, and the copies would narrow the link further.
+
+So a batch may be as large as would commit in 30 ms at the pace of the last write, from 256 KiB to 1 MiB.
+Draining 40 MiB into three real members, three times each in turn, on a loaded machine:
+
+| Delay added to each answer | MB/s at 256 KiB | MB/s with growth | Mean commit, ms |
+|---|---|---|---|
+| None | 35, 39, 39 | 48, 66, 61 | 7, then 14 to 19 |
+| 6 ms | 19, 19, 19 | 41, 48, 46 | 13, then 20 to 22 |
+| 12 ms | 12, 12, 11 | 33, 29, 24 | 23, then 27 to 32 |
+
+It has not run on separate machines. A store that takes 30 ms for 256 KiB gains nothing. etcd keeps some
+thousands of recent entries in memory, so a rate that fills larger batches for minutes raises its memory in
+proportion.
+
 ## Decisions
 
 The options not chosen here were turned down on paper, and not built.

@@ -93,9 +93,120 @@ profile shows wake-ups, sleeps and sockets instead, so its cost goes by commits:
 8 ms apart under load, the three members used 1.4 cores instead of 2.1.
 
 **The system's allocator** used as much CPU as mimalloc (3.56 to 3.70 ms at peak) and less memory: 98 MB
-against 121 at peak, and 144 against 184 to 207 under load. It has not been run for long or with 50,000
-channels, where fragmentation would show, so mimalloc stays until it has.
+against 121 at peak, and 144 against 184 to 207 under load. A later comparison,
+[below](#the-allocator), kept mimalloc.
 
 **A second format** could drop a failure's second copy and shorten each item's 8-byte channel key,
 some 200 bytes in all by arithmetic. Old standbys could not read it during a rolling upgrade, so we
 did not build it.
+
+## A second pass, after 0.2.0
+
+At `f601b73` the ratio was 1.4 at capacity and 2.3 at peak, and an attempt stored 3.03 to 3.86 KB.
+
+All times in this pass are from a machine with a load average of 25 to 140 on 32 cores. The same run
+took 1.35 to 2.03 ms an attempt there, and ratios were 0.1 to 0.3 above a quiet machine's. So we ran
+the two sides of most comparisons at the same moment on the same ten cores. "Under load" is
+`capacity.toml` cut to 20 s at an eighth of its size with two workers, which keeps the rate of each
+channel and each worker. The log's thread weighs more there than at full size.
+
+### What bounds the ratio
+
+Shares of the active's samples at `f601b73`, in percent. The first column is at a fifth of
+`capacity.toml`, with turns at least 4 ms apart and the system's allocator.
+
+| | Under load | At peak |
+|---|---|---|
+| The curve, with its cold caches | 74 | 48 |
+| Of that: verifying; revocation keys; signing; public tweaks; onions; our next point | 27; 17; 10; 10; 7; 3 | |
+| The workers in the kernel. Sending includes the loopback's delivery | 7 | 20 |
+| The log's thread: TLS, gRPC and its wake-ups | 4 | 10 |
+| Building and hashing transactions | 4 | |
+| BOLT 8's cipher; parsing messages, mostly square roots | 2; 1 | |
+| All else, in which no function has 0.5 under load | 8 | 22 |
+
+A ratio of 1.25 leaves 20% for all that is not in the floor, and no large item is left to remove. **A
+faster curve makes the ratio worse**, because the floor is timed with the node's own code.
+
+At peak a worker sleeps about ten times an attempt: for each of the peers' messages, for the commit
+that releases each answer, and for mail. Each wake-up costs an interrupt, and finds cold caches. The
+target would leave about 0.4 ms an attempt, and the kernel alone takes 0.9. Sleeping longer would spend the
+5 ms, and spinning costs more. **At peak 1.25 is out of reach for this design.** The log's thread could
+send the released messages itself and save four or five wake-ups. We did not build that: it would
+put every socket and cipher behind a lock, on the one thread that must renew the lease.
+
+### What we changed
+
+- **The processor's SHA-256 for nonces.** The library's portable hash was 2.4% of all samples, a
+  sixth of a signature. Version 0.8 takes a compression function, so the nonce is still RFC 6979's.
+  Verifying, ECDH and k·P moved to that version too, for the few percent in
+  [the first trial](commitment-crypto.md).
+- **A busy worker starts a turn at most every 5 ms.** It then sleeps where no packet or mail wakes it.
+  With 4 ms, in turn and not side by side, CPU an attempt was 1.96 and 1.90 ms against 2.03 and 1.99,
+  and p99 176 ms against 172. With 8 ms, side by side, it was 1.67 and 1.72 against 1.81 and 1.82, and
+  p99 187 and 329 ms against 172 and 274. We took 5 to keep the margin under 250 ms. A worker with a
+  backlog does not wait.
+- **Two needless wake-ups are gone.** Mail that only acknowledges an outcome waits for its worker's
+  next turn, and the holder is not woken while its write is in flight. With the faster curve, CPU at
+  half of `peak.toml` was 4.33, 4.21 and 4.40 ms against 4.35, 4.27 and 4.49. We had expected 6% or more,
+  and got 1%.
+
+Old and new in turn, each with its own lab, at a quarter of `capacity.toml` with the node on four cores:
+
+| | `f601b73` | `8120b4c` |
+|---|---|---|
+| CPU an attempt, ms | 1.79, 1.77, 1.73 | 1.72, 1.58, 1.60 |
+| Times the floor | 1.52, 1.57, 1.54 | 1.53, 1.50, 1.50 |
+| p50, ms | 51, 45, 43 | 55, 52, 54 |
+| p99, ms | 184, 174, 173 | 186, 183, 192 |
+
+That is 7% less CPU for about 8 ms more wait under load. The floor fell by 5%, so the ratio hardly moved,
+and **1.25 is still missed**. In the last new run 1,196 of 1,250 a second completed, and in the others about 1,220.
+
+Twelve sets of compiler flags for libsecp256k1, among them BMI2, `-march=znver3`, its assembly, no
+vectorising and other scheduling, were all within the noise of `-O3` or slower.
+
+### The allocator
+
+| | mimalloc | The system's |
+|---|---|---|
+| CPU an attempt under load, ms; the last pair ran for 150 s | 1.817, 1.802, 1.762, 1.658 | 1.850, 1.803, 1.767, 1.678 |
+| The same at half of `peak.toml` | 4.381, 4.260, 4.086 | 4.468, 4.270, 4.096 |
+| Peak memory in those runs, MB | 57 to 65; 75 to 76 | 44 to 52; 64 to 69 |
+| The active's memory after 30, 90 and 150 s under load, MB | 57, 56, 58 | 45, 47, 50 |
+| `fleet.toml`, MB, not side by side | 439 to 460 | 372 |
+
+**mimalloc stays.** It used less CPU in all seven pairs, by 0.8% on average. It uses a fifth more
+memory, but the memory targets are met twice over and the CPU target is not. Its memory was also flat,
+and has been over ten million attempts, while the other's still crept up.
+
+### Bytes
+
+We looked for anything that format 1 stores and a 0.2.0 standby does not need, and found nothing. The
+onion is logged once. A failure's two copies are each the only one that a successor has at some
+point. An image cannot leave out an onion that has been passed on, because the ledger's amount is in
+the same field.
+
+That leaves how often images are written. Events take 2,713 bytes at peak and about 2,615 under load.
+Under load the images of 800 channels took 2.0 MB, against 0.8 MB for as many at peak, which confirms the guess about
+pending onions. For 4,000 channels that is about 10 MB, a fifth of a log of 48 MB. **The log may now grow
+to 96 MB** before images pass a twelfth of it.
+
+| | Before | After |
+|---|---|---|
+| 800 attempts a second for 60 s: bytes an attempt; etcd's size | 3,117; 80 MB | 3,024; 94 MB |
+| 600 a second for 155 s | | 3,029; 88 MB |
+| `capacity.toml`: measured before, by arithmetic after | 3,270 | about 2,930 |
+
+The price is the cold load, at about 100 MB a second: 0.6 s at peak, and up to 1 s at capacity. Half of it
+is fetching pages, a third applying them, and an eighth decrypting.
+
+**`peak.toml` still reads 3,033.** That is 2,713 of events, 246 for the node's first checkpoint, and 74
+for announcing the channels that the set-up has just opened. Over a long time the mix tends to 2,960, a
+twelfth being images. Putting the first checkpoint off would move it out of the 45 s and save nothing, so
+we left it. Sixteen times the images would give 2,900, and take etcd to about the 120 MB that a test allows.
+
+**`fleet.toml` stays at 3.8 KB.** Its images take over 50 MB, and are a quarter of the log. A twelfth would
+need a log of over 600 MB, and 6 s to load it. The second format's 200 or 300 bytes would not close that gap
+either. It needs images under keys of their own, so that idle channels are not written again, and no
+0.2.0 standby could follow that.
