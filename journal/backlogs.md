@@ -69,8 +69,71 @@ remain out of CPU throughout. `freeze-16000.toml`, which batched well already, c
 6 s from the new epoch, and its first settlement comes about a second later. Two slow disks with a
 burst took 7.7 s against 8.1 s.
 
+## Rounds, behind 27,000
+
+The next check saw 11.1 s behind 27,000 payments, with the node on four cores. `workloads/backlog.toml`
+reproduces it, with the node kept to three of ten cores and the peers' threads to the other seven. Times
+are from the quorum's return, and include a takeover of 0.4 to 2.2 s. Other work kept the machine's load
+average between 30 and 150, and the same operations took up to 1.6 times as long from one run to the next.
+
+The wire showed two faults.
+
+- **The last peers connected after 12 s.** A worker with sockets to read made one dial a poll, and each step
+  of a handshake queued behind all connected peers. See [the transport](transport.md#handshakes-behind-a-backlog).
+- **The line held back only our signatures.** A peer's was checked as soon as it was read, and our revocation
+  let it sign again. So acknowledgements and outcomes of early payments took the cores from later forwards.
+
+Now a peer's `commitment_signed` waits in the line too, as if it were still on its way. Any later message on
+that channel has it checked first, and a disconnect drops it, so a channel keeps one at most. The line is ordered
+by stage. A turn serves 128 HTLCs' worth of it and then reads again, so sockets no longer queue for seconds.
+
+Times are until 99% of new payments are offered on, and until 99% of sampled channels settle.
+`experiments/backlog_model.rs` models the exchange and both ends' CPU time, with no takeover.
+
+| Policy | Model | Measured | Why not |
+|---|---|---|---|
+| As released in 0.2.0 | 13.2 / 14.8 s | 17.5 / 20.1, 11.6 / 14.5, 12.4 / 14.7 s | |
+| Our signatures by stage, and revocations kept back until then | | 12.9 / 16.3, 12.2 / 14.8, 12.8 / 16.4 s | Checks still took most of the cores |
+| Checks wait too, in order of arrival | 7.7 / 10.7 s | | Forwards wait behind outcomes |
+| Strictly by stage (`experiments/strict-stages.patch`, on `f601b73`) | 6.3 / 11.9 s | 11.5 / 18.4, 7.7 / 11.5 s | Each new payment gets commitments of its own, under all the old HTLCs |
+| Each stage leads by 1 s; 384 unanswered | 5.9 / 9.8 s | 9.8 / 13.1 s | |
+| **Each stage leads by 2 s; 768 unanswered** | | 7.7 / 11.0, 9.1 / 13.4, 8.1 / 12.9, 7.8 / 11.6, 9.5 / 13.6 s | Chosen |
+
+The last four of those runs also have cheaper curve arithmetic, and the third and fourth alternated with the
+release's last two. A random search of the model found nothing better than 6.0 / 9.5 s. Its extras, leaving
+forwards out of an accepting signature and putting small batches last, gained under 0.6 s each, and were not built.
+
+Pure rounds would hold every settlement until the end, so every sixteenth job is taken from the back. The first
+new payment then settled after 2.6 to 4.1 s. The model lacks that rule.
+
+**The gain is in the order, hardly in the cost.** We had hoped to sign far fewer HTLCs. But when all payments are
+pending together, LDK's peers sign about six times for each, and we about four, whatever the order. The node checked
+and made about 310,000 HTLC signatures for 33,700 payments, against 320,000. So the time until 99% of channels have
+*settled* fell only by a tenth or so, and remains over 10 s on these cores.
+
+| Other cases, one run for each figure | Release 0.2.0 | Rounds |
+|---|---|---|
+| `freeze-even.toml` on ten shared cores, 3.2 s of it the takeover | 12.3 / 14.1, 11.2 / 12.3 s | 9.0 / 11.5, 9.1 / 12.4 s |
+| Two 300 ms disks, a burst of 8,000 and a lost host: 99% of channels, from the new epoch | 8.1 s | 8.4 s |
+| 3,000 a second on ten cores: completed a second; memory | 1,379 (invalid); 214 MB | 1,928; 193 MB |
+| 2,800 a second on twenty: through p99 | 166 ms | 161 ms |
+| 3,900 a second on twenty, which overloads them: through p99 | 1,666, 683 ms | 2,029, 345 ms |
+| The same: completed a second; our signatures an attempt | 3,388, 3,607; 3.2, 4.3 | 3,643, 3,578; 5.2, 6.6 |
+
+The first case is bound by the peers' cores, and the second by commits that follow one another, so neither gained.
+In overload the node now signs more often than it did, which costs its peers more.
+
+### One measure of a slow store
+
+The limit on unanswered signatures is lifted on a slow store. Workers timed commits to learn that, with a threshold
+of 250 ms, and now ask the lease, whose threshold is 117 ms. It says so more often, but the limit now matters little.
+With none at all, the backlog took 7.9 / 11.6 s and `freeze-even.toml` 9.2 / 11.8 s, against 9.8 / 13.1 and
+8.9 / 11.5 s with 384. We kept it because the latter needed a third fewer of our signatures with it.
+
 ## Wrong turns in measuring
 
 - `--node-cores` took the machine's first cores even when the lab was confined to others. Our first
   run therefore shared them with compilers, and took 22 s.
 - Compilers at the lowest priority still took most of each core from the peers, and made 9 s into 27.
+- A failed build left the previous binary in place. The two runs of strict stages are that one binary, 7 minutes
+  apart, which is how we learnt the size of the noise.

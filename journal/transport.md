@@ -41,7 +41,21 @@ timeout (20 s in this test, 5 s as shipped). Sockets stay bounded without it, at
   170 µs handshake. We could not see it: with one worker, 0.93 to 1.14 s with the supply and 0.81 to
   1.40 s without, at a load average over 100. That comparison should be repeated on a quiet machine,
   and the supply removed if it still does not show.
-- **Act one for each peer** could be ready too, saving one of three key agreements. Not built.
+- **Act one for each peer** could be ready too, saving one of three key agreements. Not built: in a profile of
+  a crash at 4,000 channels, all the handshakes' curve work was about 0.4 s of the workers' 1.9 s in the first
+  0.8 s, and the kernel took as much. Act one would save about 30 ms on four cores. The workers kept only 2 to
+  2.7 of those busy, beside peers on the other six, so the node was not the bound there.
+
+## Handshakes behind a backlog
+
+Dials were paced by any kept peer's unread input, and a dial's steps queued with those peers. Behind
+[27,000 payments](backlogs.md#rounds-behind-27000) a poll's messages took long to handle and the queue never
+emptied, so the last peers connected 10 s after the epoch. Kept peers' handshakes now have a line of their own.
+Their share of a poll, and that of callers, accepts and dials, grows with the time since the last poll, so
+each has a share of time and not of polls. Nearly all peers then connected within 3 s, on three cores.
+
+Three crashes with no backlog, on four cores, took 0.19 to 0.31 s to the first forward and 0.80 to 1.07 s for
+99% of channels. Release 0.2.0, whose curve arithmetic is also dearer, took 0.27 to 0.33 s and 0.98 to 1.17 s.
 
 ## A slow reader
 
