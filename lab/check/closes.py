@@ -76,7 +76,7 @@ def fate(htlc: Htlc, on_chain: dict[Htlc, Fate]) -> Fate:
 
 def payments_end(record: Record) -> Result:
     """The node collects whatever it paid out, and leaves no payer waiting without need."""
-    on_chain = fates_on_chain(record)
+    on_chain, forced = fates_on_chain(record), {close.channel for close in commitments(record)}
     result, seen, forgone = Result(), Counter[Fate](), []
     for name, _, to, _ in record.end["payments"]:
         incoming, outgoing = record.wire.incoming.get(name), record.wire.outgoing.get(name, [])
@@ -86,7 +86,12 @@ def payments_end(record: Record) -> Result:
         came = fate(incoming, on_chain)
         went = fate(outgoing[0], on_chain) if outgoing else Fate.RETURNED
         seen.update([came, went])
-        is_small = incoming.msat < SMALL_SAT * 1000
+        # A close by agreement leaves no HTLC to the chain, so none is too small for it.
+        ends_on_wire = all(
+            channel.is_open or (channel.is_shut_down and channel not in forced)
+            for channel in (incoming.channel, destination)
+        )
+        is_small = incoming.msat < SMALL_SAT * 1000 and not ends_on_wire
         is_owed = went is Fate.CLAIMED or (went is Fate.PAID and not is_small)
         is_collected = came in (Fate.PAID, Fate.CLAIMED, Fate.FORFEIT)
         if is_small and went in (Fate.PAID, Fate.CLAIMED) and not is_collected:

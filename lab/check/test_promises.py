@@ -264,6 +264,18 @@ class Breaches(Doctored):
             broadcast["hex"] = broadcast["hex"].replace(paid, less)
         self.caught_by(closes.agreed_closes_pay)
 
+    def test_a_small_payment_that_is_lost_before_an_agreed_close(self) -> None:
+        paid = next(
+            incoming
+            for name, [outgoing] in TRUE.wire.outgoing.items()
+            if outgoing.settled and outgoing.channel.is_shut_down
+            if (incoming := TRUE.wire.incoming[name]).channel.is_open
+        )
+        fulfill = next(x for x in self.said(NODE, FULFILL) if float(x[TIME]) == paid.ended)
+        fulfill[KIND] = FAIL
+        with patch.object(closes, "SMALL_SAT", paid.msat):
+            self.caught_by(closes.payments_end)
+
     def test_a_funding_that_leaves_before_the_peer_has_signed(self) -> None:
         last = [x for x in self.lines if x[SENDER : KIND + 1] == [PEER, FUNDING_SIGNED]][-1]
         last[TIME] = str(END + 100)
