@@ -81,7 +81,7 @@ Three virtual machines of 4 cores (AMD EPYC) ran the hosts, installed from the D
 had no systemd, so the units' commands were run by hand as the `picket` user, and the units
 themselves were not tried. A fourth, of 8 cores, ran the peers and the chain. Round trips were 2 ms
 or more, through tunnels that use the machines' own cores. The load was `host-loss.toml`'s: 4,000
-channels, 400 payments a second, no floating address. The limits were the brief's 10 s.
+channels, 400 payments a second, no floating address. The limits were the promised 10 s.
 
 The lab inferred each fault from its takeover. Against the injector's own record, the seven
 inferred starts of one run kept the same offset to within 0.1 s.
