@@ -329,7 +329,12 @@ impl Standoff {
         let (own_end, partner_end) = (self.own.end(), partner.member.and_then(|m| m.end()));
         let head_survives = word.head_on[self.host.index()] && own_end >= partner_end
             || word.head_on[partner.host.index()] && partner_end >= own_end;
-        no_later_epoch && head_survives
+        // A disk that lacks the head could make a quorum with the absent member, if that lacks it too.
+        // Of a silent host nobody can tell, so the partner must at least be ready to win first.
+        let third = self.others[usize::from(self.others[0].host != absent)].member;
+        let third_lags = third.is_some_and(|m| m.log.is_some()) && !word.head_on[absent.index()];
+        let only_with_partner = partner.roster.is_some() && !third_lags;
+        no_later_epoch && head_survives && (word.head_on[self.host.index()] || only_with_partner)
     }
 }
 

@@ -157,13 +157,31 @@ fn a_holder_vouches_only_with_its_head_present_and_a_witness_against_a_later_epo
 fn a_holder_vouches_only_for_a_head_in_the_log_that_will_win() {
     for (ends, winner) in [([8, 9], 1), ([9, 8], 0)] {
         for holds in 0..2 {
-            let [own, partner] = [0, 1].map(|host| Some(member(host, ends[host], Unvouched)));
+            let trust = [Unvouched, Trust::Vouched];
+            let [own, partner] = [0, 1].map(|host| Some(member(host, ends[host], trust[host])));
             let head_on = [0, 1, 2].map(|host| host == holds);
             let holder = Some(HolderWord { head_on, witnesses: [true; 3] });
             let step = without_quorum(&Standoff { holder, ..view(0, [own, partner, None]) });
             assert_eq!(step == Step::StartWithout(HOSTS[2], Holder), holds == winner);
         }
     }
+}
+
+#[test]
+fn a_disk_without_the_head_is_not_started_beside_another_that_lacks_it() {
+    let vouches = |partner, third: Option<u64>, head_on| {
+        let third = third.map(|end| member(2, end, Trust::Vouched));
+        let mut facts =
+            view(0, [Some(member(0, 5, Unvouched)), Some(member(1, 9, partner)), third]);
+        facts.others[1].roster = None;
+        facts.holder = Some(HolderWord { head_on, witnesses: [true; 3] });
+        without_quorum(&facts) == Step::StartWithout(HOSTS[2], Holder)
+    };
+    let (t, f) = (true, false);
+    assert!(!vouches(Trust::Vouched, Some(6), [f, t, f]), "the third is frozen, or just starting");
+    assert!(vouches(Trust::Vouched, Some(8), [f, t, t]));
+    assert!(!vouches(Unvouched, None, [f, t, f]), "the partner starts first");
+    assert!(vouches(Trust::Vouched, None, [f, t, f]));
 }
 
 #[test]
