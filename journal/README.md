@@ -29,6 +29,7 @@ The baseline predates the first released stored format, and later versions do no
 | [on-chain](on-chain.md) | Claims, penalties and fee bidding |
 | [hostile-peers](hostile-peers.md) | What peers other than LDK, and a real bitcoind, could have cost |
 | [reading-the-specifications](reading-the-specifications.md) | The code against the BOLTs, LDK and bitcoind's calls |
+| [real-software](real-software.md) | Trials against a real bitcoind, Core Lightning and Electrum |
 | [history](history.md) | The ledger and penalty data outside etcd |
 | [log](log.md) | One fenced write in flight |
 | [lease](lease.md) | Short, adaptive, and not fooled by stalls |

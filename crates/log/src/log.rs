@@ -108,6 +108,11 @@ impl Log {
         self.0.queue.lock().is_store_slow
     }
 
+    /// Says how much the store may hold. In a small one, checkpoints are wanted sooner.
+    pub fn set_quota(&self, bytes: u64) {
+        self.0.queue.lock().quota_bytes = Some(bytes);
+    }
+
     /// Whether the log since its start has grown long for the size of the last checkpoint's images.
     pub fn wants_checkpoint(&self) -> bool {
         self.0.queue.lock().wants_checkpoint()

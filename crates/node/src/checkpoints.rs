@@ -19,6 +19,7 @@ const MAX_STEP_BYTES: usize = 512 << 10;
 pub fn keep(instance: &Arc<Instance>) {
     let active = instance.active.wait();
     let log = &active.journal.log;
+    log.set_quota(instance.config.store.quota_mb << 20);
     loop {
         sleep(CHECK_EVERY);
         if log.wants_checkpoint() {

@@ -22,6 +22,7 @@ pub(crate) struct Queue {
     /// A write is in flight, and the holder looks at the queue when it ends.
     pub is_writing: bool,
     pub is_store_slow: bool,
+    pub quota_bytes: Option<u64>,
     pub leave: Option<Leave>,
     stream: BytesMut,
     taken: Position,
@@ -90,7 +91,9 @@ impl Queue {
     pub fn wants_checkpoint(&self) -> bool {
         // Images are a twelfth of all writes while that keeps the log quick, and at most a quarter.
         let times = |factor| self.size.image_bytes.saturating_mul(factor);
-        let limit_bytes = times(12).clamp(SMALLEST_LOG_BYTES, QUICK_LOG_BYTES).max(times(4));
+        let room_bytes = self.quota_bytes.map_or(u64::MAX, |quota| quota / 8);
+        let longest_bytes = room_bytes.clamp(QUICK_LOG_BYTES / 2, QUICK_LOG_BYTES);
+        let limit_bytes = times(12).clamp(SMALLEST_LOG_BYTES, longest_bytes).max(times(4));
         // A slow store has no room to spare for images, so the log may grow for a while.
         let limit_bytes = limit_bytes.saturating_mul(if self.is_store_slow { 4 } else { 1 });
         self.finish.is_none() && self.size.since_start_bytes > limit_bytes
@@ -150,5 +153,12 @@ mod tests {
             };
             assert!(!wants_checkpoint(limit_mb << 20) && wants_checkpoint((limit_mb << 20) + 1));
         }
+    }
+
+    #[test]
+    fn a_small_store_keeps_a_shorter_log() {
+        let size = LogSize { since_start_bytes: 49 << 20, image_bytes: 8 << 20 };
+        let within = |mb: u64| Queue { size, quota_bytes: Some(mb << 20), ..Queue::default() };
+        assert!(within(128).wants_checkpoint() && !within(2048).wants_checkpoint());
     }
 }
