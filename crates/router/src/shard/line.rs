@@ -20,6 +20,8 @@ const EXPRESS_EVERY: usize = 16;
 const ROOM: usize = 768;
 /// A peer that has not answered by then stops taking up room.
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
+/// Nor does a job wait for room for longer than this past its place, however slow the peers are.
+const ROOM_WAIT: Duration = Duration::from_millis(1_500);
 /// What a commitment costs by itself, in HTLCs.
 const COMMITMENT_COST: usize = 4;
 const CROWD_CHANNELS: usize = 12;
@@ -77,7 +79,8 @@ impl Line {
     pub(super) fn pop(&mut self, now: Duration) -> Option<(ChannelKey, Job)> {
         while self.unanswered.pop(now).is_some() {}
         let is_spent = self.spent_this_turn >= self.backlog.htlcs_per_turn;
-        if self.has_backlog() && (is_spent || self.must_wait()) {
+        let is_shut = self.lacks_room() && self.overdue_at()? > now;
+        if self.has_backlog() && (is_spent || self.store.is_congested || is_shut) {
             return None;
         }
         let is_express = (self.served + 1).is_multiple_of(EXPRESS_EVERY);
@@ -120,14 +123,24 @@ impl Line {
 
     /// When the line moves even if no peer answers and the store stays as it is.
     pub(super) fn next_move(&self) -> Option<Duration> {
-        self.ends(Agenda::first).next()?;
-        let is_held = self.has_backlog() && self.must_wait();
-        if is_held { self.unanswered.earliest() } else { Some(Duration::ZERO) }
+        let overdue_at = self.overdue_at()?;
+        if self.has_backlog() && self.store.is_congested {
+            self.unanswered.earliest()
+        } else if self.has_backlog() && self.lacks_room() {
+            self.unanswered.earliest().map(|freed_at| freed_at.min(overdue_at))
+        } else {
+            Some(Duration::ZERO)
+        }
     }
 
     /// A slow store leaves every signature long unanswered, which then says nothing of the peers.
-    fn must_wait(&self) -> bool {
-        self.store.is_congested || !self.store.is_slow && self.unanswered.len() >= self.room
+    fn lacks_room(&self) -> bool {
+        !self.store.is_slow && self.unanswered.len() >= self.room
+    }
+
+    /// When the first job stops waiting for room.
+    fn overdue_at(&self) -> Option<Duration> {
+        self.ends(Agenda::first).map(|((place, _), _)| place + ROOM_WAIT).min()
     }
 
     fn ends<T>(&self, end: impl Fn(&Agenda) -> Option<T>) -> impl Iterator<Item = (T, Job)> {
@@ -235,11 +248,17 @@ mod tests {
 
     #[test]
     fn peers_that_never_answer_hold_up_the_others_for_a_bounded_time() {
-        let mut line = line();
-        let (mut signed, mut last) = (0, START);
-        while let Some(now) = line.next_move() {
-            (signed, last) = (signed + turns(&mut line, now).len(), now);
+        for (stage, bound) in
+            [(Stage::Admit, ROOM_WAIT), (Stage::Finish, 2 * STAGE_LEAD + ROOM_WAIT)]
+        {
+            let mut line = line();
+            (0..1_000).for_each(|key| line.join(ChannelKey(key), Job::Sign, stage, START));
+            let (mut signed, mut now) = (0, START);
+            while let Some(next) = line.next_move() {
+                now = now.max(next);
+                signed += turns(&mut line, now).len();
+            }
+            assert_eq!((signed, now), (1_000, bound));
         }
-        assert_eq!((signed, last), (100, ANSWER_WAIT * (100 / SHARD_ROOM) as u32));
     }
 }
