@@ -130,6 +130,12 @@ of 250 ms, and now ask the lease, whose threshold is 117 ms. It says so more oft
 With none at all, the backlog took 7.9 / 11.6 s and `freeze-even.toml` 9.2 / 11.8 s, against 9.8 / 13.1 and
 8.9 / 11.5 s with 384. We kept it because the latter needed a third fewer of our signatures with it.
 
+### A bound that was lost
+
+`b73b121` also dropped the deadline after which a channel signed with no room, since a silent peer takes up room
+for only a second. A review caught that: the wait then grew with the number of slow channels, at 768 a second.
+The figures above were taken without a deadline, but for the runs with 384 unanswered and the first at 768.
+
 ## Wrong turns in measuring
 
 - `--node-cores` took the machine's first cores even when the lab was confined to others. Our first
