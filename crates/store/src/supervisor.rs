@@ -279,12 +279,15 @@ impl Supervisor<'_> {
 
     /// For an empty disk that an operator has let take its old seat.
     async fn borrow_roster(&self) -> Result<Entry> {
-        // The member that was overridden first may still be starting.
-        for other in self.host.config.host.others().repeat(10) {
-            if let Some(roster) = survey::roster(self.host, other).await {
-                return Ok(roster.entry(&self.host.config));
-            }
+        // The member that was overridden first may still be starting, and show lists from its past.
+        let (host, config) = (self.host, &self.host.config);
+        for other in config.host.others().repeat(10) {
+            let earlier = survey::roster(host, other).await.map(|roster| roster.seats(config));
             sleep(ANSWER_DEADLINE).await;
+            let roster = survey::roster(host, other).await;
+            if let Some(roster) = roster.filter(|roster| Some(roster.seats(config)) == earlier) {
+                return Ok(roster.entry(config));
+            }
         }
         self.host.memory.lock().overridden = false;
         anyhow::bail!(
