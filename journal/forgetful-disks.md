@@ -106,10 +106,12 @@ itself as running, and then decides again. We turned down a rule that reasons fr
 index about a pending promotion: it cured one wait of the three, and etcd does not always write that
 index at once.
 
-Two smaller changes have no failing test behind them. A write now separates a removal from the next
+Two smaller changes have no test that always fails without them. A write now separates a removal from the next
 addition, which timed out in 2 of 319 replacements (and in none of 121 since); the leader drops a change until it has
-applied the one before. And an override of an empty disk waits 10 s for another member's list, after
-the operator's test failed once at a load of 300; we lost its output, so that cause is a guess.
+applied the one before. And an override of an empty disk now waits for another member's list to hold
+still for 500 ms. The operator's test hung twice. We first blamed a list that came too late, and added
+retries. With those made tight it hung in 2 of 12 runs: the list was taken as that member started, the
+join failed, and the override was used up.
 
 `torture.rs` kills, freezes and restarts members and hosts, and swaps one disk a round, under a client
 that keeps swapping the head. It cuts no links, and its holder never changes epoch.
@@ -120,15 +122,26 @@ that keeps swapping the head. It cuts no links, and its holder never changes epo
 | With the wait for a missing host taken out | 12 | A lost write in 1 of 6 seeds |
 | With nobody held back | 23 | A lost write in 2 of 8 seeds |
 | With the holder's head unchecked | 8 | Not caught; `lost_write.rs` has the tests for it |
-| With the fixes, as they were added | 248 | No failure |
+| With the fixes above, as they were added | 317 | **One lost write** |
 
-In the last 136 rounds, on an overloaded machine, writes resumed 1.5 s after healing (3.8 s at worst).
+That write was lost in seed 702, by a rule that the reading had passed. The holder's word started an old
+disk because its *partner* had the head. The partner had yet to start. The member taken for absent was
+starting in that instant, lagged too, and the two made a quorum. Announcing a start had made that easier
+to meet, but a frozen member that woke would have done the same. A disk that lacks the head now needs its
+partner running, and the head in the third log if that supervisor answers. A unit test holds the rule; a
+seed does not replay the timing. We turned down requiring the head on the restarted disk itself: that is
+safe, but an old disk beside a dead host is the case that the rule exists for.
+
+In 136 of those rounds, on an overloaded machine, writes resumed 1.5 s after healing (3.8 s at worst).
 Three members served after 2.3 s (10.7 s at worst, of which etcd's retry of its announcement is 7 s).
 Random faults found none of the table's bugs, and never made a member give way: those windows are too
 narrow. Reading found them.
 
 ### Still open
 
+- **A write can still be lost** if the absent host is silent, its lagging member still runs, and it returns
+  between an old disk's start on the holder's word and that disk's catching up. Not reproduced. We found
+  no way to keep a running etcd from one of its voters.
 - After a holder's word has removed one member, a wiped disk among the two voters waits for an
   operator, with all three hosts up. An empty disk never starts under an old member id, and no quorum
   can give it a new one. The torture test found this, so its rounds with a holder wipe nothing.
