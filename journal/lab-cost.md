@@ -164,7 +164,8 @@ would raise its user's shell too, so the hosts are lowered, each process and eac
 cores only. Larger machines are scheduled as before. We did not try a kernel that ignores sessions, as in most containers.
 
 Six more runs in a row then passed, beside compilers on the other cores. None started a payment late, and the slowest
-resume of each took 5.7 to 6.8 s. No run has failed since the change.
+resume of each took 5.7 to 6.8 s. Those ran 0.2.0's node. Three runs with a later one passed too, at 4.9, 7.6 and 6.2 s,
+and so did the 16 full-size tests, scaled. No run of that file has failed since the change.
 
 Left as they are:
 
