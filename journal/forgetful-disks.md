@@ -137,11 +137,23 @@ Three members served after 2.3 s (10.7 s at worst, of which etcd's retry of its 
 Random faults found none of the table's bugs, and never made a member give way: those windows are too
 narrow. Reading found them.
 
+### Quarantine
+
+That fix left a window: the absent host is silent, its lagging member still runs, and it returns before the old
+disk has caught up. We first wrote that down as a limit, believing that nothing keeps a running etcd from one of its
+voters. `an_old_disk_makes_no_quorum_with_a_silent_member_that_wakes` holds the window open, and read the old value.
+
+| Option | Verdict |
+|---|---|
+| Evidence that the absent member has the head, from the partner's view of Raft | Covers an honest disk that lagged, and refuses the old one that the rule exists for |
+| `--peer-cert-allowed-cn`, or a revocation list | They guard only incoming connections, and the member would still dial out and vote |
+| A dead proxy for the absent host | Go sends no loopback traffic to a proxy, so the store's tests could not show it |
+| **Trust the partner's own certificate instead of the authority** | Chosen, and the only one built. Go accepts a leaf that is itself a root, in both directions |
+
+etcd reads the file once, so the member restarts when it has caught up, which costs a few tenths of a second more.
+
 ### Still open
 
-- **A write can still be lost** if the absent host is silent, its lagging member still runs, and it returns
-  between an old disk's start on the holder's word and that disk's catching up. Not reproduced. We found
-  no way to keep a running etcd from one of its voters.
 - After a holder's word has removed one member, a wiped disk among the two voters waits for an
   operator, with all three hosts up. An empty disk never starts under an old member id, and no quorum
   can give it a new one. The torture test found this, so its rounds with a holder wipe nothing.

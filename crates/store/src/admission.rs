@@ -163,6 +163,8 @@ pub enum Step {
     /// Start, and then remove this host's member: it may have applied an entry that the new quorum
     /// lacks, and Raft would never notice.
     StartWithout(HostId, Grounds),
+    /// The same on the holder's word, but kept from that host's member until this one has caught up.
+    Quarantine(HostId),
     /// Leave the cluster, and join it again as a learner.
     Replace,
     /// Tell the others that all three are ready to found.
@@ -200,6 +202,9 @@ pub fn without_quorum(facts: &Standoff) -> Step {
         Err(waiting) => waiting,
     };
     match facts.absent() {
+        Some(absent) if facts.holder_vouches(absent) && facts.may_both_lack_head(absent) => {
+            Step::Quarantine(absent)
+        }
         Some(absent) if facts.holder_vouches(absent) => Step::StartWithout(absent, Grounds::Holder),
         Some(absent) if facts.overridden => Step::StartWithout(absent, Grounds::Operator),
         None if facts.overridden => Step::Start(Grounds::Operator),
@@ -330,11 +335,16 @@ impl Standoff {
         let head_survives = word.head_on[self.host.index()] && own_end >= partner_end
             || word.head_on[partner.host.index()] && partner_end >= own_end;
         // A disk that lacks the head could make a quorum with the absent member, if that lacks it too.
-        // Of a silent host nobody can tell, so the partner must at least be ready to win first.
+        // Of a silent host nobody can tell, so the disk must then catch up from a running partner.
         let third = self.others[usize::from(self.others[0].host != absent)].member;
         let third_lags = third.is_some_and(|m| m.log.is_some()) && !word.head_on[absent.index()];
         let only_with_partner = partner.roster.is_some() && !third_lags;
         no_later_epoch && head_survives && (word.head_on[self.host.index()] || only_with_partner)
+    }
+
+    fn may_both_lack_head(&self, absent: HostId) -> bool {
+        self.holder
+            .is_none_or(|word| !word.head_on[self.host.index()] && !word.head_on[absent.index()])
     }
 }
 

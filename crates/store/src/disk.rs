@@ -5,6 +5,7 @@
 //! founding    left by `picket store init`, until the new cluster first serves
 //! evict       a host that must be removed from the cluster once there is a quorum
 //! sync-probe  rewritten to time the disk
+//! trusted.crt the certificates that the member trusted in its last quarantine
 //! etcd/       the member
 //! replaced/   the member that the last replacement set aside
 //! ```
@@ -22,6 +23,7 @@ use crate::wal::{self, Changes, Log};
 const IDENTITY: &str = "identity";
 const FOUNDING: &str = "founding";
 const EVICT: &str = "evict";
+const TRUSTED: &str = "trusted.crt";
 
 /// Lets this host found a new cluster, with the other two. Refuses a disk that holds a member.
 pub fn init(config: &Config) -> Result<()> {
@@ -108,6 +110,10 @@ impl Disk {
 
     pub fn set_eviction(&self, host: Option<HostId>) -> Result<()> {
         host.map_or_else(|| self.remove(EVICT), |host| self.write(EVICT, &host.to_string()))
+    }
+
+    pub fn set_trusted(&self, certificates: &str) -> Result<PathBuf> {
+        self.write(TRUSTED, certificates).map(|()| self.folder.join(TRUSTED))
     }
 
     /// Writes and syncs a byte, for the time that it takes.

@@ -1,6 +1,7 @@
 //! The etcd process and its command line.
 
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::{env, io};
 
 use picket_config::{Config, HostId, Service};
@@ -27,7 +28,13 @@ pub fn seat(config: &Config, host: HostId) -> String {
 }
 
 /// Starts etcd. It dies with the supervisor, so that no member runs unwatched.
-pub fn spawn(config: &Config, version: &Version, entry: Entry) -> io::Result<Child> {
+/// Of other members, it trusts those that the certificates in `peer_trust` vouch for.
+pub fn spawn(
+    config: &Config,
+    version: &Version,
+    entry: Entry,
+    peer_trust: &Path,
+) -> io::Result<Child> {
     let Config { host, store, files, .. } = config;
     let client_url = config.url(*host, Service::EtcdClient);
     let peer_url = config.url(*host, Service::EtcdPeer);
@@ -60,9 +67,9 @@ pub fn spawn(config: &Config, version: &Version, entry: Entry) -> io::Result<Chi
         // A host with several addresses need not dial from the one in its certificate.
         .arg(format!("--{experimental}peer-skip-client-san-verification"))
         .args(["--enable-grpc-gateway=false", "--logger=zap", "--log-level=warn"]);
-    for side in ["--", "--peer-"] {
+    for (side, trust) in [("--", &*files.ca_certificate), ("--peer-", peer_trust)] {
         command.arg(format!("{side}client-cert-auth"));
-        command.arg(format!("{side}trusted-ca-file")).arg(&files.ca_certificate);
+        command.arg(format!("{side}trusted-ca-file")).arg(trust);
         command.arg(format!("{side}cert-file")).arg(&files.certificate);
         command.arg(format!("{side}key-file")).arg(&files.key);
     }

@@ -17,6 +17,7 @@ mod leadership;
 mod log_access;
 mod membership;
 mod mesh;
+mod quarantine;
 mod raft;
 mod report;
 mod running;

@@ -19,7 +19,7 @@ use crate::admission::{Founding, Member};
 use crate::custody::{Custody, Sighting, Trust};
 use crate::disk::Disk;
 use crate::wal::{Changes, Log};
-use crate::{Phase, Report, Vitals};
+use crate::{Phase, Report, Vitals, quarantine};
 
 /// How often a supervisor looks at its member and at the other hosts.
 pub const POLL: Duration = Duration::from_millis(100);
@@ -175,6 +175,7 @@ pub fn router(host: Arc<Host>) -> Router {
         .route("/v1/member", get(member))
         .route("/v1/holds", post(holds))
         .route("/v1/changes", get(changes))
+        .route(quarantine::CERTIFICATE_PATH, get(certificate))
         .route("/v1/override", post(accept_override))
         .with_state(host)
 }
@@ -197,6 +198,12 @@ async fn holds(State(host): State<Arc<Host>>, Json(text): Json<String>) -> Answe
 
 async fn changes(State(host): State<Arc<Host>>) -> Answer<Changes> {
     host.on_disk(Disk::changes).await.map(Json).map_err(internal)
+}
+
+/// As it is on the disk, where etcd reads it for each connection.
+async fn certificate(State(host): State<Arc<Host>>) -> Answer<String> {
+    let path = host.config.files.certificate.clone();
+    host.on_disk(|_| std::fs::read_to_string(path)).await.map(Json).map_err(internal)
 }
 
 async fn accept_override(State(host): State<Arc<Host>>) -> Answer<()> {

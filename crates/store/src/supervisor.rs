@@ -1,5 +1,6 @@
 //! The supervisor's loop: wait for admission, run etcd, note what it left on the disk.
 
+use std::future::pending;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ use crate::disk::Disk;
 use crate::etcd::{self, Entry};
 use crate::membership::Quorum;
 use crate::mesh::{self, ANSWER_DEADLINE, Host, POLL};
+use crate::quarantine::{self, Quarantine};
 use crate::wal::Log;
 use crate::{Grounds, Phase, Report, Waiting, leadership, running, seat, survey, version};
 
@@ -63,6 +65,7 @@ struct Admitted {
     grounds: Grounds,
     entry: Entry,
     log: Option<Log>,
+    quarantine: Option<Quarantine>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,6 +73,7 @@ enum End {
     Exited,
     Removed,
     GaveWay,
+    LeftQuarantine,
 }
 
 impl Supervisor<'_> {
@@ -84,7 +88,7 @@ impl Supervisor<'_> {
             let end = self.run_once().await;
             self.host.memory.lock().may_start = false;
             match end {
-                Ok(End::Removed | End::GaveWay) => continue,
+                Ok(End::Removed | End::GaveWay | End::LeftQuarantine) => continue,
                 Ok(End::Exited) => {}
                 Err(error) => self.host.set_phase(Phase::Failed(format!("{error:#}"))),
             }
@@ -95,7 +99,7 @@ impl Supervisor<'_> {
     async fn run_once(&mut self) -> Result<End> {
         let host = self.host;
         let stopped_at = Instant::now();
-        let Admitted { grounds, entry, log } = loop {
+        let Admitted { grounds, entry, log, quarantine } = loop {
             match self.try_admission(stopped_at).await? {
                 Some(admitted) => break admitted,
                 None => host.memory.lock().may_start = false,
@@ -104,9 +108,12 @@ impl Supervisor<'_> {
         };
         let was_swapped = host.on_disk(|disk| anyhow::Ok(disk.watch_for_swap())).await?;
         tracing::info!("starting the member: {grounds}");
-        let mut child =
-            etcd::spawn(&host.config, &self.version, entry).context("cannot run etcd")?;
+        let peer_trust =
+            quarantine.as_ref().map_or(&host.config.files.ca_certificate, |q| &q.trusted);
+        let mut child = etcd::spawn(&host.config, &self.version, entry, peer_trust)
+            .context("cannot run etcd")?;
         let started_at = Instant::now();
+        let trust_before = host.memory.lock().custody.trust();
         {
             let mut memory = host.memory.lock();
             memory.custody.admitted(log);
@@ -114,16 +121,22 @@ impl Supervisor<'_> {
             (memory.report.grounds, memory.report.pid) = (Some(grounds), child.id());
         }
         host.set_phase(Phase::Silent);
+        let quarantine_ends = async {
+            let Some(quarantine) = &quarantine else { return pending().await };
+            quarantine.until_over(host).await;
+        };
         let end = select! {
             _ = child.wait() => End::Exited,
             () = seat::hold(host, log, grounds) => End::Removed,
             () = Box::pin(self.until_in_the_way()) => End::GaveWay,
+            () = Box::pin(quarantine_ends) => End::LeftQuarantine,
             never = Box::pin(running::tend(host)) => match never {},
         };
         match end {
             End::Exited => {}
             End::Removed => tracing::warn!("the member has been removed"),
             End::GaveWay => tracing::warn!("the member gives way to one that can make a quorum"),
+            End::LeftQuarantine => tracing::info!("the member's quarantine is over"),
         }
         if end != End::Exited {
             child.start_kill()?;
@@ -133,15 +146,16 @@ impl Supervisor<'_> {
         let log = host.on_disk(Disk::log).await;
         let was_swapped = host.on_disk(move |_| anyhow::Ok(was_swapped())).await?;
         tracing::warn!(%status, "etcd exited");
-        let short = started_at.elapsed() < SHORT_LIFE;
+        let short = started_at.elapsed() < SHORT_LIFE && end != End::LeftQuarantine;
+        let still_lacks_head = quarantine.is_some() && !quarantine::has_caught_up(host);
         self.seat_in_doubt = status.code().is_some() || end == End::Removed;
         self.crashes = if short && self.seat_in_doubt { self.crashes + 1 } else { 0 };
         {
             let mut memory = host.memory.lock();
             memory.custody.exited(log.unwrap_or(None));
-            if was_swapped {
+            if was_swapped || still_lacks_head && trust_before == Trust::Forgot {
                 memory.custody.condemn();
-            } else if end == End::GaveWay {
+            } else if end == End::GaveWay || still_lacks_head {
                 memory.custody.withdraw();
             }
             memory.short_lives = if short { memory.short_lives + 1 } else { 0 };
@@ -172,8 +186,12 @@ impl Supervisor<'_> {
     async fn try_admission(&mut self, stopped_at: Instant) -> Result<Option<Admitted>> {
         let host = self.host;
         let own = self.inspect().await?;
-        let admit =
-            |grounds| Admitted { grounds, entry: Entry::rejoin(&host.config), log: own.log };
+        let admit = |grounds| Admitted {
+            grounds,
+            entry: Entry::rejoin(&host.config),
+            log: own.log,
+            quarantine: None,
+        };
         let vouched = own.trust == Trust::Vouched && own.log.is_some();
         if vouched && !own.failing && !self.seat_in_doubt {
             return Ok(Some(admit(Grounds::Vouched)));
@@ -211,9 +229,14 @@ impl Supervisor<'_> {
                 }
                 return Ok(Some(Admitted { entry, ..admit(grounds) }));
             }
+            Step::Quarantine(absent) => {
+                let quarantine = Some(Quarantine::prepare(host, absent).await?);
+                host.on_disk(move |disk| disk.set_eviction(Some(absent))).await?;
+                return Ok(Some(Admitted { quarantine, ..admit(Grounds::Holder) }));
+            }
             Step::Replace => {
                 let entry = self.replace(quorum.as_mut().expect("needs a quorum")).await?;
-                return Ok(Some(Admitted { grounds: Grounds::Learner, entry, log: None }));
+                return Ok(Some(Admitted { entry, log: None, ..admit(Grounds::Learner) }));
             }
             Step::AgreeToFound => host.memory.lock().founding = Founding::Agreed,
             Step::StandAside => host.memory.lock().custody.withdraw(),

@@ -138,12 +138,19 @@ fn with_a_host_missing_it_waits_until_overridden() {
     assert_eq!(without_quorum(&facts), Step::StartWithout(HOSTS[2], Operator));
 }
 
+/// How the first host starts without the third, if it does.
+fn on_holders_word(head_on: [bool; 3]) -> Step {
+    match head_on {
+        [false, _, false] => Step::Quarantine(HOSTS[2]),
+        _ => Step::StartWithout(HOSTS[2], Holder),
+    }
+}
+
 #[test]
 fn a_holder_vouches_only_with_its_head_present_and_a_witness_against_a_later_epoch() {
     let vouches = |trust, head_on, witnesses| {
         let holder = Some(HolderWord { head_on, witnesses });
-        without_quorum(&Standoff { holder, ..one_host_missing(trust) })
-            == Step::StartWithout(HOSTS[2], Holder)
+        without_quorum(&Standoff { holder, ..one_host_missing(trust) }) == on_holders_word(head_on)
     };
     let (t, f) = (true, false);
     assert!(vouches(Unvouched, [f, t, f], [t, t, f]));
@@ -162,7 +169,7 @@ fn a_holder_vouches_only_for_a_head_in_the_log_that_will_win() {
             let head_on = [0, 1, 2].map(|host| host == holds);
             let holder = Some(HolderWord { head_on, witnesses: [true; 3] });
             let step = without_quorum(&Standoff { holder, ..view(0, [own, partner, None]) });
-            assert_eq!(step == Step::StartWithout(HOSTS[2], Holder), holds == winner);
+            assert_eq!(step == on_holders_word(head_on), holds == winner);
         }
     }
 }
@@ -175,7 +182,7 @@ fn a_disk_without_the_head_is_not_started_beside_another_that_lacks_it() {
             view(0, [Some(member(0, 5, Unvouched)), Some(member(1, 9, partner)), third]);
         facts.others[1].roster = None;
         facts.holder = Some(HolderWord { head_on, witnesses: [true; 3] });
-        without_quorum(&facts) == Step::StartWithout(HOSTS[2], Holder)
+        without_quorum(&facts) == on_holders_word(head_on)
     };
     let (t, f) = (true, false);
     assert!(!vouches(Trust::Vouched, Some(6), [f, t, f]), "the third is frozen, or just starting");

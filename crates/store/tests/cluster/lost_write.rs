@@ -10,7 +10,7 @@ use picket_store::{Grounds, Waiting};
 use serde_json::{Value, json};
 use tokio::process::{Child, Command};
 
-use crate::fixture::{Cluster, eventually};
+use crate::fixture::{Cluster, eventually, signal};
 
 struct Cast {
     remembers: HostId,
@@ -194,6 +194,62 @@ async fn a_holder_does_not_vouch_for_disks_that_lack_its_head() {
     for _ in 0..2 {
         cluster.waits(forgets, Waiting::ForHost(remembers)).await;
     }
+}
+
+#[tokio::test]
+async fn a_holder_vouches_for_an_old_disk_beside_the_member_that_has_its_head() {
+    let mut cluster = Cluster::new().found().await;
+    let (ids, [remembers, forgets, lost]) = (cluster.member_ids().await, cluster.roles().await);
+    cluster.write(remembers, "first").await;
+    cluster.back_up(forgets).await;
+    cluster.kill_host(lost).await;
+    cluster.swap(remembers, "first", "new").await;
+    cluster.kill_host(forgets).await;
+
+    holder(&cluster, lost, "new");
+    cluster.restore(forgets);
+    cluster.start(forgets);
+    assert_eq!(cluster.read(forgets).await, "new");
+    cluster.start(lost);
+    cluster.replaced(lost, ids).await;
+    cluster.kill_host(remembers).await;
+    assert_eq!(cluster.read(lost).await, "new");
+}
+
+/// Only etcd runs while the two are alone, so no supervisor's haste can be what keeps them apart.
+#[tokio::test]
+async fn an_old_disk_makes_no_quorum_with_a_silent_member_that_wakes() {
+    let mut cluster = Cluster::new().found().await;
+    let [remembers, forgets, lags] = cluster.roles().await;
+    cluster.write(remembers, "first").await;
+    cluster.swap(remembers, "first", "old").await;
+    cluster.assert_all_read("old").await;
+    cluster.back_up(forgets).await;
+    let go = cluster.config(lags).path.with_file_name("go");
+    let wait = format!("until [ -e '{}' ]; do sleep 0.05; done", go.display());
+    let held_start = format!(r#"[ "$1" = --version ] || {wait}; exec etcd "$@""#);
+    let start_and_freeze = async |cluster: &mut Cluster, host| {
+        cluster.wrap_etcd(host, &held_start);
+        cluster.start(host);
+        cluster.until(host, "its admission", |report| report.pid.is_some()).await;
+        cluster.freeze_supervisor(host).await
+    };
+    cluster.kill_host(lags).await;
+    let silent = start_and_freeze(&mut cluster, lags).await;
+    cluster.swap(remembers, "old", "new").await;
+    cluster.kill_host(forgets).await;
+
+    holder(&cluster, lags, "new");
+    cluster.restore(forgets);
+    let vouched = start_and_freeze(&mut cluster, forgets).await;
+    let pid = cluster.signal_member(remembers, libc::SIGSTOP).await;
+    std::fs::write(go, "").unwrap();
+    let read = tokio::time::timeout(Duration::from_secs(5), cluster.read(lags)).await;
+    assert_eq!(read.ok(), None);
+
+    signal(pid, libc::SIGCONT);
+    drop((silent, vouched));
+    cluster.assert_all_read("new").await;
 }
 
 /// A leader that is cut off still logs what it is sent, and the holder's next write names its head.
