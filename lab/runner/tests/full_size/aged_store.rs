@@ -6,7 +6,7 @@ use picket_testbed::isolated;
 
 use crate::{assert_holds, run, shipped};
 
-/// Twice the brief's peak. At full size the log is written over several times.
+/// Twice `peak.toml`'s rate. At full size the log is written over several times.
 const SOAK: &str = "
     duration_s = 60
     phases = [{ until_s = 45, rate_per_s = 800 }, { until_s = 60, rate_per_s = 800 }]

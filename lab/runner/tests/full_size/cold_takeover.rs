@@ -1,4 +1,4 @@
-//! The brief's third failure: an instance with nothing in memory takes over while every peer
+//! A cold takeover: an instance with nothing in memory takes over while every peer
 //! reconnects and retransmits.
 
 use picket_lab::{Measure, Node};

@@ -1,4 +1,4 @@
-//! The brief's first failure: the active freezes for 20 s with 16,000 updates in flight, and wakes
+//! A long freeze: the active freezes for 20 s with 16,000 updates in flight, and wakes
 //! after a takeover.
 //!
 //! As shipped, the kernel kills it at its lease's end. Each case therefore also runs with that

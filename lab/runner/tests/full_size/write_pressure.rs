@@ -1,4 +1,4 @@
-//! The brief's second failure: bursts on every channel must not stall the store into a takeover.
+//! Write pressure: bursts on every channel must not stall the store into a takeover.
 //!
 //! etcd runs on its stock limits for a request. Snapshots and compaction come by themselves, every
 //! few seconds at this rate.
