@@ -137,3 +137,15 @@ itself had taken under a second. The rest was waiting for etcd:
 | 7 s | etcd serves clients only after announcing itself through Raft. Applying a snapshot reopens its connections, which lost that proposal, and the retry comes after 7 s | The learner's supervisor reads its progress from the leader, and promotes it unannounced |
 
 The removal of an absent member waited for the same announcement, and now goes through either member that serves.
+
+## A quorum that returns cold
+
+Open. When the quorum came back only with a restarted member, the check measured 0.9 to 6.5 s from its start to the
+first commit. The slowest had three parts: about 1 s to start, 2 s to elect, and 3.5 s to send a snapshot. A
+restarted leader keeps no entries from before its last snapshot, so a partner that is ten seconds behind needs all of
+the database.
+
+We have built nothing for it. The supervisors could call this election too, but Raft 3.4 lets a member that is told to
+stand skip its check for unapplied membership changes, and a starting member passes through past memberships. It would
+first have to be shown to have finished that. A larger `--snapshot-count` would make the snapshot rarer, and costs
+memory and starting time.
