@@ -31,10 +31,13 @@ reads the wire while the lab writes it: the verdict on 620 s came 13 s after the
   audits are kept.
 - **Planned times are not the faults' times.** On separate machines the strikes ran up to 3 s late, and
   each host kept its own schedule. A list with one handover 80 ms late blamed the node for two API errors.
-  So before the last run it was settled that the list gives the recorded times. By the planned times that run has the
+  So before the first run of seed 9402 it was settled that the list gives the recorded times. By the planned times that run has the
   same breaches and three more: work with no quorum, where a strike came 1.6 s late, and two takeovers
   without a cause.
-- **The node's wallet was empty** until the last two runs, so it could not have claimed an HTLC of its own
+- **Nor are the hosts' clocks the lab's.** Each clock step left a host a little off, until it was over 0.1 s. So two
+  handovers were listed 20 ms after their takeovers, which then had no cause. Since that run, each host's offset is
+  measured at the start and taken off.
+- **The node's wallet was empty** until seed 9301, so it could not have claimed an HTLC of its own
   commitment. Nothing showed that, because payments on closed channels were not judged.
 - **One HTLC output, several payments.** An unspent output shows only its amount, and the first rule for
   closed channels gave it to every payment of that amount. A rehearsal showed it.
@@ -70,6 +73,8 @@ All had 4,000 channels and at least 400 payments a second. [The manual](../docs/
 | 0.1.0, then `e55c82a` from 50 s | Separate machines | 9402 | 1,950 s | 175 | Three stalls, one slow recovery, one cheat unpunished |
 | 0.2.0, then `487e96c` from 50 s | Separate machines | 9402, from its 586th second | 1,330 s | 128 | 99% of new payments once took 10.4 s |
 | 0.2.0, then `487e96c` from 50 s | Separate machines | 9503, likewise | 1,330 s | 115 | 99% of new payments took 12.0 s and 13.9 s |
+| 0.2.0, then `c9a515f` from 55 s | Separate machines | 9402 | 1,950 s | 175 | No breach; the worst wait was 8.4 s |
+| 0.2.0, then `c9a515f` from 55 s | Separate machines | 9503 | 1,950 s | 163 | No settlement for 12.2 s; 99% took 12.8, 10.08 and 14.4 s; two false alarms |
 
 ## What it found
 
@@ -116,6 +121,14 @@ time without a quorum:
 | 9402, 1,092 s | 10.4 s | 4.3 s: a member started 2.7 s late, while its host's instance was frozen | 7,700 payments were waiting |
 | 9503, 916 s | 13.9 s | 5.5 s: a member took 5.2 s to answer while the third was down | 15,600 were waiting |
 | 9503, 156 s | 12.0 s | It already did, after the same 5 s | The only quorum had a disk of 60 operations a second; 19,000 were waiting |
+
+`c9a515f` passed the first and the last of these. The second took 14.4 s (seed 9503, 1,447 s): the member took 6.5 s,
+and its partner knew it as leader for the last 3 s of those while nothing committed. Why is not known. With 16,000
+waiting, the new active then ended under 50 payments a second for its first 4 s.
+
+**Two voters** (`c9a515f`, seed 9503). At 169 s a voter lost power for 5 s, half a second after a wiped member had
+joined as a learner. At 712 s a voter went down 4 s after a frozen learner woke, before its promotion. The
+faults alone say that two members ran, so the check counts both, and was left so.
 
 **A handover cuts the API calls that the old active is serving** (seed 9301). The caller is told that the
 host stopped answering.
