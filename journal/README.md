@@ -46,4 +46,5 @@ The baseline predates the first released stored format, and later versions do no
 | [fault-tests](fault-tests.md) | Fault tests that prove what they claim |
 | [independent-check](independent-check.md) | Checking the promises from outside, and what that found |
 | [ldk-hub](ldk-hub.md) | The design that we turned down, built for comparison |
+| [benchmark-run](benchmark-run.md) | Fitting the benchmarks in one run, and every trial of the last one |
 | [lab-peers](lab-peers.md), [lab-cost](lab-cost.md), [lab-faults](lab-faults.md), [lab-judging](lab-judging.md) | How the lab plays peers, strikes hosts and judges |

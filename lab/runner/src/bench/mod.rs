@@ -48,7 +48,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Benchmark {
-    /// All of the below but the soak, and the LDK hub beside them. Takes about 45 minutes
+    /// All of the below but the soak, and the LDK hub beside them. Takes about 50 minutes
     All,
     /// Run workloads as they are [default: those with a target for speed or size]
     Workloads {
