@@ -86,8 +86,10 @@ def closes_only_when_told(record: Record) -> Result:
     excused |= {call.asked for call in record.calls["close"]}
     agreed = {call.asked for call in record.calls["agreed close"]}
     forced = {commitment.channel for commitment in commitments(record)}
+    # An opening whose funding never left the node is no channel, though its peer may yet close it.
+    sent = {outpoint for tx in record.transactions for outpoint in tx.outpoints}
     result = Result()
-    for channel in record.channels + record.opened:
+    for channel in record.channels + [c for c in record.opened if c.funding in sent]:
         if channel.name not in excused:
             is_open = channel.is_open and channel.funding not in record.spenders
             is_right = (is_open or channel.name in agreed) and channel not in forced

@@ -290,6 +290,18 @@ class Breaches(Doctored):
         self.never_broadcast({TRUE.answered("opening")[0].answer[0]["channel_point"][:64]})
         self.caught_by(wallet.opens_once)
 
+    def test_a_close_of_an_opened_channel_counts_once_its_funding_has_left(self) -> None:
+        txid, index = TRUE.answered("opening")[0].answer[0]["channel_point"].split(":")
+        funding = bytes.fromhex(txid)[::-1] + int(index).to_bytes(4, "little")
+        model = state.cheats(TRUE)[0].transaction.txid
+        close = next(b for b in self.end["broadcasts"] if b["txid"] == model)
+        raw = close["hex"][:14] + funding.hex() + close["hex"][86:]
+        refused = {"txid": "88" * 32, "hex": raw, "confirmed_height": None}
+        self.end["broadcasts"].append(close | refused)
+        self.caught_by(state.closes_only_when_told)
+        self.never_broadcast({txid})
+        self.assertEqual(state.closes_only_when_told(self.doctored()).breaches, [])
+
     def test_a_confirmed_withdrawal_that_a_reorganisation_loses(self) -> None:
         for broadcast in self.end["broadcasts"]:
             if broadcast["txid"] == TRUE.answered("withdrawal")[0].answer[0]["txid"]:
