@@ -37,6 +37,9 @@ reads the wire while the lab writes it: the verdict on 620 s came 13 s after the
 - **Nor are the hosts' clocks the lab's.** Each clock step left a host a little off, until it was over 0.1 s. So two
   handovers were listed 20 ms after their takeovers, which then had no cause. Since that run, each host's offset is
   measured at the start and taken off.
+- **A close of no channel.** A partition cut an opening as the peer signed, so the node never funded it. LDK gave up
+  2,016 blocks later and broadcast its commitment anyway. The rule was changed after that verdict, to count an opening
+  from the first broadcast of its funding, and both records of `99638bd` were judged again by it.
 - **The node's wallet was empty** until seed 9301, so it could not have claimed an HTLC of its own
   commitment. Nothing showed that, because payments on closed channels were not judged.
 - **One HTLC output, several payments.** An unspent output shows only its amount, and the first rule for
@@ -75,6 +78,8 @@ All had 4,000 channels and at least 400 payments a second. [The manual](../docs/
 | 0.2.0, then `487e96c` from 50 s | Separate machines | 9503, likewise | 1,330 s | 115 | 99% of new payments took 12.0 s and 13.9 s |
 | 0.2.0, then `c9a515f` from 55 s | Separate machines | 9402 | 1,950 s | 175 | No breach; the worst wait was 8.4 s |
 | 0.2.0, then `c9a515f` from 55 s | Separate machines | 9503 | 1,950 s | 163 | No settlement for 12.2 s; 99% took 12.8, 10.08 and 14.4 s; two false alarms |
+| 0.2.0, then `99638bd` from 55 s | Separate machines | 9402 | 1,950 s | 175 | One false alarm; the worst wait was 9.6 s |
+| 0.2.0, then `99638bd` from 55 s | Separate machines | 9503 | 1,950 s | 163 | 99% took 12.7 and 15.6 s, and the first new payment once 12.4 s |
 
 ## What it found
 
@@ -124,11 +129,14 @@ time without a quorum:
 
 `c9a515f` passed the first and the last of these. The second took 14.4 s (seed 9503, 1,447 s): the member took 6.5 s,
 and its partner knew it as leader for the last 3 s of those while nothing committed. Why is not known. With 16,000
-waiting, the new active then ended under 50 payments a second for its first 4 s.
+waiting, the new active then ended under 50 payments a second for its first 4 s. `99638bd` repeated it, with the
+same 6.5 s, so seed 9503's faults reproduce it: two hosts lose power for 12 and 20 s, and the first is wiped as the
+second returns.
 
 **Two voters** (`c9a515f`, seed 9503). At 169 s a voter lost power for 5 s, half a second after a wiped member had
 joined as a learner. At 712 s a voter went down 4 s after a frozen learner woke, before its promotion. The
-faults alone say that two members ran, so the check counts both, and was left so.
+faults alone say that two members ran, so the check counts both, and was left so. `99638bd` repeated the first. Its
+longest gap passed only because a few payments settled in the half second before the power loss.
 
 **A handover cuts the API calls that the old active is serving** (seed 9301). The caller is told that the
 host stopped answering.
