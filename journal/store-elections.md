@@ -141,9 +141,9 @@ The removal of an absent member waited for the same announcement, and now goes t
 ## A quorum that returns cold
 
 Open. When the quorum came back only with a restarted member, the check measured 0.9 to 6.5 s from its start to the
-first commit. The slowest had three parts: about 1 s to start, 2 s to elect, and 3.5 s to send a snapshot. A
-restarted leader keeps no entries from before its last snapshot, so a partner that is ten seconds behind needs all of
-the database.
+first commit. In the slowest, the partner knew its leader after 3 s, and then applied nothing for 3.5 s. We take that
+for a snapshot, which etcd does not log at our level: a restarted leader keeps no entries from before its last one, and
+the partner was 2,500 entries behind. Our last guess at a snapshot was wrong, so this needs reproducing first.
 
 We have built nothing for it. The supervisors could call this election too, but Raft 3.4 lets a member that is told to
 stand skip its check for unapplied membership changes, and a starting member passes through past memberships. It would
