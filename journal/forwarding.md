@@ -45,6 +45,22 @@ gets 15 s, and one that lost its connection through the node's own takeover or p
 configured 90 s. The clock for all three runs only while the gate is open, so that a long loss of
 quorum does not fail every waiting payment at the moment it ends.
 
+## A forward whose incoming channel closes while it waits
+
+The incoming channel was checked only as the forward left it, so one that then waited for its peer was
+offered on after a close. If it was dust, the node paid and could never collect.
+
+| Option | Verdict |
+|---|---|
+| The incoming shard fails it | Only the outgoing side knows whether it was signed |
+| The incoming shard recalls it by mail | A new letter, and a search of the queues; an offer can still pass the letter on its way |
+| **The directory says which channels are open, and the outgoing side asks as it offers** | Chosen, and the only one built |
+
+The directory hears of a close before the log does. That is safe, because all that follows is a refusal,
+which is right for any unsigned forward. An HTLC with an output is refused too: claiming it would cost
+more than its fee. One that was signed before the close must still be retransmitted, so it can reach its
+receiver after the close.
+
 ## Checkpoints inside the log
 
 The starting design had checkpoints as separate keys, with the head committing to their set. We

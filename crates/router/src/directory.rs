@@ -1,6 +1,6 @@
 //! Which shard owns which peer and channel.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use parking_lot::RwLock;
 use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId};
@@ -22,6 +22,7 @@ pub struct Directory {
 struct Entries {
     owners: HashMap<ChannelKey, ShardId>,
     names: HashMap<ShortChannelId, ChannelKey>,
+    open: HashSet<ChannelKey>,
 }
 
 impl Directory {
@@ -52,10 +53,21 @@ impl Directory {
         Some((*entries.owners.get(&key)?, key))
     }
 
+    /// Whether the channel exists, and its shard has not closed it or seen it spent.
+    pub(crate) fn is_open(&self, key: ChannelKey) -> bool {
+        self.entries.read().open.contains(&key)
+    }
+
+    /// Adds a channel, or brings its entries up to date.
     pub(crate) fn insert(&self, channel: &Channel) {
         let mut entries = self.entries.write();
         entries.owners.insert(channel.key(), self.shard_of_peer(&channel.peer()));
         entries.names.extend(names(channel).map(|scid| (scid, channel.key())));
+        if channel.is_closed() {
+            entries.open.remove(&channel.key());
+        } else {
+            entries.open.insert(channel.key());
+        }
     }
 
     /// Names the owner of a channel that is still being opened.

@@ -277,9 +277,12 @@ impl Shard {
     ) -> Option<T> {
         let link = self.state.links.get_mut(&key)?;
         let mut effects = Effects::default();
-        let htlcs = link.htlcs();
+        let (htlcs, was_closed) = (link.htlcs(), link.channel.is_closed());
         let result = decision(&mut link.channel, &self.settings.env(&self.chain), &mut effects);
         effects.notices.iter().for_each(|notice| link.note(notice));
+        if link.channel.is_closed() && !was_closed {
+            self.directory.insert(&link.channel);
+        }
         if link.has_htlcs() {
             self.busy.insert(key);
         }

@@ -9,7 +9,7 @@ use super::Shard;
 use super::line::{Job, Stage};
 use crate::mail::{Forward, Letter, Settle};
 use crate::policy::check_expiry;
-use crate::{Item, Link, Policy};
+use crate::{Directory, Item, Link, Policy};
 
 /// Twice what a channel can have pending. More could never be offered in time.
 const MAX_WAITING: usize = 2 * 483;
@@ -110,11 +110,12 @@ impl Shard {
         let updates = owed + queue.as_ref().map_or(0, Queue::len);
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
         let mut stats = self.stats;
-        let mut refused = Vec::new();
+        let (directory, mut refused) = (self.directory.clone(), Vec::new());
         let signing = self.decide(key, |channel, env, effects| {
             for (since, Forward { htlc, source_expiry }) in queue.into_iter().flatten() {
                 let (source, amount) = (htlc.source, htlc.amount);
-                match check_expiry(env.height, max_expiry, htlc.expiry, source_expiry)
+                match check_source(&directory, source)
+                    .and_then(|()| check_expiry(env.height, max_expiry, htlc.expiry, source_expiry))
                     .and_then(|()| channel.offer(env, htlc).map_err(|why| why.code(amount)))
                 {
                     Ok(()) => {
@@ -192,4 +193,9 @@ impl Shard {
         let shard = self.directory.shard_of_channel(settle.source.channel).unwrap_or(self.id);
         self.post(shard, Letter::Settle(settle));
     }
+}
+
+/// On a closed channel an HTLC may have no output, so what we paid for it could not be collected.
+fn check_source(directory: &Directory, source: Source) -> Result<(), FailureCode> {
+    directory.is_open(source.channel).then_some(()).ok_or(FailureCode::PermanentChannelFailure)
 }

@@ -5,7 +5,8 @@ mod hostile;
 mod proposals;
 
 use fixture::*;
-use picket_channel::{FailureCode, Height, Msat, Outcome, ShortChannelId};
+use picket_channel::{ChannelKey, FailureCode, Height, Msat, Outcome, ShortChannelId};
+use picket_onchain::Finding;
 use picket_router::{Policy, Shard};
 
 fn take_over_and_reconnect(node: &mut Fixture) {
@@ -125,6 +126,32 @@ fn a_peer_that_left_long_ago_is_not_waited_for_even_after_a_takeover() {
     node.wait(4);
     assert_eq!(node.refusals(), [FailureCode::ChannelDisabled]);
     assert_eq!(node.peers[PAYER].outcomes.len(), 1);
+}
+
+#[test]
+fn a_waiting_payment_is_not_offered_on_once_its_incoming_channel_has_closed() {
+    let closes: [fn(&mut Shard, ChannelKey); 2] = [
+        |shard, key| shard.force_close(key, "the operator closed the channel"),
+        |shard, key| shard.handle_finding(key, Finding::Spent),
+    ];
+    for (close, takes_over) in closes.into_iter().flat_map(|close| [(close, false), (close, true)])
+    {
+        let mut node = Fixture::new();
+        node.hang_up(RECEIVER);
+        node.pay(Payment { amount: Msat(131_000), ..Payment::new(2) });
+        node.settle();
+        assert_eq!(node.shards[RECEIVER].waiting_forwards(), 1);
+        node.hang_up(PAYER);
+        let key = node.key(PAYER);
+        node.turn(PAYER, |shard| close(shard, key));
+        if takes_over {
+            node.take_over();
+        }
+        node.connect(RECEIVER);
+        node.settle();
+        assert_eq!(node.peers[RECEIVER].received, []);
+        assert_eq!(node.refusals(), [FailureCode::PermanentChannelFailure]);
+    }
 }
 
 #[test]
