@@ -7,7 +7,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use picket_config::HostId;
 use serde::{Deserialize, Deserializer};
+
+use crate::wal::Log;
 
 /// A sync this slow is worth an election to avoid.
 const SLOW_SYNC: Duration = Duration::from_millis(100);
@@ -34,8 +37,18 @@ enum Role {
     Follower,
     #[serde(rename = "StateCandidate")]
     Candidate,
+    #[serde(rename = "StatePreCandidate")]
+    PreCandidate,
     #[serde(other)]
     Other,
+}
+
+impl RaftState {
+    /// Whether it is fit to stand, and has stepped down or given up on hearing from another.
+    pub fn is_idle(self) -> bool {
+        let stepped_down = self.role == Role::Follower && self.vote == self.id && self.lead == 0;
+        (stepped_down || self.role == Role::PreCandidate) && self.applied >= self.commit
+    }
 }
 
 pub fn hex_id<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
@@ -68,6 +81,30 @@ pub fn second_try(members: [Option<RaftState>; 2]) -> Option<(usize, RaftState)>
     let index = 1 - members.iter().position(Option::is_none)?;
     let asker = members[index].filter(|asker| asker.role == Role::Candidate)?;
     Some((index, RaftState { term: asker.term + 1, ..asker }))
+}
+
+/// A running voter of a cluster with no leader.
+#[derive(Clone, Copy, Debug)]
+pub struct Voter {
+    pub host: HostId,
+    pub log: Log,
+    pub readiness: Readiness,
+}
+
+/// How soon a voter could stand, from last to first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Readiness {
+    /// It has yet to notice that its leader is gone.
+    Following,
+    Starting,
+    Leaderless,
+}
+
+/// Which of them is sure to win, if they are a quorum, and a term that none of them has reached.
+pub fn reviver(voters: &[Voter]) -> Option<(Voter, u64)> {
+    let first = voters.iter().max_by_key(|v| (v.log.end, v.readiness, v.host))?;
+    let term = voters.iter().map(|voter| voter.log.term).max()?;
+    (voters.len() >= 2).then_some((*first, term + 1))
 }
 
 /// How long the leader may leave a probe unanswered. On starved hosts every answer is late, and
@@ -125,7 +162,9 @@ pub fn better_leader(leader: Contender, followers: &[Contender]) -> Option<usize
 
 #[cfg(test)]
 mod tests {
+    use super::Readiness::*;
     use super::*;
+    use crate::wal::LogEnd;
 
     const LEADER: u64 = 9;
 
@@ -153,6 +192,20 @@ mod tests {
         for behind in [None, Some(cut_off), Some(applying)] {
             assert_eq!(candidate(LEADER, [behind, Some(follower(8))]), Some(1));
         }
+    }
+
+    #[test]
+    fn the_most_advanced_of_a_quorum_revives_it_in_a_term_that_is_new_to_all() {
+        let voter = |host: usize, index, term, readiness| {
+            let log = Log { end: LogEnd { term: 2, index }, term, ..Log::default() };
+            Voter { host: HostId::ALL[host], log, readiness }
+        };
+        let reviver = |voters: &[Voter]| reviver(voters).map(|(v, term)| (v.host.index(), term));
+        assert_eq!(reviver(&[voter(0, 9, 2, Starting)]), None);
+        assert_eq!(reviver(&[voter(0, 9, 2, Starting), voter(1, 9, 2, Following)]), Some((0, 3)));
+        assert_eq!(reviver(&[voter(0, 9, 2, Starting), voter(1, 8, 5, Leaderless)]), Some((0, 6)));
+        assert_eq!(reviver(&[voter(0, 9, 2, Leaderless), voter(1, 9, 2, Starting)]), Some((0, 3)));
+        assert_eq!(reviver(&[voter(0, 9, 2, Starting), voter(1, 9, 2, Starting)]), Some((1, 3)));
     }
 
     #[test]

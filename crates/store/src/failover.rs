@@ -105,7 +105,7 @@ async fn elect(host: &Host, leader: HostId, known: Vitals) -> Result<()> {
         if let Some((index, state)) = election::candidate(known.leader_id, members).or(again) {
             called_at = Instant::now();
             tracing::info!(%leader, candidate = %followers[index], "etcd's leader is silent");
-            Message::stand(state, known.leader_id)
+            Message::stand(state.id, state.term, known.leader_id)
                 .send(host, followers[index], known.cluster_id)
                 .await?;
         }

@@ -20,6 +20,7 @@ mod mesh;
 mod quarantine;
 mod raft;
 mod report;
+mod revival;
 mod running;
 mod seat;
 mod supervisor;

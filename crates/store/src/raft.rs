@@ -10,7 +10,7 @@ use prost::Message as _;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::election::{RaftState, hex_id};
+use crate::election::hex_id;
 use crate::mesh::{ANSWER_DEADLINE, Host};
 
 /// What a member knows of its followers. It has none unless it leads.
@@ -38,7 +38,7 @@ impl Lead {
     }
 }
 
-/// Reads a [`RaftState`] or a [`Lead`] from a member that serves clients.
+/// Reads a [`RaftState`](crate::election::RaftState) or a [`Lead`] from a member that serves clients.
 pub async fn status<T: DeserializeOwned>(host: &Host, of: HostId) -> Result<T> {
     #[derive(Deserialize)]
     struct Published<T> {
@@ -73,9 +73,9 @@ pub struct Message {
 
 impl Message {
     /// `MsgTimeoutNow`, with which a leader that steps down has a follower stand at once.
-    pub fn stand(candidate: RaftState, leader_id: u64) -> Message {
-        let RaftState { id: to, term, .. } = candidate;
-        Message { kind: 14, to, from: leader_id, term, ..Message::default() }
+    /// A later term than its own makes a follower of any member.
+    pub fn stand(candidate_id: u64, term: u64, leader_id: u64) -> Message {
+        Message { kind: 14, to: candidate_id, from: leader_id, term, ..Message::default() }
     }
 
     /// `MsgAppResp`, with which a follower refuses the entries from `next` and asks for those after

@@ -14,7 +14,8 @@ use crate::disk::Disk;
 use crate::membership::{self, Quorum};
 use crate::mesh::{ANSWER_DEADLINE, Host, POLL};
 use crate::upkeep::{self, Chore};
-use crate::{Phase, Vitals, catch_up, failover, leadership};
+use crate::wal::Log;
+use crate::{Phase, Vitals, catch_up, failover, leadership, revival};
 
 /// After a chore, so that the reports show its effect before the next is chosen.
 const REST: Duration = Duration::from_secs(1);
@@ -25,13 +26,15 @@ const REWRITE_DEADLINE: Duration = Duration::from_secs(300);
 /// A member is behind once it has lacked an entry for this long after its leader committed it.
 const TOLERATED_LAG: Duration = Duration::from_secs(2);
 
-pub async fn tend(host: &Host) -> Infallible {
+/// The member started on this log, if any.
+pub async fn tend(host: &Host, log: Option<Log>) -> Infallible {
     select! {
         never = watch(host) => never,
         never = watch_lag(host) => never,
         never = work(host) => never,
         never = catch_up::tend(host) => never,
         never = failover::tend(host) => never,
+        never = revival::tend(host, log) => never,
         never = leadership::tend(host) => never,
     }
 }

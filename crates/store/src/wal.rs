@@ -41,6 +41,12 @@ pub struct Changes {
     pub removed_by: u64,
     /// The last index that it knows to be committed.
     pub commit: u64,
+    /// A change follows the last snapshot, so etcd would start with a membership from the past.
+    #[serde(skip)]
+    pub are_replayed: bool,
+    /// etcd's id for the cluster.
+    #[serde(skip)]
+    pub cluster_id: u64,
 }
 
 const METADATA: i64 = 1;
@@ -63,6 +69,8 @@ struct Record {
 struct Metadata {
     #[prost(uint64, tag = "1")]
     member_id: u64,
+    #[prost(uint64, tag = "2")]
+    cluster_id: u64,
 }
 
 #[derive(Message)]
@@ -159,6 +167,7 @@ pub fn changes(folder: &Path) -> io::Result<Changes> {
     let (mut changes, mut commit) = (BTreeMap::new(), 0);
     // The entries before `unread` were trimmed, or came as a snapshot.
     let (mut unread, mut last) = (0, 0);
+    let (mut snapshots, mut cluster_id) = (Vec::new(), 0);
     for segment in segments(folder)? {
         scan(&segment, |record| {
             match record.kind {
@@ -174,12 +183,16 @@ pub fn changes(folder: &Path) -> io::Result<Changes> {
                     }
                 }
                 STATE => commit = HardState::decode(record.data.as_slice())?.commit,
+                SNAPSHOT => snapshots.push(Snapshot::decode(record.data.as_slice())?.index),
+                METADATA => cluster_id = Metadata::decode(record.data.as_slice())?.cluster_id,
                 _ => {}
             }
             Ok(())
         })?;
     }
-    let mut found = Changes { commit, ..Changes::default() };
+    let start = snapshots.into_iter().filter(|&index| index <= commit).max().unwrap_or(0);
+    let are_replayed = changes.range(start + 1..).next().is_some();
+    let mut found = Changes { commit, are_replayed, cluster_id, ..Changes::default() };
     for (index, change) in changes {
         found.adds_voter |= change.kind == ADD_VOTER;
         if change.kind == REMOVE && index <= commit {
@@ -278,7 +291,7 @@ mod tests {
 
     impl Segment {
         fn new() -> Segment {
-            Segment(Vec::new(), 0).with(METADATA, Metadata { member_id: 7 })
+            Segment(Vec::new(), 0).with(METADATA, Metadata { member_id: 7, cluster_id: 8 })
         }
 
         fn with(mut self, kind: i64, message: impl Message) -> Segment {
@@ -374,6 +387,17 @@ mod tests {
         assert!(!adds_voter(learning()));
         assert!(adds_voter(learning().change(7, ADD_VOTER)), "it may have committed unseen");
         assert!(!adds_voter(learning().change(7, ADD_VOTER).entry(2, 7)));
+    }
+
+    #[test]
+    fn a_change_is_replayed_until_a_committed_snapshot_covers_it() {
+        let are_replayed = |index, commit| {
+            let logged = Segment::new().entry(1, 1).change(2, REMOVE).entry(1, 3);
+            let snapshot = Snapshot { index, term: 1 };
+            changes_of(logged.with(SNAPSHOT, snapshot).commit(commit)).are_replayed
+        };
+        assert!(are_replayed(1, 3) && are_replayed(90, 3));
+        assert!(!are_replayed(2, 3) && !are_replayed(90, 90));
     }
 
     #[test]

@@ -118,7 +118,7 @@ impl Supervisor<'_> {
             () = seat::hold(host, log, grounds) => End::Removed,
             () = Box::pin(self.until_in_the_way()) => End::GaveWay,
             () = Box::pin(quarantine_ends) => End::LeftQuarantine,
-            never = Box::pin(running::tend(host)) => match never {},
+            never = Box::pin(running::tend(host, log)) => match never {},
         };
         match end {
             End::Exited => {}

@@ -63,10 +63,7 @@ async fn a_learner_gets_its_vote_before_it_serves_clients() {
     let old_id = cluster.member_ids().await[wiped.index()];
     cluster.kill_host(wiped).await;
     cluster.wipe(wiped);
-    // It takes clients on a port that nobody knows.
-    let config = cluster.config(wiped);
-    let (url, ip) = (config.url(wiped, Service::EtcdClient), config.ip(wiped));
-    cluster.wrap_etcd(wiped, &format!(r#"exec etcd "${{@/'{url}'/https://{ip}:0}}""#));
+    cluster.hide_from_clients(wiped);
     cluster.start(wiped);
 
     let mut client = cluster.client(leader).await;

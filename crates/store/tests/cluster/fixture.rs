@@ -133,6 +133,13 @@ impl Cluster {
         self.configs[host.index()].store.etcd = path;
     }
 
+    /// From its next start, this host's member takes clients on a port that nobody knows.
+    pub fn hide_from_clients(&mut self, host: HostId) {
+        let config = self.config(host);
+        let (url, ip) = (config.url(host, Service::EtcdClient), config.ip(host));
+        self.wrap_etcd(host, &format!(r#"exec etcd "${{@/'{url}'/https://{ip}:0}}""#));
+    }
+
     pub fn wipe(&self, host: HostId) {
         let store = self.config(host).store_dir();
         let lost = self.folder.path().join(format!("{host}.lost"));

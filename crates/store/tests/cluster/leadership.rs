@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, eventually};
 
 /// etcd's own timeout is set far out, so that only a supervisor can have caused the election.
 async fn cluster_without_timeouts() -> Cluster {
@@ -48,4 +48,64 @@ async fn a_member_that_is_still_starting_helps_to_replace_the_leader() {
     assert!(began.elapsed() < Duration::from_secs(40));
     cluster.signal_member(leader, libc::SIGCONT).await;
     cluster.assert_all_read("new").await;
+}
+
+/// The log is past its last change of membership, as on any cluster that has been in use.
+async fn aged_cluster_without_timeouts() -> Cluster {
+    let cluster = cluster_without_timeouts().await;
+    let mut client = cluster.client(cluster.roles().await[0]).await;
+    for _ in 0..1100 {
+        eventually("a write", async || client.put("filler", "", None).await.ok()).await;
+    }
+    cluster
+}
+
+#[tokio::test]
+async fn a_restarted_member_with_the_most_advanced_log_stands_before_it_serves() {
+    let mut cluster = aged_cluster_without_timeouts().await;
+    let [leader, lagging, wiped] = cluster.roles().await;
+    cluster.kill_host(lagging).await;
+    cluster.write(leader, "new").await;
+    cluster.kill_host(leader).await;
+    cluster.kill_host(wiped).await;
+    cluster.wipe(wiped);
+    let began = Instant::now();
+    [leader, lagging, wiped].into_iter().for_each(|host| cluster.start(host));
+    assert_eq!(cluster.read(leader).await, "new");
+    assert!(began.elapsed() < Duration::from_secs(40));
+}
+
+#[tokio::test]
+async fn a_leader_that_restarts_stands_while_its_follower_still_names_it() {
+    let mut cluster = aged_cluster_without_timeouts().await;
+    let [leader, follower, lost] = cluster.roles().await;
+    cluster.kill_host(lost).await;
+    cluster.write(leader, "old").await;
+    let began = Instant::now();
+    cluster.kill_member(leader).await;
+    cluster.write(follower, "new").await;
+    assert!(began.elapsed() < Duration::from_secs(40));
+}
+
+#[tokio::test]
+async fn a_member_that_serves_no_client_stands_after_refusing_its_vote() {
+    let mut cluster = aged_cluster_without_timeouts().await;
+    let [leader, hidden, lagging] = cluster.roles().await;
+    cluster.kill_host(hidden).await;
+    cluster.hide_from_clients(hidden);
+    cluster.start(hidden);
+    cluster.until(hidden, "a start", |report| report.pid.is_some()).await;
+    cluster.signal_member(lagging, libc::SIGSTOP).await;
+    // More than the stopped member's sockets hold.
+    let mut client = cluster.client(leader).await;
+    for _ in 0..20 {
+        eventually("a write", async || client.put("filler", vec![0; 1 << 20], None).await.ok())
+            .await;
+    }
+    cluster.write(leader, "new").await;
+    cluster.kill_host(leader).await;
+    let began = Instant::now();
+    cluster.signal_member(lagging, libc::SIGCONT).await;
+    assert_eq!(cluster.read(lagging).await, "new");
+    assert!(began.elapsed() < Duration::from_secs(40));
 }
