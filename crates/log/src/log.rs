@@ -103,6 +103,12 @@ impl Log {
         self.0.congested.load(SeqCst)
     }
 
+    /// Whether a whole batch waits already. More records then commit no sooner for being appended
+    /// now, and only delay what follows them.
+    pub fn is_behind(&self) -> bool {
+        self.0.queue.lock().is_behind()
+    }
+
     /// Whether a recent commit took too long for the usual lease.
     pub fn is_store_slow(&self) -> bool {
         self.0.queue.lock().is_store_slow
@@ -116,6 +122,11 @@ impl Log {
     /// Whether the log since its start has grown long for the size of the last checkpoint's images.
     pub fn wants_checkpoint(&self) -> bool {
         self.0.queue.lock().wants_checkpoint()
+    }
+
+    /// Whether the log is so long that a checkpoint must not wait for a quiet moment.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.0.queue.lock().needs_checkpoint()
     }
 
     /// Marks a point from which a later load may start. Append an image of everything after it,

@@ -215,7 +215,7 @@ impl Holder {
         let is_slow = self.lease.is_store_slow();
         let limit_bytes = self.batch_size.limit_bytes(is_slow);
         let is_full = self.log.with_queue(|queue| {
-            queue.is_store_slow = is_slow;
+            (queue.is_store_slow, queue.batch_bytes) = (is_slow, Some(limit_bytes));
             queue.waiting_bytes() >= self.batch_size.full_bytes(is_slow)
         });
         // On a slow store, answers to what was just released would miss this write by a moment, and

@@ -22,6 +22,8 @@ pub(crate) struct Queue {
     /// A write is in flight, and the holder looks at the queue when it ends.
     pub is_writing: bool,
     pub is_store_slow: bool,
+    /// The most that the next batch may hold, once the holder has said.
+    pub batch_bytes: Option<usize>,
     pub quota_bytes: Option<u64>,
     pub leave: Option<Leave>,
     stream: BytesMut,
@@ -79,6 +81,10 @@ impl Queue {
         self.stream.len()
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.batch_bytes.is_some_and(|batch_bytes| self.waiting_bytes() >= batch_bytes)
+    }
+
     pub fn has_work(&self) -> bool {
         !self.stream.is_empty() || self.finish.is_some()
     }
@@ -89,11 +95,25 @@ impl Queue {
     }
 
     pub fn wants_checkpoint(&self) -> bool {
-        // Images are a twelfth of all writes while that keeps the log quick, and at most a quarter.
-        let times = |factor| self.size.image_bytes.saturating_mul(factor);
-        let room_bytes = self.quota_bytes.map_or(u64::MAX, |quota| quota / 8);
-        let longest_bytes = room_bytes.clamp(QUICK_LOG_BYTES / 2, QUICK_LOG_BYTES);
-        let limit_bytes = times(12).clamp(SMALLEST_LOG_BYTES, longest_bytes).max(times(4));
+        // Images are a twelfth of all writes while that keeps the log quick.
+        self.is_longer_than(self.size.image_bytes.saturating_mul(12))
+    }
+
+    pub fn needs_checkpoint(&self) -> bool {
+        self.wants_checkpoint() && self.is_longer_than(self.room_bytes())
+    }
+
+    fn room_bytes(&self) -> u64 {
+        self.quota_bytes.map_or(u64::MAX, |quota| quota / 8)
+    }
+
+    /// Whether the log has passed `wished_bytes`, as far as a quick load and the store allow that.
+    /// Whatever they allow, images are at most a quarter of all writes.
+    fn is_longer_than(&self, wished_bytes: u64) -> bool {
+        let longest_bytes = self.room_bytes().clamp(QUICK_LOG_BYTES / 2, QUICK_LOG_BYTES);
+        let limit_bytes = wished_bytes
+            .clamp(SMALLEST_LOG_BYTES, longest_bytes)
+            .max(self.size.image_bytes.saturating_mul(4));
         // A slow store has no room to spare for images, so the log may grow for a while.
         let limit_bytes = limit_bytes.saturating_mul(if self.is_store_slow { 4 } else { 1 });
         self.finish.is_none() && self.size.since_start_bytes > limit_bytes
@@ -153,6 +173,31 @@ mod tests {
             };
             assert!(!wants_checkpoint(limit_mb << 20) && wants_checkpoint((limit_mb << 20) + 1));
         }
+    }
+
+    #[test]
+    fn a_wanted_checkpoint_may_wait_only_while_the_log_loads_quickly_and_has_room() {
+        for (image_mb, quota_mb, limit_mb) in
+            [(3, 2048, 96), (3, 128, 36), (1, 256, 32), (50, 2048, 200)]
+        {
+            let queue = |since_start_bytes| {
+                let size = LogSize { since_start_bytes, image_bytes: image_mb << 20 };
+                Queue { size, quota_bytes: Some(quota_mb << 20), ..Queue::default() }
+            };
+            assert!(!queue(limit_mb << 20).needs_checkpoint());
+            assert!(queue((limit_mb << 20) + 1).needs_checkpoint());
+        }
+    }
+
+    #[test]
+    fn the_log_is_behind_while_a_whole_batch_waits() {
+        let mut queue = Queue { batch_bytes: Some(100), ..Queue::default() };
+        queue.push(&[0; 98]);
+        assert!(!queue.is_behind());
+        queue.push(&[]);
+        assert!(queue.is_behind());
+        queue.take(100);
+        assert!(!queue.is_behind());
     }
 
     #[test]

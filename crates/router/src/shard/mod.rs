@@ -177,6 +177,11 @@ impl Shard {
         self.pacing.is_busy() || self.line.is_crowded()
     }
 
+    /// Whether so many HTLCs are pending that channels wait in line.
+    pub fn has_backlog(&self) -> bool {
+        self.line.has_backlog()
+    }
+
     /// How long to let input gather, from the start of one turn to the next. Behind a backlog it
     /// has gathered already.
     pub fn shortest_turn(&self) -> Duration {
