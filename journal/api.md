@@ -62,3 +62,25 @@ repeat, which is true only if nothing comes between.
 The order holds only if a copy that was let in finishes before the next starts, so changes now take turns.
 That also ended a lost update that we found by reading: two calls at once, for the base fee and for the
 rate, each wrote back the other's old value.
+
+## Calls during a handover
+
+The old active exited as soon as it had released the lease, and cut the calls that it was serving. A
+withdrawal that a standby passed on in that moment, or to a successor that was not yet serving, also
+failed, with "it may have taken effect".
+
+| Option | Verdict |
+|---|---|
+| Stay alive after the release, and pass the calls on | A superseded instance must exit, and its exit is what frees the peers. A change in progress could still be neither confirmed nor repeated |
+| Callers repeat whatever was cut | Wrong for a withdrawal, and no help to other tools |
+| **Close the port gracefully, and only then release** | Chosen, and the only one built. Payments go on meanwhile, so the outage is no longer |
+
+A connection that is idle and not reading never answers `GOAWAY`, so the wait for it is 25 ms, or until its
+latest call is 0.5 s old. A call that takes longer, such as an opening with a slow peer, is still cut.
+
+A call that spends is sent again only on proof that it never started: no connection was made, it was
+still in the client's queue, `GOAWAY` left it out, or the host that declined it says so in a header.
+An active of 0.2.0 sends no such header, and is treated as before.
+
+With the real node, two of five runs of the test then failed otherwise: a withdrawal reached the successor
+before its first poll of the chain, and was told that no source answers. It now waits up to 2 s for that poll.

@@ -15,7 +15,7 @@ pub enum Call {
     Read,
     /// A change that does no harm if it is made twice.
     Set,
-    /// A change that spends coins, and is never repeated on the caller's behalf.
+    /// A change that spends coins, and is sent again only if it was certainly not started.
     Spend,
 }
 

@@ -14,7 +14,7 @@ const KEEP_VIEW: Duration = Duration::from_secs(1);
 const KEEP_ACTIVITY: Duration = Duration::from_millis(250);
 
 pub struct Active {
-    node: Arc<dyn Node>,
+    pub node: Arc<dyn Node>,
     since: Instant,
     /// Counts changes made through the API. A caller always reads its own.
     changes: Arc<AtomicU64>,

@@ -5,9 +5,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, Bytes};
+use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::request::Parts;
 use axum::response::Response;
 use http_body_util::BodyExt;
 use picket_config::{Config, HostId, Service};
@@ -21,6 +20,7 @@ use tower::ServiceExt;
 
 use crate::access::{Call, Tokens};
 use crate::instance::Instance;
+use crate::resend::{is_unstarted, never_arrived, rebuild, unstarted};
 use crate::stamp::Stamp;
 
 /// Holds the [`Stamp`] of a call that a standby passed on. That is never passed on again.
@@ -42,8 +42,8 @@ pub struct Dispatcher {
 
 /// The other host has finished with a call, and says to try again.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct Declined(String);
+#[error("{}", .0.message())]
+struct Declined(Status);
 
 /// How to reach a host's API, trusting only the cluster's authority.
 pub fn endpoint(config: &Config, host: HostId, ca_pem: &[u8]) -> anyhow::Result<Endpoint> {
@@ -88,7 +88,7 @@ impl Dispatcher {
             let status = self.instance.member.status();
             let head = status.head.as_ref();
             if stamp.zip(head).is_some_and(|(stamp, head)| stamp.has_expired(head)) {
-                return Err(Status::unavailable("the call reached the active instance too late"));
+                return Err(unstarted("the call reached the active instance too late"));
             }
             if call == Call::Status || self.instance.is_serving(&status) {
                 return self.answer_here(call, rebuild(&parts, &body)).await;
@@ -101,7 +101,7 @@ impl Dispatcher {
                 copy.headers_mut().insert(PASSED_ON, Stamp::of(head).to_header());
                 match self.pass_on(head.epoch, host, copy).await {
                     Ok(response) => return Ok(response),
-                    Err(error) if call == Call::Spend => {
+                    Err(error) if call == Call::Spend && !never_started(&error) => {
                         let advice = "it may have taken effect, so look before you repeat it";
                         return Err(Status::unavailable(format!("{host}: {error}; {advice}")));
                     }
@@ -113,9 +113,9 @@ impl Dispatcher {
                 }
             }
             if passed_on.is_some() || Instant::now() >= give_up {
-                return Err(Status::unavailable(
-                    status.offline.map_or(obstacle, |o| o.to_string()),
-                ));
+                let reason = status.offline.map_or(obstacle, |o| o.to_string());
+                let status = if passed_on.is_some() { unstarted } else { Status::unavailable };
+                return Err(status(reason));
             }
             sleep(LOOK_AGAIN_AFTER).await;
         }
@@ -153,8 +153,7 @@ impl Dispatcher {
         let exchange = async {
             let response = self.hosts[host.index()].clone().oneshot(request).await?;
             if let Some(status) = Status::from_header_map(response.headers()) {
-                let declined = Declined(status.message().to_owned());
-                anyhow::ensure!(status.code() != Code::Unavailable, declined);
+                anyhow::ensure!(status.code() != Code::Unavailable, Declined(status));
                 return Ok(status.into_http());
             }
             // Read to the end first, so that an active that dies halfway costs only a retry.
@@ -173,6 +172,7 @@ impl Dispatcher {
     }
 }
 
-fn rebuild(parts: &Parts, body: &Bytes) -> Request<tonic::body::Body> {
-    Request::from_parts(parts.clone(), tonic::body::Body::new(Body::from(body.clone())))
+fn never_started(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|Declined(status)| is_unstarted(status))
+        || error.downcast_ref().is_some_and(never_arrived)
 }

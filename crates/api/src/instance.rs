@@ -9,6 +9,7 @@ use picket_log::{Role, Status};
 
 use crate::Member;
 use crate::active::Active;
+use crate::listener::Door;
 use crate::proto::picket::{Activity, Cluster, Host, Takeover};
 
 /// Where the other hosts ask this one for its [`Host`].
@@ -22,6 +23,8 @@ pub struct Instance {
     pub member: Box<dyn Member>,
     pub mesh: picket_mesh::Client,
     pub attached: OnceLock<Active>,
+    /// Of the gRPC port.
+    pub door: Door,
 }
 
 impl Instance {

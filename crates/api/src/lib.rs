@@ -13,6 +13,7 @@ mod lnd;
 pub mod model;
 mod node;
 mod operator;
+mod resend;
 mod server;
 mod short_id;
 mod stamp;

@@ -3,6 +3,7 @@
 //! A full listener makes room for each new caller, so idle connections lock nobody out.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::select;
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -25,6 +28,10 @@ const GRACE: Duration = Duration::from_millis(100);
 /// For a TLS handshake, or a request's headers.
 const SPEAK_WITHIN: Duration = Duration::from_secs(10);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// When a port closes, a request that was already on its way has this long to arrive,
+const LAST_REQUEST_WITHIN: Duration = Duration::from_millis(25);
+/// and a connection's latest request is waited for until it is this old.
+const FINISH_WITHIN: Duration = Duration::from_millis(500);
 
 /// What a port serves.
 #[derive(Clone)]
@@ -34,11 +41,28 @@ pub struct Port {
     pub router: Router,
     /// Whether a request with these headers is welcome. Until it sends one, a caller is a stranger.
     pub welcomes: Arc<dyn Fn(&HeaderMap) -> bool + Send + Sync>,
+    pub door: Door,
 }
+
+/// Closes a port. Its listener and each of its connections hold a receiver.
+#[derive(Clone, Default)]
+pub struct Door(watch::Sender<bool>);
+
+impl Door {
+    /// Refuses new callers, tells the others to make no more requests, and waits a little for those
+    /// that they have made.
+    pub async fn close(&self) {
+        self.0.send_replace(true);
+        self.0.closed().await;
+    }
+}
+
+/// When a connection last made a welcome request.
+type Welcomed = Arc<Mutex<Option<Instant>>>;
 
 struct Connection {
     accepted: Instant,
-    last_welcomed: Arc<Mutex<Option<Instant>>>,
+    last_welcomed: Welcomed,
     task: JoinHandle<()>,
 }
 
@@ -48,25 +72,49 @@ pub fn serve(address: SocketAddr, port: Port) -> anyhow::Result<()> {
         .with_context(|| format!("cannot listen on {address}"))?;
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
+    let mut door = port.door.0.subscribe();
     tokio::spawn(async move {
-        let mut connections = Vec::new();
-        loop {
-            let Ok((stream, caller)) = listener.accept().await else {
-                sleep(ACCEPT_PAUSE).await;
-                continue;
-            };
-            make_room(&mut connections).await;
-            let last_welcomed = Arc::default();
-            let conversation = converse(stream, port.clone(), Arc::clone(&last_welcomed));
-            let task = tokio::spawn(async move {
-                if let Err(error) = conversation.await {
-                    tracing::debug!(%caller, %error, "an HTTP connection failed");
-                }
-            });
-            connections.push(Connection { accepted: Instant::now(), last_welcomed, task });
+        select! {
+            () = accept(listener, port) => {}
+            () = closing(&mut door) => {}
         }
     });
     Ok(())
+}
+
+async fn accept(listener: TcpListener, port: Port) {
+    let mut connections = Vec::new();
+    loop {
+        let Ok((stream, caller)) = listener.accept().await else {
+            sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        make_room(&mut connections).await;
+        let (accepted, last_welcomed) = (Instant::now(), Arc::default());
+        let conversation = converse(stream, port.clone(), Arc::clone(&last_welcomed));
+        let end = out_of_time(port.door.0.subscribe(), accepted, Arc::clone(&last_welcomed));
+        let task = tokio::spawn(async move {
+            select! {
+                ended = conversation => if let Err(error) = ended {
+                    tracing::debug!(%caller, %error, "an HTTP connection failed");
+                },
+                () = end => {}
+            }
+        });
+        connections.push(Connection { accepted, last_welcomed, task });
+    }
+}
+
+async fn closing(door: &mut watch::Receiver<bool>) {
+    door.wait_for(|is_closing| *is_closing).await.expect("the port keeps its door");
+}
+
+/// An idle caller may not be reading, so a closing port cannot wait for each to hang up.
+async fn out_of_time(mut door: watch::Receiver<bool>, accepted: Instant, last_welcomed: Welcomed) {
+    closing(&mut door).await;
+    sleep(LAST_REQUEST_WITHIN).await;
+    let latest = last_welcomed.lock().unwrap_or(accepted);
+    sleep_until(latest + FINISH_WITHIN).await;
 }
 
 async fn make_room(connections: &mut Vec<Connection>) {
@@ -95,8 +143,8 @@ fn least_needed(oldest_first: &[Connection]) -> usize {
 
 async fn converse(
     stream: TcpStream,
-    Port { tls, router, welcomes }: Port,
-    last_welcomed: Arc<Mutex<Option<Instant>>>,
+    Port { tls, router, welcomes, door }: Port,
+    last_welcomed: Welcomed,
 ) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
     let service = TowerToHyperService::new(router.map_request(move |request: Request<_>| {
@@ -112,7 +160,16 @@ async fn converse(
     let served = match tls {
         Some(tls) => {
             let stream = timeout(SPEAK_WITHIN, tls.accept(stream)).await??;
-            http.http2_only().serve_connection(TokioIo::new(stream), service).await
+            let http = http.http2_only();
+            let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+            let mut watched = door.0.subscribe();
+            select! {
+                served = &mut connection => served,
+                () = closing(&mut watched) => {
+                    connection.as_mut().graceful_shutdown();
+                    connection.await
+                }
+            }
         }
         None => http.http1_only().serve_connection(TokioIo::new(stream), service).await,
     };

@@ -70,7 +70,7 @@ pub trait Node: Send + Sync {
     fn new_address(&self) -> Result<Address, Failure>;
     /// Pays from the wallet.
     fn withdraw(&self, to: Address, amount: Amount) -> Result<Txid, Failure>;
-    /// Starts giving up the lease.
+    /// Starts giving up the lease, and never blocks.
     fn hand_over(&self, to: Option<HostId>);
 }
 

@@ -50,11 +50,13 @@ impl Operator for Operations {
             let who = if to.is_some() { "" } else { "no standby is ready: " };
             return Err(Status::failed_precondition(format!("{who}{obstacle}")));
         }
-        let hand_over = self.0.active()?.change(move |node| {
+        // Only the lease's holder can finish the calls in progress, and this is one of them.
+        let (door, node) = (self.0.door.clone(), self.0.active()?.node.clone());
+        tokio::spawn(async move {
+            door.close().await;
             node.hand_over(to);
-            Ok(Empty {})
         });
-        Ok(Response::new(hand_over.await?))
+        Ok(Response::new(Empty {}))
     }
 
     async fn open_channel(&self, request: Request<OpenRequest>) -> Answer<Opened> {

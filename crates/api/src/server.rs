@@ -13,7 +13,7 @@ use tonic::service::Routes;
 use crate::active::Active;
 use crate::dispatch::{Dispatcher, dispatch};
 use crate::instance::{HOST_PATH, Instance};
-use crate::listener::{self, Port};
+use crate::listener::{self, Door, Port};
 use crate::lnd::Lnd;
 use crate::operator::Operations;
 use crate::proto::lnrpc::lightning_server::LightningServer;
@@ -28,7 +28,7 @@ const BLOCKING_THREADS: usize = 16;
 /// An instance's gRPC and health listeners, on threads of their own. Dropping it stops them.
 pub struct Api {
     instance: Arc<Instance>,
-    _runtime: Runtime,
+    runtime: Runtime,
 }
 
 impl Api {
@@ -52,6 +52,7 @@ impl Api {
             member: Box::new(member),
             mesh,
             attached: OnceLock::new(),
+            door: Door::default(),
         });
 
         let services = Routes::new(LightningServer::new(Lnd(instance.clone())))
@@ -63,16 +64,18 @@ impl Api {
             tls: Some(acceptor(&tls)?),
             router: Router::new().fallback(dispatch).with_state(dispatcher.clone()),
             welcomes: Arc::new(move |headers| dispatcher.tokens.access(headers).is_some()),
+            door: instance.door.clone(),
         };
         let health = Port {
             tls: None,
             router: watch::routes(instance.clone()),
             welcomes: Arc::new(|_| true),
+            door: Door::default(),
         };
         listener::serve(config.listen(Service::Api), grpc)?;
         listener::serve(config.listen(Service::Health), health)?;
         drop(entered);
-        Ok(Self { instance, _runtime: runtime })
+        Ok(Self { instance, runtime })
     }
 
     /// What this instance must serve to the other hosts on its mesh port.
@@ -84,6 +87,11 @@ impl Api {
     /// Starts answering calls here. An instance is active at most once.
     pub fn attach(&self, node: Arc<dyn Node>) {
         self.instance.attached.get_or_init(|| Active::new(node));
+    }
+
+    /// Takes no more calls, and blocks for a moment while those in progress finish.
+    pub fn close(&self) {
+        self.runtime.block_on(self.instance.door.close());
     }
 }
 

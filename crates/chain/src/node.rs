@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bitcoin::{Address, Amount, FeeRate, TxOut, Txid};
@@ -15,6 +16,9 @@ use crate::State;
 use crate::follower::GRACE;
 use crate::source::Source;
 use crate::state::Record;
+
+/// A successor has heard from no source yet. For this long, that does not mean that none answers.
+const FIRST_READING_WITHIN: Duration = Duration::from_secs(2);
 
 /// The revoked commitment that has confirmed, for each of some channels.
 pub type Breaches = HashMap<ChannelKey, CommitmentNumber>;
@@ -79,6 +83,7 @@ pub struct Handle {
     pub(crate) commands: Sender<Command>,
     pub(crate) journal: Journal,
     pub(crate) sources: Arc<[Source]>,
+    pub(crate) started: Instant,
 }
 
 impl Handle {
@@ -116,6 +121,11 @@ impl Handle {
     /// Pays `value` out of the wallet, at the estimated rate unless `feerate` is given. The payment
     /// is broadcast once the log commits it, by this instance or a successor.
     pub fn withdraw(&self, to: &Address, value: Amount, feerate: Option<FeeRate>) -> Result<Txid> {
+        while self.started.elapsed() < FIRST_READING_WITHIN
+            && self.sources.iter().all(|source| source.reading().is_none())
+        {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         let ((reply, paid), output) =
             (mpsc::channel(), TxOut { value, script_pubkey: to.script_pubkey() });
         self.command(Command::Withdraw { output, feerate, reply });

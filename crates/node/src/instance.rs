@@ -109,9 +109,11 @@ impl Instance {
     }
 }
 
-/// An active instance hands over first, and waits only so long for a store that does not answer.
+/// Finishes the API's calls. An active instance then hands over, and waits only so long for a store
+/// that does not answer.
 fn stop_on_signal(instance: &Instance, mut signals: Signals) {
     signals.forever().next();
+    instance.api.close();
     if let Some(active) = instance.active.get() {
         active.journal.log.hand_over(Cause::Shutdown, None);
         thread::sleep(instance.config.lease.offline_after());

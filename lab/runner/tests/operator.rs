@@ -1,7 +1,9 @@
 //! The operator's commands and the health port, against a running cluster.
 
 use std::io::{Read, Write};
+use std::iter;
 use std::net::TcpStream;
+use std::sync::Arc;
 
 use bitcoin::{Address, Amount, TxOut};
 use picket_lab::Scenario;
@@ -73,6 +75,32 @@ fn a_handover_keeps_payments_fees_and_the_ledger() {
         assert_eq!(picket(&scenario, "fees").iter().filter(|row| row["rate_ppm"] == 7).count(), 2);
         wait_for_rows(&scenario, "wallet", |rows| rows[0]["in_channels_sat"] == 10_000_005);
         scenario.assert_safe();
+    });
+}
+
+#[test]
+fn no_command_on_any_host_fails_across_handovers() {
+    isolated(|| {
+        let scenario = &Scenario::with_peers(2);
+        let elsewhere = Address::p2wsh(bitcoin::Script::new(), bitcoin::Network::Regtest);
+        // The wallet is empty, so its refusal shows that an active had the call.
+        let send = &format!("wallet send {elsewhere} 5000");
+        for _ in 0..5 {
+            wait_for_standbys(scenario);
+            let errors: Vec<_> = std::thread::scope(|scope| {
+                let handover = Arc::new(scope.spawn(|| picket(scenario, "handover")));
+                let repeat = |host, line| {
+                    let handover = handover.clone();
+                    let call = move || try_picket(scenario, host, line).err();
+                    let calls = iter::from_fn(move || (!handover.is_finished()).then(call));
+                    scope.spawn(move || calls.flatten().collect::<Vec<_>>())
+                };
+                let lines = ["wallet", "fees --all --rate-ppm 7", send];
+                let callers = Host::ALL.map(|host| lines.map(|line| repeat(host, line)));
+                callers.into_iter().flatten().flat_map(|caller| caller.join().unwrap()).collect()
+            });
+            assert!(errors.iter().all(|error| error.contains("the wallet")), "{errors:#?}");
+        }
     });
 }
 

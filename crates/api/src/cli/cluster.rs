@@ -63,7 +63,7 @@ impl Handover {
             takeovers.retain(|takeover| takeover.epoch == epoch);
             return print_takeovers(printer, &takeovers);
         }
-        // The active may exit before its answer leaves, so only a refusal is final.
+        // The answer may be lost though the handover goes ahead, so only a refusal is final.
         if let Err(status) =
             session.operator.handover(HandoverRequest { epoch, to: to.clone() }).await
             && matches!(status.code(), Code::FailedPrecondition | Code::Unauthenticated)

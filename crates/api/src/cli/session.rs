@@ -1,26 +1,36 @@
 //! A connection to whichever host answers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use axum::http;
 use futures_util::future::select_ok;
+use http_body_util::BodyExt;
 use picket_config::{Config, HostId};
+use tokio::sync::Mutex;
+use tonic::body::Body;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Channel;
 use tonic::{Request, Status};
+use tower::util::BoxCloneService;
+use tower::{BoxError, ServiceExt, service_fn};
 
 use crate::access::{Access, TOKEN_HEADER};
 use crate::dispatch::endpoint;
 use crate::proto::lnrpc::lightning_client::LightningClient;
 use crate::proto::picket::operator_client::OperatorClient;
+use crate::resend::{never_arrived, rebuild};
 
 /// How long this host's own instance has to answer before the others are tried too.
 const HEAD_START: Duration = Duration::from_millis(100);
+const MAX_RESENDS: usize = 3;
 const MAX_ANSWER_BYTES: usize = 1 << 30;
 
-type Transport = InterceptedService<Channel, Token>;
+type Transport = InterceptedService<Link, Token>;
+type Link = BoxCloneService<http::Request<Body>, http::Response<Body>, BoxError>;
 
 pub struct Session {
     pub lnd: LightningClient<Transport>,
@@ -46,7 +56,10 @@ impl Session {
             Access::Admin => config.admin_token()?,
         };
         let token = Token(hex::encode(token.expose()).parse()?);
-        let transport = InterceptedService::new(connect(&config, only).await?, token);
+        let channel = Mutex::new(connect(&config, only).await?);
+        let route = Arc::new(Route { config: config.clone(), only, channel });
+        let link = Link::new(service_fn(move |request| route.clone().send(request)));
+        let transport = InterceptedService::new(link, token);
         Ok(Self {
             lnd: LightningClient::new(transport.clone())
                 .max_decoding_message_size(MAX_ANSWER_BYTES),
@@ -59,6 +72,33 @@ impl Session {
     /// A new session like this one, with `host`.
     pub async fn with(&self, host: HostId) -> Result<Self> {
         Self::open(self.config.clone(), Some(host), self.access).await
+    }
+}
+
+struct Route {
+    config: Config,
+    only: Option<HostId>,
+    channel: Mutex<Channel>,
+}
+
+impl Route {
+    /// If the host has left since the last call, as in a handover, this one goes to another.
+    async fn send(
+        self: Arc<Self>,
+        request: http::Request<Body>,
+    ) -> Result<http::Response<Body>, BoxError> {
+        let (parts, body) = request.into_parts();
+        let body = body.collect().await?.to_bytes();
+        let (mut channel, mut resends) = (self.channel.lock().await, 0..MAX_RESENDS);
+        loop {
+            match channel.clone().oneshot(rebuild(&parts, &body)).await {
+                Err(error) if never_arrived(&error) && resends.next().is_some() => {
+                    let connected = connect(&self.config, self.only).await;
+                    *channel = connected.map_err(|why| Status::unavailable(format!("{why:#}")))?;
+                }
+                answer => return Ok(answer?),
+            }
+        }
     }
 }
 

@@ -38,7 +38,7 @@ fn id_tells_peers_whom_to_dial_and_where() {
 
 #[test]
 fn status_works_without_this_hosts_instance_and_fails_with_the_reason_when_offline() {
-    let mut cluster = Cluster::start(&[]);
+    let cluster = Cluster::start(&[]);
     cluster.stop_api(1);
     assert_eq!(cluster.json("status")[0]["role"], "active");
     assert_fails(cluster.picket("status --host 2"), "no host answers");

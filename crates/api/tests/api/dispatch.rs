@@ -115,10 +115,9 @@ fn a_change_that_was_passed_on_long_ago_is_refused() {
 
 #[test]
 fn an_unanswered_change_is_sent_again_only_once_its_first_copy_would_be_refused() {
-    let mut cluster = Cluster::start(&[Stage::Active]);
+    let cluster = Cluster::start(&[Stage::Active]);
     cluster.stop_api(0);
     let port = TcpListener::bind(cluster.configs[0].listen(Service::Api)).unwrap();
-    let cluster = &cluster;
     std::thread::scope(|scope| {
         let calling = scope.spawn(|| cluster.picket("fees --all --rate-ppm 9 --host 2"));
         drop(port.accept().unwrap());

@@ -55,7 +55,9 @@ pub struct Cluster {
     pub world: Arc<Mutex<World>>,
     pub configs: [Config; 3],
     pub runtime: Runtime,
-    apis: [Option<Api>; 3],
+    /// Where commands are run.
+    pub operator_host: usize,
+    apis: Mutex<[Option<Api>; 3]>,
     _folder: tempfile::TempDir,
 }
 
@@ -127,11 +129,11 @@ impl Cluster {
             runtime.spawn(picket_mesh::serve(address, &tls, api.mesh_routes()).unwrap());
             Some(api)
         });
-        Self { world, configs, runtime, apis, _folder: folder }
+        Self { world, configs, runtime, operator_host: 1, apis: apis.into(), _folder: folder }
     }
 
-    pub fn stop_api(&mut self, host: usize) {
-        self.apis[host] = None;
+    pub fn stop_api(&self, host: usize) {
+        self.apis.lock()[host] = None;
     }
 
     /// Connects to a host as LND's clients do, with these bytes as the macaroon file.
@@ -165,14 +167,15 @@ impl Cluster {
         self.runtime.block_on(call).map(tonic::Response::into_inner)
     }
 
-    /// Runs `picket ARGUMENTS` on host 2, and returns what it printed or its error.
+    /// Runs `picket ARGUMENTS`, by default on host 2, and returns what it printed or its error.
     pub fn picket(&self, arguments: &str) -> Result<String, String> {
         #[derive(Parser)]
         struct Picket {
             #[command(subcommand)]
             command: picket_api::cli::Command,
         }
-        let line = format!("picket {arguments} --config {}", self.configs[1].path.display());
+        let config = self.configs[self.operator_host].path.display();
+        let line = format!("picket {arguments} --config {config}");
         let parsed = Picket::try_parse_from(line.split(' ')).map_err(|error| error.to_string())?;
         let mut out = Vec::new();
         picket_api::cli::run_to(parsed.command, &mut out).map_err(|error| format!("{error:#}"))?;

@@ -4,5 +4,6 @@ mod commands;
 mod crowding;
 mod dispatch;
 mod fixture;
+mod handover;
 mod lnd;
 mod watch;

@@ -6,7 +6,7 @@ mod treasury;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bitcoin::{BlockHash, Network, Transaction};
 use picket_channel::{ChannelKey, Height, Keys};
@@ -78,7 +78,12 @@ impl Service {
             Source::start(endpoint.clone(), options.network, gate.clone(), wake)
         };
         let sources = options.endpoints.iter().map(start).collect();
-        let handle = Handle { commands, journal: Journal::new(state, node), sources };
+        let handle = Handle {
+            commands,
+            journal: Journal::new(state, node),
+            sources,
+            started: Instant::now(),
+        };
         Service { options, handle, inbox }
     }
 
@@ -99,7 +104,7 @@ impl Service {
     /// called.** The service forgets the others, and would not notice a peer cheating on one.
     pub fn run(self) {
         let Service { options: Options { network, seed, .. }, handle, inbox } = self;
-        let Handle { commands, journal, sources } = handle;
+        let Handle { commands, journal, sources, .. } = handle;
         let state = journal.state();
         let (scanner, wallet) = (Scanner::new(&state), Wallet::load(&seed, network, &state));
         let market = state.market;

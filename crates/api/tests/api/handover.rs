@@ -1,0 +1,97 @@
+//! A planned handover finishes the calls in progress, and later ones go to the successor.
+
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+use picket_api::model::Stage;
+use picket_config::HostId;
+use picket_log::Cause;
+
+use crate::fixture::*;
+
+const OLD: HostId = HostId::ALL[0];
+
+fn wait_until(cluster: &Cluster, holds: impl Fn(&World) -> bool) {
+    let started = Instant::now();
+    while !holds(&cluster.world.lock()) {
+        assert!(started.elapsed() < Duration::from_secs(10), "it never happened");
+        sleep(Duration::from_millis(1));
+    }
+}
+
+fn withdrawal(cluster: &Cluster, host: u8) -> String {
+    let address = cluster.json("wallet address")[0]["address"].as_str().unwrap().to_owned();
+    format!("wallet send {address} 5000 --host {host}")
+}
+
+/// Runs `line`, whose first call takes host 1 so long, across a handover after which host 1 exits.
+fn across_a_handover(cluster: &Cluster, line: &str, takes: Duration) -> Result<String, String> {
+    cluster.world.lock().stuck = Some(OLD);
+    scope(|scope| {
+        let calling = scope.spawn(|| cluster.picket(line));
+        wait_until(cluster, |world| !world.calls.is_empty());
+        scope.spawn(|| cluster.picket("handover --to 3 --host 3").unwrap());
+        let started = Instant::now();
+        wait_until(cluster, |world| world.takeovers.len() > 1 || started.elapsed() >= takes);
+        if cluster.world.lock().takeovers.len() == 1 {
+            cluster.world.lock().stuck = None;
+            wait_until(cluster, |world| world.takeovers.len() > 1);
+        }
+        scope.spawn(|| cluster.stop_api(0));
+        let outcome = calling.join().unwrap();
+        cluster.world.lock().stuck = None;
+        outcome
+    })
+}
+
+#[test]
+fn a_withdrawal_in_progress_is_finished_first_whichever_host_was_asked() {
+    for host in [1, 2] {
+        let cluster = Cluster::start(&[]);
+        let send = withdrawal(&cluster, host);
+        across_a_handover(&cluster, &send, Duration::from_millis(200)).unwrap();
+        assert_eq!(cluster.world.lock().count("withdraw"), 1);
+    }
+}
+
+#[test]
+fn a_withdrawal_that_hangs_neither_stops_the_handover_nor_is_made_again() {
+    for host in [1, 2] {
+        let cluster = Cluster::start(&[]);
+        let send = withdrawal(&cluster, host);
+        let error = across_a_handover(&cluster, &send, Duration::MAX).unwrap_err();
+        assert!(error.contains("may have taken effect"), "{error}");
+        assert_eq!(cluster.world.lock().count("withdraw"), 1);
+    }
+}
+
+#[test]
+fn a_command_of_several_calls_goes_on_at_another_host() {
+    let mut cluster = Cluster::start(&[Stage::Active]);
+    cluster.operator_host = 0;
+    across_a_handover(&cluster, "wallet", Duration::from_millis(200)).unwrap();
+    let mut calls = cluster.world.lock().calls.clone();
+    calls.retain(|(name, _)| *name != "activity");
+    assert_eq!(calls, [("wallet", OLD), ("snapshot", HostId::ALL[2])]);
+}
+
+#[test]
+fn a_withdrawal_that_no_active_has_started_waits_for_the_successor() {
+    let obstacles: [fn(&Cluster); 2] = [
+        |cluster| cluster.stop_api(0),
+        |cluster| cluster.world.lock().offline = Some(picket_log::Offline::NoQuorum),
+    ];
+    for obstruct in obstacles {
+        let cluster = Cluster::start(&[]);
+        let send = withdrawal(&cluster, 2);
+        obstruct(&cluster);
+        scope(|scope| {
+            let calling = scope.spawn(|| cluster.picket(&send));
+            sleep(Duration::from_millis(300));
+            cluster.world.lock().take_over(HostId::ALL[2], Cause::Handover);
+            cluster.world.lock().offline = None;
+            calling.join().unwrap().unwrap();
+        });
+        assert_eq!(cluster.world.lock().calls, [("withdraw", HostId::ALL[2])]);
+    }
+}
