@@ -17,7 +17,7 @@ use crate::failover::{PROBE_EVERY, answers};
 use crate::mesh::Host;
 use crate::raft::{self, Message};
 use crate::survey;
-use crate::wal::{Changes, Log};
+use crate::wal::{Changes, Log, Standing};
 
 /// Comparing logs reads them from the disks, so it is not done back to back.
 const COMPARE_EVERY: Duration = Duration::from_millis(500);
@@ -60,7 +60,7 @@ async fn revive(host: &Host, start: Option<&(Log, Changes)>) -> Result<()> {
     if let Some((Voter { log, .. }, term)) = reviver.filter(|(voter, _)| voter.host == own_host) {
         let cluster_id = match serving {
             Some(vitals) => Some(vitals.cluster_id),
-            None => may_stand_unannounced(host, log, start).await?,
+            None => may_stand_unannounced(host, log, &seats, start).await?,
         };
         if let Some(cluster_id) = cluster_id
             && is_idle().await
@@ -108,6 +108,7 @@ async fn voters(host: &Host, seats: &[Seat], present: &[HostId]) -> Vec<Voter> {
 async fn may_stand_unannounced(
     host: &Host,
     log: Log,
+    seats: &[Seat],
     start: Option<&(Log, Changes)>,
 ) -> Result<Option<u64>> {
     let changes = match start {
@@ -116,6 +117,35 @@ async fn may_stand_unannounced(
         _ if log.vote != 0 => return Ok(None),
         _ => &host.on_disk(Disk::changes).await?,
     };
-    // Raft 3.4 lets a member that is told to stand count votes by a membership from its past.
-    Ok((!changes.are_replayed).then_some(changes.cluster_id))
+    Ok(has_replayed(changes, seats).then_some(changes.cluster_id))
+}
+
+/// Whether a member that lists these seats has come to its log's last membership. If it is told to
+/// stand before that, Raft 3.4 lets it count votes by one from its past.
+fn has_replayed(changes: &Changes, seats: &[Seat]) -> bool {
+    changes.replayed.iter().all(|(&member_id, &last)| {
+        last == match seats.iter().find(|seat| seat.member_id == member_id) {
+            Some(seat) if seat.learner => Standing::Learner,
+            Some(_) => Standing::Voter,
+            None => Standing::Removed,
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_has_replayed_a_replacement_only_once_it_lists_the_new_voter() {
+        let replayed = [(3, Standing::Removed), (4, Standing::Voter)].into();
+        let changes = Changes { replayed, ..Changes::default() };
+        let has_replayed = |third: Option<(u64, bool)>| {
+            let listed = [(1, false), (2, false)].into_iter().chain(third);
+            let seats = listed.map(|(member_id, learner)| Seat { host: None, member_id, learner });
+            has_replayed(&changes, &Vec::from_iter(seats))
+        };
+        let stages = [Some((3, false)), None, Some((4, true)), Some((4, false))];
+        assert_eq!(stages.map(has_replayed), [false, false, false, true]);
+    }
 }

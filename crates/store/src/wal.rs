@@ -41,12 +41,21 @@ pub struct Changes {
     pub removed_by: u64,
     /// The last index that it knows to be committed.
     pub commit: u64,
-    /// A change follows the last snapshot, so etcd would start with a membership from the past.
+    /// What becomes of each member that is changed after the last snapshot. etcd starts with that
+    /// snapshot's membership, and goes through these changes again.
     #[serde(skip)]
-    pub are_replayed: bool,
+    pub replayed: BTreeMap<u64, Standing>,
     /// etcd's id for the cluster.
     #[serde(skip)]
     pub cluster_id: u64,
+}
+
+/// A member's place after a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Voter,
+    Learner,
+    Removed,
 }
 
 const METADATA: i64 = 1;
@@ -96,6 +105,7 @@ struct Change {
 
 const ADD_VOTER: i32 = 0;
 const REMOVE: i32 = 1;
+const ADD_LEARNER: i32 = 3;
 
 #[derive(Message)]
 struct HardState {
@@ -191,8 +201,15 @@ pub fn changes(folder: &Path) -> io::Result<Changes> {
         })?;
     }
     let start = snapshots.into_iter().filter(|&index| index <= commit).max().unwrap_or(0);
-    let are_replayed = changes.range(start + 1..).next().is_some();
-    let mut found = Changes { commit, are_replayed, cluster_id, ..Changes::default() };
+    let standings = changes.range(start + 1..).filter_map(|(_, change)| match change.kind {
+        ADD_VOTER => Some((change.member_id, Standing::Voter)),
+        ADD_LEARNER => Some((change.member_id, Standing::Learner)),
+        REMOVE => Some((change.member_id, Standing::Removed)),
+        _ => None,
+    });
+    // Of a member's changes, the last is kept.
+    let replayed = standings.collect();
+    let mut found = Changes { commit, replayed, cluster_id, ..Changes::default() };
     for (index, change) in changes {
         found.adds_voter |= change.kind == ADD_VOTER;
         if change.kind == REMOVE && index <= commit {
@@ -381,7 +398,7 @@ mod tests {
     fn a_vote_stands_until_a_removal_commits() {
         let adds_voter = |segment| changes_of(segment).adds_voter;
         let removed = || Segment::new().change(3, ADD_VOTER).change(5, REMOVE);
-        let learning = || removed().change(6, 3).commit(6);
+        let learning = || removed().change(6, ADD_LEARNER).commit(6);
         assert!(!adds_voter(Segment::new().entry(1, 5)));
         assert!(adds_voter(removed().commit(4)));
         assert!(!adds_voter(learning()));
@@ -394,7 +411,8 @@ mod tests {
         let are_replayed = |index, commit| {
             let logged = Segment::new().entry(1, 1).change(2, REMOVE).entry(1, 3);
             let snapshot = Snapshot { index, term: 1 };
-            changes_of(logged.with(SNAPSHOT, snapshot).commit(commit)).are_replayed
+            changes_of(logged.with(SNAPSHOT, snapshot).commit(commit)).replayed.get(&2)
+                == Some(&Standing::Removed)
         };
         assert!(are_replayed(1, 3) && are_replayed(90, 3));
         assert!(!are_replayed(2, 3) && !are_replayed(90, 90));

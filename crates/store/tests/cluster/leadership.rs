@@ -50,19 +50,9 @@ async fn a_member_that_is_still_starting_helps_to_replace_the_leader() {
     cluster.assert_all_read("new").await;
 }
 
-/// The log is past its last change of membership, as on any cluster that has been in use.
-async fn aged_cluster_without_timeouts() -> Cluster {
-    let cluster = cluster_without_timeouts().await;
-    let mut client = cluster.client(cluster.roles().await[0]).await;
-    for _ in 0..1100 {
-        eventually("a write", async || client.put("filler", "", None).await.ok()).await;
-    }
-    cluster
-}
-
 #[tokio::test]
 async fn a_restarted_member_with_the_most_advanced_log_stands_before_it_serves() {
-    let mut cluster = aged_cluster_without_timeouts().await;
+    let mut cluster = cluster_without_timeouts().await;
     let [leader, lagging, wiped] = cluster.roles().await;
     cluster.kill_host(lagging).await;
     cluster.write(leader, "new").await;
@@ -77,9 +67,11 @@ async fn a_restarted_member_with_the_most_advanced_log_stands_before_it_serves()
 
 #[tokio::test]
 async fn a_leader_that_restarts_stands_while_its_follower_still_names_it() {
-    let mut cluster = aged_cluster_without_timeouts().await;
-    let [leader, follower, lost] = cluster.roles().await;
+    let mut cluster = cluster_without_timeouts().await;
+    let (ids, [leader, follower, lost]) = (cluster.member_ids().await, cluster.roles().await);
     cluster.kill_host(lost).await;
+    // It goes through this change again when it starts.
+    cluster.client(leader).await.member_remove(ids[lost.index()]).await.unwrap();
     cluster.write(leader, "old").await;
     let began = Instant::now();
     cluster.kill_member(leader).await;
@@ -89,7 +81,7 @@ async fn a_leader_that_restarts_stands_while_its_follower_still_names_it() {
 
 #[tokio::test]
 async fn a_member_that_serves_no_client_stands_after_refusing_its_vote() {
-    let mut cluster = aged_cluster_without_timeouts().await;
+    let mut cluster = cluster_without_timeouts().await;
     let [leader, hidden, lagging] = cluster.roles().await;
     cluster.kill_host(hidden).await;
     cluster.hide_from_clients(hidden);
