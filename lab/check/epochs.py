@@ -1,12 +1,13 @@
 """Checks that only the holder of the newest epoch speaks."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from math import inf
 
 from availability import faults
 from finding import Result
 from record import Record
-from service import LIMIT_S
+from service import LIMIT_S, clocks, is_prompt, nearly_all, timed
 
 # A packet that was on the wire at the takeover still arrives.
 WIRE_S = 0.05
@@ -67,6 +68,24 @@ def moves_only_with_cause(record: Record) -> Result:
         is_explained = any(fault.start <= at <= fault.end + LIMIT_S for fault in causes)
         result.expect(is_explained, f"epoch {epoch} began at {record.when(at)}")
     return result
+
+
+def most_channels_resume(record: Record) -> Result:
+    """The last successor within a fault's clock reestablishes 99% of the channels, busy or not."""
+    held, known = holders(record), first_known(record)
+    spans, ends = terms(record), []
+    prompt = [sorted(channel.resumed) for channel in record.channels if is_prompt(channel)]
+    for start, stop in clocks(record):
+        new = [e for e, at in known.items() if e in held and start <= at < stop]
+        if new and (epoch := max(new)) > min(held):
+            host = min(held[epoch])
+            began = max(first for first, _ in spans[host] if first <= known[epoch])
+            later = (times[bisect_left(times, (began,)) :] for times in prompt)
+            resumed = [next((at for at, by in times if by == host), inf) for times in later]
+            # If the earlier holder served for so long, the fault's start began no outage.
+            since = began if began - start > LIMIT_S else start
+            ends.append((since, stop, nearly_all(resumed)))
+    return timed(record, ends)
 
 
 def superseded_is_silent(record: Record) -> Result:

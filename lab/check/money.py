@@ -36,6 +36,22 @@ def loses_no_payment(record: Record) -> Result:
     return result
 
 
+def waits_until_irrevocable(record: Record) -> Result:
+    """BOLT 2: a peer could otherwise take back the offer or the failure that the node passed on."""
+    result = Result()
+    for name, outgoing in record.wire.outgoing.items():
+        if incoming := record.wire.incoming.get(name):
+            onward, early = outgoing[0], []
+            if onward.offered < incoming.irrevocable:
+                early.append("forwarded")
+            is_failed = incoming.settled is False and onward.channel.is_open
+            if is_failed and incoming.ended < onward.irrevocable:
+                early.append("failed")
+            result.examined += 1
+            result.breaches += [f"{describe(record, incoming)}: {act} too early" for act in early]
+    return result
+
+
 def fails_no_payment(record: Record) -> Result:
     result = Result()
     for incoming, outgoing, destination in payments(record):

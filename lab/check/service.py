@@ -8,6 +8,7 @@ from math import ceil, inf
 from availability import faults, spans
 from finding import Result
 from record import Record
+from wire import Channel
 
 LIMIT_S = 10
 # Time for a fault to take hold, and for what was committed before it to arrive.
@@ -15,6 +16,15 @@ ONSET_S = 2
 # Peers that can be dialled and that accept a second connection, so that they add no wait.
 PROMPT_CLASSES = ("exchange", "router")
 SAMPLE_S = 2
+
+
+def is_prompt(channel: Channel) -> bool:
+    return channel.is_open and channel.facts["class"] in PROMPT_CLASSES
+
+
+def nearly_all(times: list[float]) -> float:
+    """The time by which 99% had come."""
+    return sorted(times)[ceil(len(times) * 0.99) - 1]
 
 
 def within_limit(record: Record, waits: list[tuple[float, float]]) -> Result:
@@ -49,16 +59,14 @@ def first_payment_settles(record: Record) -> Result:
 
 def most_payments_pass(record: Record) -> Result:
     """99% of the payments that fall due just after the clock's start reach their receivers."""
-    is_prompt = [c.is_open and c.facts["class"] in PROMPT_CLASSES for c in record.channels]
-    due = sorted(
-        (at, name) for name, a, b, at in record.end["payments"] if is_prompt[a] and is_prompt[b]
-    )
+    prompt = [is_prompt(channel) for channel in record.channels]
+    due = sorted((at, name) for name, a, b, at in record.end["payments"] if prompt[a] and prompt[b])
     ends = []
     for start, stop in clocks(record):
         sample = due[bisect_left(due, (start,)) : bisect_left(due, (start + SAMPLE_S,))]
         forwards = (record.wire.outgoing.get(name) for _, name in sample)
-        if arrivals := sorted(htlcs[0].offered if htlcs else inf for htlcs in forwards):
-            ends.append((start, stop, arrivals[ceil(len(arrivals) * 0.99) - 1]))
+        if arrivals := [htlcs[0].offered if htlcs else inf for htlcs in forwards]:
+            ends.append((start, stop, nearly_all(arrivals)))
     return timed(record, ends)
 
 

@@ -155,6 +155,20 @@ class Breaches(Doctored):
         self.lines.insert(self.lines.index(add), [*add[:BODY], "xff" + add[BODY][3:]])
         self.caught_by(money.loses_no_payment)
 
+    def test_a_forward_before_the_payer_has_revoked(self) -> None:
+        add, _ = self.forward()
+        add[TIME] = str(TRUE.wire.incoming[add[BODY][33:49]].irrevocable - 0.001)
+        self.caught_by(money.waits_until_irrevocable)
+
+    def test_a_failure_passed_back_before_the_receiver_has_revoked(self) -> None:
+        incoming, [outgoing], _ = next(
+            found for found in money.payments(TRUE) if found[1] and found[0].settled is False
+        )
+        fail = next(x for x in self.said(NODE, FAIL) if float(x[TIME]) == incoming.ended)
+        self.assertLess(outgoing.ended, outgoing.irrevocable - 0.001)
+        fail[TIME] = str(outgoing.irrevocable - 0.001)
+        self.caught_by(money.waits_until_irrevocable)
+
     def test_a_payment_that_the_node_failed(self) -> None:
         add, fulfill = self.forward()
         self.lines.remove(add)
@@ -224,6 +238,13 @@ class Breaches(Doctored):
     def test_late_forwards(self) -> None:
         self.delay("128")
         self.caught_by(service.most_payments_pass)
+
+    def test_a_channel_that_its_successors_resume_late(self) -> None:
+        name = next(c.facts["id"] for c in TRUE.channels if service.is_prompt(c))
+        for line in self.said(NODE, REESTABLISH):
+            if line[CHANNEL] == name:
+                line[TIME] = str(END + 1)
+        self.caught_by(epochs.most_channels_resume)
 
     def test_a_fee_change_that_is_undone(self) -> None:
         told = TRUE.answered("fees")[-1].answer

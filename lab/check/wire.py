@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from hashlib import sha256
+from math import inf
 from typing import Any
 
 NODE, PEER = "node", "peer"
@@ -28,6 +29,7 @@ class Htlc:
     expiry: int
     settled: bool | None = None
     ended: float = 0
+    irrevocable: float = inf  # When the peer's offer of it, or the peer's answer to it, became so.
 
 
 @dataclass(slots=True)
@@ -72,6 +74,7 @@ class Channel:
     signatures: dict[int, int] = field(default_factory=dict)
     secrets: dict[int, bytes] = field(default_factory=dict)
     promise_times: list[float] = field(default_factory=list)  # Of new signatures and secrets.
+    resumed: list[tuple[float, str]] = field(default_factory=list)  # When, and by which host.
     revocation: Revocation = field(default_factory=lambda: Revocation(0))
     # The HTLCs that the peer has added or ended, by the node's commitment that first had that.
     unacknowledged: list[tuple[int, Htlc]] = field(default_factory=list)
@@ -164,6 +167,7 @@ class Wire:
             return
         channel = self.channels[name]
         node = channel.sides[NODE]
+        channel.resumed.append((at, self.connections[link].host))
         channel.revocation.is_reported |= revocation >= channel.sides[PEER].revoked
         self.seen["stale"] += 1
         # Revoking n takes commitment n + 1, and signing n takes the revocation of n - 2.
@@ -224,6 +228,8 @@ class Wire:
         peer = channel.sides[PEER]
         if stream.next_revocation > peer.revoked:
             peer.revoked, channel.revocation = stream.next_revocation, Revocation(peer.signed)
+            for htlc in channel.acknowledged:
+                htlc.irrevocable = min(at, htlc.irrevocable)
         channel.revocation.sent.append((at, host))
 
     def _reveal(self, at: float, link: str, channel: Channel, stream: Stream, body: str) -> None:
