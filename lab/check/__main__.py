@@ -11,8 +11,10 @@ from pathlib import Path
 import plan
 import promises
 import record
+import schedule
 import upgrade
 from client import Client
+from strike import Striker
 
 AUDITS = ("superseded_messages", "uncommitted_messages", "cheats_unpunished")
 
@@ -60,25 +62,48 @@ def client(options: argparse.Namespace) -> int:
     return 0
 
 
+def draw(options: argparse.Namespace) -> int:
+    print(*map(json.dumps, schedule.draw(options.seed, options.seconds)), sep="\n")
+    return 0
+
+
+def strike(options: argparse.Namespace) -> int:
+    striker = Striker(options.folder.resolve(), options.config.resolve(), options.upgrade_to)
+    if options.zero is None:
+        striker.enforce()
+    else:
+        entries = [json.loads(line) for line in options.schedule.read_text().splitlines()]
+        striker.run(entries, options.zero)
+    return 0
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="check", description=__doc__)
     commands = parser.add_subparsers(required=True)
     running = commands.add_parser("run", help="record a run into a new folder, and judge it")
     judging = commands.add_parser("judge", help="judge a record, waiting for its run to end")
     calling = commands.add_parser("client", help="call the API and the health ports, for `run`")
-    for command, act in ((running, run), (judging, judge), (calling, client)):
+    drawing = commands.add_parser("schedule", help="print a seed's faults for separate machines")
+    striking = commands.add_parser("strike", help="run this machine's host, and strike it")
+    drawing.set_defaults(act=draw)
+    for command, act in ((running, run), (judging, judge), (calling, client), (striking, strike)):
         command.add_argument("folder", type=Path)
         command.set_defaults(act=act)
     for command in (running, judging):
         command.add_argument("--faults", type=Path, help="the faults that struck attached hosts")
-    running.add_argument("--seed", type=int, required=True)
-    running.add_argument("--seconds", type=int, required=True)
+    for command in (running, drawing):
+        command.add_argument("--seed", type=int, required=True)
+        command.add_argument("--seconds", type=int, required=True)
     running.add_argument("--programs", type=Path, required=True, help="holds picket, picket-lab")
     running.add_argument("--upgrade-from", type=Path, help="the picket that the hosts start with")
     running.add_argument(
         "--lab", dest="lab_options", type=shlex.split, default=[], metavar="OPTIONS"
     )
     calling.add_argument("picket")
+    striking.add_argument("--config", type=Path, required=True)
+    striking.add_argument("--schedule", type=Path, required=True)
+    striking.add_argument("--upgrade-to", type=Path, required=True, help="the picket under test")
+    striking.add_argument("--zero", type=float, help="the schedule's start; without it, no faults")
     options = parser.parse_args()
     return int(options.act(options))
 

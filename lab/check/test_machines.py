@@ -1,0 +1,98 @@
+"""The schedule for separate machines, and the means by which a machine strikes itself."""
+
+import signal
+import sys
+import tempfile
+import tomllib
+import unittest
+from collections.abc import Callable
+from itertools import pairwise
+from pathlib import Path
+
+import disks
+import firewall
+import plan
+import schedule
+from services import Service, send
+from strike import soon
+
+SECONDS = 1950
+# Starts its child again whenever that ends, as both of Picket's supervisors do.
+SUPERVISOR = "import subprocess\nwhile True: subprocess.run(['sleep', '60'])"
+
+
+class Schedule(unittest.TestCase):
+    def test_it_keeps_the_drawn_faults_and_adds_both_cases(self) -> None:
+        for seed in range(20):
+            entries = schedule.draw(seed, SECONDS)
+            drawn = tomllib.loads(plan.workload(seed, SECONDS, with_faults=True))["faults"]
+            kept = {(e["at_s"], e["action"], e["role"]) for e in entries if "role" in e}
+            self.assertLess(kept, {(e["at_s"], e["action"], e["target"]) for e in drawn})
+            self.assertGreater(len(kept), 0.8 * len(drawn))
+            first, second = schedule.CASE_STARTS_S
+            for entry in schedule.two_voters(first) + schedule.cold_quorum(second):
+                self.assertIn(entry, entries)
+
+    def test_disks_forget_a_minute_apart(self) -> None:
+        for seed in range(20):
+            times = [e["at_s"] for e in schedule.draw(seed, SECONDS) if schedule.forgets(e)]
+            self.assertGreaterEqual(min(b - a for a, b in pairwise(times)), plan.FORGETTING_GAP_S)
+
+
+class Firewall(unittest.TestCase):
+    def test_a_cut_in_one_direction_spares_the_other_and_the_watchers(self) -> None:
+        cut = {"action": "partition", "target": "host", "from": "peers", "direction": "outbound"}
+        inbound, outbound = firewall.rules([cut], ["192.0.2.2"], "192.0.2.9").split("chain output")
+        self.assertNotIn("drop", inbound)
+        self.assertIn("ip daddr 192.0.2.9 tcp sport != { 2379, 9736, 10009 } drop", outbound)
+        self.assertNotIn("192.0.2.2", outbound)
+
+
+def is_stopped(pid: int) -> bool:
+    return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
+
+
+class Services(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.service = Service([sys.executable, "-c", SUPERVISOR], self.folder / "node.log")
+        self.addCleanup(self.end)
+        self.hold_until(None, None, lambda: bool(self.service.children()))
+        [self.child] = self.service.children()
+
+    def end(self) -> None:
+        send(self.service.supervisor(), signal.SIGSTOP)
+        self.hold_until("dead", "dead", lambda: not self.service.supervisor())
+
+    def hold_until(self, child: str | None, parent: str | None, holds: Callable[[], bool]) -> None:
+        def held() -> bool:
+            self.service.hold(child, parent)
+            return holds()
+
+        self.assertTrue(soon(held))
+
+    def test_a_frozen_child_wakes(self) -> None:
+        self.hold_until("frozen", None, lambda: is_stopped(self.child))
+        self.assertFalse(is_stopped(self.service.pid))
+        self.hold_until(None, None, lambda: not is_stopped(self.child))
+
+    def test_a_killed_child_leaves_its_supervisor(self) -> None:
+        supervisor = self.service.supervisor()
+        self.hold_until("dead", None, lambda: self.child not in self.service.children())
+        self.assertEqual(self.service.supervisor(), supervisor)
+
+    def test_a_later_program_adopts_the_service(self) -> None:
+        self.assertEqual(Service(self.service.command, self.service.log).children(), {self.child})
+
+    def test_a_disk_goes_back_in_time_and_is_wiped(self) -> None:
+        data, copy = self.folder / "data", self.folder / "copy"
+        (data / "wal").mkdir(parents=True)
+        (data / "wal" / "0").write_text("old")
+        disks.remember(data, copy, self.service)
+        (data / "wal" / "0").write_text("new")
+        (data / "later").touch()
+        disks.replace(data, copy)
+        self.assertEqual([*disks.versions(data)], [Path("wal/0")])
+        self.assertEqual((data / "wal" / "0").read_text(), "old")
+        disks.replace(data, self.folder / "no copy")
+        self.assertEqual([*data.iterdir()], [])
