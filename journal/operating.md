@@ -26,6 +26,9 @@ could keep its place for ever, with no token.
 A new connection is safe for 100 ms, so that a burst of real callers takes turns. A flood of more than
 about 1,300 connections a second still delays callers in the kernel's queue: that is a firewall's job.
 
+The hosts' mesh ports had no cap at all, and held 600 silent strangers out of 600. They now use the same
+listener, and a caller is welcome once it has passed the mutual handshake and made a request.
+
 ## The time in a handover command
 
 From the command's start to the new epoch took about 65 ms under load, and the command was the suspect.

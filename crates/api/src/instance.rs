@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use picket_config::{Config, HostId, Service};
 use picket_log::{Role, Status};
+use picket_mesh::listener::Door;
 
 use crate::Member;
 use crate::active::Active;
-use crate::listener::Door;
 use crate::proto::picket::{Activity, Cluster, Host, Takeover};
 
 /// Where the other hosts ask this one for its [`Host`].

@@ -8,7 +8,6 @@ mod active;
 pub mod cli;
 mod dispatch;
 mod instance;
-mod listener;
 mod lnd;
 pub mod model;
 mod node;

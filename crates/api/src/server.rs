@@ -5,15 +5,14 @@ use std::sync::{Arc, OnceLock};
 use axum::routing::get;
 use axum::{Json, Router};
 use picket_config::{Config, Service, Tls};
+use picket_mesh::listener::{self, Door, Port};
 use rustls::ServerConfig;
 use tokio::runtime::Runtime;
-use tokio_rustls::TlsAcceptor;
 use tonic::service::Routes;
 
 use crate::active::Active;
 use crate::dispatch::{Dispatcher, dispatch};
 use crate::instance::{HOST_PATH, Instance};
-use crate::listener::{self, Door, Port};
 use crate::lnd::Lnd;
 use crate::operator::Operations;
 use crate::proto::lnrpc::lightning_server::LightningServer;
@@ -61,7 +60,7 @@ impl Api {
         let dispatcher = Dispatcher::new(instance.clone(), services.prepare(), &tls.ca_pem)?;
         let dispatcher = Arc::new(dispatcher);
         let grpc = Port {
-            tls: Some(acceptor(&tls)?),
+            tls: Some(server_tls(&tls)?),
             router: Router::new().fallback(dispatch).with_state(dispatcher.clone()),
             welcomes: Arc::new(move |headers| dispatcher.tokens.access(headers).is_some()),
             door: instance.door.clone(),
@@ -72,8 +71,8 @@ impl Api {
             welcomes: Arc::new(|_| true),
             door: Door::default(),
         };
-        listener::serve(config.listen(Service::Api), grpc)?;
-        listener::serve(config.listen(Service::Health), health)?;
+        runtime.spawn(listener::serve(config.listen(Service::Api), grpc)?);
+        runtime.spawn(listener::serve(config.listen(Service::Health), health)?);
         drop(entered);
         Ok(Self { instance, runtime })
     }
@@ -96,12 +95,12 @@ impl Api {
 }
 
 /// The host's certificate, for callers that have a token and no certificate.
-fn acceptor(tls: &Tls) -> anyhow::Result<TlsAcceptor> {
+fn server_tls(tls: &Tls) -> anyhow::Result<Arc<ServerConfig>> {
     let mutual = &tls.mutual_server;
     let mut server = ServerConfig::builder_with_provider(mutual.crypto_provider().clone())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_cert_resolver(mutual.cert_resolver.clone());
     server.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(Arc::new(server).into())
+    Ok(Arc::new(server))
 }

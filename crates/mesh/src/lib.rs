@@ -1,25 +1,28 @@
 //! Requests between a cluster's hosts: HTTP over mutual TLS, under the cluster's own authority.
 //!
 //! A server is an [`axum::Router`]. Every call has a deadline, because a lost host says nothing.
+//! The [`listener`] also serves the operators' ports.
+
+pub mod listener;
 
 use std::error::Error as _;
-use std::future::Future;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{io, iter};
 
 pub use axum::body::Bytes;
 use axum::extract::DefaultBodyLimit;
 pub use axum::http::StatusCode;
-use axum_server::accept::NoDelayAcceptor;
-use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use picket_config::Tls;
 use reqwest::RequestBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::listener::{Door, Port};
+
 /// The largest request body that a server reads.
-pub const MAX_REQUEST_BYTES: usize = 64 << 20;
+const MAX_REQUEST_BYTES: usize = 64 << 20;
 
 /// Binds `address` now, and returns the future that serves `router` on it to the cluster's hosts.
 pub fn serve(
@@ -27,12 +30,18 @@ pub fn serve(
     tls: &Tls,
     router: axum::Router,
 ) -> io::Result<impl Future<Output = io::Result<()>> + Send + use<>> {
-    let listener = TcpListener::bind(address)
-        .map_err(|e| io::Error::new(e.kind(), format!("cannot listen on {address}: {e}")))?;
-    let acceptor = RustlsAcceptor::new(RustlsConfig::from_config(tls.mutual_server.clone()))
-        .acceptor(NoDelayAcceptor);
-    let service = router.layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES)).into_make_service();
-    Ok(axum_server::from_tcp(listener).acceptor(acceptor).serve(service))
+    let port = Port {
+        tls: Some(tls.mutual_server.clone()),
+        router: router.layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES)),
+        // Only a host gets through the handshake.
+        welcomes: Arc::new(|_| true),
+        door: Door::default(),
+    };
+    let accepting = listener::serve(address, port)?;
+    Ok(async {
+        accepting.await;
+        Ok(())
+    })
 }
 
 /// Why a call gave no usable answer.

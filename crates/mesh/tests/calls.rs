@@ -1,5 +1,6 @@
 //! Calls between hosts, and who is turned away.
 
+use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use axum::{Json, Router};
 use picket_config::{Config, Service, init};
 use picket_mesh::{Bytes, Client, Error, StatusCode};
 use tempfile::TempDir;
+use tokio::net::TcpStream;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -66,4 +68,25 @@ async fn each_side_turns_away_another_clusters_certificate() {
     let refused = Client::new(&tls).post(ours, "/echo", "", PATIENCE).await;
     assert!(matches!(refused, Err(Error::Unreachable(..))));
     client.post(ours, "/echo", "", PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
+async fn silent_strangers_hold_few_descriptors_and_keep_no_host_out() {
+    let (_folder, [server, known, newcomer]) = cluster(hosts());
+    let to = serve(&server);
+    let [known, newcomer] = [known, newcomer].map(|host| Client::new(&host.tls().unwrap()));
+    known.post(to, "/echo", "", PATIENCE).await.unwrap();
+    let slow_call = tokio::spawn(async move { known.get(to, "/never", PATIENCE).await });
+
+    let (mut strangers, soon) = (Vec::new(), Duration::from_secs(5));
+    for _ in 0..600 {
+        strangers.push(TcpStream::connect(to).await.unwrap());
+    }
+    newcomer.post(to, "/echo", "", soon).await.unwrap();
+    let is_held = |stranger: &&TcpStream| {
+        stranger.try_read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    };
+    let held = strangers.iter().filter(is_held).count();
+    assert!(held <= 256, "the port holds {held} strangers");
+    assert!(!slow_call.is_finished(), "a stranger displaced a host");
 }

@@ -1,19 +1,20 @@
-//! HTTP listeners with a cap on connections, so that their callers cannot use up the peers' files.
+//! HTTP listeners with a cap on connections, so that their callers cannot use up the process's files.
 //!
 //! A full listener makes room for each new caller, so idle connections lock nobody out.
 
+use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
-use axum::Router;
 use axum::http::{HeaderMap, Request};
+use axum::{BoxError, Router};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
+use rustls::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::select;
 use tokio::sync::watch;
@@ -25,7 +26,7 @@ use tower::ServiceExt;
 const MAX_CONNECTIONS: usize = 256;
 /// How long a new connection is safe from making room, so that a burst of callers takes turns.
 const GRACE: Duration = Duration::from_millis(100);
-/// For a TLS handshake, or a request's headers.
+/// For a TLS handshake, or a request's headers without TLS.
 const SPEAK_WITHIN: Duration = Duration::from_secs(10);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// When a port closes, a request that was already on its way has this long to arrive,
@@ -36,11 +37,13 @@ const FINISH_WITHIN: Duration = Duration::from_millis(500);
 /// What a port serves.
 #[derive(Clone)]
 pub struct Port {
-    /// With TLS it speaks HTTP/2, and without it HTTP/1.
-    pub tls: Option<TlsAcceptor>,
+    /// The port speaks HTTP/2 if this offers it, and otherwise HTTP/1.
+    pub tls: Option<Arc<ServerConfig>>,
+    /// Answers every request, welcome or not.
     pub router: Router,
     /// Whether a request with these headers is welcome. Until it sends one, a caller is a stranger.
     pub welcomes: Arc<dyn Fn(&HeaderMap) -> bool + Send + Sync>,
+    /// For whoever may close the port.
     pub door: Door,
 }
 
@@ -66,20 +69,19 @@ struct Connection {
     task: JoinHandle<()>,
 }
 
-/// Binds now, and serves in the background. Call it in a runtime.
-pub fn serve(address: SocketAddr, port: Port) -> anyhow::Result<()> {
+/// Binds now, and returns the future that accepts callers. Call it in a runtime.
+pub fn serve(address: SocketAddr, port: Port) -> io::Result<impl Future<Output = ()> + Send> {
     let listener = std::net::TcpListener::bind(address)
-        .with_context(|| format!("cannot listen on {address}"))?;
+        .map_err(|e| io::Error::new(e.kind(), format!("cannot listen on {address}: {e}")))?;
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
     let mut door = port.door.0.subscribe();
-    tokio::spawn(async move {
+    Ok(async move {
         select! {
             () = accept(listener, port) => {}
             () = closing(&mut door) => {}
         }
-    });
-    Ok(())
+    })
 }
 
 async fn accept(listener: TcpListener, port: Port) {
@@ -145,7 +147,7 @@ async fn converse(
     stream: TcpStream,
     Port { tls, router, welcomes, door }: Port,
     last_welcomed: Welcomed,
-) -> anyhow::Result<()> {
+) -> Result<(), BoxError> {
     stream.set_nodelay(true)?;
     let service = TowerToHyperService::new(router.map_request(move |request: Request<_>| {
         if welcomes(request.headers()) {
@@ -154,24 +156,22 @@ async fn converse(
         request
     }));
     let mut http = auto::Builder::new(TokioExecutor::new());
-    http.http1().timer(TokioTimer::new()).header_read_timeout(SPEAK_WITHIN);
+    let Some(tls) = tls else {
+        http.http1().timer(TokioTimer::new()).header_read_timeout(SPEAK_WITHIN);
+        return http.http1_only().serve_connection(TokioIo::new(stream), service).await;
+    };
     // gRPC clients may go minutes without reading, so only a long silence counts.
     http.http2().timer(TokioTimer::new()).keep_alive_interval(SPEAK_WITHIN * 60);
-    let served = match tls {
-        Some(tls) => {
-            let stream = timeout(SPEAK_WITHIN, tls.accept(stream)).await??;
-            let http = http.http2_only();
-            let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
-            let mut watched = door.0.subscribe();
-            select! {
-                served = &mut connection => served,
-                () = closing(&mut watched) => {
-                    connection.as_mut().graceful_shutdown();
-                    connection.await
-                }
-            }
+    let is_http2 = tls.alpn_protocols.contains(&b"h2".to_vec());
+    let http = if is_http2 { http.http2_only() } else { http.http1_only() };
+    let stream = timeout(SPEAK_WITHIN, TlsAcceptor::from(tls).accept(stream)).await??;
+    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+    let mut watched = door.0.subscribe();
+    select! {
+        served = &mut connection => served,
+        () = closing(&mut watched) => {
+            connection.as_mut().graceful_shutdown();
+            connection.await
         }
-        None => http.http1_only().serve_connection(TokioIo::new(stream), service).await,
-    };
-    served.map_err(|error| anyhow!(error))
+    }
 }
