@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs;
 use lightning::ln::wire::Type;
 use lightning::util::ser::LengthReadable;
@@ -78,6 +79,8 @@ pub struct AddHtlc {
     pub expiry: Height,
     /// Its onion.
     pub onion: Arc<Onion>,
+    /// The key in that onion, if it is valid. Parsing it again would take a square root.
+    pub onion_key: Option<PublicKey>,
     /// Whether it is part of a blinded route, which this node does not offer.
     pub blinded: bool,
 }
@@ -151,6 +154,7 @@ fn decode_add(body: &[u8]) -> Result<AddHtlc, DecodeError> {
         hash: PaymentHash(add.payment_hash.0),
         expiry: Height(add.cltv_expiry),
         onion: Arc::new(Onion(field(body, AFTER_IDS + 8 + 32 + 4))),
+        onion_key: add.onion_routing_packet.public_key.ok(),
         blinded: add.blinding_point.is_some(),
     })
 }

@@ -95,7 +95,7 @@ fn authenticate(
     if onion[0] != 0 {
         return Err(BadOnion::Version);
     }
-    let key = PublicKey::from_slice(&onion[KEY]).map_err(|_| BadOnion::Key)?;
+    let key = add.onion_key.ok_or(BadOnion::Key)?;
     let secret = SharedSecret(curve::shared_secret(&key, node_secret));
     let covered = [&onion[PAYLOADS], &add.hash.0].concat();
     hmac::verify(&secret.mac_key(b"mu"), &covered, &onion[PAYLOADS.end..])

@@ -221,11 +221,13 @@ fn each_hop_peels_the_test_onion() {
         hash: PaymentHash(bytes(string(&vector["generate"]["associated_data"]))),
         expiry: Height(0),
         onion: Arc::new(Onion(bytes(string(&vector["onion"])))),
+        onion_key: None,
         blinded: false,
     };
     let mut routes = Vec::new();
     for secret in vector["decode"].as_array().unwrap() {
         let secret = SecretKey::from_slice(&bytes::<32>(string(secret))).unwrap();
+        add.onion_key = bitcoin::secp256k1::PublicKey::from_slice(&add.onion.0[1..34]).ok();
         match peel(&secret, &add, Height(7)).0 {
             Route::Forward { scid, amount, expiry, onion } => {
                 routes.push(Ok((scid.0, amount.0, expiry.0)));

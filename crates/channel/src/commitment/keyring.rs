@@ -8,12 +8,13 @@ use std::fmt;
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 use lightning::ln::chan_utils::build_commitment_secret;
 
-use crate::{ChannelSecrets, CommitmentNumber, Point, Terms, curve};
+use super::scripts::{P2wsh, anchor_script, to_remote_script};
+use crate::{ChannelSecrets, CommitmentNumber, Point, Side, Terms, curve};
 
 /// The commitment secrets whose indices differ only in these bits derive from one root.
 const RUN_BITS: u64 = 0b11_1111;
 
-/// One channel's secrets, and its basepoints in parsed form.
+/// One channel's secrets, its basepoints in parsed form, and the outputs that never change.
 pub struct Keyring {
     pub(crate) secrets: ChannelSecrets,
     pub(super) local: Bases,
@@ -21,14 +22,17 @@ pub struct Keyring {
     pub(super) local_revocation: Point,
     pub(super) remote_revocation: Base,
     pub(crate) remote_funding: PublicKey,
+    pub(super) obscuring_factor: u64,
     /// The index and the root of one run of our commitment secrets.
     run: (u64, [u8; 32]),
 }
 
-/// One side's basepoints that every commitment tweaks.
+/// One side's basepoints that every commitment tweaks, and its outputs whose keys stay the same.
 pub(super) struct Bases {
     pub delayed_payment: Base,
     pub htlc: Base,
+    pub anchor: P2wsh,
+    pub to_remote: P2wsh,
 }
 
 /// A point as hashes take it, and as the curve does.
@@ -53,6 +57,8 @@ impl Keyring {
         let [local, remote] = [&terms.local.keys, &terms.remote.keys].map(|keys| Bases {
             delayed_payment: base(keys.delayed_payment),
             htlc: base(keys.htlc),
+            anchor: P2wsh::of(&anchor_script(&keys.funding)),
+            to_remote: P2wsh::of(&to_remote_script(&keys.payment)),
         });
         let run = number.secret_index() & !RUN_BITS;
         Keyring {
@@ -62,7 +68,15 @@ impl Keyring {
             local_revocation: terms.local.keys.revocation,
             remote_revocation: base(terms.remote.keys.revocation),
             remote_funding: terms.remote.keys.funding.key(),
+            obscuring_factor: terms.obscuring_factor(),
             run: (run, build_commitment_secret(&secrets.commitment_seed, run)),
+        }
+    }
+
+    pub(super) fn bases(&self, side: Side) -> &Bases {
+        match side {
+            Side::Local => &self.local,
+            Side::Remote => &self.remote,
         }
     }
 

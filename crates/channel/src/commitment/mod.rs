@@ -23,6 +23,7 @@ pub use keyring::Keyring;
 pub use keys::{CommitmentKeys, HtlcKeys, htlc_secret};
 pub use scripts::{anchor_script, funding_script, htlc_script, to_local_script, to_remote_script};
 
+use self::scripts::P2wsh;
 use crate::{CommitmentNumber, Direction, Feerate, Height, HtlcId, Msat, PaymentHash, Side, Terms};
 
 /// The value of each of a commitment's two anchor outputs.
@@ -95,6 +96,7 @@ pub struct Commitment {
     pub htlcs: Vec<HtlcOutput>,
     /// The witness script of the owner's output and of its HTLC transactions' outputs.
     pub to_local_script: ScriptBuf,
+    to_local: P2wsh,
 }
 
 impl Htlc {
@@ -151,42 +153,48 @@ impl Commitment {
             Side::Local => CommitmentKeys::local(keyring, contents.number, point, with_htlcs),
             Side::Remote => CommitmentKeys::remote(keyring, point, with_htlcs),
         };
-        Commitment::build(terms, contents, keys)
+        Commitment::build(terms, keyring, contents, keys)
     }
 
     /// Builds the transaction. `keys` must have HTLC keys if any HTLC has an output.
-    pub fn build(terms: &Terms, contents: &Contents, keys: CommitmentKeys) -> Commitment {
+    fn build(
+        terms: &Terms,
+        keyring: &Keyring,
+        contents: &Contents,
+        keys: CommitmentKeys,
+    ) -> Commitment {
         let (owner, other) = (contents.owner, contents.owner.other());
         let to_local_script = to_local_script(&keys, terms.party(owner).delay);
-        let pay = |value, script: &Script| TxOut { value, script_pubkey: scripts::p2wsh(script) };
+        let to_local = P2wsh::of(&to_local_script);
 
         let mut outputs = Vec::with_capacity(contents.htlcs.len() + 4);
         for htlc in contents.untrimmed(terms) {
             let offered = htlc.is_offered_by(owner);
             let script = htlc_script(&keys, offered, &htlc.hash.hash160(), htlc.expiry);
-            outputs.push((pay(htlc.amount.floor(), &script), Some((*htlc, script))));
+            outputs.push((P2wsh::of(&script).output(htlc.amount.floor()), Some((*htlc, script))));
         }
-        let has_htlcs = !outputs.is_empty();
-        let to_remote_script = to_remote_script(&terms.party(other).keys.payment);
-        for (side, script) in [(owner, &to_local_script), (other, &to_remote_script)] {
+        let htlc_count = outputs.len();
+        for (side, script) in [(owner, to_local), (other, keyring.bases(other).to_remote)] {
             let value = contents.payout(terms, side);
             let has_output = value >= terms.party(owner).dust_limit;
             if has_output {
-                outputs.push((pay(value, script), None));
+                outputs.push((script.output(value), None));
             }
-            if has_output || has_htlcs {
-                outputs.push((pay(ANCHOR, &anchor_script(&terms.party(side).keys.funding)), None));
+            if has_output || htlc_count > 0 {
+                outputs.push((keyring.bases(side).anchor.output(ANCHOR), None));
             }
         }
         let expiry = |htlc: &Option<(Htlc, _)>| htlc.as_ref().map(|(htlc, _)| htlc.expiry);
         outputs
             .sort_by(|(a, a_htlc), (b, b_htlc)| a.cmp(b).then(expiry(a_htlc).cmp(&expiry(b_htlc))));
 
-        let (output, htlcs): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
-        let htlcs = (htlcs.into_iter().zip(0..))
-            .filter_map(|(htlc, vout)| htlc.map(|(htlc, script)| HtlcOutput { htlc, vout, script }))
-            .collect();
-        let obscured = contents.number.0 ^ terms.obscuring_factor();
+        let (mut output, mut htlcs) =
+            (Vec::with_capacity(outputs.len()), Vec::with_capacity(htlc_count));
+        for ((paid, htlc), vout) in outputs.into_iter().zip(0..) {
+            output.push(paid);
+            htlcs.extend(htlc.map(|(htlc, script)| HtlcOutput { htlc, vout, script }));
+        }
+        let obscured = contents.number.0 ^ keyring.obscuring_factor;
         let sequence = Sequence(0x80 << 24 | (obscured >> 24) as u32);
         let lock_time = 0x20 << 24 | obscured as u32 & 0xff_ffff;
         let transaction = spend(terms.funding, sequence, lock_time, output);
@@ -199,6 +207,7 @@ impl Commitment {
             txid,
             htlcs,
             to_local_script,
+            to_local,
         }
     }
 
@@ -206,8 +215,7 @@ impl Commitment {
     pub fn htlc_transaction(&self, output: &HtlcOutput) -> Transaction {
         let htlc = &output.htlc;
         let lock_time = if htlc.is_offered_by(self.owner) { htlc.expiry.0 } else { 0 };
-        let script_pubkey = scripts::p2wsh(&self.to_local_script);
-        let payout = TxOut { value: htlc.amount.floor(), script_pubkey };
+        let payout = self.to_local.output(htlc.amount.floor());
         spend(OutPoint::new(self.txid, output.vout), Sequence(1), lock_time, vec![payout])
     }
 

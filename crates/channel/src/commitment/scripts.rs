@@ -5,7 +5,7 @@
 
 use bitcoin::opcodes::all::*;
 use bitcoin::script::Builder;
-use bitcoin::{Script, ScriptBuf};
+use bitcoin::{Amount, Script, ScriptBuf, TxOut};
 use lightning::ln::chan_utils::get_revokeable_redeemscript;
 use lightning::ln::channel_keys::{DelayedPaymentKey, RevocationKey};
 
@@ -17,8 +17,18 @@ fn builder(bytes: usize) -> Builder {
     Builder::from(Vec::with_capacity(bytes))
 }
 
-pub(super) fn p2wsh(script: &Script) -> ScriptBuf {
-    builder(34).push_int(0).push_slice(curve::hash_pair(script.as_bytes(), &[])).into_script()
+/// The hash by which an output names its witness script.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct P2wsh([u8; 32]);
+
+impl P2wsh {
+    pub fn of(script: &Script) -> P2wsh {
+        P2wsh(curve::hash_pair(script.as_bytes(), &[]))
+    }
+
+    pub fn output(self, value: Amount) -> TxOut {
+        TxOut { value, script_pubkey: builder(34).push_int(0).push_slice(self.0).into_script() }
+    }
 }
 
 /// The 2-of-2 of the funding output. The keys may come in either order.

@@ -119,7 +119,16 @@ fn htlcs_that_leave_our_commitment_too_little_fee_to_relay_fail_the_channel() {
     let signed = decode(&network.intercept(OPENED, SIGNED)).unwrap();
     for id in (0..400).map(HtlcId) {
         let (channel_id, amount, onion) = (signed.channel_id(), Msat(600_000), onion.clone());
-        let add = AddHtlc { channel_id, id, amount, hash, expiry, onion, blinded: false };
+        let add = AddHtlc {
+            channel_id,
+            id,
+            amount,
+            hash,
+            expiry,
+            onion,
+            onion_key: None,
+            blinded: false,
+        };
         network.hub.receive(OPENED, Message::AddHtlc(add)).unwrap();
     }
     let refusal = network.hub.receive(OPENED, signed).unwrap_err();
