@@ -18,8 +18,9 @@ use crate::floating::Floating;
 use crate::noise::KeyPair;
 use crate::{Endpoint, Options, control};
 
-/// Ephemeral keys held ready: one for each peer of a large node.
-const SPARE_KEYS: usize = 16_384;
+/// Ephemeral keys held ready. Every start pays for all of them, so a node with more peers than
+/// this makes the rest as it shakes hands.
+const SPARE_KEYS: usize = 4_096;
 /// Restocking waits until a takeover no longer needs every core.
 const RESTOCK_AFTER: Duration = Duration::from_secs(2);
 /// Descriptors left for the store, the chain, history and the API.
