@@ -299,6 +299,7 @@ pub struct Costs {
     pub node_rss_bytes: Option<u64>,
     pub store_bytes: Option<u64>,
     pub store_written_bytes: u64,
+    pub store_framing_bytes: u64,
     pub signatures_checked: u64,
     pub messages_checked: u64,
     /// Messages of a superseded instance that were on the wire before its successor's epoch.

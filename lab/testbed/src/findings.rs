@@ -43,6 +43,8 @@ pub struct Usage {
     pub peak_store_bytes: u64,
     /// Bytes of log records written to the store.
     pub log_bytes: u64,
+    /// Bytes written around them: heads, keys, lengths, and each batch's header and tag.
+    pub framing_bytes: u64,
 }
 
 /// A message from the node that a peer received, and that needs a committed update.

@@ -18,7 +18,7 @@ use crate::hosts::{self, Hosts, TEND_EVERY};
 use crate::injector::Injector;
 use crate::outside::Outside;
 use crate::patience::{Ticker, wait_until};
-use crate::view::{Origin, View};
+use crate::view::{Origin, Timeline, View};
 use crate::{
     Attach, Audit, CommittedChannel, EpochSeen, Fault, Host, Options, Outage, SentMessage, Service,
     Struck, Usage, availability, sandbox,
@@ -238,8 +238,8 @@ impl Testbed {
     pub fn usage(&self) -> Usage {
         let instances = self.hosts().map(|hosts| hosts.measure(Some(self.active())));
         let timeline = self.view.timeline();
-        let (peak_store_bytes, log_bytes) = (timeline.peak_store_bytes, timeline.log_bytes);
-        Usage { peak_store_bytes, log_bytes, ..instances.unwrap_or_default() }
+        let Timeline { peak_store_bytes, log_bytes, framing_bytes, .. } = *timeline;
+        Usage { peak_store_bytes, log_bytes, framing_bytes, ..instances.unwrap_or_default() }
     }
 
     /// Hands a message to the audit. It is cheap; call it as messages are delivered.

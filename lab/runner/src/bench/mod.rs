@@ -104,11 +104,15 @@ fn workloads(trials: &Trials, files: &[impl AsRef<str>]) -> Result<String> {
     let mut rows = Vec::new();
     for name in files.iter().map(AsRef::as_ref) {
         let trial = trials.run(name, &Draft::read(trials, name)?, None)?;
-        let costs = [trial.run.node_cpu_to_crypto_floor, trial.run.store_bytes_per_attempt];
+        let costs = [
+            trial.run.node_cpu_to_crypto_floor,
+            trial.run.store_bytes_per_attempt,
+            trial.run.store_framing_bytes_per_attempt,
+        ];
         let verdict = vec![name.into(), trial.outcome()];
         rows.push([verdict, trial.figures(&COLUMNS), costs.map(figure).into()].concat());
     }
-    let costs = "times the floor | store_bytes_per_attempt";
+    let costs = "times the floor | store_bytes_per_attempt | store_framing_bytes_per_attempt";
     Ok(table(&format!("workload | verdict | {} | {costs}", names(&COLUMNS)), rows))
 }
 

@@ -39,6 +39,7 @@ pub struct Trial {
 pub struct Totals {
     pub channels: usize,
     pub store_bytes_per_attempt: Option<f64>,
+    pub store_framing_bytes_per_attempt: Option<f64>,
     pub node_cpu_to_crypto_floor: Option<f64>,
 }
 

@@ -38,6 +38,8 @@ pub struct Totals {
     pub messages_checked: u64,
     pub superseded_messages_on_the_wire: u64,
     pub store_bytes_per_attempt: Option<f64>,
+    /// Heads, keys and the like, beside those bytes of records.
+    pub store_framing_bytes_per_attempt: Option<f64>,
     /// The active instance's CPU time over that of its curve operations alone.
     pub node_cpu_to_crypto_floor: Option<f64>,
     /// The mean number of cores that the lab's process used, its peers included.
@@ -52,6 +54,7 @@ impl Totals {
     pub(crate) fn of(record: &Record) -> Self {
         let (costs, duration) = (&record.costs, record.workload.duration_s);
         let attempts = record.load().count();
+        let per_attempt = |bytes| (attempts > 0).then(|| bytes as f64 / attempts as f64);
         let settled = record.load().filter_map(Payment::settled_at).filter(|at| *at <= duration);
         let waits = record.load().filter_map(|p| Some((p.ended_at()? - p.scheduled) * 1e3));
         Self {
@@ -66,8 +69,8 @@ impl Totals {
             signatures_checked: costs.signatures_checked,
             messages_checked: costs.messages_checked,
             superseded_messages_on_the_wire: costs.messages_on_the_wire,
-            store_bytes_per_attempt: (attempts > 0)
-                .then(|| costs.store_written_bytes as f64 / attempts as f64),
+            store_bytes_per_attempt: per_attempt(costs.store_written_bytes),
+            store_framing_bytes_per_attempt: per_attempt(costs.store_framing_bytes),
             node_cpu_to_crypto_floor: costs
                 .node_cpu
                 .zip(costs.crypto_floor)

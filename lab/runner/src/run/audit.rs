@@ -46,6 +46,7 @@ pub fn complete(
     record.costs.node_cpu =
         end.active_cpu.zip(start.active_cpu).map(|(e, s)| (e - s).as_secs_f64());
     record.costs.store_written_bytes = end.log_bytes - start.log_bytes;
+    record.costs.store_framing_bytes = end.framing_bytes - start.framing_bytes;
     record.costs.node_rss_bytes = peak.peak_rss_bytes;
     record.costs.store_bytes = Some(peak.peak_store_bytes);
 

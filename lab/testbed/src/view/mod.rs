@@ -2,6 +2,7 @@
 
 mod auditor;
 mod flows;
+mod framing;
 mod members;
 mod replica;
 mod superseded;
@@ -90,12 +91,17 @@ impl View {
         let observer = Observer::start(&store, move |at, observed| {
             match &observed {
                 Observed::Head(head) => {
+                    let batches = head.sequence.0.saturating_sub(counted.0);
                     counted = head.sequence;
-                    seen.lock().saw_head(head, at);
+                    let mut seen = seen.lock();
+                    seen.framing_bytes += batches * framing::of_batch(head);
+                    seen.saw_head(head, at);
                 }
                 // A reload repeats records.
                 Observed::Record { sequence, bytes, .. } if *sequence > counted => {
-                    seen.lock().log_bytes += bytes.len() as u64;
+                    let mut seen = seen.lock();
+                    seen.log_bytes += bytes.len() as u64;
+                    seen.framing_bytes += framing::of_record(bytes);
                 }
                 _ => {}
             }

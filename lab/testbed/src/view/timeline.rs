@@ -34,6 +34,7 @@ pub(crate) struct Timeline {
     pub(crate) members: [MemberSeen; 3],
     pub(crate) peak_store_bytes: u64,
     pub(crate) log_bytes: u64,
+    pub(crate) framing_bytes: u64,
     /// One for each of `epochs`.
     leases: Vec<Lease>,
     pub(super) latest: Option<Head>,
@@ -56,6 +57,7 @@ impl Timeline {
             members: Default::default(),
             peak_store_bytes: 0,
             log_bytes: 0,
+            framing_bytes: 0,
             leases: Vec::new(),
             latest: None,
             bounds: VecDeque::new(),
