@@ -140,12 +140,26 @@ The removal of an absent member waited for the same announcement, and now goes t
 
 ## A quorum that returns cold
 
-Open. When the quorum came back only with a restarted member, the check measured 0.9 to 6.5 s from its start to the
-first commit. In the slowest, the partner knew its leader after 3 s, and then applied nothing for 3.5 s. We take that
-for a snapshot, which etcd does not log at our level: a restarted leader keeps no entries from before its last one, and
-the partner was 2,500 entries behind. Our last guess at a snapshot was wrong, so this needs reproducing first.
+When the quorum came back only with a restarted member, the independent check measured 0.9 to 6.5 s from its start to
+the first commit. We staged it with etcd logging at `info`: one member lags by 8 s, the leader loses power, and the third
+is wiped. Of 2.7 s on loopback, 0.4 went to loading, 1.85 to etcd's election timeout, and 0.35 to a snapshot of 88 MB. A
+restarted leader keeps no entries from before its last snapshot, so a partner that lags by a second or two needs one.
+On separate machines, 161 MB took 0.8 s.
 
-We have built nothing for it. The supervisors could call this election too, but Raft 3.4 lets a member that is told to
-stand skip its check for unapplied membership changes, and a starting member passes through past memberships. It would
-first have to be shown to have finished that. A larger `--snapshot-count` would make the snapshot rarer, and costs
-memory and starting time.
+| Option | Outcome |
+|---|---|
+| **The supervisor of the most advanced log has its member stand** | From its start to an open gate: 0.59, 0.57 and 0.70 s. Before, in turn: 2.41, 1.71 and 1.85 s |
+| etcd's own skip of the first timeout | It needs both other members connected |
+| A larger `--snapshot-count` | Not built. It only makes the snapshot less likely, and every start replays ten times as much |
+| Start from an older snapshot, by hiding the newer files | Not built. It would spare lags of up to 10 s, but a mistake would stop the only disk that has every write |
+| A checkpoint at 4 times the image, not 12 | Not built. It would add about a sixth to the bytes written, and the file keeps the size of its largest backlog |
+
+Raft 3.4 lets a member that is told to stand skip its check for unapplied changes of membership, and a starting member
+passes through past ones. Our first guard let it stand only if its log had no change after its last snapshot. That shut out
+the case that needed it most, a voter that loses power during a replacement. Now its list of members must show each
+such change. The list lagged the first answer by 10 ms, which cost one trial 0.5 s until we looked again.
+
+A member that serves no client shows no Raft state, so nothing tells whether it is following a leader that is as silent.
+It stands only if it has cast no vote since it started, or in its latest term. Without that rule two starting members on
+slow disks could depose each other for ever. The same rule covers a returned member that refuses its vote to a shorter
+log, which is our reading of the one host loss in 21 that took 1.4 s.

@@ -20,7 +20,9 @@ use crate::survey;
 use crate::wal::{Changes, Log, Standing};
 
 /// Comparing logs reads them from the disks, so it is not done back to back.
-const COMPARE_EVERY: Duration = Duration::from_millis(500);
+const COMPARE_EVERY: Duration = Duration::from_millis(250);
+/// How many probes long a member gets to go through its log's changes of membership.
+const REPLAY_LOOKS: u32 = 20;
 
 /// Runs beside the member, which started on this log, if any.
 pub async fn tend(host: &Host, started_on: Option<Log>) -> Infallible {
@@ -55,12 +57,11 @@ async fn revive(host: &Host, start: Option<&(Log, Changes)>) -> Result<()> {
     if present.is_empty() || !is_idle().await {
         return Ok(());
     }
-    let seats = survey::roster(host, own_host).await.context("it is silent")?.seats(&host.config);
-    let reviver = election::reviver(&voters(host, &seats, &present).await);
+    let reviver = election::reviver(&voters(host, &own_seats(host).await?, &present).await);
     if let Some((Voter { log, .. }, term)) = reviver.filter(|(voter, _)| voter.host == own_host) {
         let cluster_id = match serving {
             Some(vitals) => Some(vitals.cluster_id),
-            None => may_stand_unannounced(host, log, &seats, start).await?,
+            None => may_stand_unannounced(host, log, start).await?,
         };
         if let Some(cluster_id) = cluster_id
             && is_idle().await
@@ -74,6 +75,11 @@ async fn revive(host: &Host, start: Option<&(Log, Changes)>) -> Result<()> {
     }
     sleep(COMPARE_EVERY).await;
     Ok(())
+}
+
+async fn own_seats(host: &Host) -> Result<Vec<Seat>> {
+    let roster = survey::roster(host, host.config.host).await;
+    Ok(roster.context("the member is silent")?.seats(&host.config))
 }
 
 /// The other hosts whose members can be asked for a vote.
@@ -108,7 +114,6 @@ async fn voters(host: &Host, seats: &[Seat], present: &[HostId]) -> Vec<Voter> {
 async fn may_stand_unannounced(
     host: &Host,
     log: Log,
-    seats: &[Seat],
     start: Option<&(Log, Changes)>,
 ) -> Result<Option<u64>> {
     let changes = match start {
@@ -117,7 +122,14 @@ async fn may_stand_unannounced(
         _ if log.vote != 0 => return Ok(None),
         _ => &host.on_disk(Disk::changes).await?,
     };
-    Ok(has_replayed(changes, seats).then_some(changes.cluster_id))
+    // The replay follows the first answers by a moment.
+    for _ in 0..REPLAY_LOOKS {
+        if has_replayed(changes, &own_seats(host).await?) {
+            return Ok(Some(changes.cluster_id));
+        }
+        sleep(PROBE_EVERY).await;
+    }
+    Ok(None)
 }
 
 /// Whether a member that lists these seats has come to its log's last membership. If it is told to
