@@ -91,7 +91,6 @@ fn timings(config: &Config) -> Result<()> {
     within("store.heartbeat_ms", store.heartbeat_ms, 5..=1000)?;
     within("store.election_ms", store.election_ms, 25..=5000)?;
     within("store.failover_ms", store.failover_ms, 10..=4000)?;
-    within("lease.length_ms", lease.length_ms, 100..=8000)?;
     within("lease.offline_after_ms", lease.offline_after_ms, 100..=600_000)?;
     ensure!(
         store.election_ms >= 5 * store.heartbeat_ms,
@@ -107,6 +106,8 @@ fn timings(config: &Config) -> Result<()> {
         lease.length_ms,
         store.failover_ms
     );
+    // The log needs this much to renew the lease, and resend twice, before it must park.
+    within("lease.length_ms", lease.length_ms, 305..=8000)?;
     ensure!(
         lease.offline_after_ms >= lease.length_ms,
         "`lease.offline_after_ms` ({}) must be at least `lease.length_ms` ({}), \

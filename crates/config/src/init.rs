@@ -88,7 +88,8 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
     let id = seed.cluster_id();
     let (chain, mut shared) = split_chain_credentials(&args.chain)?;
     let settings = HostId::ALL.map(|host| render(args, host, &id, &chain));
-    Config::parse(settings[0].as_bytes()).context("these flags give an invalid configuration")?;
+    Config::parse(settings[0].as_bytes(), &args.folder(HostId::ALL[0]))
+        .context("these flags give an invalid configuration")?;
     let authority_key = args.out.join("ca.key");
     for path in HostId::ALL.map(|host| args.folder(host)).iter().chain([&authority_key]) {
         ensure!(

@@ -96,13 +96,13 @@ impl Config {
             };
             anyhow!(error).context(format!("cannot read {} ({advice})", path.display()))
         })?;
-        let mut config = Self::parse(&bytes).with_context(|| path.display().to_string())?;
-        config.resolve_paths(path.parent().expect("a file has a folder"));
+        let folder = path.parent().expect("a file has a folder");
+        let mut config = Self::parse(&bytes, folder).with_context(|| path.display().to_string())?;
         config.path = path;
         Ok(config)
     }
 
-    fn parse(bytes: &[u8]) -> Result<Config> {
+    fn parse(bytes: &[u8], folder: &Path) -> Result<Config> {
         let Some(text) = str::from_utf8(bytes).ok().filter(|text| !text.contains('\0')) else {
             bail!("the file is not UTF-8 text (UTF-16 or Latin-1, perhaps); save it as UTF-8");
         };
@@ -132,24 +132,37 @@ impl Config {
                 "`format` is {format}, but this version of Picket reads format {FORMAT}"
             );
         }
+        ensure!(
+            !table.get("chain").is_some_and(toml::Value::is_table),
+            "`[chain]` must be written `[[chain]]`, because there can be several"
+        );
         let document = toml::Deserializer::parse(text)?;
-        let config: Config =
-            serde_path_to_error::deserialize(document).map_err(|error| {
-                match error.path().to_string().as_str() {
-                    "." => anyhow!(error.inner().message().to_owned()),
-                    key => anyhow!("`{key}`, {}", locate(error.inner())),
-                }
-            })?;
+        let mut config: Config = serde_path_to_error::deserialize(document).map_err(|error| {
+            match error.path().to_string().as_str() {
+                "." => anyhow!(error.inner().message().to_owned()),
+                key => anyhow!("`{key}`, {}", locate(error.inner())),
+            }
+        })?;
         check::settings(&config)?;
+        config.resolve_paths(folder)?;
         Ok(config)
     }
 
-    fn resolve_paths(&mut self, folder: &Path) {
+    fn resolve_paths(&mut self, folder: &Path) -> Result<()> {
         let credentials = self.chain.iter_mut().filter_map(|chain| chain.credentials_file.as_mut());
-        for path in self.files.paths_mut().into_iter().chain(credentials) {
+        for path in
+            self.files.paths_mut().into_iter().chain(credentials).chain([&mut self.data_dir])
+        {
+            let first = path.iter().next().unwrap_or_default();
+            ensure!(
+                !first.to_string_lossy().starts_with(['~', '$']) || folder.join(first).exists(),
+                "`{}`: only a shell expands `{}`; write the path in full",
+                path.display(),
+                first.display()
+            );
             *path = folder.join(&path);
         }
-        self.data_dir = folder.join(&self.data_dir);
+        Ok(())
     }
 
     /// A host's own address.

@@ -214,7 +214,8 @@ pub struct ChainEndpoint {
 
 /// `Url`'s own deserializer quotes a bad URL, password and all.
 fn unquoted_url<'de, D: Deserializer<'de>>(input: D) -> Result<Url, D::Error> {
-    String::deserialize(input)?.parse().map_err(D::Error::custom)
+    let url = String::deserialize(input)?.parse();
+    url.map_err(|error| D::Error::custom(format!("{error}; expected http://IP:PORT")))
 }
 
 /// `[lease]`.

@@ -90,6 +90,11 @@ fn an_error_names_the_key_and_the_cause_and_quotes_no_password() {
         ("#workers = 0", "wokers = 2", ["`node.wokers`", "unknown field"]),
         ("#length_ms = 500", "length_ms = \"1s\"", ["`lease.length_ms`", "invalid type"]),
         ("#length_ms = 500", "length_ms = 150", ["`lease.length_ms`", "`store.failover_ms`"]),
+        ("#length_ms = 500", "length_ms = 300", ["`lease.length_ms`", "from 305"]),
+        ("#seed = \"", "seed = \"~/", ["`~/seed`", "write the path in full"]),
+        ("#key = \"", "key = \"$HOME/", ["`$HOME/host.key`", "write the path in full"]),
+        ("[[chain]]", "[chain]", ["`[chain]`", "`[[chain]]`"]),
+        ("http://", "", ["`chain[0].url`", "http://IP:PORT"]),
         (
             "#heartbeat_ms = 50",
             "heartbeat_ms = 900",
@@ -108,6 +113,15 @@ fn an_error_names_the_key_and_the_cause_and_quotes_no_password() {
         assert!(expected.iter().all(|part| error.contains(part)), "{to}: {error}");
         assert!(!error.contains("hunter2"), "{error}");
     }
+}
+
+#[test]
+fn a_folder_that_is_really_named_with_a_tilde_is_used() {
+    let (_folder, [config, ..]) = cluster();
+    let tilde = config.path.with_file_name("~");
+    fs::create_dir(&tilde).unwrap();
+    let moved = edited(&config, |text| text.replace("#seed = \"", "seed = \"~/")).unwrap();
+    assert_eq!(moved.files.seed, tilde.join("seed"));
 }
 
 #[test]
