@@ -17,7 +17,7 @@ serves nothing, even from its copy.
 
 A standby passes calls on as undecoded HTTP/2, so no call is written twice. It reads the whole answer
 first and watches the epoch meanwhile: a silent active then costs a retry and not a hang. Calls that
-spend coins are never retried. A handover names the epoch to end, so repeating it is harmless.
+spend coins are [retried only if they never started](#calls-during-a-handover). A handover names the epoch to end, so repeating it is harmless.
 
 Measured through a standby on a loaded machine (load average near 80), 4,000 idle channels:
 
@@ -74,6 +74,9 @@ failed, with "it may have taken effect".
 | Stay alive after the release, and pass the calls on | A superseded instance must exit, and its exit is what frees the peers. A change in progress could still be neither confirmed nor repeated |
 | Callers repeat whatever was cut | Wrong for a withdrawal, and no help to other tools |
 | **Close the port gracefully, and only then release** | Chosen, and the only one built. Payments go on meanwhile, so the outage is no longer |
+
+From the command's start to the new epoch, on an idle cluster on loopback, three alternating runs of eight or
+nine had medians of 13, 10 and 12 ms before, and 14, 11 and 12.5 ms after.
 
 A connection that is idle and not reading never answers `GOAWAY`, so the wait for it is 25 ms, or until its
 latest call is 0.5 s old. A call that takes longer, such as an opening with a slow peer, is still cut.

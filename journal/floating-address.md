@@ -56,5 +56,6 @@ round. Each host tries the same 16 peers, so a sample of dead peers cannot favou
 gives up its claim after one failed round and regains it after three; the active does the opposite.
 
 We considered the chain service's own view of freshness as the active's signal. A standby has no such
-view, so a lagging source would look fine to it and the lease would circle. Both use a bare connect,
-and a source that accepts but does not answer causes no handover.
+view, so a lagging source would look fine to it and the lease would circle. So both began with a bare connect,
+and a source that accepted but did not answer caused no handover. A standby now also makes one read-only
+call, and applies the same test to its answer as the active does to its polls.

@@ -18,8 +18,8 @@ use crate::placement::place;
 use crate::shard::{self, Command, Shard};
 use crate::shared::Shared;
 use crate::{
-    Audit, ChannelIndex, ChannelInfo, ChannelReport, ChannelSpec, Cheat, CheatReport, Error,
-    Message, Observation, Options, Payment, PaymentId, PeerIndex, PeerSpec, Presence, Script,
+    Audit, ChannelIndex, ChannelInfo, ChannelReport, Cheat, CheatReport, Error, Message,
+    Observation, Options, Payment, PaymentId, PeerIndex, PeerSpec, Presence, Script,
 };
 
 pub(crate) const POLL_PERIOD: Duration = Duration::from_millis(10);
@@ -160,13 +160,6 @@ impl Swarm {
     ) -> Vec<T> {
         let results: Vec<_> = self.shards.iter().map(|shard| shard.ask(act.clone())).collect();
         results.iter().map(|result| result.recv().expect(THREAD_DIED)).collect()
-    }
-
-    /// Starts to open a channel, and returns at once. The peer tries again whenever it is refused.
-    pub fn begin_opening(&self, spec: ChannelSpec) -> ChannelIndex {
-        let index = self.shared.add_channel(spec.peer);
-        self.tell(spec.peer, move |peer| peer.want_channel(index, spec));
-        index
     }
 
     /// A channel's names and terms, once it has been ready.
