@@ -60,6 +60,25 @@ secret that arrived as the quorum went, which promise 7 excludes and no design c
 An excused cheat is then held to more than before: its payments used to be written off as forfeit, and the
 node's own output on a peer's commitment was not checked at all.
 
+## A schedule that was lost
+
+Up to `99638bd`, the scripts that drew and struck the faults on separate machines were not in the repository, and
+they are gone. They did not draw as `plan.py` does: it gives seeds 9402 and 9503 156 and 171 faults where they gave 169
+and 157, and none at the times of the breaches. **So later runs of those seeds have the same load and other faults.**
+`schedule.py` and `strike.py` now do the job, and the two sequences that broke promise 5 were rebuilt from their
+descriptions below, as fixed cases in every long schedule. On `ec892b4`, alone in 170 s of load:
+
+| Case | 99% took, in the lost runs | Rebuilt |
+|---|---|---|
+| Two voters | 12.7 and 12.8 s | 10.9 and 11.7 s. Before the wiped host was given a slow disk, it got its vote in time: 3.3 s |
+| A cold quorum | 14.4 and 15.6 s | 5.4, 5.5 and 6.4 s |
+
+**The second case did not fail as it had,** so passing it proves less. Its members committed 3.2 s after their start, where the lost runs
+took 6.5 s. The lead-up may differ, and so may the processors.
+
+Roles could have been resolved as each fault struck, as the lab does. But three hosts that decide alone can disagree, and wipe
+two disks, and power has to be cut from outside. So the schedule names hosts, and adds handovers to make its guesses true.
+
 ## The runs
 
 All had 4,000 channels and at least 400 payments a second. [The manual](../docs/check.md#results) has the last.
@@ -93,7 +112,8 @@ until the cut healed. With the fix, the same fault cost 4.4 s.
 **Dust can end two ways.** Seed 7202 had one `accepted_lost` that nobody could explain. Once payments were
 followed onto the chain, the lab's cases outside a cheat were of two kinds: an HTLC that had not yet expired,
 and one too small for an output. Promise 6 now states the second. One of those, of 131 sat, first reached its
-receiver 3 s after its incoming channel had closed, so its loss may have been avoidable.
+receiver 3 s after its incoming channel had closed, so its loss may have been avoidable. Such a forward is
+[now failed](forwarding.md#a-forward-whose-incoming-channel-closes-while-it-waits).
 
 **A slow replacement** (seed 9402, 963 s). Host 1 came back on an old disk while host 2's etcd was frozen,
 started on the holder's word, and removed host 2. That member woke 3 s later. Its supervisor tried to pass
@@ -138,5 +158,5 @@ joined as a learner. At 712 s a voter went down 4 s after a frozen learner woke,
 faults alone say that two members ran, so the check counts both, and was left so. `99638bd` repeated the first. Its
 longest gap passed only because a few payments settled in the half second before the power loss.
 
-**A handover cuts the API calls that the old active is serving** (seed 9301). The caller is told that the
-host stopped answering.
+**A handover cut the API calls that the old active was serving** (seed 9301). It now
+[finishes them first](api.md#calls-during-a-handover).

@@ -121,6 +121,7 @@ class Striker:
             copying.result()
         for name in SERVICES[asked["target"]]:
             disks.replace(self.data / name, self.copy(asked) / name)
+        shutil.rmtree(self.copy(asked), ignore_errors=True)
 
     def begin(self, asked: Json) -> None:
         was_active = self.is_healthy("active")
@@ -174,9 +175,9 @@ class Striker:
             while waiting and waiting[0]["at_s"] <= at_s:
                 self.begin(waiting.pop(0))
                 has_changed = True
+            self.enforce()
             if has_changed:
                 self.save()
-            self.enforce()
             time.sleep(TICK_S)
 
 
