@@ -211,7 +211,7 @@ impl Channel {
         let adds = mem::take(&mut self.session.adds);
         let older = &contents.htlcs[..contents.htlcs.len() - adds.len()];
         let mut dust = self.dust_exposure(older);
-        self.session.feerate = None;
+        (self.session.feerate, self.session.peer_signed) = (None, true);
         let event = Event::Accepted {
             number: contents.number,
             feerate: contents.feerate,

@@ -97,3 +97,21 @@ fn a_lost_channel_ready_is_sent_again() {
         network.assert_settled();
     }
 }
+
+#[test]
+fn a_new_payment_may_wait_behind_the_first_signature_of_a_connection() {
+    let mut network = Network::new();
+    network.pay(0, Msat(3_000_000));
+    network.intercept(1, SIGNED);
+    network.take_over(true);
+    network.step_until(|network| network.inboxes[1].front().is_some_and(|m| kind(m) == SIGNED));
+    network.pay(1, Msat(3_000_000));
+    assert_eq!(network.inboxes[1].len(), 1, "the peer keeps its offer until it is answered");
+    assert!(network.channel(1).may_have_offers());
+    network.deliver_to_hub(1);
+    assert!(!network.channel(1).may_have_offers());
+    network.step_until(|network| network.channel(1).may_have_offers());
+    network.step_until(|network| network.channel(1).is_accepting());
+    network.deliver_all();
+    assert!(!network.channel(1).is_accepting() && !network.channel(1).may_have_offers());
+}

@@ -62,6 +62,7 @@ impl Shard {
                 self.force_close(key, "the funding output is gone");
             }
             Finding::Spent => {
+                self.save_revocation(key);
                 self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
                 self.enforce(key);
             }

@@ -63,6 +63,7 @@ impl Shard {
 
     /// `peer`'s connection has ended, by this node's doing or not.
     pub fn handle_disconnected(&mut self, peer: NodeId, by_us: bool) {
+        self.channels_with(peer).into_iter().for_each(|key| self.save_revocation(key));
         let Some(contact) = self.contacts.get_mut(&peer) else { return };
         if contact.session.take().is_none() {
             return;
@@ -75,7 +76,7 @@ impl Shard {
         for key in contact.channels.values() {
             self.state.links.get_mut(key).expect("contacts list links").channel.disconnected();
             self.pacing.disconnected(*key);
-            self.unchecked.remove(key);
+            self.unread.remove(key);
         }
         let longest = self.settings.reconnect_wait;
         let wait = if by_us { longest } else { longest.min(WAIT_AFTER_HANG_UP) };

@@ -2,8 +2,8 @@
 //!
 //! A backlog takes as long as its commitments cost, and each costs a signature for every pending
 //! HTLC. A channel that waits here goes on gathering updates, and so does its peer, which cannot
-//! sign again until it has our revocation. A payment's early steps go ahead of its late ones, so
-//! the backlog passes through all channels in a few rounds.
+//! sign again until it has our revocation. After an outage a payment's early steps go ahead of its
+//! late ones, so the backlog passes through all channels in a few rounds.
 
 use std::time::Duration;
 
@@ -12,8 +12,12 @@ use picket_channel::ChannelKey;
 use super::agenda::Agenda;
 use crate::{Backlog, Store};
 
-/// A job goes ahead of those of the next stage that have waited for less than this.
-const STAGE_LEAD: Duration = Duration::from_secs(2);
+/// For how long a job of each later stage lets new offers go ahead of it.
+const FORWARD_WAIT: Duration = Duration::from_millis(1_500);
+const FINISH_WAIT: Duration = Duration::from_secs(6);
+/// Stages count for this long after a takeover or a slow commit, which ends every parking. Any
+/// other backlog comes of too high a rate, and taking in more offers first would only deepen it.
+const RECOVERY: Duration = Duration::from_secs(10);
 /// One job in so many is taken from the back, so that some payments end while the rounds go on.
 const EXPRESS_EVERY: usize = 16;
 /// Signatures unanswered at a time, over all shards. More would only queue at the peers.
@@ -48,7 +52,9 @@ pub(super) enum Stage {
 pub(super) struct Line {
     /// The HTLCs on this shard's channels.
     pub(super) htlcs: usize,
-    pub(super) store: Store,
+    store: Store,
+    /// When the store was last slow, or else the takeover.
+    troubled_at: Duration,
     /// This shard's share.
     backlog: Backlog,
     room: usize,
@@ -68,7 +74,23 @@ impl Line {
 
     /// A channel has one place for each job, however much it owes, and never moves back.
     pub(super) fn join(&mut self, key: ChannelKey, job: Job, stage: Stage, now: Duration) {
-        self.waiting(job).insert(key, now + STAGE_LEAD * stage as u32);
+        let wait = match stage {
+            Stage::Forward if self.is_recovering(now) => FORWARD_WAIT,
+            Stage::Finish if self.is_recovering(now) => FINISH_WAIT,
+            _ => Duration::ZERO,
+        };
+        self.waiting(job).insert(key, now + wait);
+    }
+
+    pub(super) fn set_store(&mut self, store: Store, now: Duration) {
+        self.store = store;
+        if store.is_slow {
+            self.troubled_at = now;
+        }
+    }
+
+    pub(super) fn is_recovering(&self, now: Duration) -> bool {
+        now < self.troubled_at + RECOVERY
     }
 
     pub(super) fn begin_turn(&mut self) {
@@ -225,9 +247,29 @@ mod tests {
     #[test]
     fn offers_go_first_but_not_ahead_of_what_has_waited_long() {
         let mut line = line();
-        line.join(ChannelKey(100), Job::Check, Stage::Admit, STAGE_LEAD);
-        line.join(ChannelKey(101), Job::Check, Stage::Admit, 3 * STAGE_LEAD);
-        assert_eq!(turns(&mut line, 3 * STAGE_LEAD)[..3], [100, 0, 1]);
+        line.join(ChannelKey(100), Job::Check, Stage::Admit, FINISH_WAIT / 2);
+        line.join(ChannelKey(101), Job::Check, Stage::Admit, FINISH_WAIT * 3 / 2);
+        assert_eq!(turns(&mut line, FINISH_WAIT * 3 / 2)[..3], [100, 0, 1]);
+    }
+
+    #[test]
+    fn offers_go_first_only_after_a_takeover_or_a_slow_commit() {
+        let late = 10 * RECOVERY;
+        for (slow_at, now, first) in [
+            (None, START, 1),
+            (None, late, 0),
+            (Some(late - RECOVERY / 2), late, 1),
+            (Some(late - RECOVERY), late, 0),
+        ] {
+            let mut line = Line::new(Backlog::default(), SHARDS);
+            if let Some(at) = slow_at {
+                line.set_store(Store { is_slow: true, is_congested: false }, at);
+            }
+            line.set_store(Store::default(), now);
+            line.join(ChannelKey(0), Job::Check, Stage::Finish, now);
+            line.join(ChannelKey(1), Job::Check, Stage::Admit, now);
+            assert_eq!(turns(&mut line, now)[0], first);
+        }
     }
 
     #[test]
@@ -248,8 +290,7 @@ mod tests {
 
     #[test]
     fn peers_that_never_answer_hold_up_the_others_for_a_bounded_time() {
-        for (stage, bound) in
-            [(Stage::Admit, ROOM_WAIT), (Stage::Finish, 2 * STAGE_LEAD + ROOM_WAIT)]
+        for (stage, bound) in [(Stage::Admit, ROOM_WAIT), (Stage::Finish, FINISH_WAIT + ROOM_WAIT)]
         {
             let mut line = line();
             (0..1_000).for_each(|key| line.join(ChannelKey(key), Job::Sign, stage, START));

@@ -1,11 +1,9 @@
 //! Takes each message from a peer to its channel, and answers a bad one as the BOLTs ask.
 
-use picket_channel::{Channel, ChannelId, ChannelKey, DecodeError, Message, NodeId, Violation};
+use picket_channel::{ChannelId, ChannelKey, DecodeError, Message, NodeId, Violation};
 use picket_sabotage::sabotaged;
 
 use super::Shard;
-use super::line::{Job, Stage};
-use crate::Link;
 
 impl Shard {
     /// Takes in one message from a connected peer, with its two-byte type.
@@ -46,31 +44,7 @@ impl Shard {
         }
     }
 
-    /// Behind a backlog a signature waits in line, unless another message follows it.
-    fn receive(&mut self, peer: NodeId, key: ChannelKey, message: Message) {
-        self.check_signature(key);
-        if self.session(peer).is_none() {
-            return;
-        }
-        if matches!(message, Message::CommitmentSigned(_)) && self.line.has_backlog() {
-            let has_offers = self.channel(key).is_some_and(Channel::has_unsigned_offers);
-            let stage = if has_offers { Stage::Admit } else { Stage::Finish };
-            self.line.join(key, Job::Check, stage, self.now.online);
-            self.unchecked.insert(key, (peer, message));
-        } else {
-            self.deliver(peer, key, message);
-        }
-    }
-
-    /// Takes in the signature that waits in line, if there is one.
-    pub(super) fn check_signature(&mut self, key: ChannelKey) {
-        if let Some((peer, message)) = self.unchecked.remove(&key) {
-            self.deliver(peer, key, message);
-            self.line.checked(key, self.state.link(key).map_or(0, Link::htlcs));
-        }
-    }
-
-    fn deliver(&mut self, peer: NodeId, key: ChannelKey, message: Message) {
+    pub(super) fn deliver(&mut self, peer: NodeId, key: ChannelKey, message: Message) {
         let id = message.channel_id();
         let is_reestablish = matches!(message, Message::Reestablish(_));
         if sabotaged("broadcast_revoked") && matches!(message, Message::CommitmentSigned(_)) {

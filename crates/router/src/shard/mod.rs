@@ -15,13 +15,14 @@ mod outgoing;
 mod pacing;
 mod proposing;
 mod stalls;
+mod unread;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use picket_channel::{Channel, ChannelKey, Effects, Env, Message, NodeId, Notice, Signing};
+use picket_channel::{Channel, ChannelKey, Effects, Env, NodeId, Notice, Signing};
 use picket_history::{Change, Entry};
 use picket_onchain::{ToChain, View};
 use rand_chacha::ChaCha20Rng;
@@ -37,6 +38,7 @@ use self::pacing::Pacing;
 pub use self::proposing::OpenRequest;
 use self::proposing::Proposals;
 use self::stalls::Stalls;
+use self::unread::Unread;
 use crate::mail::Letter;
 use crate::{Directory, Item, Mail, Now, Output, Record, Settings, ShardId, State, Store};
 
@@ -69,8 +71,7 @@ pub struct Shard {
     pacing: Pacing,
     stalls: Stalls,
     line: Line,
-    /// Each channel's `commitment_signed` that waits in line, as if it were still on its way.
-    unchecked: BTreeMap<ChannelKey, (NodeId, Message)>,
+    unread: BTreeMap<ChannelKey, Unread>,
     announcing: Announcing,
     audience: Audience,
     checkpoint: Checkpoint,
@@ -130,7 +131,7 @@ impl Shard {
             pacing: Pacing::default(),
             stalls: Stalls::default(),
             line,
-            unchecked: BTreeMap::new(),
+            unread: BTreeMap::new(),
             announcing: Announcing::default(),
             audience: Audience::default(),
             checkpoint: Checkpoint::default(),
@@ -191,7 +192,7 @@ impl Shard {
 
     /// Says how the store is keeping up.
     pub fn set_store(&mut self, store: Store) {
-        self.line.store = store;
+        self.line.set_store(store, self.now.online);
     }
 
     /// Sets the time. Call it before each turn.
@@ -236,11 +237,15 @@ impl Shard {
         if !record.bytes().is_empty() {
             append(record.bytes(), mem::take(&mut self.history), !self.signings.is_empty());
         }
+        self.finish_signings();
+        self.publish();
+        mem::take(&mut self.output)
+    }
+
+    fn finish_signings(&mut self) {
         for (peer, signing) in mem::take(&mut self.signings) {
             self.send_all(peer, [signing.finish()]);
         }
-        self.publish();
-        mem::take(&mut self.output)
     }
 
     fn serve_line(&mut self) {
@@ -250,9 +255,10 @@ impl Shard {
                 self.line_up(key);
             }
             let Some((key, job)) = self.line.pop(self.now.online) else { return };
-            // Also before signing: our signature then covers more, and the peer's would soon have
-            // to be checked anyway, to read the revocation behind it.
-            self.check_signature(key);
+            // Also before a signature that can wait, which then covers more.
+            if job == Job::Check || !self.signs_at_once(key) {
+                self.take_in_unread(key);
+            }
             if job == Job::Sign {
                 self.offer_and_sign(key);
             }

@@ -81,12 +81,22 @@ impl Shard {
             && self.is_reading(channel.peer())
     }
 
+    /// Whether the channel signs for offers without first checking the peer's waiting signature.
+    pub(super) fn signs_at_once(&self, key: ChannelKey) -> bool {
+        let is_ready = |channel: &Channel| {
+            self.has_forwards(channel) || channel.can_sign() && channel.is_accepting()
+        };
+        self.line.is_recovering(self.now.online) && self.channel(key).is_some_and(is_ready)
+    }
+
     /// Puts the channel in line if it has updates to sign and is not resting.
     pub(super) fn line_up(&mut self, key: ChannelKey) {
         let Some(channel) = self.channel(key) else { return };
         let (has_forwards, updates) = (self.has_forwards(channel), channel.unsigned_updates());
+        let has_forwards =
+            has_forwards || self.queues.contains_key(&key) && self.has_unread_revocation(key);
         let has_updates = has_forwards || updates > 0 && channel.can_sign();
-        let has_offers = has_forwards || channel.incoming().any(|htlc| !htlc.is_locked_in());
+        let has_offers = has_forwards || channel.is_accepting();
         if !channel.awaits_revocation() {
             self.line.answered(key);
         }
@@ -96,7 +106,7 @@ impl Shard {
         if has_updates {
             let stage = if has_offers { Stage::Forward } else { Stage::Finish };
             self.line.join(key, Job::Sign, stage, self.now.online);
-        } else if !self.unchecked.contains_key(&key) {
+        } else if !self.unread.contains_key(&key) {
             // It may still owe a fee rate or a closing signature.
             self.offer_and_sign(key);
         }

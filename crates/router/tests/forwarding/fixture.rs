@@ -132,6 +132,10 @@ pub struct Fixture {
 impl Fixture {
     /// Each peer has funded a channel, and given the node half of it.
     pub fn new() -> Self {
+        Self::with(Backlog::default())
+    }
+
+    pub fn with(backlog: Backlog) -> Self {
         let settings = Arc::new(Settings {
             keys: Keys::from_seed(&[0; 32]),
             limits: Limits::default(),
@@ -140,7 +144,7 @@ impl Fixture {
             policy: POLICY,
             max_expiry: 2016,
             reconnect_wait: Duration::from_secs(90),
-            backlog: Default::default(),
+            backlog,
         });
         let directory = Arc::new(Directory::new(2));
         let peer = |shard| Peer {
