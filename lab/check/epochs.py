@@ -11,6 +11,8 @@ from service import LIMIT_S, clocks, is_prompt, nearly_all, timed
 
 # A packet that was on the wire at the takeover still arrives.
 WIRE_S = 0.05
+# A handover has committed when its command ends, so it explains no takeover after the next polls.
+HANDOVER_S = 1
 
 
 def holders(record: Record) -> dict[int, set[str]]:
@@ -61,11 +63,15 @@ def one_holder(record: Record) -> Result:
 
 def moves_only_with_cause(record: Record) -> Result:
     """Each takeover comes during a fault that can explain it, or within ten seconds of one."""
-    causes = [fault for fault in faults(record) if fault.may_move_the_node]
+    causes = [
+        (fault.start, fault.end + (HANDOVER_S if fault.action == "handover" else LIMIT_S))
+        for fault in faults(record)
+        if fault.may_move_the_node
+    ]
     known = sorted((epoch, at) for epoch, at in first_known(record).items() if epoch > 0)
     result = Result()
     for epoch, at in known[1:]:
-        is_explained = any(fault.start <= at <= fault.end + LIMIT_S for fault in causes)
+        is_explained = any(start <= at <= end for start, end in causes)
         result.expect(is_explained, f"epoch {epoch} began at {record.when(at)}")
     return result
 

@@ -203,6 +203,17 @@ class Breaches(Doctored):
             fault["asked"] = {"action": "freeze", "target": "store_leader"}
         self.caught_by(epochs.moves_only_with_cause)
 
+    def test_a_takeover_a_while_after_a_handover(self) -> None:
+        takeovers = [at for epoch, at in epochs.first_known(TRUE).items() if epoch > 1]
+        self.calls["upgrade"], self.calls["handover"] = [], []
+        for action, is_breach in (("kill", False), ("handover", True)):
+            asked = {"action": action, "target": "active"}
+            self.end["faults"] = [
+                {"asked": asked, "hosts": [1], "start": at - 4, "end": at - 3} for at in takeovers
+            ]
+            breaches = epochs.moves_only_with_cause(self.doctored()).breaches
+            self.assertEqual(bool(breaches), is_breach)
+
     def test_an_upgrade_that_sticks(self) -> None:
         self.change_call("upgrade", error="`picket node` did not restart in 30 s")
         self.caught_by(api.upgrade_completes)
