@@ -9,7 +9,7 @@ use picket_config::HostId;
 use serde::{Deserialize, Serialize};
 
 use crate::custody::{Sighting, Trust};
-use crate::wal::{Log, LogEnd};
+use crate::wal::{Changes, Log, LogEnd};
 
 /// A member as its supervisor describes it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,22 @@ pub struct Other {
 }
 
 impl Other {
+    pub fn new(host: HostId, member: Option<Member>, roster: Option<Vec<Seat>>) -> Other {
+        Other { host, member, roster, has_two_voters: false, removal_is_known: false }
+    }
+
+    pub fn lists_two_voters(&self) -> bool {
+        self.roster.iter().flatten().filter(|seat| !seat.learner).count() == 2
+    }
+
+    /// Holds a list of two voters against that host's log, and the log that is being admitted.
+    pub fn check_list(&mut self, theirs: &Changes, own: Option<&Changes>) {
+        let is_past = self.roster.iter().flatten().any(|s| theirs.removed.contains(&s.member_id));
+        self.has_two_voters = !theirs.adds_voter && !is_past;
+        self.removal_is_known =
+            self.has_two_voters && own.is_some_and(|own| own.commit >= theirs.removed_by);
+    }
+
     fn seat_of(&self, log: Log) -> Option<&Seat> {
         self.roster.iter().flatten().find(|seat| seat.member_id == log.member_id)
     }
@@ -91,6 +107,8 @@ pub struct Standoff {
     pub own: Member,
     pub others: [Other; 2],
     pub holder: Option<HolderWord>,
+    /// The term of a [`Step::RaiseTerm`] since the start was announced.
+    pub raised_to: Option<u64>,
     /// The operator has overridden the wait.
     pub overridden: bool,
 }
@@ -165,6 +183,8 @@ pub enum Step {
     StartWithout(HostId, Grounds),
     /// The same on the holder's word, but kept from that host's member until this one has caught up.
     Quarantine(HostId),
+    /// Move this host's running member on to a term that no member has reached, and decide again.
+    RaiseTerm(HostId, Log),
     /// Leave the cluster, and join it again as a learner.
     Replace,
     /// Tell the others that all three are ready to found.
@@ -172,6 +192,12 @@ pub enum Step {
     /// Stop vouching for a member that makes no quorum, so that the other two can go ahead.
     StandAside,
     Wait(Waiting),
+}
+
+impl Step {
+    pub fn starts(self) -> bool {
+        matches!(self, Step::Start(_) | Step::StartWithout(..) | Step::Quarantine(_))
+    }
 }
 
 /// The other two have just committed a write without this member, and list these seats.
@@ -202,10 +228,7 @@ pub fn without_quorum(facts: &Standoff) -> Step {
         Err(waiting) => waiting,
     };
     match facts.absent() {
-        Some(absent) if facts.holder_vouches(absent) && facts.may_both_lack_head(absent) => {
-            Step::Quarantine(absent)
-        }
-        Some(absent) if facts.holder_vouches(absent) => Step::StartWithout(absent, Grounds::Holder),
+        Some(absent) if facts.holder_vouches(absent) => facts.on_holders_word(absent),
         Some(absent) if facts.overridden => Step::StartWithout(absent, Grounds::Operator),
         None if facts.overridden => Step::Start(Grounds::Operator),
         _ => Step::Wait(waiting),
@@ -216,6 +239,15 @@ impl Member {
     /// An empty disk sorts below every log.
     fn end(&self) -> Option<LogEnd> {
         self.log.map(|log| log.end)
+    }
+
+    /// Whether this disk lacks nothing that it could have promised the other. Between logs that end
+    /// alike, that is a vote: the other could still take the lead with it, beside a second leader.
+    fn keeps_up_with(&self, other: &Member) -> bool {
+        let is_owed_vote = self.log.zip(other.log).is_some_and(|(own, theirs)| {
+            theirs.vote == theirs.member_id && (own.term, own.vote != 0) < (theirs.term, true)
+        });
+        self.end() > other.end() || self.end() == other.end() && !is_owed_vote
     }
 
     fn forgot(&self) -> bool {
@@ -253,7 +285,7 @@ impl Standoff {
         if own.forgot() && others.iter().any(Member::forgot) {
             return Err(Waiting::TwoForgot);
         }
-        if others.iter().all(|other| own.end() >= other.end()) && !self.gives_way() {
+        if others.iter().all(|other| own.keeps_up_with(other)) && !self.gives_way() {
             return Ok(Grounds::MostAdvanced);
         }
         // Either of the other two may join the most advanced, so long as one of them stays stopped.
@@ -330,23 +362,42 @@ impl Standoff {
             _ => word.witnesses[self.host.index()] || word.witnesses[absent.index()],
         };
         // The more advanced log wins the election, and overwrites what the other has not committed.
-        let partner = &self.others[usize::from(self.others[0].host == absent)];
+        let partner = self.partner(absent);
         let (own_end, partner_end) = (self.own.end(), partner.member.and_then(|m| m.end()));
         let head_survives = word.head_on[self.host.index()] && own_end >= partner_end
             || word.head_on[partner.host.index()] && partner_end >= own_end;
-        // A disk that lacks the head could make a quorum with the absent member, if that lacks it too.
-        // Of a silent host nobody can tell, so the disk must then catch up from a running partner.
+        // The lesser log starts second, since it must catch up from a running partner.
+        let in_turn = own_end >= partner_end || partner.roster.is_some();
         let third = self.others[usize::from(self.others[0].host != absent)].member;
-        let third_lags = third.is_some_and(|m| m.log.is_some()) && !word.head_on[absent.index()];
-        let only_with_partner = partner.roster.is_some() && !third_lags;
-        no_later_epoch && head_survives && (word.head_on[self.host.index()] || only_with_partner)
+        let lags = |host: HostId| !word.head_on[host.index()];
+        let both_lag = lags(self.host) && lags(absent) && third.is_some_and(|m| m.log.is_some());
+        no_later_epoch && head_survives && in_turn && !both_lag
     }
 
-    fn may_both_lack_head(&self, absent: HostId) -> bool {
-        self.holder
-            .is_none_or(|word| !word.head_on[self.host.index()] && !word.head_on[absent.index()])
+    /// The holder knows of writes, and of nothing else that a disk can forget. The absent member may
+    /// have won a term with a forgotten vote, and its entries would overwrite those of an earlier
+    /// term. So the second of the two to start first moves the other on to a later one.
+    fn on_holders_word(&self, absent: HostId) -> Step {
+        let partner = self.partner(absent);
+        let Some((member, log)) = partner.member.and_then(|m| Some((m, m.log?))) else {
+            return Step::Wait(Waiting::ForHost(partner.host));
+        };
+        if !member.needs_admission() && self.raised_to.is_none_or(|term| log.term < term) {
+            Step::RaiseTerm(partner.host, log)
+        } else if self.own.end() < member.end() {
+            // With the absent member, this one could overwrite what it committed with its partner.
+            Step::Quarantine(absent)
+        } else {
+            Step::StartWithout(absent, Grounds::Holder)
+        }
+    }
+
+    fn partner(&self, absent: HostId) -> &Other {
+        &self.others[usize::from(self.others[0].host == absent)]
     }
 }
 
+#[cfg(test)]
+mod model;
 #[cfg(test)]
 mod tests;

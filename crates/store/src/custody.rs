@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::wal::Log;
 
 /// Whether a disk remembers all that its member promised.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Trust {
     /// It was admitted, and has been watched ever since.

@@ -1,6 +1,6 @@
-//! Keeps a member that lacks an acknowledged write from every member but the one that has it.
+//! Keeps a member that may have forgotten an entry from every member but the one that has it.
 //!
-//! A silent host may be alive and lack the write too, and the two would be a quorum. etcd cannot be
+//! A silent host may be alive and lack the entry too, and the two would be a quorum. etcd cannot be
 //! told to shun a voter, but it trusts a host's own certificate in the authority's place, and then
 //! talks to that host alone. It reads that file once, so a quarantine ends with a restart.
 

@@ -1,6 +1,6 @@
 //! A member's Raft state, and messages to it in another member's stead.
 //!
-//! Neither is a public API of etcd, so safety rests on neither message.
+//! Neither is a public API of etcd, so safety rests on no message having its effect.
 
 use std::collections::HashMap;
 
@@ -76,6 +76,11 @@ impl Message {
     /// A later term than its own makes a follower of any member.
     pub fn stand(candidate_id: u64, term: u64, leader_id: u64) -> Message {
         Message { kind: 14, to: candidate_id, from: leader_id, term, ..Message::default() }
+    }
+
+    /// `MsgHeartbeatResp`, which does nothing but make the member a follower in this later term.
+    pub fn raise_term(member_id: u64, term: u64) -> Message {
+        Message { kind: 9, to: member_id, from: member_id, term, ..Message::default() }
     }
 
     /// `MsgAppResp`, with which a follower refuses the entries from `next` and asks for those after

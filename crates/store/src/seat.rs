@@ -16,11 +16,12 @@ use crate::raft::{self, Lead};
 use crate::wal::Log;
 use crate::{Grounds, survey};
 
-/// Runs beside the member until it has been removed. It started on this `log`, if any.
-pub async fn hold(host: &Host, log: Option<Log>, grounds: Grounds) {
+/// Runs beside the member until it has been removed. It started on this `log`, if any, perhaps
+/// after its partner's term was raised.
+pub async fn hold(host: &Host, log: Option<Log>, grounds: Grounds, raised_to: Option<u64>) {
     let member_id = log.map(|log| log.member_id);
     let did_without = matches!(grounds, Grounds::Holder | Grounds::Operator);
-    let first_term = log.filter(|_| did_without).map(|log| log.end.term + 1);
+    let first_term = log.filter(|_| did_without).map(|log| raised_to.unwrap_or(log.end.term) + 1);
     let own = |roster: &Roster| {
         let is_own = |seat: &Seat| match member_id {
             Some(id) => seat.member_id == id,
@@ -76,18 +77,28 @@ async fn evict_absent(host: &Host, first_term: Option<u64>) -> Result<bool> {
         // If it came back later, it may be half of the quorum.
         let seats = quorum.roster.seats(&host.config);
         let votes = |voter| seats.iter().any(|seat| seat.host == Some(voter) && !seat.learner);
-        let runs = |other: HostId| {
-            let memory = host.memory.lock();
-            let report = memory.others[other.index()].as_ref();
-            other == host.config.host || report.is_some_and(|report| report.pid.is_some())
-        };
-        if votes(absent) && !absent.others().into_iter().all(|other| votes(other) && runs(other)) {
+        let [a, b] = absent.others();
+        let can_go_on = votes(a)
+            && votes(b)
+            && join!(takes_part(host, a, term), takes_part(host, b, term)) == (true, true);
+        if votes(absent) && !can_go_on {
             return Ok(false);
         }
         quorum.evict(&host.config, absent).await?;
     }
     host.on_disk(|disk| disk.set_eviction(None)).await?;
     Ok(true)
+}
+
+/// Whether a member runs and has an entry of this term. One whose log has diverged never gets one.
+async fn takes_part(host: &Host, of: HostId, term: u64) -> bool {
+    let runs = host.memory.lock().others[of.index()].as_ref().is_some_and(|r| r.pid.is_some());
+    let log = match of {
+        _ if of == host.config.host => host.on_disk(Disk::log).await.ok().flatten(),
+        _ if runs => host.ask_member(of).await.and_then(|member| member.log),
+        _ => None,
+    };
+    log.is_some_and(|log| log.end.term >= term)
 }
 
 /// etcd would promote a learner at 90% of the leader's index, which on an old cluster is far behind.

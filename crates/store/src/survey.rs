@@ -31,20 +31,13 @@ pub async fn others(host: &Host) -> [Other; 2] {
     let [a, b] = host.config.host.others().map(async |other| {
         let (member, roster) = join!(host.ask_member(other), roster(host, other));
         let roster = roster.map(|roster| roster.seats(&host.config));
-        let lists_two = roster.iter().flatten().filter(|seat| !seat.learner).count() == 2;
-        let changes = if lists_two { host.ask_changes(other).await } else { None };
-        let two_voters = changes.filter(|changes| {
-            let is_past = roster.iter().flatten().any(|s| changes.removed.contains(&s.member_id));
-            !changes.adds_voter && !is_past
-        });
-        let removal_is_known = match &two_voters {
-            Some(theirs) => {
-                host.on_disk(Disk::changes).await.is_ok_and(|own| own.commit >= theirs.removed_by)
-            }
-            None => false,
-        };
-        let has_two_voters = two_voters.is_some();
-        Other { host: other, member, roster, has_two_voters, removal_is_known }
+        let mut other = Other::new(other, member, roster);
+        if other.lists_two_voters()
+            && let Some(theirs) = host.ask_changes(other.host).await
+        {
+            other.check_list(&theirs, host.on_disk(Disk::changes).await.ok().as_ref());
+        }
+        other
     });
     join!(a, b).into()
 }

@@ -58,6 +58,21 @@ pub enum Standing {
     Removed,
 }
 
+impl Changes {
+    /// Sums up a log's changes, each with its index.
+    pub fn of(changes: impl IntoIterator<Item = (u64, Change)>, commit: u64) -> Changes {
+        let mut found = Changes { commit, ..Changes::default() };
+        for (index, change) in changes {
+            found.adds_voter |= change.kind == ADD_VOTER;
+            if change.kind == REMOVE && index <= commit {
+                found.removed.push(change.member_id);
+                (found.adds_voter, found.removed_by) = (false, index);
+            }
+        }
+        found
+    }
+}
+
 const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
 const STATE: i64 = 3;
@@ -96,15 +111,15 @@ struct Entry {
 
 /// The data of an entry that changes the membership.
 #[derive(Message)]
-struct Change {
+pub struct Change {
     #[prost(int32, tag = "2")]
-    kind: i32,
+    pub kind: i32,
     #[prost(uint64, tag = "3")]
-    member_id: u64,
+    pub member_id: u64,
 }
 
-const ADD_VOTER: i32 = 0;
-const REMOVE: i32 = 1;
+pub const ADD_VOTER: i32 = 0;
+pub const REMOVE: i32 = 1;
 const ADD_LEARNER: i32 = 3;
 
 #[derive(Message)]
@@ -209,14 +224,7 @@ pub fn changes(folder: &Path) -> io::Result<Changes> {
     });
     // Of a member's changes, the last is kept.
     let replayed = standings.collect();
-    let mut found = Changes { commit, replayed, cluster_id, ..Changes::default() };
-    for (index, change) in changes {
-        found.adds_voter |= change.kind == ADD_VOTER;
-        if change.kind == REMOVE && index <= commit {
-            found.removed.push(change.member_id);
-            (found.adds_voter, found.removed_by) = (false, index);
-        }
-    }
+    let mut found = Changes { replayed, cluster_id, ..Changes::of(changes, commit) };
     // A removal that follows the entries may have come in a snapshot.
     found.removed_by = found.removed_by.max(if commit > last { commit } else { unread });
     Ok(found)

@@ -6,13 +6,13 @@ use super::*;
 const HOSTS: [HostId; 3] = HostId::ALL;
 
 fn member(host: usize, index: u64, trust: Trust) -> Member {
-    let log = Log { member_id: host as u64, end: LogEnd { term: 2, index }, term: 2, vote: 0 };
+    let log = Log { member_id: host as u64 + 1, end: LogEnd { term: 2, index }, term: 2, vote: 0 };
     Member { log: (index > 0).then_some(log), trust, ..Member::default() }
 }
 
 fn seats() -> Vec<Seat> {
     let seat =
-        |host: HostId| Seat { host: Some(host), member_id: host.index() as u64, learner: false };
+        |host: HostId| Seat { host: Some(host), member_id: u8::from(host).into(), learner: false };
     HOSTS.map(seat).to_vec()
 }
 
@@ -21,19 +21,14 @@ fn view(host: usize, cluster: [Option<Member>; 3]) -> Standoff {
     let others = HOSTS[host].others().map(|other| {
         let member = cluster[other.index()];
         let runs = member.is_some_and(|m| m.trust == Trust::Vouched && !m.failing);
-        Other {
-            host: other,
-            member,
-            roster: runs.then(seats),
-            has_two_voters: false,
-            removal_is_known: false,
-        }
+        Other::new(other, member, runs.then(seats))
     });
     Standoff {
         host: HOSTS[host],
         own: cluster[host].unwrap(),
         others,
         holder: None,
+        raised_to: None,
         overridden: false,
     }
 }
@@ -109,6 +104,17 @@ fn a_later_term_beats_a_longer_log() {
 }
 
 #[test]
+fn a_log_that_may_have_forgotten_a_vote_is_not_the_most_advanced() {
+    for candidates_term in [2, 3] {
+        let mut cluster = cluster([(9, Unvouched), (9, Trust::Vouched), (9, Trust::Vouched)]);
+        assert_eq!(without_quorum(&view(0, cluster)), Step::Start(MostAdvanced));
+        let candidate = cluster[1].as_mut().unwrap().log.as_mut().unwrap();
+        (candidate.term, candidate.vote) = (candidates_term, candidate.member_id);
+        assert_eq!(without_quorum(&view(0, cluster)), Step::Wait(Waiting::HeldBack));
+    }
+}
+
+#[test]
 fn a_failing_member_with_the_least_log_stands_aside() {
     let mut cluster = cluster([(5, Trust::Vouched), (7, Unvouched), (9, Trust::Vouched)]);
     cluster[0].as_mut().unwrap().failing = true;
@@ -138,19 +144,32 @@ fn with_a_host_missing_it_waits_until_overridden() {
     assert_eq!(without_quorum(&facts), Step::StartWithout(HOSTS[2], Operator));
 }
 
-/// How the first host starts without the third, if it does.
-fn on_holders_word(head_on: [bool; 3]) -> Step {
-    match head_on {
-        [false, _, false] => Step::Quarantine(HOSTS[2]),
-        _ => Step::StartWithout(HOSTS[2], Holder),
+/// Whether the first host starts without the third, once its partner's term has been raised.
+fn starts_on_holders_word(facts: Standoff) -> bool {
+    let is_behind = facts.own.end() < facts.others[0].member.unwrap().end();
+    match without_quorum(&Standoff { raised_to: Some(2), ..facts }) {
+        Step::Wait(_) => return false,
+        step if is_behind => assert_eq!(step, Step::Quarantine(HOSTS[2])),
+        step => assert_eq!(step, Step::StartWithout(HOSTS[2], Holder)),
     }
+    true
+}
+
+#[test]
+fn a_running_partner_is_first_moved_on_to_a_new_term() {
+    let holder = Some(HolderWord { head_on: [true; 3], witnesses: [true; 3] });
+    let facts = Standoff { holder, ..one_host_missing(Unvouched) };
+    let raise = Step::RaiseTerm(HOSTS[1], facts.others[0].member.unwrap().log.unwrap());
+    let step = |raised_to| without_quorum(&Standoff { raised_to, ..facts.clone() });
+    assert_eq!([step(None), step(Some(3))], [raise; 2]);
+    assert_eq!(step(Some(2)), Step::StartWithout(HOSTS[2], Holder));
 }
 
 #[test]
 fn a_holder_vouches_only_with_its_head_present_and_a_witness_against_a_later_epoch() {
     let vouches = |trust, head_on, witnesses| {
         let holder = Some(HolderWord { head_on, witnesses });
-        without_quorum(&Standoff { holder, ..one_host_missing(trust) }) == on_holders_word(head_on)
+        starts_on_holders_word(Standoff { holder, ..one_host_missing(trust) })
     };
     let (t, f) = (true, false);
     assert!(vouches(Unvouched, [f, t, f], [t, t, f]));
@@ -168,8 +187,8 @@ fn a_holder_vouches_only_for_a_head_in_the_log_that_will_win() {
             let [own, partner] = [0, 1].map(|host| Some(member(host, ends[host], trust[host])));
             let head_on = [0, 1, 2].map(|host| host == holds);
             let holder = Some(HolderWord { head_on, witnesses: [true; 3] });
-            let step = without_quorum(&Standoff { holder, ..view(0, [own, partner, None]) });
-            assert_eq!(step == on_holders_word(head_on), holds == winner);
+            let facts = Standoff { holder, ..view(0, [own, partner, None]) };
+            assert_eq!(starts_on_holders_word(facts), holds == winner);
         }
     }
 }
@@ -182,7 +201,7 @@ fn a_disk_without_the_head_is_not_started_beside_another_that_lacks_it() {
             view(0, [Some(member(0, 5, Unvouched)), Some(member(1, 9, partner)), third]);
         facts.others[1].roster = None;
         facts.holder = Some(HolderWord { head_on, witnesses: [true; 3] });
-        without_quorum(&facts) == on_holders_word(head_on)
+        starts_on_holders_word(facts)
     };
     let (t, f) = (true, false);
     assert!(!vouches(Trust::Vouched, Some(6), [f, t, f]), "the third is frozen, or just starting");
@@ -268,7 +287,7 @@ fn founding_takes_all_three_hosts() {
 
 #[test]
 fn beside_a_quorum_only_a_disk_with_no_sign_of_age_keeps_its_seat() {
-    let seen = |index| [Sighting { member_id: 0, index }];
+    let seen = |index| [Sighting { member_id: 1, index }];
     let step = |own, seats: &[Seat], index| with_quorum(own, seats, &seen(index));
     assert_eq!(step(member(0, 9, Unvouched), &seats(), 9), Step::Start(OthersAgree));
     assert_eq!(step(member(0, 9, Unvouched), &seats(), 10), Step::Replace);

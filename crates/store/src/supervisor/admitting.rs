@@ -1,7 +1,7 @@
 //! While the member is stopped: gathers the facts, and carries out what `admission` decides.
 
 use std::net::TcpListener;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use picket_config::Service;
@@ -14,19 +14,31 @@ use crate::custody::Trust;
 use crate::disk::Disk;
 use crate::etcd::Entry;
 use crate::membership::Quorum;
-use crate::mesh::ANSWER_DEADLINE;
+use crate::mesh::{ANSWER_DEADLINE, POLL};
 use crate::quarantine::Quarantine;
+use crate::raft::Message;
 use crate::wal::Log;
 use crate::{Grounds, Phase, survey};
 
 /// A holder's word costs the absent member its seat, so comparing the three logs gets this long first.
 const HOLDER_DELAY: Duration = Duration::from_millis(1500);
 
+/// More elections than two members hold without an acknowledged write.
+const TERM_LEAP: u64 = 1000;
+
 pub struct Admitted {
     pub grounds: Grounds,
     pub entry: Entry,
     pub log: Option<Log>,
     pub quarantine: Option<Quarantine>,
+    /// The term to which the partner was moved on.
+    pub raised_to: Option<u64>,
+}
+
+struct Decision {
+    step: Step,
+    quorum: Option<Quorum>,
+    raised_to: Option<u64>,
 }
 
 impl Supervisor<'_> {
@@ -39,26 +51,14 @@ impl Supervisor<'_> {
             entry: Entry::rejoin(&host.config),
             log: own.log,
             quarantine: None,
+            raised_to: None,
         };
         let vouched = own.trust == Trust::Vouched && own.log.is_some();
         if vouched && !own.failing && !self.seat_in_doubt {
             return Ok(Some(admit(Grounds::Vouched)));
         }
 
-        // A founder that has agreed keeps its seat, though the other two may be ahead of it.
-        let mut quorum = match own.founding {
-            Founding::Agreed if self.crashes == 0 => None,
-            _ => survey::quorum(host).await,
-        };
-        let step = match &quorum {
-            Some(_) if self.crashes >= 2 => Step::Replace,
-            Some(quorum) => {
-                let seats = quorum.roster.seats(&host.config);
-                let sightings = Vec::from_iter(host.memory.lock().sightings(host.config.host));
-                admission::with_quorum(own, &seats, &sightings)
-            }
-            None => self.without_quorum(own, stopped_at).await,
-        };
+        let Decision { step, mut quorum, raised_to } = self.decide(own, stopped_at).await?;
         // The survey took time, and the step holds only for the disk that it was about.
         if host.on_disk(Disk::log).await? != own.log {
             return Ok(None);
@@ -75,17 +75,18 @@ impl Supervisor<'_> {
                 if let Step::StartWithout(absent, _) = step {
                     host.on_disk(move |disk| disk.set_eviction(Some(absent))).await?;
                 }
-                return Ok(Some(Admitted { entry, ..admit(grounds) }));
+                return Ok(Some(Admitted { entry, raised_to, ..admit(grounds) }));
             }
             Step::Quarantine(absent) => {
                 let quarantine = Some(Quarantine::prepare(host, absent).await?);
                 host.on_disk(move |disk| disk.set_eviction(Some(absent))).await?;
-                return Ok(Some(Admitted { quarantine, ..admit(Grounds::Holder) }));
+                return Ok(Some(Admitted { quarantine, raised_to, ..admit(Grounds::Holder) }));
             }
             Step::Replace => {
                 let entry = self.replace(quorum.as_mut().expect("needs a quorum")).await?;
                 return Ok(Some(Admitted { entry, log: None, ..admit(Grounds::Learner) }));
             }
+            Step::RaiseTerm(..) => unreachable!("it is part of deciding"),
             Step::AgreeToFound => host.memory.lock().founding = Founding::Agreed,
             Step::StandAside => host.memory.lock().custody.withdraw(),
             Step::Wait(reason) => host.set_phase(Phase::Waiting(reason)),
@@ -117,16 +118,54 @@ impl Supervisor<'_> {
         Ok(memory.member(log))
     }
 
-    /// A start that counts on another member staying stopped is announced, and then decided again.
-    /// Of two supervisors that do so at once, at least one sees the other.
-    async fn without_quorum(&self, own: Member, stopped_at: Instant) -> Step {
-        let decide = async || admission::without_quorum(&self.standoff(own, stopped_at).await);
-        let step = decide().await;
-        if step != Step::Start(Grounds::SafePartner) {
-            return step;
+    /// Others count on a stopped member staying stopped. So a start is announced, and then decided
+    /// again. Of two supervisors that do so at once, at least one sees the other.
+    async fn decide(&self, own: Member, stopped_at: Instant) -> Result<Decision> {
+        let host = self.host;
+        let (mut announced, mut raised_to) = (false, None);
+        loop {
+            let decision = self.survey(own, stopped_at, raised_to).await;
+            let raises = matches!(decision.step, Step::RaiseTerm(..));
+            if announced && matches!(decision.step, Step::Wait(_)) {
+                // If each saw the other, they must not try again in step.
+                host.memory.lock().may_start = false;
+                sleep(POLL * host.config.host.index() as u32).await;
+            }
+            if !raises && (announced || !decision.step.starts()) {
+                return Ok(decision);
+            }
+            (announced, host.memory.lock().may_start) = (true, true);
+            if let Step::RaiseTerm(partner, log) = decision.step {
+                let term = *raised_to.get_or_insert_with(|| fresh_term([own.log, Some(log)]));
+                let cluster_id = host.on_disk(Disk::changes).await?.cluster_id;
+                let raised =
+                    Message::raise_term(log.member_id, term).send(host, partner, cluster_id);
+                raised.await.with_context(|| format!("cannot move {partner} on to a new term"))?;
+                sleep(POLL / 2).await;
+            }
         }
-        self.host.memory.lock().may_start = true;
-        decide().await
+    }
+
+    async fn survey(&self, own: Member, stopped_at: Instant, raised_to: Option<u64>) -> Decision {
+        let host = self.host;
+        // A founder that has agreed keeps its seat, though the other two may be ahead of it.
+        let quorum = match own.founding {
+            Founding::Agreed if self.crashes == 0 => None,
+            _ => survey::quorum(host).await,
+        };
+        let step = match &quorum {
+            Some(_) if self.crashes >= 2 => Step::Replace,
+            Some(quorum) => {
+                let seats = quorum.roster.seats(&host.config);
+                let sightings = Vec::from_iter(host.memory.lock().sightings(host.config.host));
+                admission::with_quorum(own, &seats, &sightings)
+            }
+            None => {
+                let facts = Standoff { raised_to, ..self.standoff(own, stopped_at).await };
+                admission::without_quorum(&facts)
+            }
+        };
+        Decision { step, quorum, raised_to }
     }
 
     pub(super) async fn standoff(&self, own: Member, stopped_at: Instant) -> Standoff {
@@ -135,7 +174,7 @@ impl Supervisor<'_> {
         let holder = async { if ask_holder { survey::holder(host).await } else { None } };
         let (others, holder) = join!(survey::others(host), holder);
         let overridden = host.memory.lock().overridden;
-        Standoff { host: host.config.host, own, others, holder, overridden }
+        Standoff { host: host.config.host, own, others, holder, raised_to: None, overridden }
     }
 
     /// The disk is set aside only after its member has left, so that a failure between loses nothing.
@@ -165,4 +204,10 @@ impl Supervisor<'_> {
             "the disk is empty and no other member runs; override on a host with data first"
         )
     }
+}
+
+/// A term that the absent member has not reached. The clock outdoes even a leap that these logs forgot.
+fn fresh_term(logs: [Option<Log>; 2]) -> u64 {
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    logs.into_iter().flatten().map(|log| log.term + TERM_LEAP).fold(now_ms, u64::max)
 }

@@ -87,7 +87,7 @@ impl Supervisor<'_> {
     async fn run_once(&mut self) -> Result<End> {
         let host = self.host;
         let stopped_at = Instant::now();
-        let Admitted { grounds, entry, log, quarantine } = loop {
+        let Admitted { grounds, entry, log, quarantine, raised_to } = loop {
             match self.try_admission(stopped_at).await? {
                 Some(admitted) => break admitted,
                 None => host.memory.lock().may_start = false,
@@ -115,7 +115,7 @@ impl Supervisor<'_> {
         };
         let end = select! {
             _ = child.wait() => End::Exited,
-            () = seat::hold(host, log, grounds) => End::Removed,
+            () = seat::hold(host, log, grounds, raised_to) => End::Removed,
             () = Box::pin(self.until_in_the_way()) => End::GaveWay,
             () = Box::pin(quarantine_ends) => End::LeftQuarantine,
             never = Box::pin(running::tend(host, log)) => match never {},
@@ -135,15 +135,15 @@ impl Supervisor<'_> {
         let was_swapped = host.on_disk(move |_| anyhow::Ok(was_swapped())).await?;
         tracing::warn!(%status, "etcd exited");
         let short = started_at.elapsed() < SHORT_LIFE && end != End::LeftQuarantine;
-        let still_lacks_head = quarantine.is_some() && !quarantine::has_caught_up(host);
+        let still_lags = quarantine.is_some() && !quarantine::has_caught_up(host);
         self.seat_in_doubt = status.code().is_some() || end == End::Removed;
         self.crashes = if short && self.seat_in_doubt { self.crashes + 1 } else { 0 };
         {
             let mut memory = host.memory.lock();
             memory.custody.exited(log.unwrap_or(None));
-            if was_swapped || still_lacks_head && trust_before == Trust::Forgot {
+            if was_swapped || still_lags && trust_before == Trust::Forgot {
                 memory.custody.condemn();
-            } else if end == End::GaveWay || still_lacks_head {
+            } else if end == End::GaveWay || still_lags {
                 memory.custody.withdraw();
             }
             memory.short_lives = if short { memory.short_lives + 1 } else { 0 };

@@ -1,5 +1,7 @@
 //! A write is on two disks, and one of them forgets it.
 
+use std::path::Path;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use axum::Json;
@@ -9,6 +11,7 @@ use picket_store::testimony::{self, Testimony};
 use picket_store::{Grounds, Waiting};
 use serde_json::{Value, json};
 use tokio::process::{Child, Command};
+use tokio::time::timeout;
 
 use crate::fixture::{Cluster, eventually, signal};
 
@@ -135,27 +138,47 @@ async fn a_list_of_two_members_from_the_past_admits_nobody() {
     cluster.assert_all_read("new").await;
 }
 
-/// The rival looks stopped until it is told of a start, as if it had decided in the same instant.
-#[tokio::test]
-async fn two_supervisors_that_each_count_on_the_other_staying_stopped_do_not_both_start() {
-    let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
-    let (mesh, address) = (cluster.mesh.clone(), cluster.config(lags).listen(Service::StoreMesh));
+/// Stands in for a supervisor with the least log, which has started with a log of `last_term` by
+/// the time that `asker` announces a start.
+fn rival(cluster: &Cluster, host: HostId, asker: HostId, last_term: u64) {
+    let (mesh, address) = (cluster.mesh.clone(), cluster.config(asker).listen(Service::StoreMesh));
     let member = async move || {
         let asker: Option<Value> =
             mesh.get_json(address, "/v1/member", Duration::from_secs(9)).await.ok();
-        let trust = asker.map_or(json!("unvouched"), |asker| asker["trust"].clone());
-        let log = json!({ "member_id": 1, "end": { "term": 1, "index": 3 }, "term": 1, "vote": 0 });
+        let is_told = asker.is_some_and(|asker| asker["trust"] == "vouched");
+        let (trust, term) = if is_told { ("vouched", last_term) } else { ("unvouched", 1) };
+        let end = json!({ "term": term, "index": 3 });
+        let log = json!({ "member_id": 1, "end": end, "term": term, "vote": 0 });
         Json(json!({ "log": log, "trust": trust, "founding": "no", "failing": false }))
     };
     let rival = axum::Router::new()
         .route("/v1/report", get(async || Json(json!({}))))
         .route("/v1/member", get(member));
-    let config = cluster.config(forgets);
+    let config = cluster.config(host);
     let address = config.listen(Service::StoreMesh);
     tokio::spawn(picket_mesh::serve(address, &config.tls().unwrap(), rival).unwrap());
+}
+
+/// The rival looks stopped until it is told of a start, as if it had decided in the same instant.
+#[tokio::test]
+async fn two_supervisors_that_each_count_on_the_other_staying_stopped_do_not_both_start() {
+    let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
+    rival(&cluster, forgets, lags, 1);
     cluster.start(remembers);
     cluster.start(lags);
     cluster.waits(lags, Waiting::HeldBack).await;
+}
+
+/// The other two may have committed since the first survey, and now count on this member's staying
+/// stopped.
+#[tokio::test]
+async fn the_most_advanced_log_announces_its_start_too() {
+    let (mut cluster, Cast { remembers, forgets, lags }) = commit_on_two_disks().await;
+    for host in [forgets, lags] {
+        rival(&cluster, host, remembers, 99);
+    }
+    cluster.start(remembers);
+    cluster.waits(remembers, Waiting::HeldBack).await;
 }
 
 /// Stands in for an instance that holds epoch 1, with `head` as its last acknowledged write.
@@ -216,6 +239,48 @@ async fn a_holder_vouches_for_an_old_disk_beside_the_member_that_has_its_head() 
     assert_eq!(cluster.read(lost).await, "new");
 }
 
+/// Freezes the supervisor once it has admitted its member. etcd starts when the file `go` exists.
+async fn admit_and_freeze(cluster: &mut Cluster, host: HostId, go: &Path) -> Sender<()> {
+    let wait = format!("until [ -e '{}' ]; do sleep 0.05; done", go.display());
+    cluster.wrap_etcd(host, &format!(r#"[ "$1" = --version ] || {wait}; exec etcd "$@""#));
+    cluster.start(host);
+    cluster.until(host, "its admission", |report| report.pid.is_some()).await;
+    cluster.freeze_supervisor(host).await
+}
+
+/// The absent member returns before its removal, which the frozen supervisor never gets to.
+#[tokio::test]
+async fn a_member_that_won_terms_with_forgotten_votes_overwrites_nothing() {
+    let mut cluster = Cluster::new().found().await;
+    let [absent, forgets, cut_off] = cluster.roles().await;
+    cluster.write(absent, "first").await;
+    // A log shows an entry as committed only from the next one on.
+    cluster.swap(absent, "first", "second").await;
+    cluster.swap(absent, "second", "old").await;
+    cluster.assert_all_read("old").await;
+    cluster.back_up(forgets).await;
+    cluster.signal_member(cut_off, libc::SIGSTOP).await;
+    for _ in 0..3 {
+        tokio::join!(cluster.kill_member(absent), cluster.kill_member(forgets));
+        cluster.read(absent).await;
+    }
+    cluster.kill_host(absent).await;
+    cluster.kill_host(forgets).await;
+    cluster.kill_member(cut_off).await;
+
+    holder(&cluster, absent, "old");
+    cluster.restore(forgets);
+    let go = cluster.config(forgets).path.with_file_name("go");
+    let _frozen = admit_and_freeze(&mut cluster, forgets, &go).await;
+    std::fs::write(go, "").unwrap();
+    cluster.swap(cut_off, "old", "new").await;
+    let _returned = bare_etcd(&cluster, absent);
+    // It has applied entries that the others lack, so it can serve only by winning an election.
+    let read = async |host| timeout(Duration::from_secs(8), cluster.read(host)).await.ok();
+    assert_ne!(read(absent).await.as_deref(), Some("old"));
+    assert_eq!(read(cut_off).await.as_deref(), Some("new"));
+}
+
 /// Only etcd runs while the two are alone, so no supervisor's haste can be what keeps them apart.
 #[tokio::test]
 async fn an_old_disk_makes_no_quorum_with_a_silent_member_that_wakes() {
@@ -226,25 +291,17 @@ async fn an_old_disk_makes_no_quorum_with_a_silent_member_that_wakes() {
     cluster.assert_all_read("old").await;
     cluster.back_up(forgets).await;
     let go = cluster.config(lags).path.with_file_name("go");
-    let wait = format!("until [ -e '{}' ]; do sleep 0.05; done", go.display());
-    let held_start = format!(r#"[ "$1" = --version ] || {wait}; exec etcd "$@""#);
-    let start_and_freeze = async |cluster: &mut Cluster, host| {
-        cluster.wrap_etcd(host, &held_start);
-        cluster.start(host);
-        cluster.until(host, "its admission", |report| report.pid.is_some()).await;
-        cluster.freeze_supervisor(host).await
-    };
     cluster.kill_host(lags).await;
-    let silent = start_and_freeze(&mut cluster, lags).await;
+    let silent = admit_and_freeze(&mut cluster, lags, &go).await;
     cluster.swap(remembers, "old", "new").await;
     cluster.kill_host(forgets).await;
 
     holder(&cluster, lags, "new");
     cluster.restore(forgets);
-    let vouched = start_and_freeze(&mut cluster, forgets).await;
+    let vouched = admit_and_freeze(&mut cluster, forgets, &go).await;
     let pid = cluster.signal_member(remembers, libc::SIGSTOP).await;
     std::fs::write(go, "").unwrap();
-    let read = tokio::time::timeout(Duration::from_secs(5), cluster.read(lags)).await;
+    let read = timeout(Duration::from_secs(5), cluster.read(lags)).await;
     assert_eq!(read.ok(), None);
 
     signal(pid, libc::SIGCONT);
