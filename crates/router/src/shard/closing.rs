@@ -23,6 +23,8 @@ impl Shard {
     }
 
     pub(super) fn close_if_overdue(&mut self, key: ChannelKey) {
+        // What waits in line may remove the HTLC.
+        self.take_in_unread(key);
         if self.channel(key).is_some_and(|channel| must_close(channel, self.chain.height)) {
             self.overrule_claim(key);
             self.force_close(key, "an HTLC is about to expire");
@@ -37,6 +39,7 @@ impl Shard {
     /// Closes a channel for good, has our commitment broadcast, and tells the peer why. Does
     /// nothing to a channel that [is in doubt](crate::Link::is_in_doubt).
     pub fn force_close(&mut self, key: ChannelKey, reason: &str) {
+        self.save_revocation(key);
         if self.state.link(key).is_some_and(Link::is_in_doubt) {
             return tracing::debug!(?key, ?reason, "a channel in doubt stays open");
         }

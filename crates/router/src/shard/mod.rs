@@ -27,6 +27,7 @@ use picket_history::{Change, Entry};
 use picket_onchain::{ToChain, View};
 use rand_chacha::ChaCha20Rng;
 
+use self::agenda::Agenda;
 use self::announcing::Announcing;
 use self::checkpoint::Checkpoint;
 use self::connections::Contact;
@@ -72,6 +73,8 @@ pub struct Shard {
     stalls: Stalls,
     line: Line,
     unread: BTreeMap<ChannelKey, Unread>,
+    /// When each revocation in `unread` stops waiting.
+    revocations: Agenda,
     announcing: Announcing,
     audience: Audience,
     checkpoint: Checkpoint,
@@ -132,6 +135,7 @@ impl Shard {
             stalls: Stalls::default(),
             line,
             unread: BTreeMap::new(),
+            revocations: Agenda::default(),
             announcing: Announcing::default(),
             audience: Audience::default(),
             checkpoint: Checkpoint::default(),
@@ -167,7 +171,12 @@ impl Shard {
 
     /// How long the next turn may wait if there is no input.
     pub fn patience(&self) -> Duration {
-        let others = [self.pacing.next_end(), self.line.next_move(), self.gossip_due()];
+        let others = [
+            self.pacing.next_end(),
+            self.line.next_move(),
+            self.revocations.earliest(),
+            self.gossip_due(),
+        ];
         let next = others.into_iter().flatten().fold(self.next_tick, Duration::min);
         next.saturating_sub(self.now.online)
     }
@@ -250,6 +259,9 @@ impl Shard {
 
     fn serve_line(&mut self) {
         self.line.begin_turn();
+        while let Some(key) = self.revocations.pop(self.now.online) {
+            self.take_in_unread(key);
+        }
         loop {
             while let Some(key) = self.touched.pop_first() {
                 self.line_up(key);

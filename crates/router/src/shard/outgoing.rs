@@ -82,9 +82,11 @@ impl Shard {
     }
 
     /// Whether the channel signs for offers without first checking the peer's waiting signature.
+    /// Offers under that one would need another signature, and wait in line for it again.
     pub(super) fn signs_at_once(&self, key: ChannelKey) -> bool {
         let is_ready = |channel: &Channel| {
-            self.has_forwards(channel) || channel.can_sign() && channel.is_accepting()
+            let has_offers = self.has_forwards(channel) || channel.is_accepting();
+            has_offers && channel.can_sign() && !channel.may_have_offers()
         };
         self.line.is_recovering(self.now.online) && self.channel(key).is_some_and(is_ready)
     }

@@ -2,13 +2,18 @@
 //!
 //! Checking it costs a signature for every pending HTLC, and only the peer's offers need that soon.
 //! So during a recovery our forwards do not wait for the check, and the revocation that answers
-//! them waits behind it. Any other message has both taken in first, which bounds what is kept.
+//! them waits briefly behind it. Any other message has both taken in first, which bounds what is kept.
+
+use std::time::Duration;
 
 use picket_channel::{Channel, ChannelKey, Message, NodeId};
 
 use super::Shard;
 use super::line::{Job, Stage};
 use crate::Link;
+
+/// A secret punishes nothing until it is logged, so it waits no longer, whatever the line does.
+const REVOCATION_WAIT: Duration = Duration::from_millis(400);
 
 pub(super) struct Unread {
     peer: NodeId,
@@ -24,6 +29,7 @@ impl Shard {
             && let Some(Unread { revocation: place @ None, .. }) = self.unread.get_mut(&key)
         {
             *place = Some(message);
+            self.revocations.insert(key, now + REVOCATION_WAIT);
             self.line.answered(key);
             self.touched.insert(key);
             if self.channel(key).is_some_and(Channel::is_accepting) {
@@ -47,6 +53,7 @@ impl Shard {
 
     pub(super) fn take_in_unread(&mut self, key: ChannelKey) {
         let Some(Unread { peer, signature, revocation }) = self.unread.remove(&key) else { return };
+        self.revocations.remove(key);
         // A signature that this turn has decided on must leave ahead of the revocation.
         self.finish_signings();
         self.deliver(peer, key, signature);
@@ -57,10 +64,10 @@ impl Shard {
     }
 
     pub(super) fn has_unread_revocation(&self, key: ChannelKey) -> bool {
-        self.unread.get(&key).is_some_and(|unread| unread.revocation.is_some())
+        self.revocations.contains(key)
     }
 
-    /// A peer that leaves, or closes the channel, may never send its secret again.
+    /// The secret may never be sent again once the connection or the channel has ended.
     pub(super) fn save_revocation(&mut self, key: ChannelKey) {
         if self.has_unread_revocation(key) {
             self.take_in_unread(key);

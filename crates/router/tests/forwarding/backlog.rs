@@ -1,5 +1,6 @@
 //! Behind a backlog, a forward passes the peer's waiting signature.
 
+use picket_channel::ChannelKey;
 use picket_onchain::Finding;
 use picket_router::{Backlog, Store};
 
@@ -76,15 +77,17 @@ fn payments_behind_a_waiting_revocation_end_once_with_or_without_a_takeover() {
 }
 
 #[test]
-fn a_waiting_revocation_is_logged_when_its_peer_leaves_or_closes_the_channel() {
-    for closes in [false, true] {
+fn a_waiting_revocation_is_logged_within_a_second_or_when_its_connection_or_channel_ends() {
+    let endings: [fn(&mut Fixture, ChannelKey); 4] = [
+        |node, _| node.wait(1),
+        |node, _| node.hang_up(RECEIVER),
+        |node, key| node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Spent)),
+        |node, key| node.turn(RECEIVER, |shard| shard.force_close(key, "the operator asked")),
+    ];
+    for end in endings {
         let mut node = with_a_waiting_revocation();
         let key = node.key(RECEIVER);
-        if closes {
-            node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Spent));
-        } else {
-            node.hang_up(RECEIVER);
-        }
+        end(&mut node, key);
         node.take_over();
         assert!(!node.channel(RECEIVER).awaits_revocation());
     }
