@@ -328,7 +328,10 @@ impl Standoff {
             third.member.is_some_and(|m| m.log.is_none_or(|log| partner.seat_of(log).is_some()));
         let no_old_quorum =
             removed_is_gone || partner.removal_is_known || self.own.end() >= member.end();
-        is_one_of_two(partner) && no_promotion && no_old_quorum
+        // A learner lists two voters until it hears of its promotion, which can commit without it.
+        let no_lagging_pair = member.log.is_some_and(|log| partner.counts_vote_of(log))
+            || third.member.is_some_and(|voter| voter.end() <= self.own.end().max(member.end()));
+        is_one_of_two(partner) && no_promotion && no_old_quorum && no_lagging_pair
     }
 
     /// Whether this member has the least log, and another is held back because of it.

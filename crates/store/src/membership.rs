@@ -9,6 +9,7 @@ use serde::Deserialize;
 
 use crate::admission::Seat;
 use crate::etcd::{self, Entry};
+use crate::wal::LogEnd;
 
 /// Long enough for a commit on slow disks.
 pub const COMMIT_DEADLINE: Duration = Duration::from_secs(2);
@@ -41,12 +42,13 @@ impl Quorum {
         Ok(Quorum { client, roster })
     }
 
-    /// The host of the member that this one follows, and its term.
-    pub async fn leader(&mut self, config: &Config) -> Result<(Option<HostId>, u64)> {
+    /// The host of the member that this one follows, its term, and how far it has committed.
+    pub async fn leader(&mut self, config: &Config) -> Result<(Option<HostId>, LogEnd)> {
         let status = self.client.status().await?;
         let id = status.leader();
         let seat = self.roster.seats(config).into_iter().find(|seat| seat.member_id == id);
-        Ok((seat.context("etcd has lost its leader")?.host, status.raft_term()))
+        let committed = LogEnd { term: status.raft_term(), index: status.raft_index() };
+        Ok((seat.context("etcd has lost its leader")?.host, committed))
     }
 
     /// Removes `host`'s member, and any at an address that is no longer configured.

@@ -13,7 +13,7 @@ use crate::disk::Disk;
 use crate::membership::{self, Quorum, Roster};
 use crate::mesh::{Host, POLL};
 use crate::raft::{self, Lead};
-use crate::wal::Log;
+use crate::wal::{Log, LogEnd};
 use crate::{Grounds, survey};
 
 /// Runs beside the member until it has been removed. It started on this `log`, if any, perhaps
@@ -72,15 +72,15 @@ async fn evict_absent(host: &Host, first_term: Option<u64>) -> Result<bool> {
     let mut quorum = Quorum::prove(client).await?;
     // If it came back in time to win the first election, the quorum has all that it applied.
     // Its own word would not count: one that was paused may still take itself for the leader.
-    let (leader, term) = quorum.leader(&host.config).await?;
-    if leader != Some(absent) || Some(term) > first_term {
-        // If it came back later, it may be half of the quorum.
+    let (leader, committed) = quorum.leader(&host.config).await?;
+    if leader != Some(absent) || Some(committed.term) > first_term {
+        // If it came back later, it may be half of the quorum, and have one of a write's two copies.
         let seats = quorum.roster.seats(&host.config);
         let votes = |voter| seats.iter().any(|seat| seat.host == Some(voter) && !seat.learner);
         let [a, b] = absent.others();
         let can_go_on = votes(a)
             && votes(b)
-            && join!(takes_part(host, a, term), takes_part(host, b, term)) == (true, true);
+            && join!(keeps_up(host, a, committed), keeps_up(host, b, committed)) == (true, true);
         if votes(absent) && !can_go_on {
             return Ok(false);
         }
@@ -90,15 +90,15 @@ async fn evict_absent(host: &Host, first_term: Option<u64>) -> Result<bool> {
     Ok(true)
 }
 
-/// Whether a member runs and has an entry of this term. One whose log has diverged never gets one.
-async fn takes_part(host: &Host, of: HostId, term: u64) -> bool {
+/// Whether a member runs and has all that is `committed`, which one that has diverged never does.
+async fn keeps_up(host: &Host, of: HostId, committed: LogEnd) -> bool {
     let runs = host.memory.lock().others[of.index()].as_ref().is_some_and(|r| r.pid.is_some());
     let log = match of {
         _ if of == host.config.host => host.on_disk(Disk::log).await.ok().flatten(),
         _ if runs => host.ask_member(of).await.and_then(|member| member.log),
         _ => None,
     };
-    log.is_some_and(|log| log.end.term >= term)
+    log.is_some_and(|log| log.end >= committed)
 }
 
 /// etcd would promote a learner at 90% of the leader's index, which on an old cluster is far behind.

@@ -257,6 +257,15 @@ fn a_learner_with_the_most_advanced_log_holds_neither_voter_back() {
 }
 
 #[test]
+fn a_learner_that_missed_its_promotion_vouches_for_nobody() {
+    let mut facts = view(0, cluster([(5, Forgot), (9, Trust::Vouched), (7, Trust::Vouched)]));
+    let learner = &mut facts.others[1];
+    learner.roster.as_mut().unwrap()[2].learner = true;
+    learner.has_two_voters = true;
+    assert_eq!(without_quorum(&facts), Step::Wait(Waiting::HeldBack));
+}
+
+#[test]
 fn a_learner_gives_way_to_the_voter_that_its_promotion_needs() {
     for learnt in [7, 9] {
         let step = |host, trust| {

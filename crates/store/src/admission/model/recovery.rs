@@ -29,10 +29,11 @@ pub fn failure(supervisors: Supervisors, cluster: &Cluster) -> Option<Failure> {
         let mut views = end.disks().flat_map(|disk| [disk.applied(), Applied::of(&disk.entries)]);
         views.any(|view| view.voters.len() == 2 && view.votes(host))
     };
-    // A learner has logged its promotion, and no voter still has it.
+    // The most advanced log cannot lead: it has its own promotion, and does not know that it committed.
     let is_ahead = |learner: &Disk| {
-        let promotes = |disk: &&Disk| Applied::of(&disk.entries).voters.has(learner.id);
-        promotes(&learner) && end.disks().filter(promotes).count() == 1
+        let votes = |view: Applied| view.voters.has(learner.id);
+        let is_pending = votes(Applied::of(&learner.entries)) && !votes(learner.applied());
+        is_pending && end.disks().all(|disk| disk.end() <= learner.end())
     };
     let is_listed = |host| {
         waits(host, Waiting::EmptyDisk) && is_one_of_two(host)

@@ -244,11 +244,11 @@ impl Supervisors {
             (next.hosts[host].eviction, next.hosts[host].first_term) = (None, None);
             return Some(next);
         };
-        let takes_part = |host: usize| {
-            cluster.hosts[host].running().is_some_and(|disk| disk.end().term >= leader.end().term)
+        let keeps_up = |host: usize| {
+            cluster.hosts[host].running().is_some_and(|disk| disk.end() >= leader.end())
         };
         let can_go_on =
-            others(absent).into_iter().all(|host| applied.votes(host) && takes_part(host));
+            others(absent).into_iter().all(|host| applied.votes(host) && keeps_up(host));
         (!applied.votes(absent) || can_go_on).then_some(())?;
         cluster.append(leader.host(), Content::Remove(id))
     }
