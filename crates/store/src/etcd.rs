@@ -61,7 +61,8 @@ pub fn spawn(
         // Memory and restart time grow with the entries kept between snapshots.
         .args(["--snapshot-count=1000", "--max-wals=2"])
         // The database is synced under a lock that holds up every write. The log is what is durable.
-        .arg("--backend-batch-interval=1s")
+        // On quick disks, compactions and snapshots sync it sooner than this.
+        .arg("--backend-batch-interval=5s")
         // The check refuses any change for 5 s after a member connects. Ours follow a fresh commit.
         .arg("--strict-reconfig-check=false")
         // A host with several addresses need not dial from the one in its certificate.
