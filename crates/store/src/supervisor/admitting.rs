@@ -143,6 +143,14 @@ impl Supervisor<'_> {
                 raised.await.with_context(|| format!("cannot move {partner} on to a new term"))?;
                 sleep(POLL / 2).await;
             }
+            if raises
+                || matches!(
+                    decision.step,
+                    Step::StartWithout(_, Grounds::Holder) | Step::Quarantine(_)
+                )
+            {
+                sleep(HOLDER_DELAY.saturating_sub(stopped_at.elapsed())).await;
+            }
         }
     }
 
@@ -170,7 +178,9 @@ impl Supervisor<'_> {
 
     pub(super) async fn standoff(&self, own: Member, stopped_at: Instant) -> Standoff {
         let host = self.host;
-        let ask_holder = own.trust != Trust::Vouched && stopped_at.elapsed() > HOLDER_DELAY;
+        // With a silent host, the survey that comes before the announcement takes this long itself.
+        let is_due = stopped_at.elapsed() + ANSWER_DEADLINE > HOLDER_DELAY;
+        let ask_holder = own.trust != Trust::Vouched && is_due;
         let holder = async { if ask_holder { survey::holder(host).await } else { None } };
         let (others, holder) = join!(survey::others(host), holder);
         let overridden = host.memory.lock().overridden;
