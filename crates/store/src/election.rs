@@ -104,7 +104,8 @@ pub enum Readiness {
 pub fn reviver(voters: &[Voter]) -> Option<(Voter, u64)> {
     let first = voters.iter().max_by_key(|v| (v.log.end, v.readiness, v.host))?;
     let term = voters.iter().map(|voter| voter.log.term).max()?;
-    (voters.len() >= 2).then_some((*first, term + 1))
+    // A `second_try` of another may be under way. In the same term, the two would split the vote.
+    (voters.len() >= 2).then_some((*first, term + 2))
 }
 
 /// How long the leader may leave a probe unanswered. On starved hosts every answer is late, and
@@ -202,10 +203,10 @@ mod tests {
         };
         let reviver = |voters: &[Voter]| reviver(voters).map(|(v, term)| (v.host.index(), term));
         assert_eq!(reviver(&[voter(0, 9, 2, Starting)]), None);
-        assert_eq!(reviver(&[voter(0, 9, 2, Starting), voter(1, 9, 2, Following)]), Some((0, 3)));
-        assert_eq!(reviver(&[voter(0, 9, 2, Starting), voter(1, 8, 5, Leaderless)]), Some((0, 6)));
-        assert_eq!(reviver(&[voter(0, 9, 2, Leaderless), voter(1, 9, 2, Starting)]), Some((0, 3)));
-        assert_eq!(reviver(&[voter(0, 9, 2, Starting), voter(1, 9, 2, Starting)]), Some((1, 3)));
+        assert_eq!(reviver(&[voter(0, 9, 2, Starting), voter(1, 9, 2, Following)]), Some((0, 4)));
+        assert_eq!(reviver(&[voter(0, 9, 2, Starting), voter(1, 8, 5, Leaderless)]), Some((0, 7)));
+        assert_eq!(reviver(&[voter(0, 9, 2, Leaderless), voter(1, 9, 2, Starting)]), Some((0, 4)));
+        assert_eq!(reviver(&[voter(0, 9, 2, Starting), voter(1, 9, 2, Starting)]), Some((1, 4)));
     }
 
     #[test]
