@@ -98,6 +98,8 @@ async fn a_member_that_serves_no_client_stands_after_refusing_its_vote() {
     cluster.kill_host(leader).await;
     let began = Instant::now();
     cluster.signal_member(lagging, libc::SIGCONT).await;
-    assert_eq!(cluster.read(lagging).await, "new");
+    // etcd 3.4.16 holds all reads for two election timeouts if one comes during an election.
+    cluster.swap(lagging, "new", "newer").await;
+    assert_eq!(cluster.read(lagging).await, "newer");
     assert!(began.elapsed() < Duration::from_secs(40));
 }
