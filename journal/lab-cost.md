@@ -170,5 +170,5 @@ and so did the 16 full-size tests, scaled. No run of that file has failed since 
 Left as they are:
 
 - The audit's 100 linearizable reads a second are part of etcd's idle cost. Fewer would catch less.
-- An instance makes 16,384 handshake keys when it starts, in half a second of CPU time. A former active does
-  that while its successor recovers.
+- An instance makes [handshake keys](node-cost.md#handshake-keys) when it starts. A former active does that while
+  its successor recovers.

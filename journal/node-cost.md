@@ -210,3 +210,85 @@ we left it. Sixteen times the images would give 2,900, and take etcd to about th
 need a log of over 600 MB, and 6 s to load it. The second format's 200 or 300 bytes would not close that gap
 either. It needs images under keys of their own, so that idle channels are not written again, and no
 0.2.0 standby could follow that.
+
+## A third pass
+
+One run at `99638bd` read 1.77 times the floor at capacity and 3.25 at peak, where 0.2.0 had read 1.4 and 2.3 on
+another day. We suspected the node, or the floor's timing. It was neither.
+
+### In turn with 0.2.0
+
+Each with its own lab. Times are ms an attempt. The first machine was idle, with 32 cores of AMD's family 25, and ran
+the whole files. The second, of family 26, had other work. There we used ten cores, 20 s of `peak.toml`, and 25 s of
+`capacity.toml` at a quarter of its size with the node on four cores, which is "under load" below.
+
+| | CPU | Floor | Ratio |
+|---|---|---|---|
+| First machine, capacity: `f601b73` | 1.79, 1.84, 1.81 | 1.31, 1.30, 1.33 | 1.36, 1.42, 1.36 |
+| `0d6c511` | 1.76, 1.70, 1.71 | 1.31, 1.27, 1.26 | 1.35, 1.34, 1.36 |
+| Peak: `f601b73` | 3.70, 3.33, 3.53 | 1.63, 1.51, 1.55 | 2.27, 2.20, 2.28 |
+| `0d6c511` | 3.64, 3.18, 3.31 | 1.53, 1.42, 1.48 | 2.39, 2.24, 2.24 |
+| Second machine, under load: `f601b73` | 1.17, 1.18, 1.23 | 0.76, 0.76, 0.81 | 1.55, 1.54, 1.52 |
+| `ec892b4` | 1.11, 1.05, 1.05 | 0.75, 0.73, 0.77 | 1.49, 1.45, 1.36 |
+| Peak: `f601b73` | 2.44, 2.66, 2.72 | 0.93, 1.13, 1.05 | 2.62, 2.36, 2.58 |
+| `ec892b4` | 2.38, 2.31, 2.46 | 0.95, 0.91, 0.94 | 2.51, 2.55, 2.63 |
+
+The newer node took less CPU in all twelve pairs, and its floor is about 4% lower on the idle machine. **The floor differs by
+two fifths between the machines,** and other costs differ less. The odd run's floors, 0.95 and 1.19 ms, lie between the two.
+We did not record its processor, and neither machine reproduced its ratios.
+
+**The floor is computed rightly.** Under load `perf` put 69% of the samples in the curve's library, and the floor was 65 to 68%
+of the same runs. The difference includes adding and parsing points. Two small errors remain, in opposite directions. The floor
+is timed evenly, so a ramp's quiet seconds weigh too much. And it counts gossip's signatures, which were 6% of the curve's time
+in a short run at peak. One that was timed with cold caches would be higher, and we left it warm.
+
+### Options
+
+Runs on the busy machine vary by 10%, so we compared all of `perf`'s samples for every 100 in the curve's library.
+
+| Under load | Samples | p50 / p99 ms | |
+|---|---|---|---|
+| `ec892b4` | 145.1, 144.5, 150.6, 143.9, 144.7 | 41 / 171 | |
+| **Fixed outputs hashed once a keyring, and an onion's key parsed once** | 142.6, 143.2, 140.7 | 41 / 171 | Kept, for about 1% |
+| Whole link-time optimisation, in one unit | 143.0, 142.3 | 41 / 171 | A clean build took 3 minutes on ten cores |
+| A busy worker's turns 10 ms apart | 141.2, 142.5 | 51 / 185 | Not worth the wait |
+| 15 ms apart | 143.9, 142.9 | 58 / 191 | |
+
+Of the 45 beside the curve, 14 are the workers in the kernel, 9 of them in sending, which here includes delivery to the peer and
+waking it. The log's thread has 5, building and hashing transactions 6, parsing 3, and BOLT 8 and the allocator about 3 each.
+Reaching 125 means removing nearly half of all that. Writing transactions and their digests by hand might save 3, in place of a
+library in funds-critical code, so we did not. **1.25 holds only in overload,** where turns and batches are long: 1.15 to 1.26.
+
+At peak on the second machine the store was fast, and the log's thread took 19% of the samples. Keeping commits 1.5 ms
+apart (`experiments/spaced-commits.patch`, on `ec892b4`) gave ratios of 2.39 and 2.53 against 2.57 and 2.78, for a p50 of
+2.4 and 2.9 ms against 1.9 and 2.4. We kept the shorter wait. A store that takes 2 ms would gain nothing.
+
+### Bytes, with their framing
+
+The lab now counts heads, keys, tags and lengths too: 166 to 221 bytes an attempt at peak, and 11 to 14 at capacity. We had
+worked out 2,960 for records over a long time at peak. Runs of 240 and 450 s measured 3,002 and 3,005, with 239 and 169 of framing.
+
+So events and framing alone take 2,880 to 2,950 bytes, and a log of 96 MB would add 140 for images. **No timing of checkpoints that
+keeps a cold start near a second meets 3 KB at peak.** We turned two more cuts down on paper. Leaving out acknowledgements saves
+about 19 bytes, and has a successor repeat every outcome since the last image. Leaving out a failure's first copy saves about 130,
+and has a successor send the payer a reason that it cannot read.
+
+### The dip in overload
+
+We had guessed that small batches caused it. It was [the line's stages](backlogs.md#rounds-behind-27000), which put outcomes
+last. At 3,400 a second on two cores, in one run each at `ec892b4`:
+
+| Each stage leads by | Completed a second | Its worst second | Payers' p50 | Through p99 |
+|---|---|---|---|---|
+| 2 s | 2,189 | 813 | 9.1 s | 2.4 s |
+| Nothing | 2,615 | 2,010 | 4.5 s | 1.7 s |
+
+An outage needs the stages, so they now lead only for 10 s after one. The benchmark's overload begins within 10 s of the node's
+start, and still dips. At `0d6c511` on the same two cores, with twice the other work on the machine, it completed only 1,409 a
+second, and 485 in its worst. [The figures](../docs/performance.md#overload) from an idle machine show both cases.
+
+### Handshake keys
+
+Making 16,384 took 0.28 to 0.48 s of CPU time in each of three instances, and 4,096 take 0.08 to 0.19 s. A node with 15,000 peers now
+makes the rest during its takeover: by arithmetic 0.2 s of CPU time over all its workers. We did not time that takeover again. The newer
+curve library would save another quarter, and needs a crate of its own to reach the transport.

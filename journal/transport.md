@@ -37,7 +37,7 @@ timeout (20 s in this test, 5 s as shipped). Sockets stay bounded without it, at
 - **The descriptor table.** Linux doubles it on demand, and in a threaded process each doubling waits
   for an RCU grace period. Opening 3,260 sockets took 67 to 107 ms in a fresh process, and 14 to 18 ms
   after one request for a high descriptor (a small Python trial).
-- **Ephemeral keys.** 16,384 are kept ready. By the design's figures that saves about 25 µs of a
+- **Ephemeral keys.** 4,096 are kept ready, and [at first 16,384](node-cost.md#handshake-keys). By the design's figures that saves about 25 µs of a
   170 µs handshake. We could not see it: with one worker, 0.93 to 1.14 s with the supply and 0.81 to
   1.40 s without, at a load average over 100. That comparison should be repeated on a quiet machine,
   and the supply removed if it still does not show.
