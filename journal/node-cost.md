@@ -214,13 +214,14 @@ either. It needs images under keys of their own, so that idle channels are not w
 ## A third pass
 
 One run at `99638bd` read 1.77 times the floor at capacity and 3.25 at peak, where 0.2.0 had read 1.4 and 2.3 on
-another day. We suspected the node, or the floor's timing. It was neither.
+another day. We suspected the node, or the floor's timing. Runs in turn show neither, which leaves the machine.
 
 ### In turn with 0.2.0
 
 Each with its own lab. Times are ms an attempt. The first machine was idle, with 32 cores of AMD's family 25, and ran
 the whole files. The second, of family 26, had other work. There we used ten cores, 20 s of `peak.toml`, and 25 s of
-`capacity.toml` at a quarter of its size with the node on four cores, which is "under load" below.
+`capacity.toml` at a quarter of its size with the node on four cores, which is "under load" below. Most of those short runs
+completed 1,217 to 1,224 a second, and so missed the file's scaled 1,225.
 
 | | CPU | Floor | Ratio |
 |---|---|---|---|
@@ -234,7 +235,7 @@ the whole files. The second, of family 26, had other work. There we used ten cor
 | `ec892b4` | 2.38, 2.31, 2.46 | 0.95, 0.91, 0.94 | 2.51, 2.55, 2.63 |
 
 The newer node took less CPU in all twelve pairs, and its floor is about 4% lower on the idle machine. **The floor differs by
-two fifths between the machines,** and other costs differ less. The odd run's floors, 0.95 and 1.19 ms, lie between the two.
+two fifths between the machines,** and on the second it went from 0.6 to 1.0 ms with the other work. The odd run's floors, 0.95 and 1.19 ms, lie between the two.
 We did not record its processor, and neither machine reproduced its ratios.
 
 **The floor is computed rightly.** Under load `perf` put 69% of the samples in the curve's library, and the floor was 65 to 68%
