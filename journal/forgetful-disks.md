@@ -52,6 +52,8 @@ vouches for the other. Without this rule a power cut in that window needed an op
 | Remove a missing host at once, so that the two left vouch for each other | A partitioned host looks the same as a dead one, and would no longer make a quorum when it returned. |
 | `--force-new-cluster` for the override | It drops entries past the saved commit index, which on a follower can include the last acknowledged write. The override instead lets an empty member vote once, so that the survivor commits its whole log. |
 | etcd's own check for promotion | It passes at 90% of the leader's index, which on an old cluster is days behind. We wait until the learner has synced what was committed. |
+| Add a replacement as a voter at once | Safe in Raft, since a new id has promised nothing, and two voters and three both need two. It would shorten the spell in which one more failure stops work. But the design says that an empty disk catches up before it votes. With today's rules the model also finds an endless wait: a newcomer that one voter does not list yet holds the other back. |
+| Add the replacement before the removal | Four voters need three, and one of them is dead. etcd 3.4 has no call for a joint change. |
 | `--strict-reconfig-check` | It refuses to add a member for 5 s after any other connects. Our changes follow a fresh commit. |
 
 ## What went wrong on the way
@@ -152,12 +154,74 @@ voters. `an_old_disk_makes_no_quorum_with_a_silent_member_that_wakes` holds the 
 
 etcd reads the file once, so the member restarts when it has caught up, which costs a few tenths of a second more.
 
-### Still open
+## A model check
+
+Every lost write above was found by reading or by luck, so `crates/store/src/admission/model` searches for the
+rest, with stateright. It calls the production `with_quorum` and `without_quorum`, and the code that judges a list of two
+voters. What a supervisor does with a verdict is written again in the model, and can drift from the product.
+
+| In the model | Left out |
+|---|---|
+| Terms, votes, logs, and membership that changes when it is applied; learners; removed members that are refused | Messages in flight: an election or an append is one step. Snapshots and trimmed logs |
+| Any number of restarts, which may lose a commit index. Any step may be put off and any question go unanswered, which stands for partitions and pauses | A member that dies for another reason than its removal. A leader that loses an entry which it has sent, except as a disk that forgets |
+| A disk that is wiped, or goes back to any start of its log, noticed or not | A copy with entries that were later overwritten. Sightings, which only ever condemn a disk |
+| Lists of members from the past; answers, announcements and starts at different moments | Time between the proof of a quorum and a change of membership. Founding and overrides |
+| The holder's word, quarantine, removal and replacement | A holder that has been superseded, or whose acknowledgement is late. What a member that has diverged serves, or acknowledges, until it is removed |
+
+Another disk may forget as soon as the first has caught up or been set aside, which is sooner than the manual promises.
+The first to forget is always the second host's, since hosts differ only in who wins a tie. From every state, one
+fair run with no faults must end whole or in a listed wait. Other fair runs are not tried.
+
+### What it found
+
+| What was wrong | Fix | Shown by |
+|---|---|---|
+| **A write could be lost.** A disk forgot only a vote, tied on its log, and started as the most advanced. Its term then had two leaders. | A tie goes to a member that stood for election, unless this disk has voted since. | The model and a unit test |
+| **A write could be lost.** Only a start beside a safe partner was announced. A lagging member that was admitted on other grounds still looked stopped, and a forgetful one counted on that. | Every start is announced, and decided again. | The model; on real etcd, the start but not the loss |
+| **A write could be lost.** The member that a holder's word did without had won terms with votes that the old disk forgot. If it returned before its removal, its log beat the new writes. | The partner is first moved on to a later term. | The model. On real etcd, the store stopped answering in 2 of 3 runs without the fix |
+| **A write could be lost.** A disk had the holder's head but was behind its partner. With the absent member it gave a term a second leader, or undid a removal. | Any disk that is behind its partner starts second, in quarantine. | The model and unit tests |
+| **A write could be lost.** A promotion committed without the learner, which still listed two voters. An old disk started on that list, and the two were a quorum. | A learner's list counts only if it or the disk is as advanced as the other voter. | The model and a unit test |
+| **An endless wait.** A removal left a member that had diverged as one of two voters, or took away the only disk that had a write. | A removal waits until both others have what is committed. | The model |
+
+Three fixes were wrong at first, and the model said so:
+
+- Ordering tied logs by term held a voter back for a learner that had merely heard of a later one.
+- A leap of 1,000 terms could itself be forgotten, and made again to the same term. So it goes at least to the clock's
+  milliseconds. It is read back from the partner's log, so nothing rests on the message that asks for it.
+- Refusing every learner's list left a voter waiting whenever the learner was ahead.
+
+Quarantine is now the usual way to start on a holder's word, since a leader logs what it cannot commit. It costs 0.5 s,
+and its restart put the removal off by 2 s. In `overlapping-disks.toml` at a tenth of its size, 99% of channels resumed
+7.0 s and 7.3 s after that fault in two runs, on shared cores. We have no run from before to set beside them.
+
+### Bounds
+
+| Elections | Writes | Other entries | Removals | Disks that forget | Holder's words | Stale surveys | States | Run |
+|---|---|---|---|---|---|---|---|---|
+| 2 | 2 | 0 | 1 | 1 | 0 | no | 195,549 | `make test` |
+| 2 | 1 | 0 | 1 | 2 | 0 | no | 367,088 | `make test` |
+| 1 | 1 | 0 | 0 | 1 | 0 | yes | 135,737 | `make test` |
+| 1 | 1 | 0 | 1 | 1 | 1 | no | 656,452 | `make test` |
+| 2 | 1 | 0 | 0 | 1 | 1 | no | 780,856 | `make test` |
+| 3 | 3 | 0 | 1 | 1 | 0 | no | 3,377,402 | Once |
+| 2 | 2 | 0 | 2 | 2 | 0 | no | 8,805,747 | Once |
+| 2 | 2 | 0 | 0 | 1 | 0 | yes | 4,396,677 | Once |
+| 1 | 1 | 1 | 1 | 1 | 1 | no | 6,054,871 | Once |
+| 1 | 1 | 0 | 0 | 1 | 2 | no | 1,483,124 | Once |
+
+The five in `make test` take about 34 s on two shared cores, with the runs that take a rule out. Eleven of those must lose a write,
+as must two disks that forget at once, and one must wait for ever. The learner's list and the wait before a removal
+show only at the larger bounds, so a larger one may well find more.
+
+## Still open
 
 - After a holder's word has removed one member, a wiped disk among the two voters waits for an
   operator, with all three hosts up. An empty disk never starts under an old member id, and no quorum
   can give it a new one. The torture test found this, so its rounds with a holder wipe nothing.
 - The note that a member must be removed is on one disk. We turned down a copy on the partner's: a stale
   copy would remove a healthy member while the first host is down.
-- A learner that is ahead of both voters, while one voter alone has logged its promotion, still holds
-  the other back until an operator overrides it. That needs a leader to lose the end of its log.
+- A learner that is ahead of both voters, and has its promotion without knowing that it committed, still holds
+  a voter back until an operator overrides it. That needs a leader to lose the end of its log.
+- A member that runs while it is removed can help to commit entries that follow its removal, so for an instant a write
+  is on one of the two voters. The model leaves out a leader that does so, and
+  `a_member_that_leads_past_its_removal_can_lose_a_write` shows the loss. No log shows whether it happened.

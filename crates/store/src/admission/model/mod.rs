@@ -207,9 +207,9 @@ fn a_member_that_leads_past_its_removal_can_lose_a_write() {
 
 /// `PICKET_MODEL` gives the parts of a [`Budget`] in order, and then 1 for slow supervisors.
 #[test]
-#[ignore = "takes minutes and gigabytes"]
+#[ignore = "takes minutes"]
 fn a_larger_bound() {
-    let bound = std::env::var("PICKET_MODEL").unwrap_or("3,3,0,1,2,0,0".into());
+    let bound = std::env::var("PICKET_MODEL").unwrap_or("2,2,0,2,2,0,0".into());
     let numbers = Vec::from_iter(bound.split(',').map(|number| number.parse().unwrap()));
     let [elections, writes, blanks, removals, forgettings, words, slow] =
         numbers.try_into().unwrap();
