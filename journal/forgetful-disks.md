@@ -208,10 +208,11 @@ and its restart put the removal off by 2 s. In `overlapping-disks.toml` at a ten
 | 2 | 2 | 0 | 0 | 1 | 0 | yes | 4,396,677 | Once |
 | 1 | 1 | 1 | 1 | 1 | 1 | no | 6,054,871 | Once |
 | 1 | 1 | 0 | 0 | 1 | 2 | no | 1,483,124 | Once |
+| 2 | 2 | 0 | 1 | 1 | 1 | no | 23,520,677 | Once, in 7 minutes |
 
 The five in `make test` take about 34 s on two shared cores, with the runs that take a rule out. Eleven of those must lose a write,
 as must two disks that forget at once, and one must wait for ever. The learner's list and the wait before a removal
-show only at the larger bounds, so a larger one may well find more.
+show only at the larger bounds, so a larger one may well find more. Two holder's words with a removal did not finish.
 
 ## Still open
 
