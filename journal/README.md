@@ -25,7 +25,7 @@ The baseline predates the first released stored format, and later versions do no
 | [node-cost](node-cost.md) | Where an attempt's CPU time, wait and stored bytes go |
 | [forwarding](forwarding.md) | Exactly once across shards; checkpoints inside the log |
 | [hot-channels](hot-channels.md) | Signing less often under load |
-| [backlogs](backlogs.md) | A line for signatures, and longer turns for offers |
+| [backlogs](backlogs.md) | A line for signatures, longer turns for offers, and checkpoints that give way |
 | [on-chain](on-chain.md) | Claims, penalties and fee bidding |
 | [hostile-peers](hostile-peers.md) | What peers other than LDK, and a real bitcoind, could have cost |
 | [reading-the-specifications](reading-the-specifications.md) | The code against the BOLTs, LDK and bitcoind's calls |

@@ -83,9 +83,9 @@ The wire showed two faults.
 - **The line held back only our signatures.** A peer's was checked as soon as it was read, and our revocation
   let it sign again. So acknowledgements and outcomes of early payments took the cores from later forwards.
 
-Now a peer's `commitment_signed` waits in the line too, as if it were still on its way. Any later message on
-that channel has it checked first, and a disconnect drops it, so a channel keeps one at most. The line is ordered
-by stage. A turn serves 128 HTLCs' worth of it and then reads again, so sockets no longer queue for seconds.
+So a peer's `commitment_signed` waits in the line too, as if it were still on its way, and a channel keeps one
+at most. The line is ordered by stage. A turn serves 128 HTLCs' worth of it and then reads again, so sockets no
+longer queue for seconds.
 
 Times are until 99% of new payments are offered on, and until 99% of sampled channels settle.
 `experiments/backlog_model.rs` models the exchange and both ends' CPU time, with no takeover.
@@ -97,7 +97,7 @@ Times are until 99% of new payments are offered on, and until 99% of sampled cha
 | Checks wait too, in order of arrival | 7.7 / 10.7 s | | Forwards wait behind outcomes |
 | Strictly by stage (`experiments/strict-stages.patch`, on `f601b73`) | 6.3 / 11.9 s | 11.5 / 18.4, 7.7 / 11.5 s | Each new payment gets commitments of its own, under all the old HTLCs |
 | Each stage leads by 1 s; 384 unanswered | 5.9 / 9.8 s | 9.8 / 13.1 s | |
-| **Each stage leads by 2 s; 768 unanswered** | | 7.7 / 11.0, 9.1 / 13.4, 8.1 / 12.9, 7.8 / 11.6, 9.5 / 13.6 s | Chosen |
+| **Each stage leads by 2 s; 768 unanswered** | | 7.7 / 11.0, 9.1 / 13.4, 8.1 / 12.9, 7.8 / 11.6, 9.5 / 13.6 s | Chosen, and [changed since](#on-separate-machines) |
 
 The last four of those runs also have cheaper curve arithmetic, and the third and fourth alternated with the
 release's last two. A random search of the model found nothing better than 6.0 / 9.5 s. Its extras, leaving
@@ -135,6 +135,103 @@ With none at all, the backlog took 7.9 / 11.6 s and `freeze-even.toml` 9.2 / 11.
 `b73b121` also dropped the deadline after which a channel signed with no room, since a silent peer takes up room
 for only a second. A review caught that: the wait then grew with the number of slow channels, at 768 a second.
 The figures above were taken without a deadline, but for the runs with 384 unanswered and the first at 768.
+
+## On separate machines
+
+The check of `99638bd` saw 99% of new payments take 9 s from the store's return, behind 17,000, and almost
+none end for 6 s. We timed each worker's jobs and each commit, on three hosts of four cores 2 ms apart with the
+peers on eight, while replaying its two faults. All times here are from the new epoch until 99% of new payments
+are offered on, one run for each figure.
+
+**The active's CPU bounds it.** The instance gets 2.4 of its four cores, and etcd and the network's tunnel most of
+the rest. The peers' machine is 40% idle, and the log carries 3 to 20 MB a second without congesting for long.
+Checking signatures and peeling onions are over half of the workers' time until the last offer, signing a
+sixth, and handshakes and reading a fifth. The same job took up to twice as long on one host as on another, and half
+as long again from one run to the next. **The 9 s did not recur,** so its cause is not established.
+
+### A checkpoint that stops the node
+
+One cause would fit. We held the log to 10 MB a second on one machine, about what those earlier hosts had carried,
+with 19,400 payments waiting and the node on three cores. The backlog's own 30 MB set a checkpoint off, whose
+images repeat every waiting onion. At their pace of 8 MB a second they kept the log congested, and the node read
+nothing for over a second.
+
+| | First new payment | 99% offered on |
+|---|---|---|
+| Before | 3.4, 3.5 s | 6.6, 7.0 s |
+| **The checkpoint waits for the backlog, and takes a quarter of a log that is behind** | 1.5 s | 4.8 s |
+| That, with the new order below but for passing forwards | 1.0 s | 5.0 s |
+
+### A takeover in the middle of a backlog
+
+The harder case on separate machines was a second loss, 2 to 4 s into a backlog. The successor inherits up to
+20,000 payments, and every commitment on their channels costs a signature for each.
+
+- **New payments hid behind outcomes.** A returning peer first signs what it had pending, and keeps its new offers
+  until we revoke. That check had the lowest stage. Now a connection's first signature counts as an offer.
+- **A forward cost up to two checks.** We checked the peer's waiting signature first, the peer signed again, and
+  its revocation forced that check too. Now a forward passes a signature that has no offers, and the revocation
+  waits behind it. We first let it wait for its turn. A review noted that a secret then stayed unlogged for
+  seconds, which the [check](../docs/check.md#a-secret-that-came-too-late) does not excuse, so it waits 0.4 s at most.
+- **Outcomes came due too soon.** After 4 s they competed with the last forwards. They now wait 6 s, and forwards 1.5 s.
+
+| Build | Not yet offered on at the second loss | Its successor | After the second loss | 16,400 waiting, with one loss |
+|---|---|---|---|---|
+| `ec892b4` | 3,700; 9,900 | Host 1 | 3.8, 3.7 s | 2.7, 2.4 s |
+| Checkpoints give way | 1,900 | Host 3 | 6.2 s | 2.9 s |
+| First signatures count as offers | 6,400; 3,300 | Hosts 2, 3 | 5.1, 6.4 s | 2.9, 2.9 s |
+| Forwards pass too | 1,000; 20,400 | Host 3 | 3.4, 6.3 s | 2.7, 3.3 s |
+| **As chosen** | 19,600 | Host 3 | 5.7 s | 4.8 s |
+
+Hosts 2 and 3 were the slower, and in the last run all were slow. **No two rows had the same state and speed, so the
+table proves little.** The epoch came 6.2 to 8.9 s after the second loss, so only the run of 3.4 s kept the promise.
+On one machine, with the node on two cores:
+
+| Variant, after the second loss | 99% offered on |
+|---|---|
+| Stages as before | 4.4, 4.6, 4.7 s |
+| First signatures count as offers | 3.3, 3.8, 3.8, 4.0, 4.6 s |
+| The same, later, with 12,000 not yet offered on | 6.2 s |
+| There, forwards pass too; and wait 2 s instead of 1 | 5.6; 5.0 s |
+
+The price is the first new settlement, which came after 1.8 to 3.0 s instead of 0.9 to 1.4 s.
+
+| Turned down | Result |
+|---|---|
+| Other leads, also by a channel's size or its turns so far | A search of the model, with measured costs, gained a tenth at most |
+| An express lane that follows payments step by step (`experiments/express-steps.patch`, on `c5404b5`) | First new payment after 2.2 s, against 1.8 s by taking jobs from the back |
+| Only signing while a whole batch waits (the same patch) | On the narrow log, the median fell from 3.4 to 2.8 s, and 99% rose from 4.3 to 4.8 and 4.9 s |
+| The newest payments first | Not built. On most channels nothing tells a payment's age, and it is signed together with the older ones |
+
+**What is left** is the curve work of about four commitments on each channel. Workers are also uneven: in the last
+second or two, the others spend cores on outcomes while one still has forwards. One line for all workers is untried.
+
+### Other cases
+
+`ec892b4` and `b905f2e` in turn, on twelve cores of a machine whose load average was 25 to 55. Seconds until
+99% of sampled channels settle, unless the row says otherwise.
+
+| Case | Before | After |
+|---|---|---|
+| 19,400 waiting, node on two cores: first new payment | 2.4, 3.2 | 2.3, 1.5 |
+| The same: 99% offered on | 8.2, 8.8 | 8.8, 6.5 |
+| The same: 99% settled | 13.7, 15.8 | 16.6, 14.2 |
+| `backlog.toml`, node on three cores | 11.9, 12.3 | 12.4, 12.8 |
+| `freeze-even.toml` | 7.0, 10.0 | 7.3, 6.9 |
+| `store-stalls.toml` at 70% | 4.6 | **8.3, 7.8** |
+| Its two slow disks and burst alone | 7.4, 8.7 | 6.6, 6.5 |
+| `peak.toml`: through p50 / p99, ms | 7.2 / 32 | 6.8 / 32 |
+| `capacity.toml` at 40%: the same | 97 / 583 | 40 / 258 |
+
+So a single backlog on a wide log is no faster than it was. `store-stalls.toml` starts a burst 4 s after its
+sample, which either ends before that or is caught behind it. That would give both figures with either build, as
+the shortened runs suggest, but **we have not ruled out a loss there.**
+
+### Stages in plain overload
+
+With no outage, 3,400 payments a second on two cores completed 813 to 1,190 a second for 7 s, because offers kept
+going ahead of outcomes. In order of arrival there was no dip, and the mean rose from 2,189 to 2,615. So stages count only for
+10 s after a takeover or a slow commit. The model gives any other backlog a sixth more time until it is offered on.
 
 ## Wrong turns in measuring
 
