@@ -89,6 +89,23 @@ Logging each commit showed why, one cause at a time.
 The margin is small, and it is bounded by the rule of one fenced write at a time: about 4 MB/s at 300 ms
 a sync.
 
+## The database's own syncs
+
+A trial of the independent check had one member down and 400 ms syncs on the other two, and no new payment settled for
+12.9 s. etcd syncs its database twice under a lock, and we had it do so every second, so writes were held up for almost
+half of the time. We staged that at a tenth of the size, twice for each interval:
+
+| Interval | First forward | 99% of channels |
+|---|---|---|
+| 1 s | 12.7, 9.9 s | 21.2, 16.2 s |
+| **5 s** | 7.1, 7.0 s | 9.7, 9.6 s |
+| 30 s | 9.7, 10.6 s | 13.8, 13.2 s |
+
+We had expected 30 s to do best. Compactions force a sync too, so much depends on where they fall in the first seconds,
+while the lease is still short and the holder is parked. Two runs each cannot rank 5 s above 30 s. The margin is thin,
+and the next step is to hold compactions back from the first slow commit. On quick disks compactions and snapshots sync
+sooner than 5 s anyway: `capacity.toml` had a p99 of 164 ms in all four runs, two with each interval.
+
 ## Where the leader sits
 
 With elections called in 0.1 s, losing the leader with the active's host no longer lengthens a takeover:
@@ -163,3 +180,7 @@ A member that serves no client shows no Raft state, so nothing tells whether it 
 It stands only if it has cast no vote since it started, or in its latest term. Without that rule two starting members on
 slow disks could depose each other for ever. The same rule covers a returned member that refuses its vote to a shorter
 log, which is our reading of the one host loss in 21 that took 1.4 s.
+
+One of its tests failed twice, both times on etcd 3.4.16. We guessed at a vote split with the failover's second try, and moved
+the two into different terms. That was possible, but not the cause: the logs showed a clean win. That release drops a read that
+reaches a leader before its first commit, and then holds all reads until a timeout.
