@@ -99,6 +99,8 @@ All had 4,000 channels and at least 400 payments a second. [The manual](../docs/
 | 0.2.0, then `c9a515f` from 55 s | Separate machines | 9503 | 1,950 s | 163 | No settlement for 12.2 s; 99% took 12.8, 10.08 and 14.4 s; two false alarms |
 | 0.2.0, then `99638bd` from 55 s | Separate machines | 9402 | 1,950 s | 175 | One false alarm; the worst wait was 9.6 s |
 | 0.2.0, then `99638bd` from 55 s | Separate machines | 9503 | 1,950 s | 163 | 99% took 12.7 and 15.6 s, and the first new payment once 12.4 s |
+| 0.2.0, then `f8f82f1` from 50 s | Separate machines | 9402, with other faults | 1,950 s | 163 | The first new payment once took 10.1 s, and 99% 13.9 s |
+| 0.2.0, then `f8f82f1` from 50 s | Separate machines | 9503, likewise | 1,950 s | 180 | The first new payment took 10.8 and 13.7 s, and 99% 12.0 and 14.5 s |
 
 ## What it found
 
@@ -157,6 +159,31 @@ second returns.
 joined as a learner. At 712 s a voter went down 4 s after a frozen learner woke, before its promotion. The
 faults alone say that two members ran, so the check counts both, and was left so. `99638bd` repeated the first. Its
 longest gap passed only because a few payments settled in the half second before the power loss.
+
+**Two voters, again** (`f8f82f1`, both seeds, 171 s). The fixed case leaves the node 5 s once the voter is back. Seconds from then:
+
+| Seed | Its member starts | The store commits | New epoch | First new payment | 99% | Waiting at the epoch |
+|---|---|---|---|---|---|---|
+| 9402 | 0.6 | 1.5 | 1.9 | 5.1 | 8.9 | 22,700 |
+| 9503 | 0.5 | 2.8 | 3.4 | 5.8 | 7.0 | 5,000 |
+
+So the case misses even with a small backlog. In seed 9503 the surviving voter was told to stand just as the
+returning one's streams came up, and nothing committed for 1.75 s more. That fits a lost first election and etcd's own
+timeout, but its log at that level does not show it. By promise 5's limit on two voters, the clock would start
+when the voter returns, and both would pass. The check does not grant that, and was left so.
+
+**A quorum of two slow disks** (`f8f82f1`, seed 9503, 1,203 s). Host 2 had no power, and the other two disks were capped at 22
+operations a second for 14.5 s. The active parked for 4.4 s, and so dropped its peers, and then three times more for
+about a second. 2,600 older payments settled in that time, but no new one until the caps ended. The clock is that of
+a preparing handover to the host that already held the epoch: it was parked, and so did not look active. Without it, the
+clock would have started 2.6 s earlier.
+
+**A quarantine** (`f8f82f1`, seed 9402, 1,203 s). Host 1 lost power while host 2's member was frozen, and started on
+the holder's word. Host 2's member woke 0.6 s later, and was removed 3 s after that. Its etcd then panicked with "failed to find local ID in cluster
+members", and it was replaced. No promise was broken.
+
+**Rules added before the runs of `f8f82f1`:** that 99% of channels resume, that only irrevocable updates are passed on,
+and that a handover explains no takeover more than 1 s later. No rule was changed after them.
 
 **A handover cut the API calls that the old active was serving** (seed 9301). It now
 [finishes them first](api.md#calls-during-a-handover).
