@@ -184,3 +184,8 @@ log, which is our reading of the one host loss in 21 that took 1.4 s.
 One of its tests failed twice, both times on etcd 3.4.16. We guessed at a vote split with the failover's second try, and moved
 the two into different terms. That was possible, but not the cause: the logs showed a clean win. That release drops a read that
 reaches a leader before its first commit, and then holds all reads until a timeout.
+
+**Open.** In the check of `f8f82f1`, a surviving voter stood 10 ms before its stream to the returning member was
+replaced, and nothing committed for 1.75 s. Its request probably went into the old connection. A member answers probes
+as soon as it listens, which can be before it has dialled. The failover's second try covers that, and this election has
+none. The same check had the slow disks above again, and 5 s did not cure them: no new payment settled for 13 s.
