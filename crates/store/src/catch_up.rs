@@ -8,12 +8,13 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
+use picket_config::{HostId, Service};
 use tokio::time::sleep;
 
-use crate::Vitals;
 use crate::custody::Sighting;
 use crate::mesh::Host;
 use crate::raft::{self, Lead, Message};
+use crate::{Report, Vitals};
 
 /// Longer than a sighting of a healthy follower takes to arrive.
 const LOOK_EVERY: Duration = Duration::from_millis(300);
@@ -27,7 +28,7 @@ pub async fn tend(host: &Host) -> Infallible {
         for follower in host.config.host.others() {
             let seen = host.memory.lock().sightings(follower).max_by_key(|seen| seen.index);
             if let Some(seen) = seen.filter(|seen| seen.index < own.committed)
-                && let Err(error) = end_search(host, own, seen).await
+                && let Err(error) = end_search(host, own, follower, seen).await
             {
                 tracing::debug!(%follower, "cannot help it to catch up: {error:#}");
             }
@@ -36,12 +37,19 @@ pub async fn tend(host: &Host) -> Infallible {
 }
 
 /// What the follower knew to be committed is in both logs.
-async fn end_search(host: &Host, own: Vitals, seen: Sighting) -> Result<()> {
+async fn end_search(host: &Host, own: Vitals, follower: HostId, seen: Sighting) -> Result<()> {
     let lead: Lead = raft::status(host, host.config.host).await?;
     let Some(progress) = lead.progress(seen.member_id) else { return Ok(()) };
-    if progress.synced == 0 && progress.next > seen.index + 1 {
+    if progress.synced == 0 && progress.next > seen.index + 1 && is_up(host, follower).await {
         let refusal = Message::refuse(&lead, seen.member_id, progress.next, seen.index);
         refusal.send(host, host.config.host, own.cluster_id).await?;
     }
     Ok(())
+}
+
+/// Entries for a silent host block their stream for 10 s, and removing that member meanwhile stops
+/// the leader until then. Its last report outlives it for a moment, so it is asked afresh.
+async fn is_up(host: &Host, other: HostId) -> bool {
+    let has_reported = host.memory.lock().others[other.index()].is_some();
+    has_reported && host.ask::<Report>(other, Service::StoreMesh, "/v1/report").await.is_some()
 }

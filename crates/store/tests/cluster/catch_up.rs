@@ -7,12 +7,12 @@ use tokio::task::JoinSet;
 
 use crate::fixture::{Cluster, eventually};
 
-/// How many bytes of Raft messages a member has received since it started.
-async fn received_bytes(cluster: &Cluster, host: HostId) -> f64 {
+/// The sum of a member's metrics that begin like this.
+async fn total(cluster: &Cluster, host: HostId, metric: &str) -> f64 {
     let address = cluster.config(host).listen(Service::EtcdClient);
     let page = cluster.mesh.get(address, "/metrics", Duration::from_secs(10)).await.unwrap();
     let page = String::from_utf8(page.into()).unwrap();
-    let counts = page.lines().filter(|l| l.starts_with("etcd_network_peer_received_bytes_total"));
+    let counts = page.lines().filter(|l| l.starts_with(metric));
     counts.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
 }
 
@@ -48,9 +48,31 @@ async fn a_deposed_leader_catches_up_without_a_search_through_its_uncommitted_en
 
     cluster.start(deposed);
     cluster.assert_all_read("new").await;
-    let received_mb = received_bytes(&cluster, deposed).await / 1e6;
+    let received_mb =
+        total(&cluster, deposed, "etcd_network_peer_received_bytes_total").await / 1e6;
     assert!(received_mb < UNCOMMITTED as f64 / 2.0, "it was sent {received_mb:.0} MB");
     println!("it was sent {received_mb:.0} MB");
+}
+
+/// They would block its stream, and with it the leader when that member is removed.
+#[tokio::test]
+async fn a_new_leader_sends_no_entries_to_a_silent_host() {
+    let cluster = Cluster::new().found().await;
+    let (ids, [first, second, silent]) = (cluster.member_ids().await, cluster.roles().await);
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    cluster.signal_member(silent, libc::SIGSTOP).await;
+    let _frozen = cluster.freeze_supervisor(silent).await;
+    let mut client = cluster.client(first).await;
+    for _ in 0..12 {
+        eventually("a write", async || client.put("filler", vec![0; 100_000], None).await.ok())
+            .await;
+    }
+    let moves = async || client.move_leader(ids[second.index()]).await.ok();
+    eventually("a new leader", moves).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let sent = format!("etcd_network_peer_sent_bytes_total{{To=\"{:x}\"}}", ids[silent.index()]);
+    let sent_kb = total(&cluster, second, &sent).await / 1e3;
+    assert!(sent_kb > 0.0 && sent_kb < 100.0, "it was sent {sent_kb:.0} KB");
 }
 
 /// etcd serves clients only once it has announced itself. A snapshot often cuts that off, and the
