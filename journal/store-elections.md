@@ -142,6 +142,21 @@ slower heartbeats, which only move the limit to a slower link; and replacing the
 Nothing had reported the member either. One that lags its leader by 2 s now counts as unhealthy, so the lead does not
 move to it, and `picket store status` fails.
 
+### The hint stopped the store
+
+`overlapping-disks.toml` failed at full size on `f8f82f1`: 14.8 s to the first forward after a start on the holder's word. At a tenth
+of its size it had passed. etcd's log showed the leader inside the removal of the absent member, which waits for that member's
+stream to close and holds every other message meanwhile. Our hint had made it send a megabyte to a silent host, so the stream was
+blocked. Quarantine had moved the removal to after the hint.
+
+| The hint goes to | The removal blocked for | First forward |
+|---|---|---|
+| Any follower | 1.1 to 2.2 s in seven runs; 5.0, 9.4, 9.7 and 9.7 s | 7.1 to 7.5 s; 11.2 to 16.4 s |
+| One whose host's last report stands | 4.3 s in one run of six | 5.2 to 6.1 s; 9.6 s |
+| **One whose host answers now** | 3 ms at most in eight runs; 5.0 s in one | 5.3 to 6.1 s; **10.3 s** |
+
+The runs had 8 or 10 cores each. We do not know what filled the stream in the one that is left.
+
 ## Thirteen seconds with two voters
 
 The same check lost a second host 13 s after a removed member woke, and the node stalled for 23 s. The replacement
