@@ -106,6 +106,9 @@ while the lease is still short and the holder is parked. Two runs each cannot ra
 and the next step is to hold compactions back from the first slow commit. On quick disks compactions and snapshots sync
 sooner than 5 s anyway: `capacity.toml` had a p99 of 164 ms in all four runs, two with each interval.
 
+etcd also compares its quota only with the size at its last sync. With 5 s, a test's store of 16 MB reached 54 MB, and the runbook's
+larger quota no longer freed it. So a quota under 1 GB keeps 1 s.
+
 ## Where the leader sits
 
 With elections called in 0.1 s, losing the leader with the active's host no longer lengthens a takeover:

@@ -43,6 +43,8 @@ pub fn spawn(
         Entry::Join(members) => ("existing", members),
     };
     let experimental = if *version < Version::new(3, 6, 0) { "experimental-" } else { "" };
+    // etcd learns its size only when it syncs, so a small store would overshoot its quota.
+    let sync_every_s = if store.quota_mb >= 1024 { 5 } else { 1 };
 
     let mut command = Command::new(&store.etcd);
     command
@@ -62,7 +64,7 @@ pub fn spawn(
         .args(["--snapshot-count=1000", "--max-wals=2"])
         // The database is synced under a lock that holds up every write. The log is what is durable.
         // On quick disks, compactions and snapshots sync it sooner than this.
-        .arg("--backend-batch-interval=5s")
+        .arg(format!("--backend-batch-interval={sync_every_s}s"))
         // The check refuses any change for 5 s after a member connects. Ours follow a fresh commit.
         .arg("--strict-reconfig-check=false")
         // A host with several addresses need not dial from the one in its certificate.
