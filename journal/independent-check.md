@@ -101,6 +101,7 @@ All had 4,000 channels and at least 400 payments a second. [The manual](../docs/
 | 0.2.0, then `99638bd` from 55 s | Separate machines | 9503 | 1,950 s | 163 | 99% took 12.7 and 15.6 s, and the first new payment once 12.4 s |
 | 0.2.0, then `f8f82f1` from 50 s | Separate machines | 9402, with other faults | 1,950 s | 163 | The first new payment once took 10.1 s, and 99% 13.9 s |
 | 0.2.0, then `f8f82f1` from 50 s | Separate machines | 9503, likewise | 1,950 s | 180 | The first new payment took 10.8 and 13.7 s, and 99% 12.0 and 14.5 s |
+| 0.2.0, then `248405b` | Separate machines | 9503, its start | 600 s | 61 | 99% of new payments once took 12.1 s |
 
 ## What it found
 
