@@ -153,11 +153,13 @@ pub struct Node {
     pub alias: String,
     pub(crate) workers: usize,
     pub(crate) reconnect_wait_s: u64,
+    /// Whether a successor carries on the peers' connections at the floating address.
+    pub resume_sessions: bool,
 }
 
 impl Default for Node {
     fn default() -> Self {
-        Node { alias: "picket".into(), workers: 0, reconnect_wait_s: 90 }
+        Node { alias: "picket".into(), workers: 0, reconnect_wait_s: 90, resume_sessions: true }
     }
 }
 

@@ -54,12 +54,7 @@ impl Reader {
             Request::Filter(filter) if filter.chain_hash != chain_hash => {}
             Request::Filter(filter) => {
                 let first = u64::from(filter.first_timestamp);
-                let timestamps = first..first + u64::from(filter.timestamp_range);
-                self.subscription = (!timestamps.is_empty()).then(|| Subscription {
-                    timestamps,
-                    seen: Revision::default(),
-                    node: None,
-                });
+                self.subscribe(first..first + u64::from(filter.timestamp_range));
             }
             Request::Range(query) => self.range = Some(RangeQuery { query, next: None }),
             Request::Channels(query) => {
@@ -71,10 +66,28 @@ impl Reader {
         }
     }
 
+    /// Asks for the gossip with these timestamps, in place of any earlier wish.
+    pub fn subscribe(&mut self, timestamps: Range<u64>) {
+        self.subscription = (!timestamps.is_empty()).then(|| Subscription {
+            timestamps,
+            seen: Revision::default(),
+            node: None,
+        });
+    }
+
+    /// The timestamps that the peer has asked for.
+    pub fn filter(&self) -> Option<Range<u64>> {
+        self.subscription.as_ref().map(|subscription| subscription.timestamps.clone())
+    }
+
+    /// Whether the peer waits for the end of an answer.
+    pub fn has_query(&self) -> bool {
+        self.range.is_some() || self.channels.is_some()
+    }
+
     /// Whether anything is owed while the catalog is at `revision`.
     pub fn is_behind(&self, revision: Revision) -> bool {
-        self.range.is_some()
-            || self.channels.is_some()
+        self.has_query()
             || self.subscription.as_ref().is_some_and(|subscription| subscription.seen < revision)
     }
 

@@ -9,7 +9,7 @@ use picket_config::Config;
 use picket_log::Log;
 use picket_router::{Backlog, Directory, Item, Policy, Profile, Record, Settings};
 use picket_transport::Prepared;
-use picket_transport::floating::{Floating, FloatingAddress};
+use picket_transport::floating::{Floating, FloatingAddress, Succession};
 
 use crate::chain::Ties;
 use crate::instance::Instance;
@@ -80,7 +80,9 @@ impl Standing {
         }
         let journal = Journal::new(log, instance.history.clone());
         let claim = |address: FloatingAddress| {
-            address.claim(journal.log.gate(), replica.routes, journal.clone())
+            let (epoch, is_in_doubt) = (journal.log.epoch(), !journal.log.memory_survived());
+            let succession = Succession { epoch, routes: replica.routes, is_in_doubt };
+            address.claim(journal.log.gate(), succession, journal.clone())
         };
         let floating = floating.map(claim).transpose()?;
         let shares = picket_router::resume(replica.router, &directory, &mut rand::rng());

@@ -115,7 +115,7 @@ fn stop_on_signal(instance: &Instance, mut signals: Signals) {
     signals.forever().next();
     instance.api.close();
     if let Some(active) = instance.active.get() {
-        active.journal.log.hand_over(Cause::Shutdown, None);
+        active.hand_over(Cause::Shutdown, None);
         thread::sleep(instance.config.lease.offline_after());
     }
     exit(0);

@@ -37,6 +37,7 @@ impl Worker {
     pub fn run(mut self) -> ! {
         let mut events = Vec::new();
         let mut replies = Vec::new();
+        self.endpoint.resume(&mut events);
         loop {
             self.advance_time();
             let log = &self.active.journal.log;
@@ -55,13 +56,16 @@ impl Worker {
                 }
             }
             let is_loaded = self.shard.is_loaded();
-            let output = self.shard.finish_turn(|record, history, will_sign| {
+            let stir =
+                |stirred: &mut dyn Iterator<Item = _>| self.endpoint.stir(stirred.map(conn_id));
+            let output = self.shard.stir_and_finish_turn(stir, |record, history, will_sign| {
                 self.logged = self.active.journal.append_turn(record, history);
                 if will_sign && !is_loaded {
                     self.active.journal.log.hurry();
                 }
             });
             self.carry_out(output);
+            self.endpoint.rest(|peer| self.shard.memo_if_at_rest((*peer).into()));
             replies.drain(..).for_each(|reply| reply());
 
             sleep(self.shard.shortest_turn().saturating_sub(self.last_turn.elapsed()));
@@ -90,6 +94,10 @@ impl Worker {
             Event::Connected { conn, peer, address, inbound, .. } => {
                 let connection = Connection(conn.data().as_ffi());
                 shard.handle_connected(peer.into(), connection, address, inbound);
+            }
+            Event::Resumed { conn, peer, address, inbound, memo, .. } => {
+                let connection = Connection(conn.data().as_ffi());
+                shard.handle_resumed(peer.into(), (connection, address, inbound), &memo);
             }
             Event::Message { peer, bytes, .. } => shard.handle_message(peer.into(), &bytes),
             Event::BackedUp { peer, backed_up, .. } => {

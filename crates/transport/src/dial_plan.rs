@@ -44,6 +44,8 @@ pub struct DialPlan {
     schedule: BTreeMap<Slot, PublicKey>,
     scheduled: u64,
     opened: Instant,
+    /// Peers that were not connected when they were first kept.
+    first_dials: usize,
     workers: usize,
 }
 
@@ -65,12 +67,17 @@ impl DialPlan {
             schedule: BTreeMap::new(),
             scheduled: 0,
             opened: now,
+            first_dials: 0,
             workers,
         }
     }
 
     pub fn keeps(&self, peer: &PublicKey) -> bool {
         self.peers.contains_key(peer)
+    }
+
+    pub fn can_dial(&self, peer: &PublicKey) -> bool {
+        self.peers.get(peer).is_some_and(|kept| !kept.addresses.is_empty())
     }
 
     /// Returns whether anything changed.
@@ -91,7 +98,8 @@ impl DialPlan {
 
     /// Plans the dial of a peer that was just kept.
     pub fn dial_first(&mut self, peer: PublicKey, now: Instant) {
-        let rank = self.peers.len() * self.workers;
+        self.first_dials += 1;
+        let rank = self.first_dials * self.workers;
         let wait = rank.checked_sub(HEAD_START_PEERS + 1).map_or(Duration::ZERO, |behind| {
             HEAD_START + DIALS_APART.mul_f64(behind as f64).min(LONGEST_SPREAD)
         });

@@ -12,8 +12,8 @@ slotmap::new_key_type! {
 
 /// Something that happened on a connection.
 ///
-/// A peer has at most one connection. Each `Connected` is followed by exactly one `Disconnected`,
-/// before the peer's next `Connected`.
+/// A peer has at most one connection. Each `Connected` or `Resumed` is followed by exactly one
+/// `Disconnected`, before the peer's next `Connected`.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
     /// The handshake is complete and the peer's `init` is acceptable.
@@ -28,6 +28,22 @@ pub enum Event {
         address: SocketAddr,
         /// Whether the peer dialled.
         inbound: bool,
+    },
+    /// A predecessor's connection goes on from where the log left it, and the peer knows of no
+    /// break. Output waits until the peer has confirmed that; otherwise `Disconnected` follows.
+    Resumed {
+        /// The connection's new id.
+        conn: ConnId,
+        /// The peer's node id.
+        peer: PublicKey,
+        /// What the peer offered in its `init`.
+        features: InitFeatures,
+        /// The peer's end of the connection.
+        address: SocketAddr,
+        /// Whether the peer dialled.
+        inbound: bool,
+        /// What was given to [`Endpoint::rest`](crate::Endpoint::rest).
+        memo: Vec<u8>,
     },
     /// A message other than `init`, `ping` and `pong`.
     Message {

@@ -18,6 +18,7 @@ mod options;
 mod outbox;
 mod prepared;
 pub mod reach;
+mod sender;
 mod socket;
 mod turns;
 

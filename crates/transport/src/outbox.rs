@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use picket_log::{Gate, Held, Position};
 
 use crate::connection::Ended;
-use crate::noise::Encryptor;
+use crate::sender::{Sender, Wait};
 use crate::socket::GatedSocket;
 
 /// Released messages are gathered into writes of about this size.
@@ -32,7 +32,7 @@ pub enum Flushed {
     Empty,
     /// The gate must be open, with this position committed.
     Held(Position),
-    /// The kernel takes no more until the peer reads.
+    /// The kernel takes no more until the peer reads, or the session is on trial.
     Blocked,
 }
 
@@ -50,6 +50,10 @@ impl Outbox {
         self.queue.push_back(item);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.wire.is_empty()
+    }
+
     pub fn bytes(&self) -> usize {
         self.queued_bytes + self.wire.len()
     }
@@ -58,17 +62,20 @@ impl Outbox {
         &mut self,
         socket: &GatedSocket,
         gate: &Gate,
-        mut encryptor: Option<&mut Encryptor>,
+        mut sender: Option<&mut Sender>,
     ) -> Result<Flushed, Ended> {
         loop {
-            self.encrypt_released(gate, encryptor.as_deref_mut())?;
+            let wait = self.encrypt_released(gate, sender.as_deref_mut())?;
             if self.wire.is_empty() {
                 self.wire = Vec::new();
-                let Some(next) = self.queue.front() else {
-                    self.queue.shrink_to(IDLE_SLOTS);
-                    return Ok(Flushed::Empty);
-                };
-                return Ok(Flushed::Held(next.held.position()));
+                return Ok(match wait {
+                    Some(Wait::Commit(position)) => Flushed::Held(position),
+                    Some(Wait::Trial) => Flushed::Blocked,
+                    None => {
+                        self.queue.shrink_to(IDLE_SLOTS);
+                        Flushed::Empty
+                    }
+                });
             }
             let Some(pass) = gate.enter() else { return Ok(Flushed::Held(Position::default())) };
             match socket.write(pass, &self.wire) {
@@ -79,29 +86,36 @@ impl Outbox {
         }
     }
 
+    /// Says what the next item waits for, if that is why it stopped.
     fn encrypt_released(
         &mut self,
         gate: &Gate,
-        mut encryptor: Option<&mut Encryptor>,
-    ) -> Result<(), Ended> {
+        mut sender: Option<&mut Sender>,
+    ) -> Result<Option<Wait>, Ended> {
         while self.wire.len() < WRITE_BYTES
-            && let Some(Item { held, is_act }) = self.queue.pop_front()
+            && let Some(&Item { is_act, .. }) = self.queue.front()
         {
+            let sender = sender.as_deref_mut().filter(|_| !is_act);
+            assert!(is_act || sender.is_some(), "messages follow the handshake");
+            let encryptor = match sender.map(|sender| sender.unlock(gate)).transpose() {
+                Ok(encryptor) => encryptor,
+                Err(wait) => return Ok(Some(wait)),
+            };
+            let Item { held, .. } = self.queue.pop_front().expect("it was just seen");
             let bytes = match gate.release(held) {
                 Ok(released) => released.into_inner(),
                 Err(held) => {
+                    let wait = Wait::Commit(held.position());
                     self.queue.push_front(Item { held, is_act });
-                    break;
+                    return Ok(Some(wait));
                 }
             };
             self.queued_bytes -= bytes.len();
-            if is_act {
-                self.wire.extend_from_slice(&bytes);
-            } else {
-                let encryptor = encryptor.as_mut().expect("messages follow the handshake");
-                encryptor.encrypt(&bytes, &mut self.wire)?;
+            match encryptor {
+                Some(encryptor) => encryptor.encrypt(&bytes, &mut self.wire)?,
+                None => self.wire.extend_from_slice(&bytes),
             }
         }
-        Ok(())
+        Ok(None)
     }
 }

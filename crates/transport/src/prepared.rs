@@ -27,6 +27,8 @@ const RESTOCK_AFTER: Duration = Duration::from_secs(2);
 const RESERVED_FILES: usize = 512;
 /// The descriptor table is grown up to this size ahead of a takeover.
 const GROWN_FILES: usize = 65_536;
+/// So many descriptors at its end count as the highest.
+const HIGHEST_FILES: usize = 16;
 
 /// An endpoint that has no socket yet and sends nothing.
 pub struct Prepared {
@@ -65,13 +67,12 @@ pub fn endpoints(options: Options, workers: usize) -> io::Result<Vec<Prepared>> 
         parts.push((poll, receiver));
     }
 
-    let open_files = usize::try_from(getrlimit(Resource::RLIMIT_NOFILE)?.0).unwrap_or(usize::MAX);
-    grow_descriptor_table(open_files.min(GROWN_FILES))?;
+    grow_descriptor_table()?;
     let shared = Arc::new(Shared {
         identity: KeyPair::new(options.node_secret),
         init: control::init(&options),
         workers: handles,
-        sockets: open_files.saturating_sub(RESERVED_FILES),
+        sockets: open_files()?.saturating_sub(RESERVED_FILES),
         kept_peers: AtomicUsize::new(0),
         spare_keys: keep_keys_ready()?,
         options,
@@ -117,10 +118,18 @@ fn keep_keys_ready() -> io::Result<Receiver<KeyPair>> {
 
 /// Linux doubles a process's descriptor table on demand, and each doubling stops every thread that
 /// opens a socket for an RCU grace period. Asking once for a high descriptor pays for all of them.
-fn grow_descriptor_table(files: usize) -> io::Result<()> {
-    let highest = i32::try_from(files - 1).expect("the size is capped");
-    let copy = fcntl(std::fs::File::open("/dev/null")?.as_fd(), FcntlArg::F_DUPFD_CLOEXEC(highest));
+fn grow_descriptor_table() -> io::Result<()> {
+    highest_copy(std::fs::File::open("/dev/null")?).map(drop)
+}
+
+/// A copy of `file` at a descriptor above any that a socket will have.
+pub(crate) fn highest_copy(file: impl AsFd) -> io::Result<OwnedFd> {
+    let least = open_files()?.min(GROWN_FILES).saturating_sub(HIGHEST_FILES);
+    let copy = fcntl(file, FcntlArg::F_DUPFD_CLOEXEC(least.try_into().expect("it is capped")))?;
     // SAFETY: `fcntl` has just made this descriptor, and nothing else owns it.
-    drop(copy.map(|copy| unsafe { OwnedFd::from_raw_fd(copy) }));
-    Ok(())
+    Ok(unsafe { OwnedFd::from_raw_fd(copy) })
+}
+
+fn open_files() -> io::Result<usize> {
+    Ok(usize::try_from(getrlimit(Resource::RLIMIT_NOFILE)?.0).unwrap_or(usize::MAX))
 }

@@ -1,13 +1,15 @@
 //! TCP sockets that die with the process and that parking can reset.
 
+use std::cell::Cell;
 use std::io::{self, Read, Write};
-use std::net::{IpAddr, Shutdown, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::net::{IpAddr, Shutdown, SocketAddr, SocketAddrV4};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use nix::sys::socket::{setsockopt, sockopt};
 use picket_log::{Gate, Pass, Registration};
+use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockRef, Socket, Type};
 
 /// The kernel caps this at `net.core.somaxconn`.
@@ -16,7 +18,16 @@ const BACKLOG: i32 = 65_535;
 const KERNEL_UNSENT_BYTES: u32 = 64 << 10;
 
 /// A peer's socket. Writing to it takes a [`Pass`].
-pub struct GatedSocket(Registration<TcpStream>);
+pub struct GatedSocket(Registration<TcpStream>, Cell<Offsets>);
+
+/// TCP's sequence numbers of the next byte to write and of the next to read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offsets {
+    #[serde(with = "postcard::fixint::le")]
+    pub sent: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub received: u32,
+}
 
 /// Every worker listens on the same address, and the kernel spreads callers over them.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -43,7 +54,7 @@ fn configured(address: SocketAddr) -> io::Result<Socket> {
 impl GatedSocket {
     pub fn accept(listener: &TcpListener, gate: &Gate) -> io::Result<(Self, SocketAddr)> {
         let (stream, address) = listener.accept()?;
-        Ok((Self(gate.register(stream)?), address))
+        Ok((Self(gate.register(stream)?, Cell::default()), address))
     }
 
     pub fn dial(from: Option<IpAddr>, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
@@ -59,8 +70,33 @@ impl GatedSocket {
         drop(pass);
         match started {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
-            _ => Ok(Self(stream)),
+            _ => Ok(Self(stream, Cell::default())),
         }
+    }
+
+    /// A socket that `repair` connects to `to` without sending anything.
+    pub fn restore(
+        to: SocketAddrV4,
+        offsets: Offsets,
+        gate: &Gate,
+        repair: impl FnOnce(&Socket) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let stream = gate.register(TcpStream::from_std(configured(to.into())?.into()))?;
+        repair(&SockRef::from(&*stream))?;
+        Ok(Self(stream, offsets.into()))
+    }
+
+    pub fn descriptor(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+
+    /// They count from zero, unless they have been [set](Self::set_offsets).
+    pub fn offsets(&self) -> Offsets {
+        self.1.get()
+    }
+
+    pub fn set_offsets(&self, offsets: Offsets) {
+        self.1.set(offsets);
     }
 
     /// Parking dissolves a socket's association with its peer, whereas the peer's reset leaves it.
@@ -93,11 +129,19 @@ impl GatedSocket {
     }
 
     pub fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
-        (&*self.0).read(buffer)
+        let length = (&*self.0).read(buffer)?;
+        self.1.update(|at| Offsets { received: at.received.wrapping_add(length as u32), ..at });
+        Ok(length)
+    }
+
+    pub fn peek(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.peek(buffer)
     }
 
     pub fn write(&self, _pass: Pass<'_>, bytes: &[u8]) -> io::Result<usize> {
-        (&*self.0).write(bytes)
+        let length = (&*self.0).write(bytes)?;
+        self.1.update(|at| Offsets { sent: at.sent.wrapping_add(length as u32), ..at });
+        Ok(length)
     }
 
     pub fn finish_writing(&self, _pass: Pass<'_>) -> io::Result<()> {

@@ -97,6 +97,8 @@ fn add_activity(m: &mut Metrics, activity: &Activity) {
             operation.count(),
         );
     }
+    m.counter("sessions_resumed", "Connections kept at the takeover", activity.sessions_resumed);
+    m.counter("sessions_reset", "Connections reset at the takeover", activity.sessions_reset);
     m.counter("forwards_offered", "Forwards offered to the next peer", activity.offered);
     m.seconds("forward_wait_seconds", "Time that those waited for a channel", activity.waited_us);
     m.counter("forwards_settled", "Forwards that were paid", activity.settled);

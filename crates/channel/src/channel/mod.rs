@@ -6,6 +6,7 @@ mod enforce;
 mod funding;
 mod receive;
 mod reestablish;
+mod rest;
 mod send;
 mod signatures;
 mod view;

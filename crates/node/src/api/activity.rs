@@ -3,6 +3,7 @@
 use picket_api::model::Stage;
 use picket_api::proto::picket::Activity;
 use picket_router::Shard;
+use picket_transport::floating::Floating;
 
 use super::snapshot::stage;
 use crate::active::Active;
@@ -20,6 +21,9 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
         totals = active.workers.ask(shard, add_shard).await;
     }
     let (mut activity, blocked) = totals;
+
+    let inherited = active.floating.as_ref().map(Floating::inherited).unwrap_or_default();
+    (activity.sessions_resumed, activity.sessions_reset) = (inherited.resumed, inherited.reset);
 
     let starved = active.chain.with_state(|chain| chain.balance().starved_claims) as usize;
     let unsaved = instance.history.state.lock().as_ref().map_or(0, |all| all.unsaved_segments());

@@ -153,7 +153,7 @@ impl Node for Ties {
 
     fn hand_over(&self, to: Option<HostId>) {
         let to = to.map(|host| host.to_string());
-        self.active().journal.log.hand_over(Cause::Handover, to.as_deref());
+        self.active().hand_over(Cause::Handover, to);
     }
 }
 

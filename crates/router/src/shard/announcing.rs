@@ -35,6 +35,10 @@ pub(super) struct Announcing {
 }
 
 impl Announcing {
+    pub(super) fn has_early(&self, key: ChannelKey) -> bool {
+        self.early.contains_key(&key)
+    }
+
     pub(super) fn forget(&mut self, channel: &Channel) {
         self.signed.remove(&channel.key());
         self.early.remove(&channel.key());

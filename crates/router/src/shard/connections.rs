@@ -22,10 +22,11 @@ pub(super) struct Contact {
 }
 
 pub(super) struct Session {
-    connection: Connection,
+    pub(super) connection: Connection,
     address: SocketAddr,
     inbound: bool,
     backed_up: bool,
+    pub(super) is_resumed: bool,
     /// What a peer with no channel has announced, to be logged if it opens one.
     pub(super) introduction: Peer,
     pub(super) reader: Reader,
@@ -40,6 +41,22 @@ impl Shard {
         address: SocketAddr,
         inbound: bool,
     ) {
+        self.begin_session(peer, connection, address, inbound);
+        for key in self.channels_with(peer) {
+            // `channel_reestablish` waits for a write of its own. A superseded instance whose clock
+            // has stopped would otherwise show the peer an old state, and the peer would close.
+            self.record.begin();
+            self.decide(key, |channel, env, effects| channel.connected(env, effects));
+        }
+    }
+
+    pub(super) fn begin_session(
+        &mut self,
+        peer: NodeId,
+        connection: Connection,
+        address: SocketAddr,
+        inbound: bool,
+    ) {
         let addresses = if inbound { Vec::new() } else { vec![address] };
         let introduction = Peer { addresses, ..Peer::default() };
         let session = Session {
@@ -47,18 +64,13 @@ impl Shard {
             address,
             inbound,
             backed_up: false,
+            is_resumed: false,
             reader: Reader::default(),
             introduction,
         };
         self.contacts.entry(peer).or_default().session = Some(session);
         self.awaited.remove(&peer);
         self.update_peer(peer, |known| known.absent = false);
-        for key in self.channels_with(peer) {
-            // `channel_reestablish` waits for a write of its own. A superseded instance whose clock
-            // has stopped would otherwise show the peer an old state, and the peer would close.
-            self.record.begin();
-            self.decide(key, |channel, env, effects| channel.connected(env, effects));
-        }
     }
 
     /// `peer`'s connection has ended, by this node's doing or not.

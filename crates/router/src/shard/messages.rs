@@ -47,6 +47,7 @@ impl Shard {
     pub(super) fn deliver(&mut self, peer: NodeId, key: ChannelKey, message: Message) {
         let id = message.channel_id();
         let is_reestablish = matches!(message, Message::Reestablish(_));
+        let may_be_our_slip = !matches!(message, Message::Error(_)) && self.is_resumed(peer);
         if sabotaged("broadcast_revoked") && matches!(message, Message::CommitmentSigned(_)) {
             let mut stale = self.state.links[&key].channel.clone();
             stale.force_close(&mut Default::default());
@@ -62,6 +63,9 @@ impl Shard {
             }
             None | Some(Ok(())) => {}
             Some(Err(Violation::Warn(reason))) => self.disconnect(peer, id, &reason),
+            Some(Err(Violation::Fail(reason))) if may_be_our_slip => {
+                self.disconnect(peer, id, &reason);
+            }
             Some(Err(Violation::Fail(reason))) => self.force_close(key, &reason),
             Some(Err(Violation::ClaimedBehind(reason))) => {
                 tracing::error!(%peer, channel = %id, reason, "stopped a channel");

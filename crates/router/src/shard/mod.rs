@@ -14,6 +14,7 @@ mod opening;
 mod outgoing;
 mod pacing;
 mod proposing;
+mod resting;
 mod stalls;
 mod unread;
 
@@ -41,7 +42,9 @@ use self::proposing::Proposals;
 use self::stalls::Stalls;
 use self::unread::Unread;
 use crate::mail::Letter;
-use crate::{Directory, Item, Mail, Now, Output, Record, Settings, ShardId, State, Store};
+use crate::{
+    Connection, Directory, Item, Mail, Now, Output, Record, Settings, ShardId, State, Store,
+};
 
 /// How often waits are checked against their deadlines.
 const TICK: Duration = Duration::from_secs(1);
@@ -81,6 +84,8 @@ pub struct Shard {
     stats: Stats,
     /// Signatures that the turn has decided on, and makes once its record is on its way.
     signings: Vec<(NodeId, Signing)>,
+    /// Peers with a channel whose event is in `record`.
+    changed: Vec<NodeId>,
     record: Record,
     history: Vec<Entry>,
     output: Output,
@@ -141,6 +146,7 @@ impl Shard {
             checkpoint: Checkpoint::default(),
             stats: Stats::default(),
             signings: Vec::new(),
+            changed: Vec::new(),
             record: Record::default(),
             history: Vec::new(),
             output: Output::default(),
@@ -240,8 +246,20 @@ impl Shard {
     /// `append` is also told whether signatures follow. They are made after it returns, so if it
     /// starts the commit, the two overlap.
     pub fn finish_turn(&mut self, append: impl FnOnce(&[u8], Vec<Entry>, bool)) -> Output {
+        self.stir_and_finish_turn(|_| (), append)
+    }
+
+    /// As [`finish_turn`](Self::finish_turn), and first gives `stir` the connections that are no
+    /// longer [at rest](Self::memo_if_at_rest). The log must say so ahead of the turn's record.
+    pub fn stir_and_finish_turn(
+        &mut self,
+        stir: impl FnOnce(&mut dyn Iterator<Item = Connection>),
+        append: impl FnOnce(&[u8], Vec<Entry>, bool),
+    ) -> Output {
         self.serve_line();
         self.serve_gossip();
+        stir(&mut self.stirred());
+        self.changed.clear();
         let record = mem::take(&mut self.record);
         if !record.bytes().is_empty() {
             append(record.bytes(), mem::take(&mut self.history), !self.signings.is_empty());
@@ -312,6 +330,7 @@ impl Shard {
         self.line.htlcs = self.line.htlcs + link.htlcs() - htlcs;
         self.touched.insert(key);
         let peer = link.channel.peer();
+        self.changed.extend((!effects.events.is_empty()).then_some(peer));
         for event in effects.events {
             self.record.push(&Item::Channel(key, event));
         }

@@ -31,6 +31,10 @@ impl Openings {
         self.negotiating_count -= self.negotiating.remove(&peer).map_or(0, |all| all.len());
     }
 
+    pub(super) fn has_any(&self, peer: NodeId) -> bool {
+        self.negotiating.get(&peer).is_some_and(|all| !all.is_empty())
+    }
+
     pub(super) fn key_of(&self, peer: NodeId, id: ChannelId) -> Option<ChannelKey> {
         self.negotiating.get(&peer)?.get(&id).map(Opening::key)
     }

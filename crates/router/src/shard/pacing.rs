@@ -78,6 +78,10 @@ impl Pacing {
         }
     }
 
+    pub(super) fn has_kept(&self, key: ChannelKey) -> bool {
+        self.kept.get(&key).is_some_and(|kept| !kept.is_empty())
+    }
+
     /// What was kept back belonged to the connection.
     pub(super) fn disconnected(&mut self, key: ChannelKey) {
         self.kept.remove(&key);

@@ -31,6 +31,7 @@ impl Endpoint {
         let connection = &mut self.connections[conn];
         self.callers.remove(connection.since, conn);
         (connection.phase, connection.since, connection.kept) = (Phase::Live, Instant::now(), kept);
+        connection.features = features.clone();
         if !kept {
             self.strangers.add(connection.since, conn, address.ip());
         }
@@ -95,6 +96,8 @@ impl Endpoint {
             }
             Phase::Live => {
                 tracing::debug!(%peer, %why, "disconnected");
+                // Ahead of whatever the worker logs once it has heard.
+                connection.stir();
                 self.live.remove(&peer);
                 self.strangers.remove(connection.since, conn);
                 let by_us = why.by_us() || connection.socket.was_reset_by_gate();

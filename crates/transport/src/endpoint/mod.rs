@@ -3,6 +3,7 @@
 mod lifecycle;
 mod opening;
 mod reading;
+mod resuming;
 mod upkeep;
 mod writing;
 
@@ -46,6 +47,7 @@ pub struct Endpoint {
     gate: Gate,
     subscription: Subscription,
     floating: Option<Floating>,
+    resuming: Option<resuming::Resuming>,
     state: GateState,
 
     poll: Poll,
@@ -86,6 +88,7 @@ impl Endpoint {
             shared,
             subscription: gate.subscribe(Arc::new(move || drop(waker.wake()))),
             gate,
+            resuming: floating.as_ref().and_then(resuming::Resuming::of),
             floating,
             state: GateState::Parked,
             poll,
@@ -125,6 +128,7 @@ impl Endpoint {
         self.flush();
         self.wait(timeout.min(self.idle_time(read)));
         self.follow_gate();
+        self.heed_verdicts();
         self.flush();
         if read {
             self.adopt_arrivals();
@@ -205,7 +209,8 @@ impl Endpoint {
     /// How long the endpoint has nothing to do of its own accord.
     fn idle_time(&self, read: bool) -> Duration {
         let can_read = read && !(self.turns.is_empty() && self.arrivals.is_empty());
-        if can_read || !self.events.is_empty() {
+        let can_rest = self.resuming.as_ref().is_some_and(resuming::Resuming::has_work);
+        if can_read || can_rest || !self.events.is_empty() {
             return Duration::ZERO;
         }
         let opening = [self.accept_at, self.plan.next_due()].into_iter().flatten();

@@ -9,7 +9,7 @@ use picket_log::GateState;
 
 use super::{Endpoint, LISTENER, token_of};
 use crate::ConnId;
-use crate::connection::{Connection, Ended, Input, Output};
+use crate::connection::{Connection, Ended, Input, Output, Phase};
 use crate::dial_plan::Outcome;
 use crate::socket::{self, GatedSocket};
 use crate::turns::Class;
@@ -148,10 +148,10 @@ impl Endpoint {
         }
     }
 
-    fn insert(&mut self, connection: Connection) -> Option<ConnId> {
+    pub(super) fn insert(&mut self, connection: Connection) -> Option<ConnId> {
         let conn = self.connections.insert(connection);
         let connection = &mut self.connections[conn];
-        if connection.inbound {
+        if connection.inbound && connection.phase == Phase::Opening {
             self.callers.add(connection.since, conn, connection.address.ip());
         }
         if let Err(error) = connection.socket.watch(self.poll.registry(), token_of(conn)) {

@@ -64,27 +64,25 @@ impl Endpoint {
     }
 
     fn read_messages(&mut self, conn: ConnId, buffer: &mut [u8]) -> Result<(), Ended> {
+        let is_left_unread = self.is_left_unread(conn);
         let connection = &mut self.connections[conn];
-        if is_over_limit(connection, &self.shared.options.limits) && !connection.vitals.hung_up {
+        let is_flooded = is_over_limit(connection, &self.shared.options.limits);
+        if is_left_unread || is_flooded && !connection.vitals.hung_up {
             connection.input = Input::Paused;
             return Ok(());
         }
         let mut counted_bytes = 0;
         for _ in 0..if connection.kept { MOST_READS } else { 1 } {
             let connection = &mut self.connections[conn];
-            let mut input = connection::read_some(&connection.socket, buffer)?;
+            let input = connection::read_some(&connection.socket, buffer)?;
             if input.is_empty() {
                 return Ok(());
             }
             (connection.vitals.silent_for, connection.vitals.pinged) = (Duration::ZERO, false);
             let has_more = input.len() == TURN_BYTES || connection.vitals.hung_up;
-            counted_bytes += input.len();
-            while let Some(message) = self.connections[conn].decrypt(&mut input)? {
-                if message.starts_with(&UPDATE_ADD_HTLC) {
-                    counted_bytes = counted_bytes.saturating_sub(message.len());
-                }
-                self.receive(conn, message)?;
-            }
+            connection.log_progress();
+            counted_bytes =
+                (counted_bytes + input.len()).saturating_sub(self.take_in(conn, input)?);
             if !has_more {
                 return Ok(());
             }
@@ -94,6 +92,20 @@ impl Endpoint {
         }
         self.queue_turn(conn);
         Ok(())
+    }
+
+    /// Decrypts and delivers `input`. Returns the size of the offers of HTLCs that it completed.
+    pub(super) fn take_in(&mut self, conn: ConnId, mut input: &[u8]) -> Result<usize, Ended> {
+        let mut offered_bytes = 0;
+        self.connections[conn].stir();
+        while let Some(message) = self.connections[conn].decrypt(&mut input)? {
+            if message.starts_with(&UPDATE_ADD_HTLC) {
+                offered_bytes += message.len();
+            }
+            self.receive(conn, message)?;
+        }
+        self.may_rest(conn);
+        Ok(offered_bytes)
     }
 
     fn receive(&mut self, conn: ConnId, bytes: Vec<u8>) -> Result<(), Ended> {

@@ -128,6 +128,7 @@ impl Endpoint {
             connection.push_control(control::ping());
             self.plan_flush(conn);
         }
+        self.may_rest(conn);
         Ok(())
     }
 }

@@ -74,6 +74,7 @@ impl Endpoint {
         {
             self.queue_turn(conn);
         }
+        self.may_rest(conn);
         self.report_backlog(conn);
         Ok(())
     }

@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 
 use nix::sys::socket::{SockaddrIn, SockaddrLike};
 use socket2::{Domain, Socket, Type};
@@ -18,7 +18,7 @@ nix::ioctl_write_ptr_bad!(set_interface_address, libc::SIOCSIFADDR, libc::ifreq)
 const NAME_PATTERN: &[u8] = b"picket%d";
 
 pub struct Device {
-    _descriptor: File,
+    descriptor: OwnedFd,
     control: Socket,
     name: [libc::c_char; libc::IFNAMSIZ],
     address: Ipv4Addr,
@@ -36,7 +36,14 @@ impl Device {
         // SAFETY: the descriptor is open, and the request is an `ifreq` that outlives the call.
         unsafe { create_tun(descriptor.as_raw_fd(), &mut request) }?;
         let control = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
-        Ok(Self { _descriptor: descriptor, control, name: request.ifr_name, address })
+        Ok(Self { descriptor: descriptor.into(), control, name: request.ifr_name, address })
+    }
+
+    /// Has the address go before the sockets when the process dies, so that their resets never
+    /// leave. Linux releases a dead process's files from the highest descriptor down.
+    pub fn outrank_sockets(&mut self) -> io::Result<()> {
+        self.descriptor = crate::prepared::highest_copy(&self.descriptor)?;
+        Ok(())
     }
 
     pub fn add_address(&self) -> io::Result<()> {

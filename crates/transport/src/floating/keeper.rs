@@ -12,6 +12,7 @@ use picket_log::{Callback, Gate, GateState, Subscription};
 use super::Shared;
 use super::device::Device;
 use super::routes::{Record, RouteId};
+use super::trials::Court;
 
 /// The waits between repeats of a packet, since any one can be lost. Linux answers a stray ACK at
 /// most twice a second, so only the first repeat is quick.
@@ -26,9 +27,12 @@ const RETRY_CLAIM_AFTER: Duration = Duration::from_millis(500);
 const PARKING_WAITS: Duration = Duration::from_millis(5);
 
 pub enum Notice {
-    GateChanged,
+    /// The gate has changed, or a worker has restored its sessions.
+    Changed,
     /// Parking waits until this sender is dropped.
     Parking(Sender<()>),
+    /// The address is to go for good. The handover waits until this sender is dropped.
+    Leaving(Sender<()>),
     Closed(RouteId),
     /// The connection ended, but the peer may not know.
     Abandoned(RouteId),
@@ -50,6 +54,7 @@ pub struct Keeper {
     /// When each packet is due, and how often it has been sent.
     schedule: BinaryHeap<Reverse<(Instant, Packet, usize)>>,
     forgotten: Vec<RouteId>,
+    has_left: bool,
 }
 
 impl Keeper {
@@ -60,8 +65,8 @@ impl Keeper {
         notices: Sender<Notice>,
     ) -> Self {
         let now = Instant::now();
-        let schedule =
-            shared.routes.lock().iter().map(|(id, _)| Reverse((now, Packet::Ack(id), 0))).collect();
+        let first_ack = |id: &RouteId| Reverse((now, Packet::Ack(*id), 0));
+        let schedule = shared.inherited.lock().values().map(first_ack).collect();
         let parking = notices.clone();
         let _on_park: Callback = Arc::new(move || {
             let (done, wait) = bounded(0);
@@ -69,9 +74,9 @@ impl Keeper {
             _ = wait.recv_timeout(PARKING_WAITS);
         });
         gate.on_park(&_on_park);
-        let _subscription =
-            gate.subscribe(Arc::new(move || drop(notices.send(Notice::GateChanged))));
-        Self { device, gate, _subscription, _on_park, shared, schedule, forgotten: Vec::new() }
+        let _subscription = gate.subscribe(Arc::new(move || drop(notices.send(Notice::Changed))));
+        let (forgotten, has_left) = (Vec::new(), false);
+        Self { device, gate, _subscription, _on_park, shared, schedule, forgotten, has_left }
     }
 
     pub fn run(mut self, inbox: &Receiver<Notice>) {
@@ -87,7 +92,11 @@ impl Keeper {
             }
             for notice in inbox.recv_deadline(wake_at).into_iter().chain(inbox.try_iter()) {
                 match notice {
-                    Notice::GateChanged => {}
+                    Notice::Changed => {}
+                    Notice::Leaving(_done) => {
+                        self.has_left = true;
+                        self.follow_gate();
+                    }
                     Notice::Parking(_done) => _ = self.follow_gate(),
                     Notice::Abandoned(id) if self.schedule.len() < MOST_ABANDONED => {
                         self.schedule.push(Reverse((Instant::now(), Packet::Ack(id), 0)));
@@ -101,23 +110,32 @@ impl Keeper {
 
     /// Returns whether the address is on this host.
     fn follow_gate(&mut self) -> bool {
-        let wanted = self.gate.state() == GateState::Open;
+        let is_ready = self.shared.unrestored.load(Ordering::SeqCst) == 0 && !self.has_left;
+        let wanted = is_ready && self.gate.state() == GateState::Open;
         let was_claimed = self.shared.claimed.fetch_and(wanted, Ordering::AcqRel);
         if wanted == was_claimed {
             return wanted;
         }
+        let has_trials = wanted && !self.shared.trials.lock().is_empty();
+        let court = has_trials.then(|| Court::open(self.shared.clone(), self.gate.clone()));
+        let court = court.transpose().expect("a raw socket could be opened at the start");
         let device = &self.device;
-        if let Err(error) = if wanted { device.add_address() } else { device.remove_address() } {
+        let changed = if wanted { device.add_address() } else { device.remove_address() };
+        if let Err(error) = &changed {
             tracing::error!(%error, wanted, "cannot change the floating address");
-            return false;
         }
-        if wanted {
+        let is_claimed = wanted && changed.is_ok();
+        if is_claimed {
             // Before any dial or ACK, or their answers would go to the previous holder.
             self.send(Packet::Announcement, 0);
             self.shared.claimed.store(true, Ordering::Release);
-            self.shared.wakers.lock().iter().for_each(|waker| drop(waker.wake()));
+            self.shared.wake_workers();
         }
-        wanted
+        if let Some(court) = court {
+            let thread = std::thread::Builder::new().name("trials".into());
+            thread.spawn(move || court.run()).expect("the system can start a thread");
+        }
+        is_claimed
     }
 
     fn send_due(&mut self) {
@@ -136,17 +154,17 @@ impl Keeper {
     fn send(&mut self, packet: Packet, sent: usize) {
         let route = match packet {
             Packet::Announcement => None,
-            Packet::Ack(id) => self.shared.routes.lock().get(id),
+            Packet::Ack(id) => self.shared.target(id),
         };
         let Some(pass) = self.gate.enter() else {
             let soon = Instant::now() + Duration::from_millis(1);
             return self.schedule.push(Reverse((soon, packet, sent)));
         };
-        if let Some(route) = route {
+        if let Some((route, _)) = route {
             self.shared.inherited.lock().remove(&(route.remote, route.local_port));
         }
         let outcome = match route {
-            Some(route) => self.shared.packets.provoke(pass, route),
+            Some((route, offsets)) => self.shared.packets.provoke(pass, route, offsets, None),
             None => self.shared.packets.announce(pass),
         };
         if let Err(error) = outcome {

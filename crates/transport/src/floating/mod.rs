@@ -1,31 +1,50 @@
-//! An address that moves with the epoch, and frees the peers of a host that went silent.
+//! An address that moves with the epoch, and takes the peers' connections along.
 //!
-//! Many peers refuse a second connection from a node id while they still hold the first. A host
-//! that loses power never closes that first one. So the active logs each connection's [`Routes`],
-//! and its successor takes over the address and sends a bare ACK on each. The peer answers with its
-//! true sequence numbers, our kernel knows no such connection and resets it, and the peer is free.
+//! The active logs each connection's [`Routes`], and its successor takes over the address. A
+//! session that the log shows at rest is resumed, and its peer sees only a pause.
+//!
+//! Any other connection is reset. Many peers refuse a second connection from a node id while they
+//! still hold the first, and a host that loses power never closes that first one. So the successor
+//! sends a bare ACK on it. The peer answers with its true sequence numbers, our kernel knows no such
+//! connection and resets it, and the peer is free.
 
 mod device;
+mod inheritance;
 mod keeper;
+mod leaving;
+mod logged;
 mod packets;
+mod repair;
 mod routes;
+mod trials;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use crossbeam_channel::{Sender, unbounded};
 use mio::Waker;
-use parking_lot::Mutex;
-use picket_log::{Gate, Position};
+use parking_lot::{Mutex, RwLock};
+use picket_log::{Epoch, Gate, Position};
 
-use device::Device;
-use keeper::{Keeper, Notice};
-use packets::Packets;
-pub use routes::{BadRecord, Routes};
-use routes::{Record, Route, RouteId};
+use self::device::Device;
+pub(crate) use self::inheritance::{Heirloom, Restored};
+use self::keeper::{Keeper, Notice};
+pub(crate) use self::leaving::Stage;
+pub(crate) use self::logged::{LoggedRoute, Resting};
+use self::packets::Packets;
+pub(crate) use self::routes::Saved;
+pub use self::routes::{BadRecord, Routes};
+use self::routes::{Record, Route, RouteId};
+pub(crate) use self::trials::{Trial, Verdict};
+use crate::socket::{GatedSocket, Offsets};
+
+/// A checkpoint logs this many connections at a time, about 16 KB, and this often.
+const ROUTES_PER_IMAGE: usize = 64;
+const IMAGE_EVERY: Duration = Duration::from_millis(2);
 
 /// Many peers may share an IP address. A dial to one frees at most this many.
 const FREED_PER_DIAL: usize = 4;
@@ -42,6 +61,26 @@ pub trait RouteLog: Send + Sync {
 pub struct FloatingAddress {
     device: Device,
     packets: Packets,
+    resumes: bool,
+}
+
+/// What a new holder of the lease starts from.
+pub struct Succession {
+    /// Its epoch.
+    pub epoch: Epoch,
+    /// The connections as of the last record before that epoch.
+    pub routes: Routes,
+    /// Whether the log may be old. Its nonces may then be spent, so nothing is resumed.
+    pub is_in_doubt: bool,
+}
+
+/// What became of the predecessor's connections. Those still on trial count as neither.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Inherited {
+    /// They go on, and their peers saw only a pause.
+    pub resumed: u64,
+    /// Their peers had to connect again.
+    pub reset: u64,
 }
 
 /// A floating address under an epoch: on this host while the gate is open, and gone otherwise.
@@ -56,26 +95,32 @@ struct Owner {
 
 struct Shared {
     routes: Mutex<Routes>,
-    /// The predecessor's connections that have had no ACK yet.
-    inherited: Mutex<BTreeSet<(SocketAddrV4, u16)>>,
+    /// The predecessor's connections that are to be reset, and have had no ACK yet.
+    inherited: Mutex<BTreeMap<(SocketAddrV4, u16), RouteId>>,
     packets: Packets,
     log: Box<dyn RouteLog>,
     claimed: AtomicBool,
     wakers: Mutex<Vec<Arc<Waker>>>,
-}
 
-/// A connection's entry in the log. Dropping it has the peer's end reset, then removes the entry.
-pub(crate) struct LoggedRoute {
-    id: RouteId,
-    position: Position,
-    closed_by_peer: bool,
-    notices: Sender<Notice>,
+    resumes: bool,
+    heirlooms: Mutex<Vec<Heirloom>>,
+    /// How many of those no worker has dealt with yet.
+    unrestored: AtomicUsize,
+    trials: Mutex<Vec<Trial>>,
+    resumed: AtomicU64,
+    reset: AtomicU64,
+
+    is_leaving: AtomicBool,
+    stage: RwLock<Stage>,
+    settled: Mutex<BTreeMap<usize, Option<Stage>>>,
 }
 
 impl FloatingAddress {
     /// Opens the device and the sockets that claiming takes, so that a missing privilege or a wrong
     /// address is reported at start and not in a takeover.
-    pub fn prepare(address: Ipv4Addr) -> io::Result<Self> {
+    ///
+    /// Unless it `resumes`, no session's keys are logged, and a takeover resets every connection.
+    pub fn prepare(address: Ipv4Addr, resumes: bool) -> io::Result<Self> {
         let explain = |error: io::Error| {
             let advice = match error.kind() {
                 io::ErrorKind::PermissionDenied => {
@@ -86,29 +131,56 @@ impl FloatingAddress {
             let message = format!("cannot use the floating address {address}: {error}{advice}");
             io::Error::new(error.kind(), message)
         };
-        Ok(Self {
-            packets: Packets::open(address).map_err(explain)?,
-            device: Device::create(address).map_err(explain)?,
-        })
+        let packets = Packets::open(address).map_err(explain)?;
+        let mut device = Device::create(address).map_err(explain)?;
+        if resumes {
+            device.outrank_sockets()?;
+        }
+        Ok(Self { device, packets, resumes })
     }
 
-    /// Holds the address whenever `gate` is open, and resets the connections in `inherited`.
+    /// Holds the address whenever `gate` is open, and resumes or resets the predecessor's
+    /// connections. Call it before any channel's change is logged.
     pub fn claim(
         self,
         gate: Gate,
-        inherited: Routes,
+        Succession { epoch, mut routes, is_in_doubt }: Succession,
         log: impl RouteLog + 'static,
     ) -> io::Result<Floating> {
+        let were_open = routes.iter().filter(|(_, entry)| entry.is_open).count();
+        let resumes = self.resumes && !is_in_doubt && routes.were_kept_until(epoch);
+        let taken_over = Record::TakenOver { epoch, resumes };
+        log.append(&taken_over.encode());
+        routes.change(taken_over);
+
+        let (mut heirlooms, mut inherited, mut forgotten) =
+            (Vec::new(), BTreeMap::new(), Vec::new());
+        for (id, entry) in routes.iter() {
+            match Heirloom::of(id, entry) {
+                Some(heirloom) => heirlooms.push(heirloom),
+                // Of two connections between the same ports, the peer can hold only the later.
+                None => forgotten
+                    .extend(inherited.insert((entry.route.remote, entry.route.local_port), id)),
+            }
+        }
         let (notices, inbox) = unbounded();
+        forgotten.into_iter().for_each(|id| drop(notices.send(Notice::Closed(id))));
         let shared = Arc::new(Shared {
-            inherited: Mutex::new(
-                inherited.iter().map(|(_, r)| (r.remote, r.local_port)).collect(),
-            ),
-            routes: Mutex::new(inherited),
+            routes: Mutex::new(routes),
+            inherited: Mutex::new(inherited),
             packets: self.packets,
             log: Box::new(log),
             claimed: AtomicBool::new(false),
             wakers: Mutex::default(),
+            resumes: self.resumes,
+            unrestored: heirlooms.len().into(),
+            trials: Mutex::default(),
+            resumed: AtomicU64::new(0),
+            reset: AtomicU64::new((were_open - heirlooms.len()) as u64),
+            heirlooms: Mutex::new(heirlooms),
+            is_leaving: AtomicBool::new(false),
+            stage: RwLock::default(),
+            settled: Mutex::default(),
         });
         let keeper = Keeper::new(self.device, gate, shared.clone(), notices.clone());
         std::thread::Builder::new().name("floating".into()).spawn(move || keeper.run(&inbox))?;
@@ -122,12 +194,37 @@ impl Floating {
         self.0.shared.claimed.load(Ordering::Acquire)
     }
 
-    /// Appends an image of all routes, for a checkpoint, and returns its size in bytes.
+    /// What has become of the predecessor's connections so far.
+    pub fn inherited(&self) -> Inherited {
+        let Shared { resumed, reset, .. } = &*self.0.shared;
+        Inherited { resumed: resumed.load(Ordering::SeqCst), reset: reset.load(Ordering::SeqCst) }
+    }
+
+    /// Appends an image of all routes for a checkpoint, a few at a time, and returns its size in
+    /// bytes.
     pub fn append_image(&self) -> u64 {
-        let routes = self.0.shared.routes.lock();
-        let image = routes.image().encode();
-        self.0.shared.log.append(&image);
-        image.len() as u64
+        let (mut next, mut bytes) = (Some(RouteId::default()), 0);
+        while let Some(first) = next {
+            std::thread::sleep(IMAGE_EVERY);
+            let routes = self.0.shared.routes.lock();
+            let (part, after) = routes.image(first, ROUTES_PER_IMAGE);
+            let part = part.encode();
+            self.0.shared.log.append(&part);
+            (next, bytes) = (after, bytes + part.len() as u64);
+        }
+        bytes
+    }
+
+    pub(crate) fn resumes(&self) -> bool {
+        self.0.shared.resumes
+    }
+
+    pub(crate) fn count_resumed(&self) {
+        self.0.shared.resumed.fetch_add(1, Ordering::SeqCst);
+    }
+
+    pub(crate) fn count_reset(&self) {
+        self.0.shared.reset.fetch_add(1, Ordering::SeqCst);
     }
 
     pub(crate) fn wake_when_claimed(&self, waker: Arc<Waker>) {
@@ -142,32 +239,45 @@ impl Floating {
         let mut inherited = self.0.shared.inherited.lock();
         let mut due = Vec::new();
         for (first, last) in [(address, address), (on_port(0), on_port(u16::MAX))] {
-            let found = inherited.extract_if((first, 0)..=(last, u16::MAX), |_| true);
+            let found = inherited.extract_if((first, 0)..=(last, u16::MAX), |_, _| true);
             due.extend(found.take(FREED_PER_DIAL - due.len()));
         }
         drop(inherited);
-        for (remote, local_port) in due {
+        for (route, offsets) in due.into_iter().filter_map(|(_, id)| self.0.shared.target(id)) {
             // The keeper repeats what is not sent here.
             if let Some(pass) = gate.enter() {
-                _ = self.0.shared.packets.provoke(pass, Route { local_port, remote });
+                _ = self.0.shared.packets.provoke(pass, route, offsets, None);
             }
         }
     }
 
-    /// Returns `None` for an IPv6 peer, whose connection does not use the floating address.
-    pub(crate) fn log_route(&self, local_port: u16, remote: SocketAddr) -> Option<LoggedRoute> {
-        let SocketAddr::V4(remote) = remote else { return None };
-        let shared = &self.0.shared;
-        let mut routes = shared.routes.lock();
-        let id = routes.unused_id();
-        let position = shared.record(&mut routes, Record::Opened(id, Route { local_port, remote }));
-        drop(routes);
-        shared.log.hurry();
-        Some(LoggedRoute { id, position, closed_by_peer: false, notices: self.0.notices.clone() })
+    /// Logs a new connection. Call it before the first write.
+    pub(crate) fn log_route(
+        &self,
+        socket: &GatedSocket,
+        local_port: u16,
+        remote: SocketAddrV4,
+    ) -> io::Result<LoggedRoute> {
+        let captured = repair::capture(socket.descriptor())?;
+        socket.set_offsets(captured.0);
+        Ok(LoggedRoute::open(self, Route { local_port, remote }, captured))
+    }
+
+    fn record(&self, record: Record) -> Position {
+        self.0.shared.record(&mut self.0.shared.routes.lock(), record)
     }
 }
 
 impl Shared {
+    /// What it takes to reset a connection.
+    fn target(&self, id: RouteId) -> Option<(Route, Option<Offsets>)> {
+        self.routes.lock().get(id).map(|entry| (entry.route, entry.offsets))
+    }
+
+    fn wake_workers(&self) {
+        self.wakers.lock().iter().for_each(|waker| drop(waker.wake()));
+    }
+
     /// Appending under the lock keeps the log in the order of the changes, images included.
     fn record(&self, routes: &mut Routes, record: Record) -> Position {
         let position = self.log.append(&record.encode());
@@ -179,23 +289,5 @@ impl Shared {
 impl Drop for Owner {
     fn drop(&mut self) {
         drop(self.notices.send(Notice::Stop));
-    }
-}
-
-impl LoggedRoute {
-    pub fn position(&self) -> Position {
-        self.position
-    }
-
-    /// The peer's end is known to be gone, so there is nothing to reset.
-    pub fn closed_by_peer(mut self) {
-        self.closed_by_peer = true;
-    }
-}
-
-impl Drop for LoggedRoute {
-    fn drop(&mut self) {
-        let notice = if self.closed_by_peer { Notice::Closed } else { Notice::Abandoned };
-        drop(self.notices.send(notice(self.id)));
     }
 }

@@ -1,21 +1,31 @@
-//! The two packets that no ordinary socket can send: an ARP announcement and a bare ACK.
+//! The packets that no ordinary socket can send: an ARP announcement, a bare ACK and a reset.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 
-use etherparse::{ArpEthIpv4Packet, ArpOperation, PacketBuilder};
+use etherparse::{
+    ArpEthIpv4Packet, ArpOperation, PacketBuilder, PacketBuilderStep, TcpHeader, TcpOptionElement,
+};
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
-use nix::sys::socket::{LinkAddr, MsgFlags, sendto};
+use nix::sys::socket::{LinkAddr, MsgFlags, sendto, setsockopt, sockopt};
 use picket_log::Pass;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::routes::Route;
+use crate::socket::Offsets;
 
 const EVERYONE: [u8; 6] = [0xff; 6];
 const TIME_TO_LIVE: u8 = 64;
 /// Room for a burst of ACKs while the next hop's hardware address is being resolved.
 const SEND_BUFFER_BYTES: usize = 8 << 20;
+/// Room for every peer's answer and retransmission at once.
+const RECEIVE_BUFFER_BYTES: usize = 32 << 20;
+/// How far back a bare ACK starts: behind what the peer has received, so that it must answer, and
+/// within the window that a stateful firewall on the way allows.
+const BEHIND_BYTES: u32 = 4 << 10;
+/// A firewall takes this, scaled, as our window.
+const WINDOW: u16 = 512;
 
 pub struct Packets {
     address: Ipv4Addr,
@@ -35,6 +45,22 @@ impl Packets {
         Ok(Self { address, link, ethernet, ip })
     }
 
+    pub fn address(&self) -> Ipv4Addr {
+        self.address
+    }
+
+    /// A socket that gets a copy of every TCP segment for the address.
+    pub fn sniffer(&self) -> io::Result<Socket> {
+        let sniffer = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(Protocol::TCP))?;
+        sniffer.set_freebind_v4(true)?;
+        sniffer.bind(&SocketAddrV4::new(self.address, 0).into())?;
+        // In a user namespace only the lesser request is allowed.
+        if setsockopt(&sniffer, sockopt::RcvBufForce, &RECEIVE_BUFFER_BYTES).is_err() {
+            sniffer.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+        }
+        Ok(sniffer)
+    }
+
     /// Tells the local network that the address is at this host's interface (RFC 5227).
     pub fn announce(&self, _pass: Pass<'_>) -> io::Result<()> {
         let ours = self.link.addr().ok_or(io::ErrorKind::Unsupported)?;
@@ -52,15 +78,38 @@ impl Packets {
         Ok(())
     }
 
-    /// Sends an ACK with arbitrary sequence numbers, which obliges the peer to state the right
-    /// ones (RFC 9293, 3.10.7.4). It does no harm to a connection that our kernel has.
-    pub fn provoke(&self, _pass: Pass<'_>, route: Route) -> io::Result<()> {
+    /// Sends an ACK from before the peer's window, which obliges the peer to state its sequence
+    /// numbers (RFC 9293, 3.10.7.4). It does no harm to a connection that our kernel has.
+    ///
+    /// Without `offsets` its numbers are arbitrary, and a stateful firewall will probably drop it.
+    pub fn provoke(
+        &self,
+        _pass: Pass<'_>,
+        route: Route,
+        offsets: Option<Offsets>,
+        timestamp: Option<u32>,
+    ) -> io::Result<()> {
+        let Offsets { sent, received } =
+            offsets.unwrap_or_else(|| Offsets { sent: rand::random(), received: rand::random() });
+        let options = timestamp.map(|now| TcpOptionElement::Timestamp(now, 0));
+        let segment = self.segment(route, sent.wrapping_sub(BEHIND_BYTES)).ack(received);
+        self.send(route, segment.options(options.as_slice()).map_err(io::Error::other)?)
+    }
+
+    /// Resets the peer's end, if `sequence` is the next byte that it expects.
+    pub fn reset(&self, _pass: Pass<'_>, route: Route, sequence: u32) -> io::Result<()> {
+        self.send(route, self.segment(route, sequence).rst())
+    }
+
+    fn segment(&self, route: Route, sequence: u32) -> PacketBuilderStep<TcpHeader> {
+        let ip =
+            PacketBuilder::ipv4(self.address.octets(), route.remote.ip().octets(), TIME_TO_LIVE);
+        ip.tcp(route.local_port, route.remote.port(), sequence, WINDOW)
+    }
+
+    fn send(&self, route: Route, segment: PacketBuilderStep<TcpHeader>) -> io::Result<()> {
         let mut packet = Vec::new();
-        PacketBuilder::ipv4(self.address.octets(), route.remote.ip().octets(), TIME_TO_LIVE)
-            .tcp(route.local_port, route.remote.port(), rand::random(), 0)
-            .ack(rand::random())
-            .write(&mut packet, &[])
-            .map_err(io::Error::other)?;
+        segment.write(&mut packet, &[]).map_err(io::Error::other)?;
         self.ip.send_to(&packet, &SocketAddrV4::new(*route.remote.ip(), 0).into())?;
         Ok(())
     }

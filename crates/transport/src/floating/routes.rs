@@ -1,9 +1,16 @@
-//! The durable list of connections that a peer may still believe in.
+//! The durable list of connections that a peer may still believe in, and what it takes to carry
+//! each of them on.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 
+use bitcoin::secp256k1::PublicKey;
+use picket_log::Epoch;
 use serde::{Deserialize, Serialize};
+
+use super::repair::{Clock, Negotiated};
+use crate::noise::{KeyUses, Keys};
+use crate::socket::Offsets;
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -12,24 +19,80 @@ const FORMAT_VERSION: u8 = 1;
 pub(crate) struct RouteId(u64);
 
 /// With the floating address, the four numbers that name a TCP connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Route {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Route {
     pub local_port: u16,
     pub remote: SocketAddrV4,
 }
 
+/// What seldom changes in a session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Saved {
+    pub peer: PublicKey,
+    pub inbound: bool,
+    pub tcp: Negotiated,
+    /// For sending, then for receiving.
+    pub keys: [Keys; 2],
+    /// The `init` that the peer was sent. A release that would send another does not resume.
+    pub our_init: Vec<u8>,
+    /// The peer's features, least significant byte first.
+    pub features: Vec<u8>,
+    /// The worker's own notes on the session.
+    pub memo: Vec<u8>,
+}
+
+/// Where a session stood when all that was read had been logged, and all output written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rest {
+    /// Of each of [`Saved::keys`].
+    pub uses: [KeyUses; 2],
+    pub clock: Clock,
+    /// Ciphertext that the kernel had acknowledged before a handover, and that nobody has read.
+    pub unread: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub route: Route,
+    /// Exact while it rests, and otherwise recent. 0.3.0 logged none.
+    pub offsets: Option<Offsets>,
+    /// False once the connection is only waiting to be reset.
+    pub is_open: bool,
+    pub saved: Option<Box<Saved>>,
+    pub rest: Option<Rest>,
+}
+
+/// Stored by variant position: add new variants only at the end.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
-    Opened(RouteId, Route),
+    /// Written by 0.3.0.
+    OpenedWithoutOffsets(RouteId, Route),
     Forgotten(Vec<RouteId>),
-    Image(BTreeMap<RouteId, Route>),
+    /// Written by 0.3.0.
+    ImageWithoutOffsets(BTreeMap<RouteId, Route>),
+    Opened(RouteId, Route, Offsets),
+    Moved(RouteId, Offsets),
+    Saved(RouteId, Box<Saved>),
+    Rested(RouteId, Offsets, Rest),
+    /// The rest is over. Nothing may be sent, and no channel changed, ahead of this record.
+    Stirred(RouteId),
+    Ended(RouteId),
+    /// This epoch carries on the sessions that rest, if it says so, and has ended all others.
+    TakenOver {
+        epoch: Epoch,
+        resumes: bool,
+    },
+    /// A part of a checkpoint.
+    Image(Epoch, Vec<(RouteId, Entry)>),
 }
 
 /// The connections made from the floating address, as the log has them.
 #[derive(Clone, Debug, Default)]
 pub struct Routes {
-    open: BTreeMap<RouteId, Route>,
+    entries: BTreeMap<RouteId, Entry>,
     unused: RouteId,
+    /// The epoch that last kept this list.
+    epoch: Option<Epoch>,
 }
 
 /// A record that [`Routes::apply`] cannot read.
@@ -49,6 +112,16 @@ impl Record {
     }
 }
 
+impl Entry {
+    fn new(route: Route, offsets: Option<Offsets>) -> Self {
+        Self { route, offsets, is_open: true, saved: None, rest: None }
+    }
+
+    fn end(&mut self) {
+        (self.is_open, self.saved, self.rest) = (false, None, None);
+    }
+}
+
 impl Routes {
     /// Applies a record that was given to [`super::RouteLog::append`].
     pub fn apply(&mut self, record: &[u8]) -> Result<(), BadRecord> {
@@ -61,38 +134,91 @@ impl Routes {
 
     /// How many connections are listed.
     pub fn len(&self) -> usize {
-        self.open.len()
+        self.entries.len()
     }
 
     /// Whether none is listed.
     pub fn is_empty(&self) -> bool {
-        self.open.is_empty()
+        self.entries.is_empty()
     }
 
+    /// Each session that a successor would resume: our port, the peer's address, and the TCP
+    /// sequence number of the first byte that the successor would send.
+    pub fn resting(&self) -> impl Iterator<Item = (u16, SocketAddrV4, u32)> {
+        let resting = self.entries.values().filter(|entry| entry.rest.is_some());
+        resting.filter_map(|entry| {
+            Some((entry.route.local_port, entry.route.remote, entry.offsets?.sent))
+        })
+    }
+
+    /// A change to a connection that is not listed is ignored, because a trimmed log starts at some
+    /// point before each image.
     pub(super) fn change(&mut self, record: Record) {
         match record {
-            Record::Opened(id, route) => drop(self.open.insert(id, route)),
-            Record::Forgotten(ids) => ids.iter().for_each(|id| _ = self.open.remove(id)),
-            Record::Image(open) => self.open = open,
-        }
-        if let Some((last, _)) = self.open.last_key_value() {
-            self.unused = self.unused.max(RouteId(last.0.saturating_add(1)));
+            Record::OpenedWithoutOffsets(id, route) => self.insert(id, Entry::new(route, None)),
+            Record::Opened(id, route, offsets) => self.insert(id, Entry::new(route, Some(offsets))),
+            Record::Forgotten(ids) => ids.iter().for_each(|id| _ = self.entries.remove(id)),
+            Record::ImageWithoutOffsets(routes) => {
+                routes.into_iter().for_each(|(id, route)| self.insert(id, Entry::new(route, None)));
+            }
+            Record::Image(epoch, entries) => {
+                self.epoch = Some(epoch);
+                entries.into_iter().for_each(|(id, entry)| self.insert(id, entry));
+            }
+            Record::Moved(id, offsets) => {
+                self.edit(id, |entry| (entry.offsets, entry.rest) = (Some(offsets), None));
+            }
+            Record::Saved(id, saved) => {
+                self.edit(id, |entry| (entry.saved, entry.rest) = (Some(saved), None));
+            }
+            Record::Rested(id, offsets, rest) => {
+                self.edit(id, |entry| (entry.offsets, entry.rest) = (Some(offsets), Some(rest)));
+            }
+            Record::Stirred(id) => self.edit(id, |entry| entry.rest = None),
+            Record::Ended(id) => self.edit(id, Entry::end),
+            Record::TakenOver { epoch, resumes } => {
+                self.epoch = Some(epoch);
+                for entry in self.entries.values_mut() {
+                    match &mut entry.rest {
+                        Some(rest) if resumes => rest.clock = rest.clock.for_successor(),
+                        _ => entry.end(),
+                    }
+                }
+            }
         }
     }
 
-    pub(super) fn image(&self) -> Record {
-        Record::Image(self.open.clone())
+    fn insert(&mut self, id: RouteId, entry: Entry) {
+        self.entries.insert(id, entry);
+        self.unused = self.unused.max(RouteId(id.0.saturating_add(1)));
+    }
+
+    fn edit(&mut self, id: RouteId, edit: impl FnOnce(&mut Entry)) {
+        self.entries.get_mut(&id).map(edit);
+    }
+
+    /// An epoch in between may have changed channels without keeping this list.
+    pub(super) fn were_kept_until(&self, epoch: Epoch) -> bool {
+        self.epoch.is_some_and(|kept| kept.0 + 1 == epoch.0)
+    }
+
+    /// An image of up to `count` connections from `first` on, and where the next one starts.
+    pub(super) fn image(&self, first: RouteId, count: usize) -> (Record, Option<RouteId>) {
+        let mut entries = self.entries.range(first..).map(|(id, entry)| (*id, entry.clone()));
+        let part = entries.by_ref().take(count).collect();
+        let epoch = self.epoch.expect("only the holder of an epoch makes images");
+        (Record::Image(epoch, part), entries.next().map(|(id, _)| id))
     }
 
     pub(super) fn unused_id(&self) -> RouteId {
         self.unused
     }
 
-    pub(super) fn get(&self, id: RouteId) -> Option<Route> {
-        self.open.get(&id).copied()
+    pub(super) fn get(&self, id: RouteId) -> Option<&Entry> {
+        self.entries.get(&id)
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (RouteId, Route)> {
-        self.open.iter().map(|(id, route)| (*id, *route))
+    pub(super) fn iter(&self) -> impl Iterator<Item = (RouteId, &Entry)> {
+        self.entries.iter().map(|(id, entry)| (*id, entry))
     }
 }

@@ -1,5 +1,9 @@
 //! Messages after the handshake: a sealed length, then a sealed body.
 
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
 use super::Error;
 use super::primitives::{self, Key, TAG_BYTES};
 
@@ -7,7 +11,7 @@ use super::primitives::{self, Key, TAG_BYTES};
 pub const MAX_MESSAGE_BYTES: usize = u16::MAX as usize;
 
 const HEADER_BYTES: usize = size_of::<u16>() + TAG_BYTES;
-const USES_PER_KEY: u64 = 1000;
+const USES_PER_KEY: KeyUses = KeyUses(1000);
 
 /// The two directions of a connection whose handshake is complete.
 pub struct Session {
@@ -19,15 +23,34 @@ pub struct Session {
 
 impl Session {
     pub(super) fn new(chaining_key: Key, sending: Key, receiving: Key) -> Self {
-        let rotating = |key| RotatingKey { chaining_key, key, uses: 0 };
+        Self::at([sending, receiving].map(|key| Keys { chaining_key, key }), [KeyUses(0); 2])
+    }
+
+    /// A session between two frames, from the state of its encryptor and then its decryptor.
+    pub(crate) fn at(keys: [Keys; 2], uses: [KeyUses; 2]) -> Self {
+        let [sending, receiving] =
+            [0, 1].map(|way| RotatingKey { keys: keys[way], uses: uses[way] });
         Self {
-            encryptor: Encryptor(rotating(sending)),
-            decryptor: Decryptor {
-                key: rotating(receiving),
-                body_bytes: None,
-                partial: Vec::new(),
-            },
+            encryptor: Encryptor(sending),
+            decryptor: Decryptor { key: receiving, body_bytes: None, partial: Vec::new() },
         }
+    }
+}
+
+/// One direction's secrets, which change every 500 messages.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Keys {
+    chaining_key: Key,
+    key: Key,
+}
+
+/// How many nonces of a key are spent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyUses(u16);
+
+impl fmt::Debug for Keys {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Keys(..)")
     }
 }
 
@@ -35,6 +58,10 @@ impl Session {
 pub struct Encryptor(RotatingKey);
 
 impl Encryptor {
+    pub(crate) fn state(&self) -> (Keys, KeyUses) {
+        (self.0.keys, self.0.uses)
+    }
+
     /// Appends the frame for `message` to `wire`.
     pub fn encrypt(&mut self, message: &[u8], wire: &mut Vec<u8>) -> Result<(), Error> {
         let length = u16::try_from(message.len()).map_err(|_| Error::TooLong(message.len()))?;
@@ -59,6 +86,12 @@ pub struct Decryptor {
 }
 
 impl Decryptor {
+    /// `None` in the middle of a frame.
+    pub(crate) fn state(&self) -> Option<(Keys, KeyUses)> {
+        let is_between_frames = self.body_bytes.is_none() && self.partial.is_empty();
+        is_between_frames.then_some((self.key.keys, self.key.uses))
+    }
+
     /// Consumes `input` up to the end of the next message and returns it. Returns `None` after
     /// taking all of `input` if the message is not complete yet.
     pub fn decrypt(&mut self, input: &mut &[u8]) -> Result<Option<Vec<u8>>, Error> {
@@ -84,18 +117,18 @@ impl Decryptor {
 }
 
 struct RotatingKey {
-    chaining_key: Key,
-    key: Key,
-    uses: u64,
+    keys: Keys,
+    uses: KeyUses,
 }
 
 impl RotatingKey {
     fn next_use(&mut self) -> (Key, u64) {
+        let Keys { chaining_key, key } = &mut self.keys;
         if self.uses == USES_PER_KEY {
-            self.key = primitives::ratchet(&mut self.chaining_key, &self.key);
-            self.uses = 0;
+            *key = primitives::ratchet(chaining_key, key);
+            self.uses = KeyUses(0);
         }
-        self.uses += 1;
-        (self.key, self.uses - 1)
+        self.uses.0 += 1;
+        (*key, u64::from(self.uses.0 - 1))
     }
 }

@@ -178,6 +178,7 @@ impl Drop for Node {
 
 fn work(mut endpoint: Endpoint, tasks: &Receiver<Task>, report: &Sender<Event>) {
     let (mut events, mut read) = (Vec::new(), true);
+    endpoint.resume(&mut events);
     loop {
         match tasks.try_recv() {
             Ok(task) => task(&mut endpoint, &mut read),

@@ -1,16 +1,20 @@
 //! One TCP connection, from its first packet through the handshake to a stream of messages.
 
+mod resting;
+
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
+use lightning::types::features::InitFeatures;
 use picket_log::{Gate, Held, Position};
 
 use crate::floating::{Floating, LoggedRoute};
-use crate::noise::{self, Initiator, Responder, Session};
+use crate::noise::{self, Decryptor, Initiator, Responder, Session};
 use crate::outbox::{Flushed, Outbox};
 use crate::prepared::Shared;
+use crate::sender::Sender;
 use crate::socket::GatedSocket;
 
 pub struct Connection {
@@ -30,7 +34,11 @@ pub struct Connection {
     pub backed_up: bool,
     pub vitals: Vitals,
     pub route: Option<LoggedRoute>,
+    /// What the peer offered in its `init`.
+    pub features: InitFeatures,
     cipher: Cipher,
+    /// For an inherited session, the first byte that this instance had to read from the socket.
+    resumed_at: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,7 +82,7 @@ pub struct Vitals {
 
 enum Cipher {
     Handshake(Box<Handshake>),
-    Session(Session),
+    Session(Sender, Decryptor),
 }
 
 #[derive(Default)]
@@ -109,6 +117,8 @@ pub enum Ended {
     Replaced,
     #[error("the node has no room for it")]
     Crowded,
+    #[error("the peer is not where the log left its session")]
+    Unresumed,
     #[error("the node closed it")]
     ByUs,
 }
@@ -144,6 +154,8 @@ impl Connection {
             backed_up: false,
             vitals: Vitals::default(),
             route: None,
+            features: InitFeatures::empty(),
+            resumed_at: None,
             cipher: Cipher::Handshake(Box::new(Handshake { awaiting, received: Vec::new() })),
         }
     }
@@ -153,7 +165,7 @@ impl Connection {
     }
 
     pub fn is_authenticated(&self) -> bool {
-        matches!(self.cipher, Cipher::Session(_))
+        matches!(self.cipher, Cipher::Session(..))
     }
 
     /// Takes the handshake one act further, if the socket allows. It never reads past an act, so
@@ -172,7 +184,10 @@ impl Connection {
         let whole = "the act was read to its length";
         let mut log_route = || -> io::Result<()> {
             let port = self.socket.local_port()?;
-            self.route = floating.and_then(|floating| floating.log_route(port, self.address));
+            // An IPv6 peer's connection does not use the floating address.
+            if let (Some(floating), SocketAddr::V4(remote)) = (floating, self.address) {
+                self.route = Some(floating.log_route(&self.socket, port, remote)?);
+            }
             Ok(())
         };
         // Acts two and three complete the handshake for the peer, which may then refuse our
@@ -213,7 +228,7 @@ impl Connection {
     }
 
     fn begin_session(&mut self, session: Session, shared: &Shared) {
-        self.cipher = Cipher::Session(session);
+        self.cipher = Cipher::Session(Sender::new(session.encryptor), session.decryptor);
         self.push_control(shared.init.clone());
     }
 
@@ -223,16 +238,28 @@ impl Connection {
     }
 
     pub fn decrypt(&mut self, input: &mut &[u8]) -> Result<Option<Vec<u8>>, Ended> {
-        let Cipher::Session(session) = &mut self.cipher else { return Ok(None) };
-        Ok(session.decryptor.decrypt(input)?)
+        let Cipher::Session(_, decryptor) = &mut self.cipher else { return Ok(None) };
+        Ok(decryptor.decrypt(input)?)
     }
 
     pub fn flush(&mut self, gate: &Gate) -> Result<Flushed, Ended> {
-        let encryptor = match &mut self.cipher {
-            Cipher::Session(session) => Some(&mut session.encryptor),
-            Cipher::Handshake(_) => None,
-        };
-        self.outbox.flush(&self.socket, gate, encryptor)
+        let flushed = self.outbox.flush(&self.socket, gate, self.cipher.sender());
+        self.log_progress();
+        flushed
+    }
+
+    /// Keeps the logged sequence numbers fit for resetting the connection.
+    pub fn log_progress(&mut self) {
+        self.route.iter_mut().for_each(|route| route.follow(self.socket.offsets()));
+    }
+}
+
+impl Cipher {
+    fn sender(&mut self) -> Option<&mut Sender> {
+        match self {
+            Self::Session(sender, _) => Some(sender),
+            Self::Handshake(_) => None,
+        }
     }
 }
 

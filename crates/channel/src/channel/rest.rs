@@ -1,0 +1,37 @@
+//! Carrying a channel on over a connection that outlives its instance, with no `channel_reestablish`.
+
+use super::{Channel, Link, Session};
+
+impl Channel {
+    /// Whether the channel's logged state is all that its connection depends on.
+    pub fn is_at_rest(&self) -> bool {
+        // Every field is named, so that a new one cannot be overlooked.
+        let Session {
+            link,
+            adds,
+            removals,
+            feerate,
+            offers,
+            peer_shutdown,
+            closing_fee,
+            // These only save work.
+            peer_signed: _,
+            next_point: _,
+            peer_point: _,
+            keyring: _,
+        } = &self.session;
+        let is_unsigned = !adds.is_empty() || !removals.is_empty() || feerate.is_some();
+        let is_closing = self.is_shutting_down() || *peer_shutdown || closing_fee.is_some();
+        let is_steady = *link == Link::Up && !self.stopped && !is_closing;
+        self.is_closed() || is_steady && !is_unsigned && offers.is_empty()
+    }
+
+    /// Goes on with the connection on which the channel was last [at rest](Self::is_at_rest). The
+    /// peer must have been sent all that follows from its events, and nothing more have been read.
+    pub fn carry_on(&mut self) {
+        self.disconnected();
+        if !self.is_closed() {
+            (self.session.link, self.session.peer_signed) = (Link::Up, true);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Which connections a successor may carry on, and carrying one on.
+//!
+//! `channel_reestablish` heals whatever a break loses. A resumed connection has none, so it is
+//! resumed only from a moment at which nothing about its peer was kept in memory alone.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use picket_channel::{ChannelKey, NodeId};
+use picket_sabotage::sabotaged;
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+use crate::Connection;
+
+/// A subscriber is sent again the gossip of this long before a takeover, which it may have missed.
+const GOSSIP_OVERLAP_S: u32 = 2 * 60;
+
+/// What a peer said once on its connection, and will not say again. It is stored.
+#[derive(Serialize, Deserialize)]
+struct Memo {
+    gossip_filter: Option<Range<u64>>,
+}
+
+impl Shard {
+    /// If a successor could carry on with `peer` from the records so far, what it must be told.
+    /// Ask between turns, and only once all of the peer's messages have been sent.
+    pub fn memo_if_at_rest(&self, peer: NodeId) -> Option<Vec<u8>> {
+        let contact = self.contacts.get(&peer)?;
+        let reader = &contact.session.as_ref()?.reader;
+        let is_at_rest = !contact.channels.is_empty()
+            && !reader.has_query()
+            && !self.openings.has_any(peer)
+            && contact.channels.values().all(|key| self.is_at_rest(*key));
+        let memo = Memo { gossip_filter: reader.filter() };
+        (is_at_rest || sabotaged("always_at_rest"))
+            .then(|| postcard::to_stdvec(&memo).expect("writing to memory succeeds"))
+    }
+
+    fn is_at_rest(&self, key: ChannelKey) -> bool {
+        let link = &self.state.links[&key];
+        link.channel.is_at_rest()
+            && !link.is_in_doubt()
+            && !self.unread.contains_key(&key)
+            && !self.pacing.has_kept(key)
+            && !self.announcing.has_early(key)
+    }
+
+    /// `peer`'s connection has outlived the predecessor, and was at rest with this `memo`. Call it
+    /// before the first turn ends.
+    pub fn handle_resumed(
+        &mut self,
+        peer: NodeId,
+        (connection, address, inbound): (Connection, SocketAddr, bool),
+        memo: &[u8],
+    ) {
+        self.begin_session(peer, connection, address, inbound);
+        let Ok(Memo { gossip_filter }) = postcard::from_bytes(memo) else {
+            self.output.disconnects.push(connection);
+            return self.handle_disconnected(peer, true);
+        };
+        let recent = u64::from(self.now.unix_s().saturating_sub(GOSSIP_OVERLAP_S));
+        let session = self.session_mut(peer).expect("it has just begun");
+        session.is_resumed = true;
+        session.reader.subscribe(gossip_filter.map_or(0..0, |all| all.start.max(recent)..all.end));
+        for key in self.channels_with(peer) {
+            self.decide(key, |channel, _, _| channel.carry_on());
+            self.channel_reestablished(key);
+        }
+    }
+
+    /// Whether a broken rule on this connection may be the resumption's fault and not the peer's.
+    /// The node then hangs up, and closes only if the peer does the same after reestablishing.
+    pub(super) fn is_resumed(&self, peer: NodeId) -> bool {
+        self.session(peer).is_some_and(|session| session.is_resumed) && !sabotaged("always_at_rest")
+    }
+
+    /// The connections of the peers whose channels this turn has changed, and those that it ends.
+    pub(super) fn stirred(&self) -> impl Iterator<Item = Connection> {
+        let changed = self.changed.iter().filter_map(|peer| Some(self.session(*peer)?.connection));
+        changed.chain(self.output.disconnects.iter().copied())
+    }
+}

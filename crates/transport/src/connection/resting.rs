@@ -1,0 +1,95 @@
+//! A connection's state on its way into the log, and out of it.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+
+use lightning::types::features::InitFeatures;
+
+use super::{Cipher, Connection, Output, Phase};
+use crate::floating::{Heirloom, Restored, Saved};
+use crate::noise::Session;
+use crate::sender::Sender;
+
+/// A session with more unread input than this at a handover is reset.
+const MOST_UNREAD_BYTES: usize = 32 << 10;
+
+impl Connection {
+    pub fn resumed(restored: Restored, address: SocketAddr, heirloom: &Heirloom) -> Self {
+        let (Restored { route, resting, socket, .. }, saved) = (restored, &heirloom.saved);
+        let Session { encryptor, decryptor } = Session::at(saved.keys, heirloom.rest.uses);
+        Self {
+            inbound: saved.inbound,
+            phase: Phase::Live,
+            route: Some(route),
+            features: InitFeatures::from_le_bytes(saved.features.clone()),
+            cipher: Cipher::Session(Sender::inherited(encryptor, resting), decryptor),
+            resumed_at: Some(socket.offsets().received),
+            ..Self::new(socket, address, Some(saved.peer))
+        }
+    }
+
+    /// The peer has all that the predecessor sent.
+    pub fn pass_trial(&mut self) {
+        self.cipher.sender().map(Sender::pass_trial);
+        if self.output == Output::Blocked {
+            self.output = Output::Idle;
+        }
+    }
+
+    /// Whether an inherited session may send, and has had new input.
+    pub fn has_spoken_both_ways(&self) -> bool {
+        matches!(&self.cipher, Cipher::Session(sender, _) if !sender.is_on_trial())
+            && self.resumed_at != Some(self.socket.offsets().received)
+    }
+
+    pub fn is_resting(&self) -> bool {
+        matches!(&self.cipher, Cipher::Session(sender, _) if sender.is_resting())
+    }
+
+    /// Whether the session could rest, as far as the transport knows: it is with a kept peer, all
+    /// output is with the kernel, and no frame is half read.
+    pub fn is_quiet(&self) -> bool {
+        self.phase == Phase::Live
+            && self.kept
+            && self.outbox.is_empty()
+            && self.route.as_ref().is_some_and(|route| route.tcp().can_be_restored())
+            && matches!(&self.cipher, Cipher::Session(_, decryptor) if decryptor.state().is_some())
+    }
+
+    /// All input that the kernel holds. `None` if that is too much, or the connection has ended.
+    pub fn peek(&self) -> Option<Vec<u8>> {
+        let mut buffer = [0; MOST_UNREAD_BYTES];
+        match self.socket.peek(&mut buffer) {
+            Ok(length @ 1..MOST_UNREAD_BYTES) => Some(buffer[..length].to_vec()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Some(Vec::new()),
+            _ => None,
+        }
+    }
+
+    /// Logs the session, which must be [quiet](Self::is_quiet).
+    pub fn rest(&mut self, our_init: &[u8], memo: Vec<u8>, unread: Vec<u8>) {
+        assert!(self.is_quiet(), "a session with output or half a frame cannot rest");
+        let (Cipher::Session(sender, decryptor), Some(route), Some(peer)) =
+            (&mut self.cipher, &mut self.route, self.peer)
+        else {
+            return;
+        };
+        let Some((receiving, received)) = decryptor.state() else { return };
+        sender.rest(|sending, sent| {
+            let saved = Saved {
+                peer,
+                inbound: self.inbound,
+                tcp: route.tcp(),
+                keys: [sending, receiving],
+                our_init: our_init.to_vec(),
+                features: self.features.le_flags().to_vec(),
+                memo,
+            };
+            route.rest(saved, [sent, received], (self.socket.offsets(), unread))
+        });
+    }
+
+    pub fn stir(&mut self) {
+        self.cipher.sender().map(Sender::stir);
+    }
+}

@@ -1,0 +1,184 @@
+//! Sessions that outlive an epoch: logging when each is at rest, and carrying on a predecessor's.
+//!
+//! A session *rests* while the log holds all that a successor needs. Input, output or a change to
+//! one of the peer's channels first *stirs* it. So whichever record is the last to commit, a session
+//! that the log shows at rest agrees with the channels that the log shows.
+
+use std::collections::HashSet;
+
+use bitcoin::secp256k1::PublicKey;
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use lightning::types::features::InitFeatures;
+
+use super::Endpoint;
+use crate::connection::{Connection, Ended, Phase};
+use crate::floating::{Floating, Heirloom, Stage, Trial, Verdict};
+use crate::{ConnId, Event};
+
+/// Present only if sessions are resumed.
+pub(super) struct Resuming {
+    floating: Floating,
+    /// Sessions that may have come to rest.
+    restless: HashSet<ConnId>,
+    verdicts: (Sender<(ConnId, Verdict)>, Receiver<(ConnId, Verdict)>),
+    stage: Stage,
+}
+
+impl Resuming {
+    pub fn of(floating: &Floating) -> Option<Self> {
+        floating.resumes().then(|| Self {
+            floating: floating.clone(),
+            restless: HashSet::new(),
+            verdicts: unbounded(),
+            stage: Stage::Serving,
+        })
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.restless.is_empty() || self.stage != self.floating.stage()
+    }
+}
+
+impl Endpoint {
+    /// Carries on the sessions of this worker's peers that the log shows at rest, and appends an
+    /// [`Event::Resumed`] for each. Call it once, and handle those before any channel changes. The
+    /// floating address is not claimed until every worker has.
+    pub fn resume(&mut self, events: &mut Vec<Event>) {
+        let Some(resuming) = &self.resuming else { return };
+        let (floating, verdicts) = (resuming.floating.clone(), resuming.verdicts.0.clone());
+        let heirlooms = floating.inherit(|peer| (self.shared.options.shard_of)(peer) == self.index);
+        let (inherited, mut trials) = (heirlooms.len(), Vec::new());
+        for heirloom in heirlooms {
+            let peer = heirloom.saved.peer;
+            match self.carry_on(&floating, heirloom, &verdicts) {
+                Ok(trial) => trials.push(trial),
+                Err(why) => tracing::debug!(%peer, %why, "cannot resume a session"),
+            }
+        }
+        floating.put_on_trial(inherited, trials);
+        events.append(&mut self.events);
+    }
+
+    fn carry_on(
+        &mut self,
+        floating: &Floating,
+        heirloom: Heirloom,
+        verdicts: &Sender<(ConnId, Verdict)>,
+    ) -> Result<Trial, String> {
+        let restored = floating.restore(&heirloom, &self.shared.init, &self.gate);
+        let restored = restored.map_err(|error| error.to_string())?;
+        let (subject, address) = (restored.subject, heirloom.remote().into());
+        let connection = Connection::resumed(restored, address, &heirloom);
+        let conn = self.insert(connection).ok_or("its socket cannot be watched")?;
+        let Heirloom { saved, rest, .. } = heirloom;
+        let (peer, inbound, memo) = (saved.peer, saved.inbound, saved.memo);
+        let features = InitFeatures::from_le_bytes(saved.features);
+        self.live.insert(peer, conn);
+        self.events.push(Event::Resumed { conn, peer, features, address, inbound, memo });
+        if !rest.unread.is_empty()
+            && let Err(why) = self.take_in(conn, &rest.unread)
+        {
+            let text = why.to_string();
+            self.end(conn, why);
+            return Err(text);
+        }
+        Ok(Trial::new(subject, conn, (verdicts.clone(), self.waker())))
+    }
+
+    pub(super) fn heed_verdicts(&mut self) {
+        let Some(Resuming { floating, verdicts, .. }) = &self.resuming else { return };
+        let (floating, verdicts) = (floating.clone(), Vec::from_iter(verdicts.1.try_iter()));
+        for (conn, verdict) in verdicts {
+            let connection = self.connections.get(conn);
+            let peer = connection.and_then(|connection| connection.peer);
+            let can_dial = peer.is_some_and(|peer| self.plan.can_dial(&peer));
+            // The segment that showed it may have been missed.
+            let is_whole = connection.is_some_and(Connection::has_spoken_both_ways);
+            match verdict {
+                Verdict::MaySend if connection.is_some() => {
+                    self.connections[conn].pass_trial();
+                    self.plan_flush(conn);
+                }
+                Verdict::Slow if can_dial && !is_whole => self.end(conn, Ended::Unresumed),
+                Verdict::MaySend | Verdict::Slow => {}
+                Verdict::Whole | Verdict::Lost if is_whole => floating.count_resumed(),
+                Verdict::Whole if connection.is_some() => floating.count_resumed(),
+                Verdict::Whole | Verdict::Lost | Verdict::Broken => {
+                    floating.count_reset();
+                    if connection.is_some() {
+                        tracing::debug!(?peer, ?verdict, "a resumed session is not whole");
+                        self.end(conn, Ended::Unresumed);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Ends the rest of each of these sessions. Call it before logging a change to one of a peer's
+    /// channels, or a successor could resume without sending what follows from that change.
+    pub fn stir(&mut self, conns: impl Iterator<Item = ConnId>) {
+        if self.resuming.is_some() {
+            conns.for_each(|conn| self.stir_one(conn));
+        }
+    }
+
+    pub(super) fn stir_one(&mut self, conn: ConnId) {
+        if let Some(connection) = self.connections.get_mut(conn) {
+            connection.stir();
+            self.may_rest(conn);
+        }
+    }
+
+    /// Has the next [`rest`](Self::rest) look at `conn`.
+    pub(super) fn may_rest(&mut self, conn: ConnId) {
+        if let Some(resuming) = &mut self.resuming
+            && self.connections[conn].is_quiet()
+            && !self.connections[conn].is_resting()
+        {
+            resuming.restless.insert(conn);
+        }
+    }
+
+    /// Logs the sessions that have come to rest. Call it when every event has been handled, what
+    /// follows from them has been logged, and their output has been given to [`send`](Self::send).
+    ///
+    /// `memo` answers for a peer if nothing about it is kept only in memory. A successor gets the
+    /// answer back in [`Event::Resumed`].
+    pub fn rest(&mut self, memo: impl Fn(&PublicKey) -> Option<Vec<u8>>) {
+        let Some(resuming) = &mut self.resuming else { return };
+        let (before, stage) = (resuming.stage, resuming.floating.stage());
+        resuming.stage = stage;
+        if stage == Stage::Gone && before != stage {
+            resuming.restless.extend(self.connections.keys());
+        }
+        for conn in resuming.restless.drain() {
+            let Some(connection) = self.connections.get_mut(conn).filter(|it| it.is_quiet()) else {
+                continue;
+            };
+            let unread = if stage == Stage::Gone { connection.peek() } else { Some(Vec::new()) };
+            if connection.is_resting() && unread.as_ref().is_some_and(Vec::is_empty) {
+                continue;
+            }
+            let memo = connection.peer.as_ref().and_then(&memo);
+            match memo.zip(unread) {
+                Some((memo, unread)) => connection.rest(&self.shared.init, memo, unread),
+                None => connection.stir(),
+            }
+        }
+        if stage != Stage::Serving {
+            let is_sent = self.held.is_empty() && self.to_flush.is_empty();
+            let settled = (is_sent || stage == Stage::Gone).then_some(stage);
+            resuming.floating.note_settled(self.index, settled);
+        }
+    }
+
+    /// Whether a handover has stopped the reading of this connection.
+    pub(super) fn is_left_unread(&self, conn: ConnId) -> bool {
+        let connection = &self.connections[conn];
+        match self.resuming.as_ref().map_or(Stage::Serving, |resuming| resuming.stage) {
+            Stage::Serving => false,
+            Stage::Finishing => connection.is_resting(),
+            Stage::Draining | Stage::Gone => connection.phase == Phase::Live,
+        }
+    }
+}

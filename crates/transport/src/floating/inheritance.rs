@@ -1,0 +1,80 @@
+//! The sessions that rested when the predecessor ended, on their way to the workers.
+
+use std::io;
+use std::net::SocketAddrV4;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bitcoin::secp256k1::PublicKey;
+use picket_log::Gate;
+
+use super::keeper::Notice;
+use super::routes::{Entry, Rest, Route, RouteId, Saved};
+use super::trials::{Subject, Trial};
+use super::{Floating, LoggedRoute, Resting, repair};
+use crate::socket::{GatedSocket, Offsets};
+
+pub(crate) struct Heirloom {
+    id: RouteId,
+    route: Route,
+    offsets: Offsets,
+    pub saved: Box<Saved>,
+    pub rest: Rest,
+}
+
+/// A session's entry in the log and its socket, under this epoch.
+pub(crate) struct Restored {
+    pub route: LoggedRoute,
+    pub resting: Resting,
+    pub socket: GatedSocket,
+    pub subject: Subject,
+}
+
+impl Heirloom {
+    pub(super) fn of(id: RouteId, entry: &Entry) -> Option<Self> {
+        let Entry { route, offsets, saved, rest, .. } = entry.clone();
+        Some(Self { id, route, offsets: offsets?, saved: saved?, rest: rest? })
+    }
+
+    pub fn remote(&self) -> SocketAddrV4 {
+        self.route.remote
+    }
+}
+
+impl Floating {
+    /// Takes the sessions of the peers that a worker owns. It must [restore](Self::restore) each,
+    /// and then call [`put_on_trial`](Self::put_on_trial).
+    pub(crate) fn inherit(&self, is_ours: impl Fn(&PublicKey) -> bool) -> Vec<Heirloom> {
+        let mut heirlooms = self.0.shared.heirlooms.lock();
+        heirlooms.extract_if(.., |heirloom| is_ours(&heirloom.saved.peer)).collect()
+    }
+
+    /// On an error the session has ended, in the log too, and its peer will be reset.
+    pub(crate) fn restore(
+        &self,
+        Heirloom { id, route, offsets, saved, rest }: &Heirloom,
+        our_init: &[u8],
+        gate: &Gate,
+    ) -> io::Result<Restored> {
+        let (logged, resting) = LoggedRoute::inherit(self, (*id, *route), (saved, *offsets, rest));
+        if saved.our_init != our_init {
+            return Err(io::Error::other("the peer was offered other features"));
+        }
+        let local = SocketAddrV4::new(self.0.shared.packets.address(), route.local_port);
+        let (tcp, timestamps) = (logged.tcp, logged.timestamps);
+        let socket = GatedSocket::restore(route.remote, *offsets, gate, |socket| {
+            repair::restore(socket, (local, route.remote), *offsets, (tcp, timestamps))
+        })?;
+        let subject = Subject { route: logged.route, offsets: *offsets, tcp, timestamps };
+        Ok(Restored { route: logged, resting, socket, subject })
+    }
+
+    /// Of so many `inherited` sessions, these have a socket. The address is claimed once all have
+    /// been dealt with: the kernel would reset a peer that spoke sooner.
+    pub(crate) fn put_on_trial(&self, inherited: usize, trials: Vec<Trial>) {
+        let shared = &self.0.shared;
+        shared.reset.fetch_add((inherited - trials.len()) as u64, SeqCst);
+        shared.trials.lock().extend(trials);
+        shared.unrestored.fetch_sub(inherited, SeqCst);
+        drop(self.0.notices.send(Notice::Changed));
+    }
+}

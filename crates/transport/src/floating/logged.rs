@@ -1,0 +1,126 @@
+//! One connection's entry in the log, for as long as the connection lasts.
+
+use picket_log::Position;
+
+use super::Floating;
+use super::keeper::Notice;
+use super::repair::{Negotiated, Timestamps};
+use super::routes::{Record, Rest, Route, RouteId, Saved};
+use crate::noise::KeyUses;
+use crate::socket::Offsets;
+
+/// A stateful firewall passes only segments within about a window of the last that it saw, so the
+/// logged sequence numbers are kept this near to the true ones.
+const MOST_DRIFT_BYTES: u32 = 16 << 10;
+
+/// Dropping it has the peer's end reset, then removes the entry.
+pub(crate) struct LoggedRoute {
+    floating: Floating,
+    id: RouteId,
+    position: Position,
+    pub(super) route: Route,
+    pub(super) tcp: Negotiated,
+    pub(super) timestamps: Timestamps,
+    /// As last logged.
+    offsets: Offsets,
+    saved: Option<Saved>,
+    closed_by_peer: bool,
+}
+
+/// The log says that a session rests, so a successor may send with its next nonce.
+#[must_use = "nothing may be sent until this is stirred"]
+pub(crate) struct Resting(Floating, RouteId);
+
+impl LoggedRoute {
+    pub(super) fn open(
+        floating: &Floating,
+        route: Route,
+        (offsets, tcp, timestamps): (Offsets, Negotiated, Timestamps),
+    ) -> Self {
+        let shared = &floating.0.shared;
+        let mut routes = shared.routes.lock();
+        let id = routes.unused_id();
+        let position = shared.record(&mut routes, Record::Opened(id, route, offsets));
+        drop(routes);
+        shared.log.hurry();
+        let (floating, saved, closed_by_peer) = (floating.clone(), None, false);
+        Self { floating, id, position, route, tcp, timestamps, offsets, saved, closed_by_peer }
+    }
+
+    /// The entry of a session that rested when the predecessor ended.
+    pub(super) fn inherit(
+        floating: &Floating,
+        (id, route): (RouteId, Route),
+        (saved, offsets, rest): (&Saved, Offsets, &Rest),
+    ) -> (Self, Resting) {
+        let this = Self {
+            floating: floating.clone(),
+            id,
+            position: Position::default(),
+            route,
+            tcp: saved.tcp,
+            timestamps: Timestamps::starting_at(rest.clock),
+            offsets,
+            saved: Some(saved.clone()),
+            closed_by_peer: false,
+        };
+        (this, Resting(floating.clone(), id))
+    }
+
+    /// Where the entry begins in the log.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    pub fn tcp(&self) -> Negotiated {
+        self.tcp
+    }
+
+    /// Says how far the streams have got.
+    pub fn follow(&mut self, offsets: Offsets) {
+        let sent = offsets.sent.wrapping_sub(self.offsets.sent) as i32;
+        let received = offsets.received.wrapping_sub(self.offsets.received) as i32;
+        if sent.max(received) > MOST_DRIFT_BYTES as i32 {
+            self.offsets = offsets;
+            self.floating.record(Record::Moved(self.id, offsets));
+        }
+    }
+
+    /// Logs that a successor may carry the session on from here.
+    pub fn rest(
+        &mut self,
+        saved: Saved,
+        uses: [KeyUses; 2],
+        (offsets, unread): (Offsets, Vec<u8>),
+    ) -> Resting {
+        if self.saved.as_ref() != Some(&saved) {
+            self.floating.record(Record::Saved(self.id, Box::new(saved.clone())));
+            self.saved = Some(saved);
+        }
+        let received = offsets.received.wrapping_add(unread.len() as u32);
+        self.offsets = Offsets { received, ..offsets };
+        let rest = Rest { uses, clock: self.timestamps.clock(), unread };
+        self.floating.record(Record::Rested(self.id, self.offsets, rest));
+        Resting(self.floating.clone(), self.id)
+    }
+
+    /// The peer's end is known to be gone, so there is nothing to reset.
+    pub fn closed_by_peer(mut self) {
+        self.closed_by_peer = true;
+    }
+}
+
+impl Drop for LoggedRoute {
+    fn drop(&mut self) {
+        self.floating.record(Record::Ended(self.id));
+        let notice = if self.closed_by_peer { Notice::Closed } else { Notice::Abandoned };
+        drop(self.floating.0.notices.send(notice(self.id)));
+    }
+}
+
+impl Resting {
+    /// Logs that the rest is over. Once the position has committed, no successor uses its nonces.
+    pub fn stir(self) -> Position {
+        self.0.record(Record::Stirred(self.1))
+    }
+}

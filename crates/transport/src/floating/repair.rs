@@ -1,0 +1,195 @@
+//! Reading a TCP connection's state from the kernel, and giving it to another (`TCP_REPAIR`).
+
+use std::io;
+use std::mem::MaybeUninit;
+use std::net::SocketAddrV4;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::time::{Duration, Instant};
+
+use libc::{IPPROTO_TCP, c_int};
+use nix::errno::Errno;
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, Socket};
+
+use crate::socket::Offsets;
+
+// From <linux/tcp.h>.
+const REPAIR_ON: c_int = 1;
+const REPAIR_OFF_WITHOUT_PROBE: c_int = -1;
+const NO_QUEUE: c_int = 0;
+const RECEIVE_QUEUE: c_int = 1;
+const SEND_QUEUE: c_int = 2;
+const HAS_TIMESTAMPS: u8 = 1;
+const HAS_SACK: u8 = 2;
+const HAS_WINDOW_SCALE: u8 = 4;
+// The kinds of TCP's options.
+const MSS: u32 = 2;
+const WINDOW_SCALE: u32 = 3;
+const SACK_PERMITTED: u32 = 4;
+const TIMESTAMPS: u32 = 8;
+
+/// The most that `TCP_MAXSEG` accepts.
+const LARGEST_MSS: u16 = 32_767;
+/// No window is logged. These serve until the first segment each way.
+const SEND_WINDOW_BYTES: u32 = 14_600;
+const RECEIVE_WINDOW_BYTES: u32 = 65_535;
+
+/// What the two kernels agreed on, and how far apart they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Negotiated {
+    mss: u16,
+    /// As `tcpi_options`.
+    options: u8,
+    /// The peer's in the low four bits, and ours in the high.
+    window_scales: u8,
+    round_trip_ms: u16,
+}
+
+/// The upper half of a connection's TCP timestamp, so that one step is 65.5 s.
+///
+/// A peer drops segments whose timestamp is behind the last that it saw (RFC 7323). Hosts' clocks
+/// play no part: a session is logged at least once a minute, and its successor leaps well past that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Clock(u16);
+
+/// A connection's TCP timestamp at a known moment.
+#[derive(Clone, Copy)]
+pub(crate) struct Timestamps(u32, Instant);
+
+impl Clock {
+    /// About 17 minutes on.
+    pub fn for_successor(self) -> Self {
+        Self(self.0.wrapping_add(16))
+    }
+}
+
+impl Timestamps {
+    pub fn starting_at(clock: Clock) -> Self {
+        Self(u32::from(clock.0) << 16, Instant::now())
+    }
+
+    pub fn now(self) -> u32 {
+        self.0.wrapping_add(self.1.elapsed().as_millis() as u32)
+    }
+
+    pub fn clock(self) -> Clock {
+        Clock((self.now() >> 16) as u16)
+    }
+}
+
+impl Negotiated {
+    pub fn has_timestamps(self) -> bool {
+        self.options & HAS_TIMESTAMPS != 0
+    }
+
+    pub fn round_trip(self) -> Duration {
+        Duration::from_millis(self.round_trip_ms.into())
+    }
+
+    /// False if the connection has something that [`restore`] cannot give it again, such as
+    /// timestamps in microseconds. ECN may lapse: its marks are then merely not echoed.
+    pub fn can_be_restored(self) -> bool {
+        const MICROSECONDS: u8 = 64;
+        self.options & MICROSECONDS == 0
+    }
+}
+
+/// Gives the sequence numbers of the next byte that the program will write, and of the next that
+/// it will read. Call it before the first write: a socket in repair mode sends nothing.
+pub(crate) fn capture(socket: BorrowedFd) -> io::Result<(Offsets, Negotiated, Timestamps)> {
+    set(socket, libc::TCP_REPAIR, &REPAIR_ON)?;
+    let offsets = read_offsets(socket);
+    // Only in repair mode is this the peer's own limit.
+    let mss = get::<c_int>(socket, libc::TCP_MAXSEG);
+    leave_repair_mode(socket)?;
+    let info: libc::tcp_info = get(socket, libc::TCP_INFO)?;
+    let negotiated = Negotiated {
+        mss: mss? as u16,
+        options: info.tcpi_options,
+        window_scales: info.tcpi_snd_rcv_wscale,
+        round_trip_ms: u16::try_from(info.tcpi_rtt / 1_000).unwrap_or(u16::MAX),
+    };
+    Ok((offsets?, negotiated, Timestamps(get(socket, libc::TCP_TIMESTAMP)?, Instant::now())))
+}
+
+fn read_offsets(socket: BorrowedFd) -> io::Result<Offsets> {
+    nix::ioctl_read_bad!(unread_bytes, libc::FIONREAD, c_int);
+    set(socket, libc::TCP_REPAIR_QUEUE, &SEND_QUEUE)?;
+    let sent = get(socket, libc::TCP_QUEUE_SEQ)?;
+    set(socket, libc::TCP_REPAIR_QUEUE, &RECEIVE_QUEUE)?;
+    loop {
+        let (next, mut unread): (u32, _) = (get(socket, libc::TCP_QUEUE_SEQ)?, 0);
+        // SAFETY: the descriptor is open, and the kernel writes one `int`.
+        unsafe { unread_bytes(socket.as_raw_fd(), &mut unread) }?;
+        // More may arrive while we look.
+        if next == get::<u32>(socket, libc::TCP_QUEUE_SEQ)? {
+            return Ok(Offsets { sent, received: next.wrapping_sub(unread as u32) });
+        }
+    }
+}
+
+/// Makes a new `socket` our end of a connection. It sends nothing, and `local` need not be on this
+/// host yet.
+pub(crate) fn restore(
+    socket: &Socket,
+    (local, remote): (SocketAddrV4, SocketAddrV4),
+    offsets: Offsets,
+    (tcp, timestamps): (Negotiated, Timestamps),
+) -> io::Result<()> {
+    let fd = socket.as_fd();
+    set(fd, libc::TCP_REPAIR, &REPAIR_ON)?;
+    for (queue, sequence) in [(SEND_QUEUE, offsets.sent), (RECEIVE_QUEUE, offsets.received)] {
+        set(fd, libc::TCP_REPAIR_QUEUE, &queue)?;
+        set(fd, libc::TCP_QUEUE_SEQ, &sequence)?;
+    }
+    // The repair option alone would leave segments at 536 bytes.
+    socket.set_tcp_mss(tcp.mss.min(LARGEST_MSS).into())?;
+    socket.set_ip_transparent_v4(true)?;
+    socket.bind(&local.into())?;
+    socket.connect(&remote.into())?;
+    // A transparent socket would go on sending after the address has gone.
+    socket.set_ip_transparent_v4(false)?;
+
+    let scales = u32::from(tcp.window_scales & 15) | u32::from(tcp.window_scales >> 4) << 16;
+    let optional = [
+        (HAS_WINDOW_SCALE, [WINDOW_SCALE, scales]),
+        (HAS_SACK, [SACK_PERMITTED, 0]),
+        (HAS_TIMESTAMPS, [TIMESTAMPS, 0]),
+    ];
+    let agreed = optional.into_iter().filter(|(flag, _)| tcp.options & flag != 0);
+    let options: Vec<_> = agreed.map(|(_, option)| option).chain([[MSS, tcp.mss.into()]]).collect();
+    set(fd, libc::TCP_REPAIR_OPTIONS, &options[..])?;
+    // The low bit would select a clock in microseconds.
+    set(fd, libc::TCP_TIMESTAMP, &(timestamps.now() & !1))?;
+    let next = offsets.received;
+    // As `struct tcp_repair_window`.
+    let window =
+        [next.wrapping_sub(1), SEND_WINDOW_BYTES, SEND_WINDOW_BYTES, RECEIVE_WINDOW_BYTES, next];
+    set(fd, libc::TCP_REPAIR_WINDOW, &window)?;
+    leave_repair_mode(fd)
+}
+
+fn leave_repair_mode(socket: BorrowedFd) -> io::Result<()> {
+    set(socket, libc::TCP_REPAIR_QUEUE, &NO_QUEUE)?;
+    set(socket, libc::TCP_REPAIR, &REPAIR_OFF_WITHOUT_PROBE)?;
+    // Leaving clears this, and a listener could then not bind the port.
+    SockRef::from(&socket).set_reuse_address(true)
+}
+
+fn set<T: ?Sized>(socket: BorrowedFd, option: c_int, value: &T) -> io::Result<()> {
+    let (at, size) = (std::ptr::from_ref(value).cast(), size_of_val(value) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the kernel reads no more than `size` bytes of `value`.
+    Errno::result(unsafe { libc::setsockopt(socket.as_raw_fd(), IPPROTO_TCP, option, at, size) })?;
+    Ok(())
+}
+
+/// `T` must be an integer, or a struct of them.
+fn get<T: Copy>(socket: BorrowedFd, option: c_int) -> io::Result<T> {
+    let (mut value, mut size) = (MaybeUninit::<T>::zeroed(), size_of::<T>() as libc::socklen_t);
+    let (fd, at) = (socket.as_raw_fd(), value.as_mut_ptr().cast());
+    // SAFETY: the kernel writes no more than `size` bytes, and any bytes make a valid `T`.
+    unsafe {
+        Errno::result(libc::getsockopt(fd, IPPROTO_TCP, option, at, &mut size))?;
+        Ok(value.assume_init())
+    }
+}

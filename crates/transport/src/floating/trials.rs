@@ -1,0 +1,220 @@
+//! Finds out from each peer's own TCP segments whether a restored connection is whole.
+//!
+//! *Our stream* is whole if the peer acknowledges exactly the byte at which the log says that it
+//! ends. Nothing is sent before that, so even a log that is wrongly trusted reuses no nonce.
+//!
+//! *The peer's stream* is whole if it ends where the log says, or once the peer sends the missing
+//! bytes again. It never will if the predecessor's kernel acknowledged them, and no segment tells
+//! that apart from a slow retransmission.
+
+use std::collections::HashMap;
+use std::io::{self, Read};
+use std::net::SocketAddrV4;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Sender;
+use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
+use mio::Waker;
+use nix::poll::{PollFd, PollFlags, poll};
+use picket_log::Gate;
+use socket2::Socket;
+
+use super::Shared;
+use super::repair::{Negotiated, Timestamps};
+use super::routes::Route;
+use crate::ConnId;
+use crate::socket::Offsets;
+
+/// Linux answers a stray segment at most twice a second.
+const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(550);
+/// What jitter may add to a round trip, during which older segments may still arrive.
+const STRAGGLERS: Duration = Duration::from_millis(50);
+/// With a few round trips, the time by which nearly every peer has retransmitted.
+const SLOW_AFTER: Duration = Duration::from_millis(700);
+const SLOW_AFTER_ROUND_TRIPS: u32 = 4;
+const LOST_AFTER: Duration = Duration::from_secs(6);
+/// A segment that acknowledges something further off than this is not of this connection.
+const PLAUSIBLE_BYTES: u32 = 1 << 24;
+const REVIEW_EVERY_MS: u8 = 10;
+/// Probes sent before answers are looked at again.
+const PROBES_PER_TURN: usize = 64;
+/// Room for the longest IP and TCP headers.
+const HEADER_BYTES: usize = 120;
+
+/// A connection as it was restored.
+#[derive(Clone, Copy)]
+pub(crate) struct Subject {
+    pub route: Route,
+    pub offsets: Offsets,
+    pub tcp: Negotiated,
+    pub timestamps: Timestamps,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// Our stream is whole, so output may leave.
+    MaySend,
+    /// The peer has been silent for so long that dialling it would be quicker.
+    Slow,
+    /// Both streams are whole. This or one of the next two comes last.
+    Whole,
+    /// The peer never showed that they are.
+    Lost,
+    /// The peer has received more than the log knows of, or lacks something. It has been reset.
+    Broken,
+}
+
+pub(crate) struct Trial {
+    subject: Subject,
+    conn: ConnId,
+    worker: (Sender<(ConnId, Verdict)>, Arc<Waker>),
+    /// The first probe and the latest.
+    probed: Option<(Instant, Instant)>,
+    may_send: bool,
+    is_input_whole: bool,
+    is_slow: bool,
+}
+
+/// What matters in a segment from the peer.
+#[derive(Clone, Copy)]
+struct Segment {
+    sequence: u32,
+    data_bytes: u32,
+    acknowledged: u32,
+}
+
+impl Trial {
+    pub fn new(
+        subject: Subject,
+        conn: ConnId,
+        worker: (Sender<(ConnId, Verdict)>, Arc<Waker>),
+    ) -> Self {
+        let (may_send, is_input_whole, is_slow) = (false, false, false);
+        Self { subject, conn, worker, probed: None, may_send, is_input_whole, is_slow }
+    }
+
+    /// Returns the last verdict, if this settles it.
+    fn hear(&mut self, segment: Segment, now: Instant) -> Option<Verdict> {
+        let Offsets { sent, received } = self.subject.offsets;
+        let beyond = segment.acknowledged.wrapping_sub(sent) as i32;
+        if beyond.unsigned_abs() > PLAUSIBLE_BYTES {
+            return None;
+        }
+        let before = received.wrapping_sub(segment.sequence);
+        self.is_input_whole |= before == 0 || before < segment.data_bytes;
+        if !self.may_send {
+            let fresh_from = |(first, _)| first + self.subject.tcp.round_trip() + STRAGGLERS;
+            match beyond {
+                0 => {
+                    self.may_send = true;
+                    self.tell(Verdict::MaySend);
+                }
+                ..0 if self.probed.is_none_or(|probed| now < fresh_from(probed)) => {}
+                _ => return Some(Verdict::Broken),
+            }
+        }
+        (self.may_send && self.is_input_whole).then_some(Verdict::Whole)
+    }
+
+    /// Returns the last verdict, if time has run out.
+    fn review(&mut self, now: Instant) -> Option<Verdict> {
+        let waited = now - self.probed?.0;
+        let patience = SLOW_AFTER + SLOW_AFTER_ROUND_TRIPS * self.subject.tcp.round_trip();
+        if waited > patience && !std::mem::replace(&mut self.is_slow, true) {
+            self.tell(Verdict::Slow);
+        }
+        (waited > LOST_AFTER.max(patience)).then_some(Verdict::Lost)
+    }
+
+    fn needs_probe(&self, now: Instant) -> bool {
+        let again = PROBE_AGAIN_AFTER.max(self.subject.tcp.round_trip() + STRAGGLERS);
+        self.probed.is_none_or(|(_, last)| now >= last + again)
+    }
+
+    fn tell(&self, verdict: Verdict) {
+        _ = self.worker.0.send((self.conn, verdict));
+        drop(self.worker.1.wake());
+    }
+}
+
+/// The trials of one takeover.
+pub(super) struct Court {
+    trials: HashMap<Route, Trial>,
+    /// Gets a copy of each segment for the address, and so is open only while trials last.
+    sniffer: Socket,
+    shared: Arc<Shared>,
+    gate: Gate,
+}
+
+impl Court {
+    /// Call it before the address is claimed, so that no segment is missed.
+    pub fn open(shared: Arc<Shared>, gate: Gate) -> io::Result<Self> {
+        let sniffer = shared.packets.sniffer()?;
+        let trials = std::mem::take(&mut *shared.trials.lock());
+        let trials = trials.into_iter().map(|trial| (trial.subject.route, trial)).collect();
+        Ok(Self { trials, sniffer, shared, gate })
+    }
+
+    pub fn run(mut self) {
+        while !self.trials.is_empty() {
+            let now = Instant::now();
+            let due = self.trials.values().filter(|trial| trial.needs_probe(now));
+            let due: Vec<_> = due.map(|trial| trial.subject.route).collect();
+            for routes in due.chunks(PROBES_PER_TURN) {
+                routes.iter().for_each(|route| self.probe(route));
+                self.hear_all();
+            }
+            let review_at = now + Duration::from_millis(REVIEW_EVERY_MS.into());
+            while Instant::now() < review_at {
+                _ = poll(
+                    &mut [PollFd::new(self.sniffer.as_fd(), PollFlags::POLLIN)],
+                    REVIEW_EVERY_MS,
+                );
+                self.hear_all();
+            }
+            self.trials.retain(|_, trial| trial.review(now).map(|last| trial.tell(last)).is_none());
+        }
+    }
+
+    /// A probe that the gate keeps back counts as lost, so that trials always end.
+    fn probe(&mut self, route: &Route) {
+        let Some(trial) = self.trials.get_mut(route) else { return };
+        let Subject { offsets, tcp, timestamps, .. } = trial.subject;
+        let timestamp = tcp.has_timestamps().then(|| timestamps.now());
+        if let Some(pass) = self.gate.enter() {
+            _ = self.shared.packets.provoke(pass, *route, Some(offsets), timestamp);
+        }
+        let now = Instant::now();
+        trial.probed = Some((trial.probed.map_or(now, |(first, _)| first), now));
+    }
+
+    fn hear_all(&mut self) {
+        let mut packet = [0; HEADER_BYTES];
+        while let Ok(length) = self.sniffer.read(&mut packet) {
+            let Some((route, segment)) = parse(&packet[..length]) else { continue };
+            let Some(trial) = self.trials.get_mut(&route) else { continue };
+            let Some(last) = trial.hear(segment, Instant::now()) else { continue };
+            // Our socket's own reset would have the wrong sequence number.
+            if let Some(pass) = self.gate.enter().filter(|_| last == Verdict::Broken) {
+                _ = self.shared.packets.reset(pass, route, segment.acknowledged);
+            }
+            trial.tell(last);
+            self.trials.remove(&route);
+        }
+    }
+}
+
+fn parse(packet: &[u8]) -> Option<(Route, Segment)> {
+    let ip = Ipv4HeaderSlice::from_slice(packet).ok()?;
+    let tcp = TcpHeaderSlice::from_slice(&packet[ip.slice().len()..]).ok()?;
+    let remote = SocketAddrV4::new(ip.source_addr(), tcp.source_port());
+    let segment = Segment {
+        sequence: tcp.sequence_number(),
+        data_bytes: u32::from(ip.payload_len().ok()?).checked_sub(tcp.slice().len() as u32)?,
+        acknowledged: tcp.acknowledgment_number(),
+    };
+    let is_ordinary = tcp.ack() && !tcp.syn() && !tcp.rst();
+    is_ordinary.then_some((Route { local_port: tcp.destination_port(), remote }, segment))
+}
