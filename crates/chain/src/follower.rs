@@ -9,6 +9,7 @@ use bitcoin::{Block, OutPoint, Transaction};
 use picket_channel::{Height, Preimage};
 use picket_log::{Held, Position};
 
+use crate::Pulse;
 use crate::source::{NEAR, Reading, Source};
 
 /// How long the view stays trusted after it was last known to be near the tip. It rides out a
@@ -73,6 +74,18 @@ impl Follower {
             self.fresh_until = None;
         }
         self.fresh_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// How a turn has ended that reached `tip`, perhaps with an `error`.
+    pub fn pulse(&self, tip: Option<Height>, error: Option<String>) -> Pulse {
+        let faults: Option<Vec<_>> = self.sources.iter().map(Source::fault).collect();
+        Pulse {
+            at: Instant::now(),
+            tip,
+            fresh_until: self.fresh_until,
+            has_source: self.best().is_some(),
+            obstacle: error.or(faults.map(|faults| faults.join("; "))),
+        }
     }
 
     /// Has every source look in its mempool for spends of `outputs`.

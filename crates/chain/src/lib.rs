@@ -10,6 +10,7 @@ mod closes;
 mod follower;
 mod fundings;
 mod node;
+mod pulse;
 mod scan;
 mod service;
 mod source;
@@ -17,6 +18,7 @@ mod state;
 mod wallet;
 
 pub use node::{Breaches, Handle, Node, Retired};
+pub use pulse::Pulse;
 pub use service::{Options, Service};
 pub use source::{ChainInfo, Rpc, probe};
 pub use state::{Balance, Close, State};

@@ -12,10 +12,10 @@ use picket_channel::{ChannelKey, CommitmentNumber, RetiredHtlc};
 use picket_log::Position;
 use picket_onchain::{Finding, ToChain, View};
 
-use crate::State;
 use crate::follower::GRACE;
 use crate::source::Source;
 use crate::state::Record;
+use crate::{Pulse, State};
 
 /// A successor has heard from no source yet. For this long, that does not mean that none answers.
 const FIRST_READING_WITHIN: Duration = Duration::from_secs(2);
@@ -84,6 +84,7 @@ pub struct Handle {
     pub(crate) journal: Journal,
     pub(crate) sources: Arc<[Source]>,
     pub(crate) started: Instant,
+    pub(crate) pulse: Arc<Mutex<Pulse>>,
 }
 
 impl Handle {
@@ -103,6 +104,11 @@ impl Handle {
     /// Whether any source has lately passed the test that [`probe`](crate::probe) makes.
     pub fn has_good_source(&self) -> bool {
         self.sources.iter().any(|source| source.last_good().elapsed() < GRACE)
+    }
+
+    /// What the service's thread has lately achieved.
+    pub fn pulse(&self) -> Pulse {
+        self.pulse.lock().clone()
     }
 
     /// Reads the state, which may be ahead of what the log has committed.

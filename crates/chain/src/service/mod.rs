@@ -9,6 +9,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use bitcoin::{BlockHash, Network, Transaction};
+use parking_lot::Mutex;
 use picket_channel::{ChannelKey, Height, Keys};
 use picket_config::ChainEndpoint;
 use picket_log::Gate;
@@ -23,7 +24,7 @@ use crate::scan::Scanner;
 use crate::source::Source;
 use crate::state::Record;
 use crate::wallet::Wallet;
-use crate::{Handle, Node, State};
+use crate::{Handle, Node, Pulse, State};
 
 /// The longest sleep, so that fee rates and freshness are noticed without a new block.
 const TICK: Duration = Duration::from_millis(250);
@@ -64,6 +65,7 @@ struct Running {
     /// The highest block that a reorganisation has taken out.
     highest: Height,
     last_error: Option<String>,
+    pulse: Arc<Mutex<Pulse>>,
     is_stopped: bool,
 }
 
@@ -83,6 +85,7 @@ impl Service {
             journal: Journal::new(state, node),
             sources,
             started: Instant::now(),
+            pulse: Arc::new(Pulse::before_first_turn().into()),
         };
         Service { options, handle, inbox }
     }
@@ -104,7 +107,7 @@ impl Service {
     /// called.** The service forgets the others, and would not notice a peer cheating on one.
     pub fn run(self) {
         let Service { options: Options { network, seed, .. }, handle, inbox } = self;
-        let Handle { commands, journal, sources, .. } = handle;
+        let Handle { commands, journal, sources, pulse, .. } = handle;
         let state = journal.state();
         let (scanner, wallet) = (Scanner::new(&state), Wallet::load(&seed, network, &state));
         let market = state.market;
@@ -124,6 +127,7 @@ impl Service {
             rebroadcast: None,
             highest: Height(0),
             last_error: None,
+            pulse,
             is_stopped: false,
         };
         running.serve();
@@ -139,6 +143,8 @@ impl Running {
             let is_behind = matches!(outcome, Ok(false));
             self.complain(outcome.err());
             self.show();
+            let tip = self.tip().map(|(height, _)| height);
+            *self.pulse.lock() = self.follower.pulse(tip, self.last_error.clone());
             self.closes.learn_preimages(&self.follower.take_preimages());
             if !is_behind {
                 self.review();

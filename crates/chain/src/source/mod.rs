@@ -14,6 +14,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Network, Transaction};
 use parking_lot::Mutex;
+use picket_channel::Height;
 use picket_config::ChainEndpoint;
 use picket_log::{Gate, Held};
 use picket_onchain::Feerates;
@@ -29,15 +30,15 @@ const MAX_TIP_AGE: Duration = Duration::from_secs(3 * 3600);
 /// Packages that may wait for one source. Whatever is dropped is sent again at the next block.
 const MAX_QUEUED: usize = 10_000;
 
-/// Whether this host has a chain source that answers and is up to date. It makes one read-only call
+/// The height of a chain source that answers and is up to date. It makes one read-only call
 /// to each until one is, so a standby may use it. The error is the last source's.
-pub fn probe(endpoints: &[ChainEndpoint], network: Network) -> Result<()> {
+pub fn probe(endpoints: &[ChainEndpoint], network: Network) -> Result<Height> {
     let mut outcome = None.context("no `[[chain]]` is configured");
     for endpoint in endpoints {
         outcome = outcome.or_else(|_| {
             let info = Rpc::probe(endpoint.clone(), network)?;
             ensure!(is_synced(&info, network), "{} is behind the chain", endpoint.url);
-            Ok(())
+            Ok(Height(info.blocks))
         });
     }
     outcome
@@ -73,6 +74,8 @@ struct Shared {
     /// When it was last found in sync, or else when polling began.
     last_good: Mutex<Instant>,
     reading: Mutex<Option<Reading>>,
+    /// Why the latest call failed.
+    error: Mutex<Option<String>>,
     queue: Mutex<VecDeque<Package>>,
     mempool: Lookout,
 }
@@ -89,6 +92,7 @@ impl Source {
         let shared = Arc::new(Shared {
             last_good: Instant::now().into(),
             reading: Mutex::default(),
+            error: Mutex::default(),
             queue: Mutex::default(),
             mempool: Lookout::default(),
         });
@@ -101,6 +105,13 @@ impl Source {
     /// The latest answer, or none if the latest call failed.
     pub fn reading(&self) -> Option<Reading> {
         self.shared.reading.lock().clone()
+    }
+
+    /// Why it is of no use now, if that is known.
+    pub fn fault(&self) -> Option<String> {
+        let behind = self.reading().filter(|reading| !reading.is_synced);
+        let behind = behind.map(|_| format!("{} is behind the chain", self.rpc.url()));
+        behind.or_else(|| self.shared.error.lock().clone())
     }
 
     pub fn last_good(&self) -> Instant {

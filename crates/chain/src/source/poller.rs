@@ -38,6 +38,7 @@ impl Poller {
                     _ => {}
                 }
                 failing = reading.is_err();
+                *self.shared.error.lock() = reading.as_ref().err().map(|e| format!("{e:#}"));
                 self.publish(reading.ok(), &changed);
                 if !failing && let Err(error) = self.shared.mempool.look(&self.rpc, &mut seen) {
                     debug!("cannot read the mempool: {error:#}");
