@@ -51,6 +51,7 @@ impl Standing {
                 rate_ppm: config.fees.rate_ppm,
                 expiry_delta: config.fees.expiry_delta,
             },
+            former_policy: None,
             max_expiry: config.fees.max_expiry,
             reconnect_wait: config.node.reconnect_wait(),
             backlog: Backlog::default(),

@@ -3,6 +3,8 @@
 use picket_channel::{FailureCode, Height, Msat, NewHtlc};
 use serde::{Deserialize, Serialize};
 
+use crate::Settings;
+
 /// For this long after a change, payers who have not heard of it may still use the old policy.
 const OLD_POLICY_GRACE_S: u32 = 600;
 
@@ -55,15 +57,22 @@ impl Policies {
 
     pub(crate) fn check(
         &self,
-        default: Policy,
+        settings: &Settings,
         unix_s: u32,
         htlc: &NewHtlc,
         source_expiry: Height,
     ) -> Result<(), FailureCode> {
-        let check = |policy: Option<Policy>| policy.unwrap_or(default).check(htlc, source_expiry);
-        let in_grace = unix_s.abs_diff(self.changed_unix_s) < OLD_POLICY_GRACE_S;
-        check(self.current)
-            .or_else(|code| if in_grace { check(self.previous).or(Err(code)) } else { Err(code) })
+        let in_grace = |changed_unix_s| unix_s.abs_diff(changed_unix_s) < OLD_POLICY_GRACE_S;
+        let check = |own: Option<Policy>| {
+            let former = settings.former_policy.filter(|(_, at)| own.is_none() && in_grace(*at));
+            own.unwrap_or(settings.policy)
+                .check(htlc, source_expiry)
+                .or_else(|code| former.ok_or(code)?.0.check(htlc, source_expiry).or(Err(code)))
+        };
+        check(self.current).or_else(|code| match in_grace(self.changed_unix_s) {
+            true => check(self.previous).or(Err(code)),
+            false => Err(code),
+        })
     }
 }
 

@@ -43,6 +43,8 @@ pub enum Item {
     PeerUpdate(ChannelKey, PeerUpdate),
     /// Changes nothing. It makes a shard's output wait for what other shards logged before it.
     Barrier,
+    /// An image of what all hosts share: settings, tokens and past outages.
+    Shared(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// Why a committed record cannot be read.

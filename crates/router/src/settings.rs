@@ -10,7 +10,8 @@ use picket_onchain::View;
 
 use crate::Policy;
 
-/// What stays the same while an instance runs.
+/// What the operator has chosen.
+#[derive(Clone)]
 pub struct Settings {
     /// The node's keys.
     pub keys: Keys,
@@ -22,6 +23,8 @@ pub struct Settings {
     pub profile: Profile,
     /// The policy of channels that have none of their own.
     pub policy: Policy,
+    /// The one before it, and when that was replaced, in Unix seconds.
+    pub former_policy: Option<(Policy, u32)>,
     /// The furthest ahead, in blocks, that a forwarded HTLC may expire.
     pub max_expiry: u16,
     /// The longest that a payment waits for its outgoing channel.

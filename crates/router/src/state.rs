@@ -123,6 +123,7 @@ impl State {
             Item::Peer(id, Some(peer)) => drop(self.peers.insert(id, peer)),
             Item::Peer(id, None) => drop(self.peers.remove(&id)),
             Item::Barrier | Item::History(_) | Item::Chain(_) | Item::Endpoints(_) => {}
+            Item::Shared(_) => {}
         }
     }
 

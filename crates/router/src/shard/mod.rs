@@ -11,6 +11,7 @@ mod incoming;
 mod line;
 mod messages;
 mod opening;
+mod operator;
 mod outgoing;
 mod pacing;
 mod proposing;

@@ -46,8 +46,8 @@ impl Shard {
                 Err(FailureCode::TemporaryChannelFailure)
             }
             Some(link) => self.check_usable(link).and_then(|()| {
-                let (default, unix_s) = (self.settings.policy, self.now.unix_s());
-                link.policies.check(default, unix_s, &forward.htlc, forward.source_expiry)
+                let (settings, unix_s) = (&self.settings, self.now.unix_s());
+                link.policies.check(settings, unix_s, &forward.htlc, forward.source_expiry)
             }),
         };
         match admitted {

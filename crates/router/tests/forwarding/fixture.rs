@@ -142,6 +142,7 @@ impl Fixture {
             chain_hash: ChainHash::REGTEST,
             profile: Default::default(),
             policy: POLICY,
+            former_policy: None,
             max_expiry: 2016,
             reconnect_wait: Duration::from_secs(90),
             backlog,
