@@ -14,6 +14,7 @@ use tokio::runtime::{self, Runtime};
 use crate::active::{Active, Standing};
 use crate::history::Historian;
 use crate::hosts::Hosts;
+use crate::logging;
 use crate::replica::Replica;
 
 /// The exit status that tells the parent that starting again cannot help.
@@ -50,10 +51,10 @@ pub fn run(args: Args) -> Result<()> {
         exit(101);
     }));
     match live(args) {
-        Ok(()) => exit(0),
+        Ok(()) => finish(0),
         Err(error) => {
-            eprintln!("picket: {error:#}");
-            exit(if is_lasting(&error) { EXIT_UNFIT } else { 1 })
+            logging::print(format!("picket: {error:#}"));
+            finish(if is_lasting(&error) { EXIT_UNFIT } else { 1 })
         }
     }
 }
@@ -118,7 +119,7 @@ fn stop_on_signal(instance: &Instance, mut signals: Signals) {
         active.journal.log.hand_over(Cause::Shutdown, None);
         thread::sleep(instance.config.lease.offline_after());
     }
-    exit(0);
+    finish(0);
 }
 
 fn is_lasting(error: &anyhow::Error) -> bool {
@@ -127,6 +128,11 @@ fn is_lasting(error: &anyhow::Error) -> bool {
         error.downcast_ref(),
         Some(Options(_) | OtherCluster { .. } | WrongSeed | Unreadable(_))
     )
+}
+
+fn finish(status: u8) -> ! {
+    logging::flush();
+    exit(status)
 }
 
 /// Ends the process at once, with nothing flushed or dropped: the kernel resets its sockets.

@@ -1,5 +1,7 @@
 //! The `picket` command.
 
+#![deny(clippy::print_stderr, reason = "it blocks or panics: see `logging`")]
+
 mod active;
 mod api;
 mod chain;
@@ -11,6 +13,7 @@ mod hosts;
 mod instance;
 mod journal;
 mod local;
+mod logging;
 mod open_files;
 mod parent;
 mod reach;
@@ -18,12 +21,9 @@ mod replica;
 mod worker;
 mod workers;
 
-use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
 
 use clap::Parser;
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -47,7 +47,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    start_logging();
+    logging::start();
     let outcome = match command {
         Command::Init(args) => picket_config::init::run(args),
         Command::Store(args) => picket_store::run(args),
@@ -59,21 +59,9 @@ fn main() -> ExitCode {
         Command::Operator(command) => picket_api::cli::run(command),
         Command::Instance(args) => instance::run(args),
     };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("picket: {error:#}");
-            ExitCode::FAILURE
-        }
+    if let Err(error) = &outcome {
+        logging::print(format!("picket: {error:#}"));
     }
-}
-
-/// Logs go to standard error: text on a terminal, otherwise one JSON object a line.
-fn start_logging() {
-    let filter = EnvFilter::builder()
-        .with_default_directive(LevelFilter::INFO.into())
-        .with_env_var("PICKET_LOG")
-        .from_env_lossy();
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
-    if stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
+    logging::flush();
+    if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
