@@ -26,6 +26,11 @@ fn an_aged_cluster_of_0_1_0() {
     isolated(|| opens_whole("0.1.0-aged"));
 }
 
+#[test]
+fn an_aged_cluster_of_0_3_0() {
+    isolated(|| opens_whole("0.3.0-aged"));
+}
+
 fn opens_whole(name: &str) {
     let scratch = tempfile::tempdir().unwrap();
     let folder = scratch.path();
