@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use picket_peers::{Answer, Outcome};
-use picket_testbed::{Host, Tally};
+use picket_peers::{Answer, Disconnect, Outcome};
+use picket_testbed::{Host, Lack, Tally};
 
 use crate::load::ledger::Route;
 use crate::load::population::Population;
@@ -26,8 +26,8 @@ pub struct Record {
     /// By peer, in order.
     pub connections: Vec<Vec<Connection>>,
     pub cheats: Vec<Cheat>,
-    /// When a store majority and an instance could reach each other and the peers.
-    pub available: Vec<Span>,
+    /// When no store majority and instance could reach each other and the peers, in order.
+    pub unavailable: Vec<(Span, Lack)>,
     /// The epochs that began after set-up, and the host of each.
     pub takeovers: Vec<(Seconds, Host)>,
     /// What the stale-state checks found.
@@ -57,7 +57,7 @@ impl Record {
             faults: Vec::new(),
             samples: Vec::new(),
             cheats: Vec::new(),
-            available: Vec::new(),
+            unavailable: Vec::new(),
             takeovers: Vec::new(),
             breaches: BTreeMap::new(),
             closes: Vec::new(),
@@ -76,6 +76,17 @@ impl Record {
 
     pub fn before_cutoff(&self, moment: Seconds) -> bool {
         self.cutoff().is_none_or(|cutoff| moment < cutoff)
+    }
+
+    /// The end of the load, or the cutoff if that came first.
+    pub fn covered_load_end(&self) -> Seconds {
+        self.workload.duration_s.min(self.cutoff().unwrap_or(f64::INFINITY))
+    }
+
+    /// How much of `span` the cluster spent with one of the `lacks`.
+    pub fn lacking(&self, span: Span, lacks: &[Lack]) -> Seconds {
+        let outages = self.unavailable.iter().filter(|(_, lack)| lacks.contains(lack));
+        outages.fold(0.0, |sum, (outage, _)| sum + outage.shared_with(span))
     }
 
     /// The payments that the checks cover, with their index.
@@ -119,8 +130,7 @@ impl Record {
 
     /// Whether `peer` was neither offline by churn nor cheating at any time in `span`.
     pub fn present(&self, peer: usize, span: Span) -> bool {
-        let mut absences = self.population.peers[peer].absences.iter();
-        !absences.any(|away| Span::new(away.from, away.until).overlaps(span))
+        !self.population.peers[peer].is_away(span)
             && self.cheated(peer).is_none_or(|at| span.until < at)
     }
 
@@ -209,7 +219,7 @@ impl Payment {
     }
 }
 
-/// A fault as it struck.
+/// A fault as it struck. One that repeats lasts from its first strike to the end of its last.
 #[derive(Clone, Debug)]
 pub struct Fault {
     pub asked: picket_testbed::Fault,
@@ -227,18 +237,26 @@ impl Fault {
     /// Names it for a reader, in the workload's words.
     pub fn describe(&self) -> String {
         let fields = serde_json::to_value(self.asked).unwrap_or_default();
-        let [action, target] = ["action", "target"].map(|key| fields[key].as_str().unwrap_or("?"));
+        // A target that names its host is a table with one key.
+        let kind = fields["target"].as_object().and_then(|table| table.keys().next());
+        let kind = kind.map_or("?", String::as_str);
+        let [action, target] = ["action", "target"].map(|key| fields[key].as_str().unwrap_or(kind));
         let hosts: Vec<String> = self.hosts.iter().map(Host::to_string).collect();
         let length = self.asked.for_s.map_or_else(String::new, |s| format!(" for {s} s"));
-        format!("{action} of {target} ({}){length}", hosts.join(", "))
+        let times =
+            self.asked.repeat.map(|it| format!(", {} times every {} s", it.times, it.every_s));
+        format!("{action} of {target} ({}){length}{}", hosts.join(", "), times.unwrap_or_default())
     }
 }
 
-/// A channel that is asked to forward after the faults that share one `at_s`.
+/// A channel that is asked to forward after the faults that share one `at_s`. If that is below
+/// zero, it is a rehearsal before the load, which shows what the payment usually takes.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
     pub at_s: Seconds,
     pub channel: usize,
+    /// Whether it pays or is paid, balances permitting.
+    pub pays: bool,
 }
 
 /// A connection, while it was its peer's current one.
@@ -246,8 +264,7 @@ pub struct Sample {
 pub struct Connection {
     pub used: Span,
     pub dialed_by_peer: bool,
-    /// The peer gave it up after its silence timeout.
-    pub timed_out: bool,
+    pub end: Option<Disconnect>,
 }
 
 #[derive(Clone, Debug)]

@@ -46,6 +46,11 @@ impl Span {
         self.from <= other.until && other.from <= self.until
     }
 
+    /// The length of the overlap.
+    pub fn shared_with(self, other: Self) -> Seconds {
+        (self.until.min(other.until) - self.from.max(other.from)).max(0.0)
+    }
+
     pub fn contains(self, moment: Seconds) -> bool {
         self.from <= moment && moment <= self.until
     }

@@ -42,11 +42,21 @@ fn a_takeover_is_measured_and_plotted() {
     let (status, report, page) = run(&format!("{SMALL}takeovers = 0\n{fault}"));
     assert_eq!((status == 0, report["measured"]["takeovers"].as_f64()), (false, Some(1.0)));
     let measured = report["measured"].as_object().unwrap();
-    assert_eq!(measured.len(), 21);
+    assert_eq!(measured.len(), 24);
     assert!(measured.values().all(Value::is_number), "{measured:?}");
     assert!(report["faults"][0]["updates_in_flight"].is_u64());
     assert_eq!(report["faults"][0]["resume_s_by_class"]["leaf"]["sampled"], 40);
     assert!(page.contains("<svg") && page.contains("fault 1"));
+}
+
+#[test]
+fn a_repeated_fault_keeps_its_target_and_has_one_clock() {
+    let fault = "[[faults]]\nat_s = 2\ntarget = 'active'\naction = 'kill'\nfor_s = 0.5\n\
+                 repeat = { times = 100, every_s = 2 }";
+    let (_, report, _) = run(&format!("{SMALL}{fault}"));
+    assert_eq!(report["faults"].as_array().unwrap().len(), 1);
+    assert_eq!(report["measured"]["takeovers"], 1.0);
+    assert!((6.5..8.0).contains(&report["faults"][0]["undone_s"].as_f64().unwrap()));
 }
 
 #[test]

@@ -3,42 +3,26 @@
 
 use std::time::Instant;
 
-use crate::{Host, Outage, Service, Side, Struck};
+use crate::vouching::{Condition, Members, RECOVERY};
+use crate::{Action, Host, Lack, Outage, Service, Side, Struck};
 
-/// A time in which a restarted member ran on a disk that nothing surviving could vouch for.
-#[derive(Clone, Copy)]
-pub(crate) struct Unvouched {
-    pub(crate) host: Host,
-    pub(crate) from: Instant,
-    /// When it first served a linearizable read.
-    pub(crate) until: Option<Instant>,
-}
-
-const NO_MAJORITY: &str = "no store majority was running and connected";
-const UNVOUCHED: &str = "one member was down, and another had restarted on a disk that nothing \
-                         surviving could vouch for";
-const NO_INSTANCE: &str = "no running instance could reach both a store majority and the peers";
-
-pub(crate) fn outages(faults: &[Struck], unvouched: &[Unvouched], now: Instant) -> Vec<Outage> {
-    let fault_edges = faults.iter().flat_map(|struck| [Some(struck.at), struck.ended]);
-    let disk_edges = unvouched.iter().flat_map(|span| [Some(span.from), span.until]);
-    let mut edges: Vec<_> =
-        fault_edges.chain(disk_edges).flatten().filter(|&at| at < now).collect();
-    edges.push(now);
+pub(crate) fn outages(faults: &[Struck], now: Instant) -> Vec<Outage> {
+    let edges = faults.iter().flat_map(|struck| {
+        [Some(struck.at), struck.ended, struck.ended.map(|ended| ended + RECOVERY)]
+    });
+    let mut edges: Vec<_> = edges.flatten().filter(|&at| at < now).chain([now]).collect();
     edges.sort();
     edges.dedup();
-    let mut outages: Vec<Outage> = Vec::new();
+    let (mut outages, mut members) = (Vec::<Outage>::new(), Members::default());
     for &[from, until] in edges.array_windows() {
-        let covers =
-            |span: &&Unvouched| span.from <= from && span.until.is_none_or(|end| from < end);
-        let moment = Moment {
-            faults: faults.iter().filter(|struck| struck.is_in_force(from)).collect(),
-            unvouched: unvouched.iter().filter(covers).map(|span| span.host).collect(),
-        };
-        let Some(reason) = moment.lack() else { continue };
+        let moment =
+            Moment { faults: faults.iter().filter(|struck| struck.is_in_force(from)).collect() };
+        members.advance(from, Host::ALL.map(|host| moment.condition(host)));
+        let excepted = members.are_excepted().then_some(Lack::Vouching);
+        let Some(lack) = excepted.or_else(|| moment.lack()) else { continue };
         match outages.last_mut() {
-            Some(last) if last.until == from && last.reason == reason => last.until = until,
-            _ => outages.push(Outage { from, until, reason }),
+            Some(last) if last.until == from && last.lack == lack => last.until = until,
+            _ => outages.push(Outage { from, until, lack }),
         }
     }
     outages
@@ -46,7 +30,6 @@ pub(crate) fn outages(faults: &[Struck], unvouched: &[Unvouched], now: Instant) 
 
 struct Moment<'a> {
     faults: Vec<&'a Struck>,
-    unvouched: Vec<Host>,
 }
 
 impl Moment<'_> {
@@ -64,7 +47,20 @@ impl Moment<'_> {
         self.runs(host, service) && !cuts.any(|(from, _)| from.includes(side))
     }
 
-    fn lack(&self) -> Option<&'static str> {
+    fn condition(&self, host: Host) -> Condition {
+        let faults = || self.on(host, Service::Store).map(|struck| struck.fault);
+        let killed = faults().any(|fault| fault.action.kills());
+        let rebooting = !killed && faults().any(|fault| fault.action == Action::Reboot);
+        Condition {
+            down: !self.reaches(host, Service::Store, Side::Cluster),
+            stopped: killed || rebooting,
+            lost_parent: faults().any(|fault| fault.ends_supervisor()),
+            disk_changed: faults().any(|fault| fault.action.forgets()),
+            rebooting,
+        }
+    }
+
+    fn lack(&self) -> Option<Lack> {
         let connected = |&host: &Host| self.reaches(host, Service::Store, Side::Cluster);
         let members: Vec<_> = Host::ALL.into_iter().filter(connected).collect();
         let can_work = |host| {
@@ -73,11 +69,9 @@ impl Moment<'_> {
             reaches_store && self.reaches(host, Service::Node, Side::Peers)
         };
         if members.len() < 2 {
-            Some(NO_MAJORITY)
-        } else if members.len() == 2 && members.iter().any(|host| self.unvouched.contains(host)) {
-            Some(UNVOUCHED)
+            Some(Lack::Majority)
         } else {
-            (!Host::ALL.into_iter().any(can_work)).then_some(NO_INSTANCE)
+            (!Host::ALL.into_iter().any(can_work)).then_some(Lack::Instance)
         }
     }
 }
@@ -87,17 +81,14 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::{Action, Direction, Fault, Target};
+    use crate::{Direction, Fault, Target};
 
     const A: Host = Host::ALL[0];
     const B: Host = Host::ALL[1];
     const C: Host = Host::ALL[2];
 
     /// Times are in seconds, and the present is second 100.
-    fn spans(
-        faults: &[(Target, Action, u64, u64)],
-        unvouched: &[(Host, u64, u64)],
-    ) -> Vec<(u64, u64, &'static str)> {
+    fn spans(faults: &[(Target, Action, u64, u64)]) -> Vec<(u64, u64, Lack)> {
         let start = Instant::now();
         let second = |count| start + Duration::from_secs(count);
         let faults = faults.iter().map(|&(target, action, from, until)| {
@@ -108,18 +99,9 @@ mod tests {
             let struck = Struck::new(0, Fault::new(target, action, 0.0), vec![host], A);
             Struck { at: second(from), ended: Some(second(until)), ..struck }
         });
-        let unvouched = unvouched.iter().map(|&(host, from, until)| Unvouched {
-            host,
-            from: second(from),
-            until: Some(second(until)),
-        });
-        let found =
-            outages(&faults.collect::<Vec<_>>(), &unvouched.collect::<Vec<_>>(), second(100));
+        let found = outages(&faults.collect::<Vec<_>>(), second(100));
         let count = |at: Instant| (at - start).as_secs();
-        found
-            .iter()
-            .map(|outage| (count(outage.from), count(outage.until), outage.reason))
-            .collect()
+        found.iter().map(|outage| (count(outage.from), count(outage.until), outage.lack)).collect()
     }
 
     fn cut(from: Side) -> Action {
@@ -130,16 +112,16 @@ mod tests {
     fn one_lost_host_and_slow_disks_excuse_nothing() {
         let slow = Action::SlowDisk { sync_ms: 500.0 };
         let faults = [(Target::Host(A), Action::PowerLoss, 1, 9), (Target::Member(B), slow, 1, 9)];
-        assert_eq!(spans(&faults, &[]), []);
+        assert_eq!(spans(&faults), []);
     }
 
     #[test]
     fn only_the_overlap_of_two_lost_members_lacks_a_majority() {
         let faults = [
             (Target::Member(A), Action::Freeze, 1, 6),
-            (Target::Host(B), cut(Side::Cluster), 4, 9),
+            (Target::Host(B), cut(Side::Cluster), 2, 9),
         ];
-        assert_eq!(spans(&faults, &[]), [(4, 6, NO_MAJORITY)]);
+        assert_eq!(spans(&faults), [(2, 6, Lack::Majority)]);
     }
 
     #[test]
@@ -149,15 +131,64 @@ mod tests {
             (Target::Host(B), cut(Side::Peers), 2, 9),
             (Target::Instance(C), cut(Side::Cluster), 3, 9),
         ];
-        assert_eq!(spans(&faults, &[]), [], "C reaches the store through its own member");
+        assert_eq!(spans(&faults), [], "C reaches the store through its own member");
         faults.push((Target::Member(C), Action::Kill, 5, 7));
-        assert_eq!(spans(&faults, &[]), [(5, 7, NO_INSTANCE)]);
+        assert_eq!(spans(&faults), [(5, 7, Lack::Instance)]);
     }
 
     #[test]
-    fn an_unvouched_disk_counts_only_while_another_member_is_down() {
-        let faults =
-            [(Target::Member(A), Action::WipeDisk, 1, 3), (Target::Member(B), Action::Kill, 2, 8)];
-        assert_eq!(spans(&faults, &[(A, 3, 12)]), [(2, 3, NO_MAJORITY), (3, 8, UNVOUCHED)]);
+    fn an_unvouched_member_counts_once_all_three_have_been_up_for_two_seconds() {
+        let after_wipe = |at| {
+            spans(&[
+                (Target::Member(A), Action::WipeDisk, 1, 3),
+                (Target::Member(B), Action::Kill, at, 8),
+            ])
+        };
+        assert_eq!(after_wipe(2), [(2, 3, Lack::Majority), (3, 8, Lack::Vouching)]);
+        assert_eq!(after_wipe(4), [(4, 8, Lack::Vouching)]);
+        assert_eq!(after_wipe(5), []);
+    }
+
+    /// A is gone from second 1 to 90, and B suffers `action` for two seconds from `at`.
+    fn beside_a_missing_host(target: Target, action: Action, at: u64) -> Vec<(u64, u64, Lack)> {
+        spans(&[(Target::Host(A), Action::PowerLoss, 1, 90), (target, action, at, at + 2)])
+    }
+
+    #[test]
+    fn a_parent_a_reboot_or_a_minute_vouches_for_a_restarted_member() {
+        let vouched = |at| vec![(at, at + 2, Lack::Majority)];
+        let unvouched = |at| [vouched(at), vec![(at + 2, 90, Lack::Vouching)]].concat();
+        let (host, member) = (Target::Host(B), Target::Member(B));
+        assert_eq!(beside_a_missing_host(member, Action::Kill, 10), vouched(10));
+        assert_eq!(beside_a_missing_host(host, Action::Kill, 10), unvouched(10));
+        assert_eq!(beside_a_missing_host(member, Action::WipeDisk, 10), unvouched(10));
+        assert_eq!(beside_a_missing_host(host, Action::Reboot, 2), vouched(2));
+        assert_eq!(beside_a_missing_host(host, Action::Reboot, 1), unvouched(1));
+        assert_eq!(beside_a_missing_host(host, Action::PowerLoss, 60), unvouched(60));
+        assert_eq!(beside_a_missing_host(host, Action::PowerLoss, 61), vouched(61));
+    }
+
+    #[test]
+    fn a_partner_that_goes_down_meanwhile_vouches_for_nobody() {
+        let faults = [
+            (Target::Host(A), Action::PowerLoss, 1, 90),
+            (Target::Host(B), Action::Reboot, 10, 14),
+            (Target::Member(C), Action::Freeze, 11, 12),
+        ];
+        assert_eq!(spans(&faults), [(10, 14, Lack::Majority), (14, 90, Lack::Vouching)]);
+    }
+
+    #[test]
+    fn a_member_that_a_pact_left_out_cannot_stand_in_until_it_has_recovered() {
+        let away_until = |back, next| {
+            spans(&[
+                (Target::Host(A), cut(Side::Cluster), 1, back),
+                (Target::Member(B), Action::Kill, next, 20),
+            ])
+        };
+        assert_eq!(away_until(2, 3), []);
+        assert_eq!(away_until(9, 10), [(10, 20, Lack::Vouching)]);
+        assert_eq!(away_until(9, 8), [(8, 9, Lack::Majority), (9, 20, Lack::Vouching)]);
+        assert_eq!(away_until(9, 11), []);
     }
 }

@@ -30,21 +30,6 @@ pub enum Target {
     Host(Host),
 }
 
-impl Target {
-    /// The services that it covers on each of its hosts.
-    pub(crate) fn services(self) -> &'static [Service] {
-        match self {
-            Self::Active | Self::Standby | Self::Instance(_) => &[Service::Node],
-            Self::ActiveHost | Self::Host(_) => &Service::ALL,
-            _ => &[Service::Store],
-        }
-    }
-
-    pub(crate) fn is_whole_host(self) -> bool {
-        self.services() == Service::ALL
-    }
-}
-
 /// One of the two services on a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Service {
@@ -112,6 +97,8 @@ pub enum Action {
     Freeze,
     /// It dies, its connections go silent and its unsynced writes are lost.
     PowerLoss,
+    /// Its host's services are stopped as at a shutdown, and then the host is off.
+    Reboot,
     /// Its packets are dropped silently.
     Partition {
         /// The other end of the dropped packets.
@@ -141,20 +128,30 @@ pub enum Action {
 }
 
 impl Action {
-    /// Whether the target's process dies.
+    /// Whether the target's process dies at once.
     pub fn kills(self) -> bool {
         matches!(self, Self::Kill | Self::PowerLoss | Self::WipeDisk | Self::OldDisk { .. })
     }
 
     /// Whether the target cannot run while it lasts.
     pub(crate) fn stops(self) -> bool {
-        self.kills() || self == Self::Freeze
+        self.kills() || matches!(self, Self::Freeze | Self::Reboot)
     }
 
     /// Whether the target comes back without data that it had synced.
     pub(crate) fn forgets(self) -> bool {
         matches!(self, Self::WipeDisk | Self::OldDisk { .. })
     }
+}
+
+/// How often a fault strikes its target.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Repeat {
+    /// The number of strikes, the first included.
+    pub times: u32,
+    /// From the start of one strike to that of the next.
+    pub every_s: f64,
 }
 
 /// One `[[faults]]` table.
@@ -170,6 +167,9 @@ pub struct Fault {
     pub action: Action,
     /// Time until it is undone. Without one it lasts until [`crate::Testbed::end_faults`].
     pub for_s: Option<f64>,
+    /// Whether it strikes again. The caller does that, with [`crate::Testbed::inject_again`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub repeat: Option<Repeat>,
     /// It destroys committed data, so only the safety checks apply from its start.
     pub safety_only: bool,
 }
@@ -177,20 +177,41 @@ pub struct Fault {
 impl Fault {
     /// A fault for a test to inject now.
     pub fn new(target: Target, action: Action, for_s: f64) -> Self {
-        Self { at_s: 0.0, target, action, for_s: Some(for_s), safety_only: false }
+        Self { at_s: 0.0, target, action, for_s: Some(for_s), repeat: None, safety_only: false }
     }
 
-    /// Whether the target's supervisor dies with it.
-    pub(crate) fn kills_supervisor(&self) -> bool {
-        self.action == Action::PowerLoss || (self.action.kills() && self.target.is_whole_host())
+    /// When each of its strikes starts.
+    pub fn strikes_s(&self) -> impl Iterator<Item = f64> {
+        let Repeat { times, every_s } = self.repeat.unwrap_or(Repeat { times: 1, every_s: 0.0 });
+        (0..times).map(move |strike| self.at_s + f64::from(strike) * every_s)
+    }
+
+    /// The services that it hits on each of its hosts.
+    pub(crate) fn services(&self) -> &'static [Service] {
+        match self.target {
+            _ if self.action == Action::Reboot => &Service::ALL,
+            Target::Active | Target::Standby | Target::Instance(_) => &[Service::Node],
+            Target::ActiveHost | Target::Host(_) => &Service::ALL,
+            _ => &[Service::Store],
+        }
+    }
+
+    pub(crate) fn hits_whole_host(&self) -> bool {
+        self.services() == Service::ALL
+    }
+
+    /// Whether the target's supervisor ends with it.
+    pub(crate) fn ends_supervisor(&self) -> bool {
+        matches!(self.action, Action::PowerLoss | Action::Reboot)
+            || (self.action.kills() && self.hits_whole_host())
     }
 
     /// Which of the target's packets are dropped.
     pub(crate) fn cut(&self) -> Option<(Side, Direction)> {
         match self.action {
             Action::Partition { from, direction } => Some((from, direction)),
-            Action::PowerLoss => Some((Side::All, Direction::Both)),
-            Action::Freeze if self.target.is_whole_host() => Some((Side::All, Direction::Both)),
+            Action::PowerLoss | Action::Reboot => Some((Side::All, Direction::Both)),
+            Action::Freeze if self.hits_whole_host() => Some((Side::All, Direction::Both)),
             _ => None,
         }
     }
@@ -203,6 +224,7 @@ struct Table {
     target: Target,
     action: String,
     for_s: Option<f64>,
+    repeat: Option<Repeat>,
     #[serde(default)]
     safety_only: bool,
     from: Option<Side>,
@@ -221,6 +243,7 @@ impl TryFrom<Table> for Fault {
         let spans = [
             ("at_s", Some(table.at_s)),
             ("for_s", table.for_s),
+            ("repeat.every_s", table.repeat.map(|repeat| repeat.every_s)),
             ("age_s", table.age_s),
             ("sync_ms", table.sync_ms),
             ("the size of step_s", table.step_s.map(f64::abs)),
@@ -230,10 +253,14 @@ impl TryFrom<Table> for Fault {
                 return Err(format!("{field} must be from 0 to 4,000,000,000"));
             }
         }
+        if table.repeat.is_some_and(|repeat| !(1..=10_000).contains(&repeat.times)) {
+            return Err("repeat.times must be from 1 to 10,000".into());
+        }
         let action = match name.as_str() {
             "kill" => Action::Kill,
             "freeze" => Action::Freeze,
             "power_loss" => Action::PowerLoss,
+            "reboot" => Action::Reboot,
             "partition" => Action::Partition {
                 from: table.from.take().ok_or_else(|| needs("from"))?,
                 direction: table.direction.take().unwrap_or(Direction::Both),
@@ -262,8 +289,8 @@ impl TryFrom<Table> for Fault {
         if let Some((field, _)) = left_over.iter().find(|(_, present)| *present) {
             return Err(format!("the action `{name}` takes no `{field}`"));
         }
-        let Table { at_s, target, for_s, safety_only, .. } = table;
-        Ok(Self { at_s, target, action, for_s, safety_only })
+        let Table { at_s, target, for_s, repeat, safety_only, .. } = table;
+        Ok(Self { at_s, target, action, for_s, repeat, safety_only })
     }
 }
 
@@ -272,6 +299,8 @@ impl TryFrom<Table> for Fault {
 pub struct Struck {
     /// Its place in [`crate::Testbed::faults`].
     pub id: usize,
+    /// The id of its fault's first strike, if this is a later one.
+    pub repeats: Option<usize>,
     /// What was asked for.
     pub fault: Fault,
     /// The hosts that its target resolved to.
@@ -293,11 +322,12 @@ pub struct Struck {
 
 impl Struck {
     pub(crate) fn new(id: usize, fault: Fault, hosts: Vec<Host>, active: Host) -> Self {
-        let hits_active =
-            hosts.contains(&active) && fault.target.services().contains(&Service::Node);
-        let silences = fault.cut().is_some_and(|(side, _)| side.includes(Side::Peers));
+        let hits_active = hosts.contains(&active) && fault.services().contains(&Service::Node);
+        let silences = fault.action != Action::Reboot
+            && fault.cut().is_some_and(|(side, _)| side.includes(Side::Peers));
         Self {
             id,
+            repeats: None,
             fault,
             hosts,
             at: Instant::now(),
@@ -311,7 +341,7 @@ impl Struck {
 
     /// Every service that it hits, with its host.
     pub(crate) fn victims(&self) -> impl Iterator<Item = (Host, Service)> {
-        let services = self.fault.target.services();
+        let services = self.fault.services();
         self.hosts
             .iter()
             .flat_map(move |&host| services.iter().map(move |&service| (host, service)))

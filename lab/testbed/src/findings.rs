@@ -28,8 +28,29 @@ pub struct Outage {
     pub from: Instant,
     /// Its end, or the present if it still lasts.
     pub until: Instant,
-    /// What was missing, for the report.
-    pub reason: &'static str,
+    /// What was missing.
+    pub lack: Lack,
+}
+
+/// Why the cluster could not serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lack {
+    /// Fewer than two store members were running and connected.
+    Majority,
+    /// Two were, but one of them had restarted unvouched or been left out by a pact.
+    Vouching,
+    /// No running instance could reach both a store majority and the peers.
+    Instance,
+}
+
+impl fmt::Display for Lack {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Majority => "no store majority was running and connected",
+            Self::Vouching => "one member was down, and another was not yet recovered",
+            Self::Instance => "no running instance could reach both a store majority and the peers",
+        })
+    }
 }
 
 /// What the cluster has used so far, measured from outside.

@@ -11,18 +11,16 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::availability::{self, Unvouched};
 use crate::hosts::Hosts;
 use crate::roles::{Roles, has_choice};
 use crate::view::View;
-use crate::{Action, EpochSeen, Fault, Host, Outage, Service, Struck};
+use crate::{Action, EpochSeen, Fault, Service, Struck};
 
 /// How long a handover may take before it counts as having had no effect.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
 
 struct Record {
     faults: Vec<Struck>,
-    unvouched: Vec<Unvouched>,
     random: ChaCha8Rng,
 }
 
@@ -45,11 +43,12 @@ pub(crate) struct Injector {
 impl Injector {
     pub(crate) fn new(hosts: Hosts, view: Arc<View>, seed: u64) -> Self {
         let random = ChaCha8Rng::seed_from_u64(seed);
-        let record = Mutex::new(Record { faults: Vec::new(), unvouched: Vec::new(), random });
+        let record = Mutex::new(Record { faults: Vec::new(), random });
         Self { hosts, view, record, attendants: Mutex::default() }
     }
 
-    pub(crate) fn inject(self: &Arc<Self>, faults: &[Fault]) -> Vec<Struck> {
+    /// Strikes with `faults`, and again with those whose first strikes have the ids in `again`.
+    pub(crate) fn inject(self: &Arc<Self>, faults: &[Fault], again: &[usize]) -> Vec<Struck> {
         let mut record = self.record.lock();
         let (holder, store_leader) = {
             let timeline = self.view.timeline();
@@ -59,6 +58,13 @@ impl Injector {
             Roles { active: holder.host, store_leader: store_leader.unwrap_or(holder.host) };
         let mut in_force = record.in_force();
         let older = in_force.len();
+        for (id, &first) in (record.faults.len() + faults.len()..).zip(again) {
+            let Struck { fault, hosts, .. } = record.faults[first].clone();
+            in_force.push(Struck {
+                repeats: Some(first),
+                ..Struck::new(id, fault, hosts, roles.active)
+            });
+        }
         let mut numbered: Vec<_> = (record.faults.len()..).zip(faults).collect();
         numbered.sort_by_key(|(_, fault)| has_choice(fault.target));
         for (id, &fault) in numbered {
@@ -95,11 +101,15 @@ impl Injector {
         let outcome = self.hosts.follow_through(struck, hit);
         let failed = outcome.is_err();
         self.report(struck.id, outcome);
+        if struck.fault.action == Action::Reboot && struck.hits(holder.host, Service::Node) {
+            // It has handed over by now, unless nobody could take over.
+            self.await_successor(struck, holder, Duration::ZERO).ok();
+        }
         if struck.fault.action != Action::Handover {
             let lasts = struck.fault.for_s.map_or(Duration::MAX, Duration::from_secs_f64);
             ended.recv_timeout(lasts.saturating_sub(struck.at.elapsed())).ok();
         } else if !failed {
-            self.report(struck.id, self.await_successor(struck, holder));
+            self.report(struck.id, self.await_successor(struck, holder, HANDOVER_PATIENCE));
         }
         // Healing comes first: a host that thaws must find its network.
         let healing_began = Instant::now();
@@ -107,16 +117,16 @@ impl Injector {
         let mut record = self.record.lock();
         record.faults[struck.id].ended = Some(healing_began);
         self.hosts.release(struck, &record.in_force());
-        for &host in &struck.hosts {
-            if self.leaves_unvouched(struck, host, &record.faults) {
-                record.unvouched.push(Unvouched { host, from: healing_began, until: None });
-            }
-        }
     }
 
     /// The old holder serves until its last commit, so that is the fault's onset.
-    fn await_successor(&self, struck: &Struck, holder: EpochSeen) -> Result<Vec<String>> {
-        let next = self.view.wait_for_epoch_after(holder.epoch, HANDOVER_PATIENCE);
+    fn await_successor(
+        &self,
+        struck: &Struck,
+        holder: EpochSeen,
+        patience: Duration,
+    ) -> Result<Vec<String>> {
+        let next = self.view.wait_for_epoch_after(holder.epoch, patience);
         let next = next.ok_or(anyhow!("no instance took over"))?;
         let (released, _) = {
             let timeline = self.view.timeline();
@@ -134,28 +144,10 @@ impl Injector {
         }
     }
 
-    /// A changed disk cannot be vouched for. An unchanged one can, by its own supervisor or by a
-    /// holder, if either survived.
-    fn leaves_unvouched(&self, struck: &Struck, host: Host, faults: &[Struck]) -> bool {
-        let holder = *self.view.timeline().epochs.last().expect("an instance became active");
-        let holder_died = faults.iter().any(|other| {
-            let stops = other.fault.action.stops() && other.hits(holder.host, Service::Node);
-            stops && other.at > holder.committed_after
-        });
-        let lost_witnesses = struck.fault.kills_supervisor() && holder_died;
-        struck.hits(host, Service::Store) && (struck.fault.action.forgets() || lost_witnesses)
-    }
-
-    /// Keeps the services running, and notices members that have caught up.
+    /// Keeps the services running.
     pub(crate) fn tend(&self) {
-        let (members, active) = {
-            let timeline = self.view.timeline();
-            (timeline.members, timeline.epochs.last().map(|seen| seen.host))
-        };
+        let active = self.view.timeline().epochs.last().map(|seen| seen.host);
         self.hosts.tend(active);
-        for span in self.record.lock().unvouched.iter_mut().filter(|span| span.until.is_none()) {
-            span.until = members[span.host.index()].served.filter(|&served| served > span.from);
-        }
     }
 
     /// Ends the faults that `chosen` picks by id, and waits until they are undone.
@@ -168,10 +160,5 @@ impl Injector {
 
     pub(crate) fn faults(&self) -> Vec<Struck> {
         self.record.lock().faults.clone()
-    }
-
-    pub(crate) fn outages(&self) -> Vec<Outage> {
-        let record = self.record.lock();
-        availability::outages(&record.faults, &record.unvouched, Instant::now())
     }
 }

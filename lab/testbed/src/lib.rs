@@ -20,13 +20,14 @@ mod sandbox;
 mod testbed;
 mod tool;
 mod view;
+mod vouching;
 
 pub use address::{
     CHAIN_ADDRESS, FLOATING_ADDRESS, LAB_ADDRESS, PEER_PORT, host_address, peer_address,
 };
-pub use fault::{Action, Direction, Fault, Service, Side, Struck, Target};
+pub use fault::{Action, Direction, Fault, Repeat, Service, Side, Struck, Target};
 pub use findings::{
-    Audit, CommittedChannel, Content, EpochSeen, Outage, SentMessage, Tally, Usage,
+    Audit, CommittedChannel, Content, EpochSeen, Lack, Outage, SentMessage, Tally, Usage,
 };
 pub use options::{Attach, Options};
 pub use picket_config::HostId as Host;

@@ -94,7 +94,7 @@ impl Outside {
                 Some(_) => (Target::Active, Action::Handover),
             };
             let at_s = (at - load_start).as_secs_f64();
-            let fault = Fault { at_s, target, action, for_s: None, safety_only: false };
+            let fault = Fault { at_s, for_s: None, ..Fault::new(target, action, 0.0) };
             let note = format!("inferred from the takeover by {}", new.host);
             self.faults.push(Struck {
                 at,
@@ -112,6 +112,7 @@ impl Outside {
 
 fn read(path: &Path) -> Result<Vec<(Fault, Host)>> {
     let with_host = |fault: Fault| match fault.target {
+        _ if fault.repeat.is_some() => bail!("each strike needs an entry of its own, not `repeat`"),
         Target::Instance(host) | Target::Member(host) | Target::Host(host) => Ok((fault, host)),
         _ => bail!("a target must be {{ host = N }}, {{ instance = N }} or {{ member = N }}"),
     };

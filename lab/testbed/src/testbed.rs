@@ -134,7 +134,13 @@ impl Testbed {
     /// # Panics
     /// On attached hosts, which only their own operator can strike.
     pub fn inject(&self, faults: &[Fault]) -> Vec<Struck> {
-        self.injector().expect("attached hosts are struck from outside").inject(faults)
+        self.inject_again(faults, &[])
+    }
+
+    /// As [`Testbed::inject`], while the earlier faults with the ids in `again` strike their hosts
+    /// once more. Those come last in the result.
+    pub fn inject_again(&self, faults: &[Fault], again: &[usize]) -> Vec<Struck> {
+        self.injector().expect("attached hosts are struck from outside").inject(faults, again)
     }
 
     /// Undoes a fault early.
@@ -159,9 +165,8 @@ impl Testbed {
     /// nothing.
     pub fn outages(&self) -> Vec<Outage> {
         match &self.site {
-            Site::Here { injector, .. } => injector.outages(),
             Site::Elsewhere(outside) if !outside.lock().is_told() => Vec::new(),
-            Site::Elsewhere(_) => availability::outages(&self.faults(), &[], Instant::now()),
+            _ => availability::outages(&self.faults(), Instant::now()),
         }
     }
 

@@ -152,6 +152,18 @@ fn a_host_returns_from_an_old_disk() {
 }
 
 #[test]
+fn a_reboot_stops_the_whole_host_in_order_and_leaves_it_silent() {
+    under_fault(Target::Active, Action::Reboot, |testbed, struck, epoch| {
+        assert_taken_over(testbed, struck, epoch);
+        let stopped =
+            || testbed.faults()[0].notes.iter().filter(|it| it.contains("had stopped")).count();
+        eventually(|| stopped() == 2);
+        assert!(is_silent(struck.hosts[0]));
+        assert_eq!(testbed.worker(struck.hosts[0], Service::Store), None);
+    });
+}
+
+#[test]
 fn a_handover_moves_the_epoch() {
     under_fault(Target::Active, Action::Handover, assert_taken_over);
 }
@@ -181,6 +193,7 @@ fn a_faults_table_is_checked_field_by_field() {
         ("action = 'kill'\nsync_ms = 5", "takes no `sync_ms`"),
         ("action = 'kill'\nfor_s = nan", "for_s must be"),
         ("action = 'kill'\nhard = true", "unknown field"),
+        ("action = 'kill'\nrepeat = { times = 0, every_s = 1 }", "repeat.times must be"),
         ("action = 'flood'", "unknown action"),
     ] {
         assert!(parse(rest).unwrap_err().to_string().contains(complaint), "{rest}");

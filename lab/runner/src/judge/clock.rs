@@ -1,8 +1,12 @@
 //! A fault's clock and a peer's allowance, which the service checks count from.
 
-use super::Finding;
+use picket_peers::Disconnect;
+use picket_testbed::Lack;
+
+use super::{Finding, rank};
 use crate::Seconds;
 use crate::record::{Fault, Record};
+use crate::units::Span;
 use crate::workload::SecondConnection;
 
 /// Round trips, with full jitter, that a peer is allowed for reconnecting and forwarding.
@@ -10,15 +14,17 @@ const ROUND_TRIPS: f64 = 8.0;
 
 /// The fault, or the later moment when a majority and an instance were available again.
 pub fn clock_start(record: &Record, fault: &Fault) -> Seconds {
-    let next = record.available.iter().find(|span| span.until > fault.at);
-    next.map_or(record.end, |span| span.from.max(fault.at))
+    let wait = |start, (outage, _): &(Span, Lack)| match outage.contains(start) {
+        true => outage.until,
+        false => start,
+    };
+    record.unavailable.iter().fold(fault.at, wait)
 }
 
-/// The time from `fault`'s clock to `moment`. A later fault that began by then replaces the clock.
+/// The time from `fault`'s clock to `moment`, less any time without a majority.
 pub fn elapsed(record: &Record, fault: &Fault, moment: Seconds) -> Seconds {
-    let begun = record.faults.iter().filter(|later| (fault.at..moment).contains(&later.at));
-    let start = begun.chain([fault]).map(|f| clock_start(record, f)).fold(f64::MIN, f64::max);
-    (moment - start).max(0.0)
+    let span = Span::new(clock_start(record, fault), moment);
+    (span.length() - record.lacking(span, &[Lack::Majority, Lack::Vouching])).max(0.0)
 }
 
 /// What `peer`'s own link and habits add to its return after `fault`.
@@ -38,7 +44,8 @@ pub fn allowance(record: &Record, fault: &Fault, peer: usize) -> Seconds {
         let went_silent = connection.is_some_and(|connection| {
             let cut = |f: &Fault| f.silences && connection.used.contains(f.at);
             let in_force = |f: &&Fault| f.at <= fault.at && f.undone.is_none_or(|t| t >= fault.at);
-            connection.timed_out || record.faults.iter().filter(in_force).any(cut)
+            connection.end == Some(Disconnect::Silence)
+                || record.faults.iter().filter(in_force).any(cut)
         });
         if went_silent && !record.workload.floating_address {
             allowance += class.silence_timeout_s;
@@ -64,6 +71,26 @@ impl Timing {
             _ if !record.before_cutoff(end.unwrap_or(record.end).max(fault.at)) => Self::NotCovered,
             Some(end) => Self::Took(elapsed(record, fault, end)),
             None => Self::Never,
+        }
+    }
+
+    /// The timing by which `share` of some measurements had ended. Each is the moment of its end,
+    /// or infinity, and the time that it is excused.
+    pub fn of_share(
+        record: &Record,
+        fault: &Fault,
+        ends: impl Iterator<Item = (Seconds, Seconds)>,
+        share: f64,
+    ) -> Self {
+        let timed = ends.map(|(end, excused)| (elapsed(record, fault, end) - excused, end));
+        let mut timed: Vec<_> = timed.collect();
+        timed.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let Some(&(time, end)) = timed.get(rank(timed.len(), share)) else {
+            return Self::NotCovered;
+        };
+        match Self::until(record, fault, Some(end).filter(|end| end.is_finite())) {
+            Self::Took(_) => Self::Took(time.max(0.0)),
+            unfinished => unfinished,
         }
     }
 
@@ -98,15 +125,19 @@ mod tests {
     use super::*;
     use crate::judge::made_up::{self, fault};
     use crate::record::Connection;
-    use crate::units::Span;
 
     #[test]
-    fn the_clock_waits_for_a_majority_and_yields_to_a_later_fault() {
+    fn the_clock_waits_for_a_majority_and_goes_on_across_later_faults() {
         let mut record = made_up::record("");
-        record.available = vec![Span::new(0.0, 10.0), Span::new(25.0, 120.0)];
+        record.unavailable = vec![
+            (Span::new(10.0, 20.0), Lack::Majority),
+            (Span::new(20.0, 25.0), Lack::Instance),
+            (Span::new(32.0, 40.0), Lack::Vouching),
+        ];
         record.faults = vec![fault(10.0), fault(30.0)];
         assert_eq!(elapsed(&record, &record.faults[0], 27.0), 2.0);
-        assert_eq!(elapsed(&record, &record.faults[0], 31.0), 1.0);
+        assert_eq!(elapsed(&record, &record.faults[0], 31.0), 6.0);
+        assert_eq!(elapsed(&record, &record.faults[0], 41.0), 8.0);
     }
 
     #[test]
@@ -115,8 +146,7 @@ mod tests {
             let mut record = made_up::record(overrides);
             let peer = record.population.peers.iter().position(|p| !p.dialable).unwrap();
             let used = Span::new(-1.0, 18.0);
-            record.connections[peer] =
-                vec![Connection { used, dialed_by_peer: true, timed_out: false }];
+            record.connections[peer] = vec![Connection { used, dialed_by_peer: true, end: None }];
             record.faults.push(Fault { silences, ..fault(10.0) });
             [0, peer].map(|peer| allowance(&record, &record.faults[0], peer))
         };

@@ -38,7 +38,7 @@ pub fn through_ms(record: &Record, share: f64) -> Option<f64> {
 
 pub fn completed_per_s(record: &Record) -> Option<f64> {
     let from = record.workload.phases.iter().nth_back(1).map_or(0.0, |phase| phase.until_s);
-    let until = record.workload.duration_s.min(record.cutoff().unwrap_or(f64::INFINITY));
+    let until = record.covered_load_end();
     let phase = Span::new(from, until);
     let ends = record.load().filter(|payment| payment.completed()).filter_map(Payment::ended_at);
     (from < until).then(|| ends.filter(|at| phase.contains(*at)).count() as f64 / phase.length())

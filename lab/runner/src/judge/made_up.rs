@@ -6,7 +6,6 @@ use picket_testbed::{Action, Host, Target};
 use crate::load::ledger::Route;
 use crate::load::population::Population;
 use crate::record::{Fault, Payment, Record};
-use crate::units::Span;
 use crate::workload::example;
 use crate::{Msat, Seconds};
 
@@ -17,9 +16,7 @@ pub const ROUTE: Route = Route { from: 0, to: 1, amount: Msat(5_000), fee: Msat(
 pub fn record(overrides: &str) -> Record {
     let workload = example(overrides);
     let population = Population::draw(&workload);
-    let mut record = Record::new(workload, population);
-    record.available.push(Span::new(0.0, record.end));
-    record
+    Record::new(workload, population)
 }
 
 /// A payment that is offered at `from`, takes 4 ms through the node, and settles at `until`.

@@ -14,7 +14,9 @@ pub mod gap;
 pub mod in_flight;
 #[cfg(test)]
 pub(crate) mod made_up;
+pub mod outage;
 pub mod resume;
+pub mod service;
 mod stale_state;
 mod validity;
 
@@ -23,7 +25,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use strum::IntoEnumIterator;
 
-pub use self::clock::{allowance, clock_start};
+pub use self::clock::{Timing, allowance, clock_start};
 pub use self::completion::DISTURBED_FOR;
 pub use self::validity::late_share;
 use crate::record::Record;
@@ -125,6 +127,9 @@ fn check(record: &Record, measure: Measure) -> Finding {
         Measure::CheatsUnpunished => closes::cheats_unpunished(record),
         Measure::FirstForwardS => clock::worst(record, first_forward::after),
         Measure::ResumeP99S => clock::worst(record, resume::p99),
+        Measure::OutageP50S => clock::worst(record, outage::p50),
+        Measure::OutageP99S => clock::worst(record, outage::p99),
+        Measure::UnvouchedS => service::unvouched(record),
         Measure::LongestGapS => gap::longest(record),
         Measure::CompleteShare => completion::complete_share(record),
         Measure::Takeovers => clock::takeovers(record),
@@ -140,8 +145,13 @@ fn check(record: &Record, measure: Measure) -> Finding {
 
 /// The least of `values` that at least `share` of them do not exceed.
 pub fn percentile(values: &mut [f64], share: f64) -> Option<f64> {
-    let rank = ((share * values.len() as f64 - 1e-9).ceil() as usize).max(1);
-    (!values.is_empty()).then(|| *values.select_nth_unstable_by(rank - 1, f64::total_cmp).1)
+    let rank = rank(values.len(), share);
+    (!values.is_empty()).then(|| *values.select_nth_unstable_by(rank, f64::total_cmp).1)
+}
+
+/// The place of that percentile among `count` sorted values, from 0.
+fn rank(count: usize, share: f64) -> usize {
+    ((share * count as f64 - 1e-9).ceil() as usize).max(1) - 1
 }
 
 #[cfg(test)]

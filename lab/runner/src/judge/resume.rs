@@ -1,9 +1,8 @@
 //! `resume_p99_s`: how soon after a fault the sampled channels have forwarded.
 
 use super::clock::{Timing, allowance, clock_start};
-use super::percentile;
 use crate::Seconds;
-use crate::record::{Fault, Record};
+use crate::record::{Fault, Record, Sample};
 use crate::units::Span;
 
 /// A channel that stayed in the sample.
@@ -16,34 +15,33 @@ pub struct Resumed {
 }
 
 pub fn p99(record: &Record, fault: &Fault) -> Timing {
-    let moments = sample(record, fault).iter().map(|r| r.at - r.allowance).collect();
-    until_share(record, fault, moments, 0.99)
+    let ends = sample(record, fault).into_iter().map(|resumed| (resumed.at, resumed.allowance));
+    Timing::of_share(record, fault, ends, 0.99)
 }
 
-/// The time from `fault`'s clock until `share` of `moments` have passed.
-pub fn until_share(record: &Record, fault: &Fault, mut moments: Vec<f64>, share: f64) -> Timing {
-    match percentile(&mut moments, share) {
-        Some(end) => Timing::until(record, fault, Some(end).filter(|end| end.is_finite())),
-        None => Timing::NotCovered,
-    }
-}
-
-pub fn sample(record: &Record, fault: &Fault) -> Vec<Resumed> {
+/// The channels sampled at `fault` whose peers stayed healthy, each with the moment at which it
+/// forwarded, or infinity.
+pub fn forwarded(record: &Record, fault: &Fault) -> impl Iterator<Item = (Sample, Seconds)> {
     let mut forwarded = vec![f64::INFINITY; record.samples.len()];
     for (sample, at) in record.payments.iter().filter_map(|p| p.sample.zip(p.settled_at())) {
         forwarded[sample] = forwarded[sample].min(at);
     }
+    record.samples.iter().copied().zip(forwarded).filter(|(sample, at)| {
+        let peer = record.population.channels[sample.channel].peer;
+        sample.at_s == fault.asked.at_s
+            && record.healthy(peer, Span::new(fault.at, at.min(record.end)))
+    })
+}
+
+pub fn sample(record: &Record, fault: &Fault) -> Vec<Resumed> {
     let start = clock_start(record, fault);
     let planned_end = record.workload.duration_s + record.workload.drain_s;
-    let samples = record.samples.iter().zip(forwarded);
-    samples
-        .filter(|(sample, _)| sample.at_s == fault.asked.at_s)
+    forwarded(record, fault)
         .filter_map(|(sample, at)| {
             let peer = record.population.channels[sample.channel].peer;
             let own = allowance(record, fault, peer);
-            let stays = record.healthy(peer, Span::new(fault.at, at.min(record.end)))
-                && start + own <= planned_end;
-            // A later fault replaces the clock, and may silence a connection that was made since.
+            let stays = start + own <= planned_end;
+            // A later fault may silence a connection that was made since.
             let later = record.faults.iter().filter(|later| (fault.at..at).contains(&later.at));
             let allowance = later.map(|later| allowance(record, later, peer)).fold(own, f64::max);
             let class = record.population.peers[peer].class;
@@ -57,13 +55,13 @@ mod tests {
     use super::*;
     use crate::judge::made_up::{self, fault, settled};
     use crate::load::churn::Absence;
-    use crate::record::{Connection, Payment, Sample};
+    use crate::record::{Connection, Payment};
 
     /// A fault at 10 s and 200 samples of a hub's channel, of which `done` forward at 12.024 s.
     fn record(done: usize) -> Record {
         let mut record = made_up::record("");
         record.faults.push(fault(10.0));
-        record.samples = vec![Sample { at_s: 10.0, channel: 0 }; 200];
+        record.samples = vec![Sample { at_s: 10.0, channel: 0, pays: true }; 200];
         let payment = |sample| Payment { sample: Some(sample), ..settled(10.0, 12.024) };
         record.payments = (0..done).map(payment).collect();
         record
@@ -86,7 +84,8 @@ mod tests {
         let allowance = |record: &Record| sample(record, &record.faults[0])[0].allowance;
         let before = allowance(&record);
         let used = Span::new(11.0, 12.0);
-        record.connections[0].push(Connection { used, dialed_by_peer: true, timed_out: true });
+        let end = Some(picket_peers::Disconnect::Silence);
+        record.connections[0].push(Connection { used, dialed_by_peer: true, end });
         record.faults.push(fault(11.5));
         assert_eq!(allowance(&record), before + record.workload.peers[0].silence_timeout_s);
         record.payments[0] = Payment { sample: Some(0), ..settled(10.0, 11.4) };

@@ -7,6 +7,7 @@ use rand::seq::index;
 
 use super::churn::{self, Absence};
 use super::seed::Purpose;
+use crate::units::Span;
 use crate::workload::{PeerClass, Workload};
 use crate::{Msat, Seconds};
 
@@ -31,6 +32,13 @@ pub struct Peer {
     pub slow: bool,
     pub redials: Vec<Seconds>,
     pub absences: Vec<Absence>,
+}
+
+impl Peer {
+    /// Whether it is offline by churn at any time in `span`.
+    pub fn is_away(&self, span: Span) -> bool {
+        self.absences.iter().any(|away| Span::new(away.from, away.until).overlaps(span))
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use picket_peers::Outcome;
+use picket_peers::{Disconnect, Outcome};
 use picket_testbed::Host;
 use serde::Serialize;
 
 use super::totals::Spread;
 use crate::Seconds;
 use crate::judge::resume::{self, Resumed};
-use crate::judge::{DISTURBED_FOR, clock_start, first_forward, gap, in_flight};
+use crate::judge::{DISTURBED_FOR, Timing, clock_start, first_forward, gap, in_flight, outage};
 use crate::record::{Fault, Record};
 use crate::units::Span;
 
@@ -29,6 +29,10 @@ pub struct FaultReport {
     pub resume_p99_s: Option<Seconds>,
     /// The longest time without any settlement in the fault's wake, whatever the clock says.
     pub outage_s: Option<Seconds>,
+    /// What it added to the sampled payments. `outage_p50_s` and `outage_p99_s` are of these.
+    pub added_wait_s: Spread,
+    /// Connections that peers saw end in its wake, other than by leaving themselves.
+    pub connections_ended: usize,
     /// From the fault to each epoch that began in its wake.
     pub takeovers_after_s: Vec<Seconds>,
     pub resume_s: Resume,
@@ -58,12 +62,14 @@ impl FaultReport {
         let affected = || record.load().filter(|payment| record.life(payment).overlaps(wake));
         let outcomes = || affected().filter_map(|payment| payment.outcome());
         let takeovers = record.takeovers.iter().filter(|(at, _)| wake.contains(*at));
+        let connections = record.connections.iter().flatten();
+        let connections = connections.filter(|it| it.end != Some(Disconnect::Departure));
 
         let mut sample = resume::sample(record, fault);
         sample.sort_by(|a, b| (b.at - b.allowance).total_cmp(&(a.at - a.allowance)));
         let slowest = sample.iter().take(SLOWEST_NAMED).map(|resumed| {
-            let moment = vec![resumed.at - resumed.allowance];
-            (resumed.channel, resume::until_share(record, fault, moment, 1.0).seconds())
+            let end = [(resumed.at, resumed.allowance)].into_iter();
+            (resumed.channel, Timing::of_share(record, fault, end, 1.0).seconds())
         });
         let classes = record.workload.peers.iter().enumerate().map(|(index, class)| {
             let of_class = sample.iter().filter(|resumed| resumed.class == index).collect();
@@ -80,6 +86,8 @@ impl FaultReport {
             first_forward_s: first_forward::after(record, fault).seconds(),
             resume_p99_s: resume::p99(record, fault).seconds(),
             outage_s: gap::longest_within(record, under_load).map(Span::length),
+            added_wait_s: Spread::by(|share| outage::at_share(record, fault, share).seconds()),
+            connections_ended: connections.filter(|it| wake.contains(it.used.until)).count(),
             takeovers_after_s: takeovers.map(|(at, _)| at - fault.at).collect(),
             resume_s: Resume::of(record, fault, sample.iter().collect()),
             resume_s_by_class: classes.collect(),
@@ -98,14 +106,14 @@ impl FaultReport {
 
 impl Resume {
     fn of(record: &Record, fault: &Fault, sample: Vec<&Resumed>) -> Self {
-        let spread = |moment: fn(&Resumed) -> Seconds| {
-            let moments = || sample.iter().map(|resumed| moment(resumed)).collect();
-            Spread::by(|share| resume::until_share(record, fault, moments(), share).seconds())
+        let spread = |excused: fn(&Resumed) -> Seconds| {
+            let ends = || sample.iter().map(|resumed| (resumed.at, excused(resumed)));
+            Spread::by(|share| Timing::of_share(record, fault, ends(), share).seconds())
         };
         Self {
             sampled: sample.len(),
-            less_allowance: spread(|resumed| resumed.at - resumed.allowance),
-            whole: spread(|resumed| resumed.at),
+            less_allowance: spread(|resumed| resumed.allowance),
+            whole: spread(|_| 0.0),
         }
     }
 }

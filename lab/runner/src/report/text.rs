@@ -29,12 +29,14 @@ impl fmt::Display for Report {
                 run.machine_cores,
                 figure(run.store_bytes_per_attempt),
             )?;
+            let seconds = run.seconds.iter().map(|(service, count)| format!("{count} s {service}"));
+            writeln!(f, "{}", seconds.collect::<Vec<_>>().join(", "))?;
         }
         for fault in &self.faults {
             writeln!(
                 f,
                 "at {:.1} s, {}, with {} updates in flight:\n    outage {} s, first forward {} s, \
-                 99% of channels {} s, {} failed by the node",
+                 99% of channels {} s, {} failed by the node, {} connections ended",
                 fault.struck_s,
                 fault.description,
                 fault.updates_in_flight,
@@ -42,7 +44,12 @@ impl fmt::Display for Report {
                 figure(fault.first_forward_s),
                 figure(fault.resume_p99_s),
                 fault.failed_by_node,
+                fault.connections_ended,
             )?;
+            if fault.added_wait_s.p50.is_some() {
+                let [p50, p99] = [fault.added_wait_s.p50, fault.added_wait_s.p99].map(figure);
+                writeln!(f, "    it added {p50} s to the median channel, and {p99} s at p99")?;
+            }
         }
         for [measure, value, limit, holds] in self.rows() {
             writeln!(f, "{}", format!("  {measure:<24}{value:>9}  {limit:<9}{holds}").trim_end())?;

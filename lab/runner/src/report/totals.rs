@@ -1,7 +1,10 @@
 //! The figures that every run reports and none is judged by.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 
+use crate::judge::service::{self, Service};
 use crate::judge::{late_share, percentile};
 use crate::record::{Payment, Record};
 
@@ -32,6 +35,8 @@ pub struct Totals {
     pub late_share: f64,
     pub attempts_per_s: f64,
     pub settlements_per_s: f64,
+    /// How many seconds of the run were served, and why the others were not.
+    pub seconds: BTreeMap<Service, usize>,
     /// The payer's whole wait, from the scheduled time.
     pub wait_ms: Spread,
     pub signatures_checked: u64,
@@ -57,7 +62,10 @@ impl Totals {
         let per_attempt = |bytes| (attempts > 0).then(|| bytes as f64 / attempts as f64);
         let settled = record.load().filter_map(Payment::settled_at).filter(|at| *at <= duration);
         let waits = record.load().filter_map(|p| Some((p.ended_at()? - p.scheduled) * 1e3));
+        let mut seconds = BTreeMap::new();
+        service::by_second(record).into_iter().for_each(|it| *seconds.entry(it).or_default() += 1);
         Self {
+            seconds,
             channels: record.population.channels.len(),
             peers: record.population.peers.len(),
             attempts,
@@ -87,6 +95,7 @@ impl Totals {
 /// One second of the run.
 #[derive(Debug, Serialize)]
 pub struct Second {
+    pub service: Service,
     pub attempted: usize,
     pub completed: usize,
     /// Of the payments scheduled in this second, less their holds.
@@ -105,7 +114,11 @@ pub fn timeline(record: &Record) -> Vec<Second> {
             *completed += 1;
         }
     }
-    let second =
-        |(attempted, completed, waits)| Second { attempted, completed, wait_ms: Spread::of(waits) };
-    seconds.into_iter().map(second).collect()
+    let second = |((attempted, completed, waits), service)| Second {
+        service,
+        attempted,
+        completed,
+        wait_ms: Spread::of(waits),
+    };
+    seconds.into_iter().zip(service::by_second(record)).map(second).collect()
 }

@@ -80,10 +80,10 @@ pub fn complete(
 fn add_timeline(record: &mut Record, cluster: &Cluster, clock: Clock) {
     let testbed = &cluster.testbed;
     let struck = testbed.faults();
-    record.faults = struck.iter().map(|struck| faults::recorded(struck, clock)).collect();
-    for (struck, fault) in struck.iter().zip(&record.faults) {
+    record.faults = faults::recorded(&struck, clock);
+    for struck in &struck {
         let no_effect = struck.no_effect.iter();
-        let what = fault.describe();
+        let what = faults::one_strike(struck, clock).describe();
         record
             .ineffective
             .extend(no_effect.map(|why| format!("{what} did not take effect: {why}")));
@@ -93,15 +93,11 @@ fn add_timeline(record: &mut Record, cluster: &Cluster, clock: Clock) {
     let epochs = epochs.iter().map(|epoch| (clock.seconds(epoch.committed_by), epoch.host));
     record.takeovers = epochs.filter(|(at, _)| *at >= 0.0).collect();
 
-    let mut since = 0.0;
-    for Outage { from, until, reason } in testbed.outages() {
+    for Outage { from, until, lack } in testbed.outages() {
         let (from, until) = (clock.seconds(from), clock.seconds(until));
-        record.notes.push(format!("from {from:.2} s to {until:.2} s no clock ran: {reason}"));
-        record.available.push(Span::new(since, from));
-        since = until;
+        record.notes.push(format!("from {from:.2} s to {until:.2} s, {lack}"));
+        record.unavailable.push((Span::new(from, until), lack));
     }
-    record.available.push(Span::new(since, record.end));
-    record.available.retain(|span| span.length() > 0.0);
     record.notes.extend(testbed.notes());
 }
 

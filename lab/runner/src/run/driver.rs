@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::mpsc::Receiver;
-use std::time::Duration;
+use std::time::Instant;
 
 use picket_peers::{Answer, ChannelIndex, Outcome, PaymentId, PeerIndex, Presence};
 use rand::Rng;
@@ -47,7 +47,7 @@ pub struct Driver<'a> {
     /// The payments that have not ended, as the ledger set them aside.
     open: HashMap<usize, Route>,
     /// By time, then in the order of planning.
-    agenda: BTreeMap<(Duration, usize), Task>,
+    agenda: BTreeMap<(Instant, usize), Task>,
     planned: usize,
     progress: Progress,
 }
@@ -74,9 +74,15 @@ impl<'a> Driver<'a> {
         };
         for (index, peer) in population.peers.iter().enumerate() {
             for absence in &peer.absences {
-                driver.plan(absence.from, Task::Presence(index, setup::departure(absence.silent)));
+                driver.plan(
+                    absence.from.max(0.0),
+                    Task::Presence(index, setup::departure(absence.silent)),
+                );
                 driver.plan(absence.until, Task::Presence(index, Presence::Online));
             }
+        }
+        for (index, rehearsal) in driver.record.samples.clone().into_iter().enumerate() {
+            driver.plan(rehearsal.at_s, Task::Sample(index));
         }
         driver.plan(workload.duration_s, Task::EndLoad);
         driver
@@ -91,7 +97,7 @@ impl<'a> Driver<'a> {
         self.record.payments.reserve(2 * arrivals.len());
         let mut arrivals = arrivals.iter().enumerate().peekable();
         while self.clock.now() < self.record.end {
-            let task = self.agenda.first_key_value().map(|((at, _), _)| at.as_secs_f64());
+            let task = self.agenda.first_key_value().map(|((at, _), _)| self.clock.seconds(*at));
             let task = task.unwrap_or(f64::INFINITY).min(self.record.end);
             let next = arrivals.peek().map_or(task, |(_, arrival)| arrival.at.min(task));
             let wait = self.clock.left_until(next);
@@ -109,7 +115,7 @@ impl<'a> Driver<'a> {
 
     fn plan(&mut self, at: Seconds, task: Task) {
         self.planned += 1;
-        self.agenda.insert((duration(at), self.planned), task);
+        self.agenda.insert((self.clock.instant(at), self.planned), task);
     }
 
     fn perform(&mut self, task: Task) {
@@ -149,7 +155,7 @@ impl<'a> Driver<'a> {
                 self.repeat_samples_through(cheater);
             }
             Input::Struck(struck) => {
-                self.record.faults.extend(struck.iter().map(|s| faults::recorded(s, self.clock)));
+                self.record.faults.extend(faults::recorded(&struck, self.clock));
                 sampling::choose(self.record).for_each(|sample| self.send_sample(sample));
             }
         }
@@ -194,7 +200,14 @@ impl<'a> Driver<'a> {
         }
         let fee = self.fee(sampling::AMOUNT);
         let mut rng = self.workload.seed.rng(Purpose::Sample, self.planned + sample);
-        match sampling::route(self.record, &self.ledger, sample, fee, now, &mut rng) {
+        match sampling::route(
+            self.record,
+            &self.ledger,
+            self.record.samples[sample],
+            fee,
+            now,
+            &mut rng,
+        ) {
             Some(route) => {
                 let payment = Payment::new(route, Answer::Settle, now);
                 self.pay(Payment { sample: Some(sample), ..payment }, 0.0);

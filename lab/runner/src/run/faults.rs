@@ -1,5 +1,6 @@
 //! The fault schedule, and the readings that must be taken while the cluster is still whole.
 
+use std::collections::{BTreeMap, HashMap};
 use std::sync::mpsc::Sender;
 
 use picket_testbed::{Audit, Struck, Usage};
@@ -29,18 +30,30 @@ pub fn strike(
 ) -> Readings {
     let testbed = &cluster.testbed;
     testbed.begin_load(clock.0);
+    clock.sleep_until(0.0);
     let usage_at_start = testbed.usage();
     let (mut before_data_loss, mut usage_at_end) = (None, None);
-    for faults in workload.faults.chunk_by(|a, b| a.at_s == b.at_s) {
+    let mut first_strikes = HashMap::new();
+    for strikes in schedule(workload).chunk_by(|a, b| a.0 == b.0) {
+        let at_s = strikes[0].0;
+        let (again, new): (Vec<_>, Vec<_>) =
+            strikes.iter().map(|strike| strike.1).partition(|it| first_strikes.contains_key(it));
+        let again: Vec<_> = again.iter().map(|index| first_strikes[index]).collect();
+        let faults: Vec<_> = new.iter().map(|&index| workload.faults[index]).collect();
         if before_data_loss.is_none() && faults.iter().any(|fault| fault.safety_only) {
-            clock.sleep_until(faults[0].at_s - READING_TIME);
+            clock.sleep_until(at_s - READING_TIME);
             let balances = audit::read_books(cluster, clock);
-            clock.sleep_until(faults[0].at_s);
+            clock.sleep_until(at_s);
             usage_at_end = Some(testbed.usage());
             before_data_loss = Some((balances, testbed.audit()));
         }
-        clock.sleep_until(faults[0].at_s);
-        inputs.send(Input::Struck(testbed.inject(faults))).ok();
+        clock.sleep_until(at_s);
+        let mut struck = testbed.inject_again(&faults, &again);
+        struck.truncate(faults.len());
+        first_strikes.extend(new.into_iter().zip(struck.iter().map(|struck| struck.id)));
+        if !struck.is_empty() {
+            inputs.send(Input::Struck(struck)).ok();
+        }
     }
     // On attached hosts, faults come from outside.
     let mut known = testbed.faults().len();
@@ -57,8 +70,35 @@ pub fn strike(
     Readings { usage_at_start, usage_at_end, before_data_loss }
 }
 
-/// A fault as the record keeps it.
-pub fn recorded(struck: &Struck, clock: Clock) -> Fault {
+/// Each strike's time and its fault's index, in order. None is repeated once the load has ended.
+fn schedule(workload: &Workload) -> Vec<(Seconds, usize)> {
+    let strikes = workload.faults.iter().enumerate().flat_map(|(index, fault)| {
+        let in_time = |at_s: &f64| *at_s == fault.at_s || *at_s < workload.duration_s;
+        fault.strikes_s().filter(in_time).map(move |at_s| (at_s, index))
+    });
+    let mut strikes: Vec<_> = strikes.collect();
+    strikes.sort_by(|a, b| a.0.total_cmp(&b.0));
+    strikes.dedup();
+    strikes
+}
+
+/// The faults as the record keeps them, with later strikes folded into the first.
+pub fn recorded(strikes: &[Struck], clock: Clock) -> Vec<Fault> {
+    let mut faults = BTreeMap::<usize, Fault>::new();
+    for struck in strikes {
+        let strike = one_strike(struck, clock);
+        let Some(first) = struck.repeats.and_then(|first| faults.get_mut(&first)) else {
+            faults.insert(struck.id, strike);
+            continue;
+        };
+        first.undone = strike.undone;
+        first.silences |= strike.silences;
+        first.notes.extend(strike.notes);
+    }
+    faults.into_values().collect()
+}
+
+pub fn one_strike(struck: &Struck, clock: Clock) -> Fault {
     Fault {
         asked: struck.fault,
         at: clock.seconds(struck.at),

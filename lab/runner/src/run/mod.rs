@@ -83,6 +83,10 @@ impl Clock {
         (instant - self.0).as_secs_f64() - (self.0 - instant).as_secs_f64()
     }
 
+    fn instant(self, moment: Seconds) -> Instant {
+        self.0 + duration(moment) - duration(-moment)
+    }
+
     fn now(self) -> Seconds {
         self.seconds(Instant::now())
     }
@@ -113,6 +117,8 @@ fn record(
     let began = Instant::now();
     let population = Population::draw(workload);
     let arrivals = arrivals::schedule(workload);
+    let mut record = Record::new(workload.clone(), population.clone());
+    record.samples = sampling::rehearsals(&record);
     let (inputs, heard) = mpsc::channel();
     let observations = inputs.clone();
     let setup = setup::describe(workload, &population, options.node.clone());
@@ -124,11 +130,12 @@ fn record(
             observations.send(Input::Seen(seen)).ok();
         }
     })?;
-    setup::take_places(&cluster, workload, &population)?;
+    setup::take_places(&cluster, &record)?;
 
-    let mut record = Record::new(workload.clone(), population.clone());
-    record.costs.set_up = began.elapsed().as_secs_f64();
-    let (clock, lab_cpu) = (Clock(Instant::now() + Duration::from_millis(100)), ProcessTime::now());
+    let rehearsing = record.samples.last().map_or(0.0, |first| -first.at_s);
+    let clock = Clock(Instant::now() + duration(rehearsing + 0.1));
+    record.costs.set_up = -clock.seconds(began);
+    let lab_cpu = ProcessTime::now();
     let (cluster, population) = (&cluster, &population);
     let client = match &transcript {
         Some(transcript) => transcript.begin(cluster, &record, clock, options.client.as_deref())?,

@@ -1,6 +1,6 @@
 //! Writes what the peers see into the record.
 
-use picket_peers::{ClosureKind, Disconnect, Event, Observation, Step};
+use picket_peers::{ClosureKind, Event, Observation, Step};
 
 use super::Clock;
 use crate::Seconds;
@@ -21,12 +21,12 @@ pub fn write(record: &mut Record, seen: Observation, clock: Clock) -> Option<usi
         Event::Connected { dialed, .. } => connections.push(Connection {
             used: Span::new(at, f64::INFINITY),
             dialed_by_peer: dialed,
-            timed_out: false,
+            end: None,
         }),
         Event::Disconnected { cause, .. } => {
             let connection = connections.last_mut()?;
             connection.used.until = at;
-            connection.timed_out = cause == Disconnect::Silence;
+            connection.end = Some(cause);
         }
         Event::ChannelClosed(channel, closure) if closure.kind != ClosureKind::Cheat => {
             // A channel that a client had the node open is the client's to judge.

@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 
 use super::duration;
 use crate::load::population::{Peer, Population};
+use crate::record::Record;
 use crate::workload::SecondConnection;
 use crate::{Cluster, Node, Setup, Workload};
 
@@ -64,18 +65,15 @@ fn spec(workload: &Workload, index: usize, peer: &Peer) -> PeerSpec {
     }
 }
 
-/// Waits until every channel is live, then sends away the peers that start offline and slows the
-/// slow ones.
-pub fn take_places(cluster: &Cluster, workload: &Workload, population: &Population) -> Result<()> {
+/// Waits until every channel is live, and slows the slow peers.
+pub fn take_places(cluster: &Cluster, record: &Record) -> Result<()> {
+    let Record { workload, population, .. } = record;
     let deadline = Instant::now() + Duration::from_secs(60);
     while !cluster.swarm.channels().iter().all(|channel| channel.live) {
         ensure!(Instant::now() < deadline, "some channels were not live a minute after opening");
         sleep(Duration::from_millis(100));
     }
     for (index, peer) in population.peers.iter().enumerate() {
-        if let Some(absence) = peer.absences.first().filter(|absence| absence.from <= 0.0) {
-            cluster.swarm.set_presence(PeerIndex(index), departure(absence.silent));
-        }
         if let Some(slow) = workload.peers[peer.class].slow_read.as_ref().filter(|_| peer.slow) {
             cluster.swarm.set_read_limit(PeerIndex(index), Some(slow.bytes_per_s as u64));
         }

@@ -33,6 +33,14 @@ pub enum Measure {
     /// Seconds from a fault's clock until 99% of sampled channels forwarded.
     #[strum(serialize = "resume_p99_s")]
     ResumeP99S,
+    /// Seconds that a fault added to the median sampled channel's payment.
+    #[strum(serialize = "outage_p50_s")]
+    OutageP50S,
+    /// The same at the 99th percentile.
+    #[strum(serialize = "outage_p99_s")]
+    OutageP99S,
+    /// Seconds without a settlement in which a store member that was up did not count.
+    UnvouchedS,
     /// Longest time without a settlement while the cluster was available.
     LongestGapS,
     /// Fraction of undisturbed payments that ended as their receiver intended.

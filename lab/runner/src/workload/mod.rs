@@ -227,6 +227,12 @@ impl Workload {
         self.peers.iter().map(|class| class.channels).sum()
     }
 
+    /// Whether it expects `outage_p50_s` or `outage_p99_s`. Its packets are then delayed, and its
+    /// sampled payments timed before the load.
+    pub(crate) fn measures_outage(&self) -> bool {
+        [Measure::OutageP50S, Measure::OutageP99S].iter().any(|it| self.expect.contains_key(it))
+    }
+
     pub(crate) fn class_index(&self, name: &str) -> usize {
         self.peers.iter().position(|class| class.class == name).expect("class names are checked")
     }

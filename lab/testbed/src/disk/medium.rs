@@ -28,11 +28,11 @@ pub(super) struct Share {
     pub(super) sync_delay: Duration,
     pub(super) powerless: bool,
     /// By inode.
-    unsynced: HashMap<u64, Unsynced>,
+    pub(super) unsynced: HashMap<u64, Unsynced>,
 }
 
 /// A file that has changed since its last sync.
-struct Unsynced {
+pub(super) struct Unsynced {
     backing: Arc<Backing>,
     synced: Preimage,
     written_bytes: u64,

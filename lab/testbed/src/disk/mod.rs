@@ -45,10 +45,10 @@ impl Disk {
         }
         let directory = path.with_extension("backing");
         fs::create_dir_all(&directory)?;
-        let ages = faults.iter().filter_map(|fault| match fault.action {
-            Action::OldDisk { age_s } => {
-                Some([fault.at_s, age_s].map(Duration::from_secs_f64).into())
-            }
+        let strikes =
+            faults.iter().flat_map(|fault| fault.strikes_s().map(|at| (at, fault.action)));
+        let ages = strikes.filter_map(|(at_s, action)| match action {
+            Action::OldDisk { age_s } => Some([at_s, age_s].map(Duration::from_secs_f64).into()),
             _ => None,
         });
         let medium = Arc::new(Medium::new(Past::new(&directory, ages.collect())?));
@@ -93,6 +93,14 @@ impl Disk {
         medium.state.lock().shares[service as usize].powerless = true;
         medium.changed.notify_all();
         Ok(())
+    }
+
+    /// Makes all that a service has written durable, as a shutdown does.
+    pub(crate) fn sync_everything(&self, service: Service) {
+        if let Ok(medium) = self.medium() {
+            let share = &mut medium.state.lock().shares[service as usize];
+            share.unsynced.retain(|_, _| share.powerless);
+        }
     }
 
     /// Undoes what a dead service wrote and did not sync. Returns how many bytes that was.

@@ -66,8 +66,8 @@ fn on_own_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 }
 
 /// Starts dropping the packets that these faults cut, all in one step.
-pub(super) fn cut(faults: &[Struck], ports: &Ports) -> Result<()> {
-    let tables: String = faults.iter().filter_map(|struck| table(struck, ports)).collect();
+pub(super) fn cut<'a>(faults: impl Iterator<Item = &'a Struck>, ports: &Ports) -> Result<()> {
+    let tables: String = faults.filter_map(|struck| table(struck, ports)).collect();
     if !tables.is_empty() {
         nft(&tables)?;
     }
@@ -138,7 +138,7 @@ fn rules(way: &Way, host: Host, struck: &Struck, side: Side, ports: &Ports) -> S
     let watched = set(&[Listener::EtcdClient, Listener::Api, Listener::Health]);
     let store_serves = set(&[Listener::EtcdClient, Listener::EtcdPeer, Listener::StoreMesh]);
     let store_calls = set(&[Listener::EtcdPeer, Listener::StoreMesh]);
-    let services = struck.fault.target.services();
+    let services = struck.fault.services();
     let owners = match services {
         [Service::Node] => {
             vec![format!("{local_port} != {store_serves} {remote_port} != {store_calls}")]

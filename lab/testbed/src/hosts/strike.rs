@@ -21,9 +21,11 @@ use crate::{Action, Host, Service, Struck, tool};
 const SWAP_DISK_AFTER: Duration = Duration::from_millis(250);
 
 impl Hosts {
-    /// Starts dropping packets. It comes first, so that a dying host's resets are lost too.
+    /// Starts dropping packets. It comes first, so that a dying host's resets are lost too. A host
+    /// that reboots keeps its network until it has shut down.
     pub(crate) fn cut(&self, faults: &[Struck]) -> Result<()> {
-        network::cut(faults, &self.machines[0].config.ports)
+        let at_once = faults.iter().filter(|struck| struck.fault.action != Action::Reboot);
+        network::cut(at_once, &self.machines[0].config.ports)
     }
 
     /// Does the part of a fault that takes no time, and returns the processes that it hit.
@@ -34,7 +36,7 @@ impl Hosts {
             self.give_orders(host, service, in_force);
             let mut unit = self.unit(host, service);
             let pids =
-                if struck.fault.kills_supervisor() { unit.processes() } else { unit.workers() };
+                if struck.fault.ends_supervisor() { unit.processes() } else { unit.workers() };
             if struck.fault.action.kills() {
                 signal(&pids, Signal::SIGKILL);
             }
@@ -68,8 +70,11 @@ impl Hosts {
             machine.stack.read().enter(|| tool::run(&mut command, ""))?;
         }
         let mut notes = Vec::new();
+        if action == Action::Reboot {
+            notes.extend(self.shut_down(struck)?);
+        }
         for (host, service) in struck.victims() {
-            if action.forgets() && !struck.fault.kills_supervisor() {
+            if action.forgets() && !struck.fault.ends_supervisor() {
                 let refused = *self.unit(host, service).last_refusal.lock();
                 let died = refused.unwrap_or(struck.at).max(struck.at);
                 thread::sleep((died + SWAP_DISK_AFTER).saturating_duration_since(Instant::now()));
@@ -78,12 +83,37 @@ impl Hosts {
                 notes.push(format!("{host}/{}: {note}", service.name()));
             }
         }
-        if action == Action::PowerLoss && struck.fault.target.is_whole_host() {
-            let host = struck.hosts[0];
-            let mut stack = self.machine(host).stack.write();
-            Stack::unplug(host)?;
-            *stack = Stack::plug_in(host)?;
+        if matches!(action, Action::PowerLoss | Action::Reboot) && struck.fault.hits_whole_host() {
+            for &host in &struck.hosts {
+                let mut stack = self.machine(host).stack.write();
+                Stack::unplug(host)?;
+                *stack = Stack::plug_in(host)?;
+            }
         }
+        Ok(notes)
+    }
+
+    /// Stops the node and then the store, in the order of the shipped units, and takes the hosts
+    /// off the network. Returns notes for the report.
+    fn shut_down(&self, struck: &Struck) -> Result<Vec<String>> {
+        let mut notes = Vec::new();
+        for service in Service::ALL {
+            let leaders = struck.hosts.iter().filter_map(|&host| self.unit(host, service).leader());
+            let leaders: Vec<_> = leaders.collect();
+            signal(&leaders, Signal::SIGTERM);
+            let obeyed = leaders.into_iter().all(process::wait_dead);
+            for &host in &struck.hosts {
+                self.unit(host, service).stop();
+                self.machine(host).disk.sync_everything(service);
+            }
+            let how = if obeyed { "had stopped" } else { "ignored SIGTERM, and was killed" };
+            notes.push(format!(
+                "`picket {}` {how} after {:.2?}",
+                service.name(),
+                struck.at.elapsed()
+            ));
+        }
+        network::cut([struck].into_iter(), &self.machines[0].config.ports)?;
         Ok(notes)
     }
 
@@ -123,12 +153,12 @@ impl Hosts {
         let mut orders = Orders::default();
         let mut sync_delay = Duration::ZERO;
         for Struck { fault, .. } in in_force.iter().filter(|struck| struck.hits(host, service)) {
-            orders.barred |= fault.action.stops();
-            orders.off |= fault.kills_supervisor();
+            orders.barred |= fault.action.stops() && fault.action != Action::Reboot;
+            orders.off |= fault.ends_supervisor();
             match fault.action {
                 Action::Freeze => {
                     orders.worker_frozen = true;
-                    orders.supervisor_frozen |= fault.target.is_whole_host();
+                    orders.supervisor_frozen |= fault.hits_whole_host();
                 }
                 Action::SlowDisk { sync_ms } => {
                     sync_delay += Duration::from_secs_f64(sync_ms / 1e3)

@@ -78,7 +78,7 @@ impl Unit {
         }
     }
 
-    fn leader(&self) -> Option<Pid> {
+    pub(super) fn leader(&self) -> Option<Pid> {
         self.leader.as_ref().map(|child| Pid::from_raw(child.id() as i32))
     }
 
