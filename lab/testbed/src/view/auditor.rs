@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::Origin;
 use super::flows::Emission;
 use super::replica::Replica;
+use super::streams::Ends;
 use super::superseded::{self, Starts};
 use super::timeline::Timeline;
 use crate::{Audit, EpochSeen, Host, SentMessage};
@@ -22,6 +23,8 @@ pub(super) enum Evidence {
     Packets(Vec<Emission>),
     Message(SentMessage),
     Missed(String),
+    /// Two instances sent at one place in a stream.
+    Overlap(String),
 }
 
 pub(super) struct Auditor {
@@ -32,6 +35,7 @@ pub(super) struct Auditor {
     /// By when they left, then by order of arrival.
     messages: BTreeMap<(Instant, u64), SentMessage>,
     arrivals: u64,
+    ends: Ends,
     pub(super) replica: Replica,
     pub(super) audit: Audit,
     /// Everything that left before this has been judged.
@@ -52,6 +56,7 @@ impl Auditor {
             packets: VecDeque::new(),
             messages: BTreeMap::new(),
             arrivals: 0,
+            ends: Ends::default(),
             replica,
             audit: Audit::default(),
             judged_until: None,
@@ -74,6 +79,7 @@ impl Auditor {
                 timeline.epochs.clone()
             };
             self.judge_packets(bound.began, &epochs);
+            self.ends.judge(&self.replica.routes, &mut self.audit.uncommitted);
             while let Some(entry) =
                 self.messages.first_entry().filter(|it| it.key().0 <= bound.began)
             {
@@ -93,6 +99,7 @@ impl Auditor {
                     self.arrivals += 1;
                     self.messages.insert((message.left, self.arrivals), message);
                 }
+                Evidence::Overlap(what) => self.audit.uncommitted.add(|| what),
                 Evidence::Missed(what) => self.audit.blind_spots.push(what),
             }
         }
@@ -115,6 +122,9 @@ impl Auditor {
         };
         while let Some(sent) = self.packets.pop_front_if(|sent| sent.at <= until) {
             self.audit.packets_checked += 1;
+            if let Some((port, end)) = sent.stream_end {
+                self.ends.note((port, sent.to), end);
+            }
             if let Some(why) = superseded::judge(&sent, epochs, starts(sent.host)) {
                 let Emission { kind, host, to, .. } = sent;
                 self.audit.superseded.add(|| format!("{kind:?} from {host} to {to}, {why}"));

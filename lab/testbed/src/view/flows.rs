@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use picket_config::{Config, Service};
 
+use super::streams::Streams;
 use super::tap::Captured;
 use crate::Host;
 use crate::address::host_mac;
@@ -19,6 +20,8 @@ pub(super) struct Emission {
     /// When the host sent its connection's first packet.
     pub(super) connected: Instant,
     pub(super) kind: Kind,
+    /// From the floating address: the host's port, and the sequence number after the packet's.
+    pub(super) stream_end: Option<(u16, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,13 +42,16 @@ struct Flow {
 pub(super) struct Flows {
     config: Config,
     chain_ports: Vec<u16>,
-    flows: HashMap<(Host, u16, SocketAddrV4), Flow>,
+    /// A resumed connection has a flow for each socket that has carried it.
+    flows: HashMap<(Host, u16, SocketAddrV4, usize), Flow>,
+    pub(super) streams: Streams,
 }
 
 impl Flows {
     pub(super) fn new(config: &Config) -> Self {
         let ports = config.chain.iter().filter_map(|chain| chain.url.port_or_known_default());
-        Self { config: config.clone(), chain_ports: ports.collect(), flows: HashMap::new() }
+        let (flows, streams) = (HashMap::new(), Streams::new());
+        Self { config: config.clone(), chain_ports: ports.collect(), flows, streams }
     }
 
     /// Leaves out repeats of data that has already arrived, the kernel's answers to dials, and the
@@ -65,9 +71,12 @@ impl Flows {
         if answers.iter().any(|&service| self.config.ports.of(service) == source.port()) {
             return None;
         }
+        let floating = self.config.cluster.floating_address.map(|floating| floating.ip);
+        let floats = floating == Some(IpAddr::V4(*source.ip()));
+        let socket = if floats { self.streams.follow(host, &packet) } else { 0 };
         let sequence = tcp.sequence_number();
         let fresh = || Flow { connected: at, first_sequence: sequence, next_sequence: sequence };
-        let flow = self.flows.entry((host, source.port(), to)).or_insert_with(fresh);
+        let flow = self.flows.entry((host, source.port(), to, socket)).or_insert_with(fresh);
         let kind = if tcp.syn() {
             if flow.first_sequence != sequence {
                 *flow = fresh();
@@ -85,7 +94,8 @@ impl Flows {
                 false => Kind::PeerData,
             }
         };
-        Some(Emission { at, host, to, connected: flow.connected, kind })
+        let stream_end = floats.then_some((source.port(), flow.next_sequence));
+        Some(Emission { at, host, to, connected: flow.connected, kind, stream_end })
     }
 }
 

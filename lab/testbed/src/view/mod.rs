@@ -5,6 +5,7 @@ mod flows;
 mod framing;
 mod members;
 mod replica;
+mod streams;
 mod superseded;
 mod tap;
 mod timeline;
@@ -65,7 +66,9 @@ impl Capture {
             Ok(count) => Some(format!("the capture fell behind and missed {count} packets")),
             Err(error) => Some(format!("the capture failed: {error}")),
         };
-        for evidence in missed.map(Evidence::Missed).into_iter().chain([Evidence::Packets(packets)])
+        let overlaps = self.flows.streams.overlaps.drain(..).map(Evidence::Overlap);
+        for evidence in
+            overlaps.chain(missed.map(Evidence::Missed)).chain([Evidence::Packets(packets)])
         {
             self.evidence.send(evidence).ok();
         }

@@ -8,6 +8,7 @@ use anyhow::{Result, anyhow};
 use picket_channel::{Channel, ChannelKey, Event};
 use picket_log::{Observed, Sequence};
 use picket_router::{Item, Record, State};
+use picket_transport::floating::Routes;
 
 use super::uncommitted;
 use crate::{CommittedChannel, Content, Tally};
@@ -22,12 +23,14 @@ pub(super) struct Replica {
     sequence: Option<Sequence>,
     /// Every channel that the log has held, by id.
     keys: HashMap<[u8; 32], ChannelKey>,
+    pub(super) routes: Routes,
 }
 
 impl Replica {
     pub(super) fn new(log: Receiver<Observed>, is_readable: bool) -> Self {
         let state = is_readable.then(State::default);
-        Self { log, ahead: VecDeque::new(), state, sequence: None, keys: HashMap::new() }
+        let (keys, routes) = Default::default();
+        Self { log, ahead: VecDeque::new(), state, sequence: None, keys, routes }
     }
 
     pub(super) fn is_readable(&self) -> bool {
@@ -45,7 +48,7 @@ impl Replica {
             match observed {
                 Observed::Reset => {
                     self.state = self.state.take().map(|_| State::default());
-                    self.sequence = None;
+                    (self.sequence, self.routes) = Default::default();
                 }
                 Observed::Head(head) => self.sequence = Some(head.sequence),
                 Observed::Record { sequence, .. }
@@ -69,6 +72,9 @@ impl Replica {
         for item in Record::decode(record)? {
             if let Item::Link(link) = &item {
                 self.keys.insert(link.channel.id().0, link.channel.key());
+            }
+            if let Item::Endpoints(bytes) = &item {
+                self.routes.apply(bytes)?;
             }
             uncommitted::check_nothing_forgotten(&item, state)?;
             catch_unwind(AssertUnwindSafe(|| state.apply(item)))

@@ -68,8 +68,12 @@ mod tests {
             EpochSeen { epoch, host, committed_after: ms(after), committed_by: ms(after + 10) }
         });
         let to = "10.10.0.1:9735".parse().unwrap();
-        judge(&Emission { at: ms(at), host, to, connected: ms(connected), kind }, &epochs, starts)
-            .is_some()
+        judge(
+            &Emission { at: ms(at), host, to, connected: ms(connected), kind, stream_end: None },
+            &epochs,
+            starts,
+        )
+        .is_some()
     }
 
     #[test]
