@@ -96,13 +96,15 @@ fn resident_bytes() -> usize {
 }
 
 fn main() {
-    let (keys, limits) = ([1, 2].map(|seed| Keys::from_seed(&[seed; 32])), Limits::default());
+    let (keys, limits) = ([1, 2].map(|seed| Keys::from_seed(&[seed; 32])), Limits::uniform());
     let mut pair = Pair::open(keys.each_ref().map(|keys| Env {
         keys,
         limits: &limits,
         chain_hash: ChainHash::REGTEST,
         height: Height(0),
         feerate: Feerate::FLOOR,
+        least_feerate: Feerate::FLOOR,
+        max_onions: usize::MAX,
         close_script: Script::new(),
     }));
     let costs = Operation::ALL.map(|operation| {

@@ -95,8 +95,8 @@ pub enum Refusal {
     /// The amount is below the peer's minimum.
     #[error("the amount is below the peer's minimum")]
     BelowMinimum,
-    /// The peer's limit on the number of pending HTLCs is reached.
-    #[error("the peer accepts no more pending HTLCs")]
+    /// The peer's limit on the number of pending HTLCs is reached, or our own.
+    #[error("the channel takes no more pending HTLCs")]
     NoSlot,
     /// The peer's limit on the value of pending HTLCs is reached.
     #[error("the peer accepts no more value in flight")]
@@ -104,8 +104,8 @@ pub enum Refusal {
     /// We, or the funder who pays the commitment fee, would fall below the reserve.
     #[error("the balance does not cover the amount, the reserve and the commitment fee")]
     Balance,
-    /// Too much would be pending in HTLCs that cannot be claimed on chain.
-    #[error("too much is pending in HTLCs below the dust limit")]
+    /// A close would give miners too much, in HTLCs that cannot be claimed and in its fee.
+    #[error("too much would go to miners as dust and fees")]
     DustExposure,
 }
 

@@ -15,8 +15,9 @@ const UPDATE: u16 = 0x1000;
 /// A failure and its padding add up to this, so that its length says nothing about it.
 const PADDED_LENGTH: usize = 256;
 
-/// The longest failure that is relayed. BOLT 4 has longer ones cut to this.
-pub(crate) const MAX_RELAYED_LENGTH: usize = 32_768;
+/// The longest failure that is relayed. It is kept until the payer's side takes it, so it may need
+/// no more room than the onion did. The longest that nodes make has 1,060 bytes.
+pub(crate) const MAX_RELAYED_LENGTH: usize = Onion::LENGTH;
 
 /// Why an HTLC was not paid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +33,8 @@ pub enum Failure {
     },
     /// This node refused the payment.
     Local(FailureCode),
+    /// The same, with our signed `channel_update` for the outgoing channel.
+    WithUpdate(FailureCode, #[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// The BOLT 4 failures that this node reports as its own.
@@ -88,7 +91,16 @@ impl FailureCode {
         }
     }
 
-    fn encode(self) -> Vec<u8> {
+    /// Whether LND can read it only with a `channel_update`. It blames the whole node for a failure
+    /// that it cannot read.
+    pub fn needs_update(self) -> bool {
+        self.number() & UPDATE != 0 && self != FailureCode::TemporaryChannelFailure
+    }
+
+    fn encode(self, update: &[u8]) -> Vec<u8> {
+        if self.needs_update() && update.is_empty() {
+            return FailureCode::TemporaryChannelFailure.encode(update);
+        }
         let mut message = self.number().to_be_bytes().to_vec();
         match self {
             FailureCode::AmountBelowMinimum(amount) | FailureCode::FeeInsufficient(amount) => {
@@ -105,8 +117,8 @@ impl FailureCode {
             _ => {}
         }
         if self.number() & UPDATE != 0 {
-            // An empty `channel_update`: payers no longer apply one that a failure carries.
-            message.extend([0, 0]);
+            message.extend((update.len() as u16).to_be_bytes());
+            message.extend(update);
         }
         message
     }
@@ -131,7 +143,8 @@ impl Failure {
     pub(crate) fn wrap(&self, secret: &SharedSecret) -> Vec<u8> {
         let mut packet = match self {
             Failure::Downstream(packet) => packet.clone(),
-            Failure::Local(code) => authenticate(&code.encode(), secret),
+            Failure::Local(code) => authenticate(&code.encode(&[]), secret),
+            Failure::WithUpdate(code, update) => authenticate(&code.encode(update), secret),
             Failure::Malformed { code, onion_hash } => {
                 authenticate(&[&code.to_be_bytes()[..], onion_hash].concat(), secret)
             }
@@ -156,6 +169,24 @@ mod tests {
 
     #[test]
     fn an_invalid_payload_is_reported_with_a_type_and_an_offset() {
-        assert_eq!(FailureCode::InvalidOnionPayload.encode(), [0x40, 22, 0, 0, 0]);
+        assert_eq!(FailureCode::InvalidOnionPayload.encode(&[]), [0x40, 22, 0, 0, 0]);
+    }
+
+    #[test]
+    fn only_a_temporary_channel_failure_goes_out_with_an_empty_update() {
+        use FailureCode::*;
+        let (amount, expiry) = (Msat(1), Height(1));
+        for code in [
+            AmountBelowMinimum(amount),
+            FeeInsufficient(amount),
+            IncorrectCltvExpiry(expiry),
+            ExpiryTooSoon,
+            ChannelDisabled,
+        ] {
+            assert_eq!(code.encode(&[]), [0x10, 7, 0, 0]);
+            let whole = code.encode(&[1, 2, 3]);
+            assert!(whole.starts_with(&code.number().to_be_bytes()));
+            assert!(whole.ends_with(&[0, 3, 1, 2, 3]));
+        }
     }
 }

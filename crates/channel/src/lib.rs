@@ -22,6 +22,7 @@ mod failure;
 mod htlc;
 mod ids;
 mod keys;
+mod limits;
 mod message;
 mod onion;
 mod opening;
@@ -33,7 +34,7 @@ mod vectors;
 
 pub use channel::{Balances, Channel, Closure, Counters, LocalCommitment, Signing};
 pub use effects::{Effects, Notice, Refusal, Violation};
-pub use env::{Env, Limits};
+pub use env::Env;
 pub use event::{AddedHtlc, AnnouncementProof, Event, ReceivedHtlc};
 pub use failure::{Failure, FailureCode};
 pub use htlc::{
@@ -43,6 +44,7 @@ pub use ids::{
     ChannelId, ChannelKey, HtlcId, NodeId, PaymentHash, Point, Preimage, ShortChannelId,
 };
 pub use keys::{ChannelSecrets, Keys};
+pub use limits::Limits;
 pub use message::{AddHtlc, DecodeError, Message, decode, encode, error, read, warning};
 pub use onion::Onion;
 pub use opening::{Opening, Progress, Proposal};

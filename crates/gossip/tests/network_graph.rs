@@ -51,6 +51,8 @@ fn open(peer: u8, scid: ShortChannelId) -> [Channel; 2] {
         chain_hash: CHAIN,
         height: Height(0),
         feerate: Feerate::FLOOR,
+        least_feerate: Feerate::FLOOR,
+        max_onions: usize::MAX,
         close_script: Script::new(),
     });
     let (key, fx) = (ChannelKey(scid.0), &mut Effects::default());

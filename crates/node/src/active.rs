@@ -40,7 +40,7 @@ impl Standing {
     pub fn prepare(config: &Config) -> Result<Self> {
         let settings = Arc::new(Settings {
             keys: Keys::from_seed(config.seed()?.expose()),
-            limits: Limits::default(),
+            limits: Limits::uniform(),
             chain_hash: ChainHash::using_genesis_block_const(config.network.name().parse()?),
             profile: Profile {
                 alias: config.node.alias.clone(),

@@ -31,6 +31,8 @@ pub(crate) enum Letter {
 pub(crate) struct Forward {
     pub(crate) htlc: NewHtlc,
     pub(crate) source_expiry: Height,
+    /// The name by which the payer knows the outgoing channel.
+    pub(crate) scid: ShortChannelId,
 }
 
 #[derive(Clone, Debug)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bitcoin::constants::ChainHash;
 use lightning::types::features::InitFeatures;
-use picket_channel::{Env, Keys, Limits};
+use picket_channel::{Env, Feerate, Keys, Limits};
 use picket_gossip::Profile;
 use picket_onchain::View;
 
@@ -69,6 +69,10 @@ impl Settings {
             chain_hash: self.chain_hash,
             height: chain.height,
             feerate: chain.feerates.for_channels(),
+            least_feerate: Feerate(
+                chain.feerates.floor.to_sat_per_kwu().try_into().unwrap_or(u32::MAX),
+            ),
+            max_onions: usize::MAX,
             close_script: &chain.close_script,
         }
     }

@@ -158,10 +158,12 @@ impl Host {
         let view = crate::world::eventually("a view", || self.view());
         let env = Env {
             keys: &self.keys,
-            limits: &Limits::default(),
+            limits: &Limits::uniform(),
             chain_hash: ChainHash::REGTEST,
             height: view.height,
             feerate: Feerate::FLOOR,
+            least_feerate: Feerate::FLOOR,
+            max_onions: usize::MAX,
             close_script: &view.close_script,
         };
         let mut effects = Effects::default();

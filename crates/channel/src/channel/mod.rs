@@ -3,6 +3,8 @@
 mod apply;
 mod closing;
 mod enforce;
+mod exposure;
+mod feerate;
 mod funding;
 mod receive;
 mod reestablish;
@@ -107,6 +109,8 @@ enum Link {
     Down,
     Reestablishing,
     Up,
+    /// The peer has sent `error`, and the channel waits for another connection.
+    Failed,
 }
 
 /// How a channel ended.
@@ -244,6 +248,11 @@ impl Channel {
     /// Whether the peer is connected and has agreed on the channel's state.
     pub fn is_reestablished(&self) -> bool {
         self.session.link == Link::Up
+    }
+
+    /// Whether the peer has sent `error` for the channel on this connection.
+    pub fn is_failed_by_peer(&self) -> bool {
+        self.session.link == Link::Failed
     }
 
     /// Whether updates can flow: reestablished, ready, and neither stopped nor closed.

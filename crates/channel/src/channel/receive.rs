@@ -33,13 +33,17 @@ impl Channel {
             Message::Warning(_) => Ok(()),
             Message::Reestablish(reestablish) => self.on_reestablish(env, &reestablish, effects),
             // A preimage is worth money whatever has become of the channel.
-            Message::RemoveHtlc { id, outcome, .. } if self.is_closed() || self.stopped => {
+            Message::RemoveHtlc { id, outcome, .. } if self.is_deaf() => {
                 effects.notices.extend(self.preimage_notice(id, &outcome));
                 Ok(())
             }
-            _ if self.is_closed() || self.stopped => Ok(()),
-            Message::Error(error) => {
-                Err(Violation::Fail(format!("the peer sent an error: {:?}", error.data)))
+            _ if self.is_deaf() => Ok(()),
+            // LND sends one for any passing trouble, and closes nothing. A peer that wants a close
+            // broadcasts, or shows in `channel_reestablish` that it has lost its state.
+            Message::Error(_) => {
+                self.disconnected();
+                self.session.link = Link::Failed;
+                Ok(())
             }
             // LND may send this ahead of `channel_reestablish`.
             Message::ChannelReady(ready) => {
@@ -66,6 +70,10 @@ impl Channel {
             Message::CommitmentSigned(signed) => self.on_signed(env, &signed, effects),
             Message::RevokeAndAck(revoke) => self.on_revoke(&revoke, effects),
         }
+    }
+
+    fn is_deaf(&self) -> bool {
+        self.is_closed() || self.stopped || self.is_failed_by_peer()
     }
 
     /// Checks what can be checked alone. The rest waits for the signature, because what the peer
@@ -129,8 +137,7 @@ impl Channel {
 
     fn on_fee(&mut self, feerate: Feerate) -> Result<(), Violation> {
         require!(self.terms.funder == Side::Remote, "only the funder may send `update_fee`");
-        // No other bound is needed: the funder pays, anchors can add to a low fee, and HTLC
-        // transactions carry none, so no rate turns an HTLC into dust.
+        // An anchor can add to a low fee. A high one is judged with the signature.
         require!(feerate >= Feerate::FLOOR, "a fee rate of {feerate} is too low to relay");
         self.session.feerate = Some(feerate);
         Ok(())
@@ -204,6 +211,12 @@ impl Channel {
         let keyring = self.keyring(env);
         let contents = self.proposed_contents()?;
         self.check_relays(&contents)?;
+        // Our estimate may yet catch up, so the channel stays open for the peer to try again.
+        if let Some(feerate) = self.session.feerate.filter(|feerate| *feerate > self.local.feerate)
+            && let Some(objection) = env.objection_to(feerate)
+        {
+            return Err(Violation::Warn(objection));
+        }
         let commitment = self.commitment(&keyring, &contents);
         let msgs::CommitmentSigned { signature, htlc_signatures, .. } = signed;
         verify_commitment(&self.terms, &keyring, &commitment, signature, htlc_signatures)?;
@@ -215,7 +228,9 @@ impl Channel {
         let event = Event::Accepted {
             number: contents.number,
             feerate: contents.feerate,
-            added: adds.iter().map(|add| self.admit(env, add, &mut dust)).collect(),
+            added: (adds.iter().zip(self.incoming.len()..))
+                .map(|(add, held)| self.admit(env, add, held, &mut dust))
+                .collect(),
             removed: mem::take(&mut self.session.removals),
             signature: signed.signature.into(),
             htlc_signatures: signed.htlc_signatures.iter().map(|&each| each.into()).collect(),
@@ -225,14 +240,17 @@ impl Channel {
         Ok(())
     }
 
-    /// Peels an HTLC's onion, and refuses to forward one that this channel should not hold.
-    fn admit(&self, env: &Env, add: &AddHtlc, dust: &mut Msat) -> ReceivedHtlc {
+    /// Peels an HTLC's onion, and refuses to forward one that this channel should not hold
+    /// beside the `held` ones that it has.
+    fn admit(&self, env: &Env, add: &AddHtlc, held: usize, dust: &mut Msat) -> ReceivedHtlc {
         let (mut route, secret) = onion::peel(&env.keys.node_secret(), add, env.height);
         let is_dust = self.is_dust(add.amount);
         if is_dust {
             *dust += add.amount;
         }
-        let unwanted = self.is_shutting_down() || is_dust && *dust > env.limits.max_dust_exposure;
+        let unwanted = self.is_shutting_down()
+            || is_dust && *dust > env.limits.dust_for(self.terms.capacity)
+            || held >= env.max_onions;
         if unwanted && matches!(route, Route::Forward { .. }) {
             route = Route::Reject(FailureCode::TemporaryChannelFailure.into());
         }

@@ -71,6 +71,9 @@ impl Channel {
                 effects.messages.push(error(self.id(), "the channel is closed"));
                 return Ok(());
             }
+            None if self.is_failed_by_peer() => {
+                return self.compare(&env.keys.channel(self.key), reestablish).map(drop);
+            }
             None if self.session.link != Link::Reestablishing => {
                 return Err(Violation::Warn("`channel_reestablish` came twice".into()));
             }

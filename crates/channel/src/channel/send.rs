@@ -33,7 +33,8 @@ impl Channel {
         if htlc.amount < theirs.htlc_minimum.max(Msat(1)) {
             return Err(Refusal::BelowMinimum);
         }
-        if count >= usize::from(theirs.max_accepted_htlcs) {
+        if count >= usize::from(theirs.max_accepted_htlcs.min(self.terms.local.max_accepted_htlcs))
+        {
             return Err(Refusal::NoSlot);
         }
         if htlc.amount > contents.local || !self.can_afford(&contents, htlc.amount) {
@@ -42,8 +43,10 @@ impl Channel {
         if in_flight + htlc.amount > theirs.max_in_flight {
             return Err(Refusal::InFlight);
         }
+        let most_dust = env.limits.dust_for(self.terms.capacity);
         if self.is_dust(htlc.amount)
-            && self.dust_exposure(&contents.htlcs) + htlc.amount > env.limits.max_dust_exposure
+            && self.dust_exposure(&contents.htlcs) + htlc.amount > most_dust
+            || !self.bears(env, contents.feerate.max(self.local.feerate), Some(htlc.amount))
         {
             return Err(Refusal::DustExposure);
         }
@@ -53,7 +56,7 @@ impl Channel {
 
     /// The peer's next commitment at its fullest: with both sides' unsigned HTLCs and the higher
     /// of the fee rates, and without counting on a removal that is not yet acknowledged.
-    fn planned_contents(&self) -> Contents {
+    pub(super) fn planned_contents(&self) -> Contents {
         let mut contents = self.contents(View::RemoteNext);
         contents.feerate = contents.feerate.max(self.session.feerate.unwrap_or_default());
         for htlc in self.session.adds.iter().map(AddHtlc::htlc) {
@@ -69,7 +72,7 @@ impl Channel {
     }
 
     /// The HTLC outputs of whichever side's commitment has more.
-    fn most_outputs(&self, amounts: impl Iterator<Item = Msat>) -> usize {
+    pub(super) fn most_outputs(&self, amounts: impl Iterator<Item = Msat>) -> usize {
         let dust_limit = self.terms.local.dust_limit.min(self.terms.remote.dust_limit);
         amounts.filter(|amount| amount.floor() >= dust_limit).count()
     }
@@ -146,22 +149,6 @@ impl Channel {
         self.session.offers.len()
             + self.incoming.iter().filter(unsigned).count()
             + self.outgoing.iter().filter(|htlc| htlc.stage == Out::Removed).count()
-    }
-
-    /// As funder, follows the estimate up at once, and down when it has halved.
-    fn next_feerate(&self, env: &Env) -> Feerate {
-        if self.terms.funder == Side::Remote {
-            return self.local.feerate;
-        }
-        let (current, target) = (self.remote.feerate, env.commitment_feerate());
-        let near_enough = (current.0 / 2..=current.0).contains(&target.0);
-        if near_enough || self.local.feerate != current || self.is_shutting_down() {
-            return current;
-        }
-        let contents = self.planned_contents();
-        let outputs = self.most_outputs(contents.htlcs.iter().map(|htlc| htlc.amount));
-        let floor = self.terms.local.reserve + funder_cost(target, outputs + 1);
-        if contents.local >= floor.into() { target } else { current }
     }
 
     fn sign_next(&mut self, env: &Env, feerate: Feerate, effects: &mut Effects) -> Signing {

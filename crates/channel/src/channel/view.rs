@@ -94,14 +94,4 @@ impl Channel {
             feerate: contents.feerate,
         }
     }
-
-    /// Whether an HTLC of `amount` is left out of either side's commitments.
-    pub(super) fn is_dust(&self, amount: Msat) -> bool {
-        amount.floor() < self.terms.local.dust_limit.max(self.terms.remote.dust_limit)
-    }
-
-    /// What would go to miners, for want of an output, if the channel closed with `htlcs`.
-    pub(super) fn dust_exposure(&self, htlcs: &[Htlc]) -> Msat {
-        htlcs.iter().map(|htlc| htlc.amount).filter(|&amount| self.is_dust(amount)).sum()
-    }
 }

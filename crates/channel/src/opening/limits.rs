@@ -6,10 +6,13 @@ use super::{Opening, Proposal, Step};
 use crate::channel::is_close_script;
 use crate::commitment::funder_cost;
 use crate::effects::require;
+use crate::limits::{MAX_HTLCS, MIN_CAPACITY_SAT};
 use crate::{ChannelKey, Env, Feerate, Msat, NodeId, Party, Side, Terms, Violation};
 
-/// BOLT 2's cap, which keeps a commitment's signatures in one message.
-const MAX_HTLCS: u16 = 483;
+/// Outputs below this are left out of our commitments.
+pub(crate) const DUST_LIMIT_SAT: u64 = 546;
+/// LND's limit. What is below the peer's dust limit may be lost in any close.
+const MAX_DUST_LIMIT: Amount = Amount::from_sat(1_062);
 /// BOLT 3's least dust limit, below which a segwit output may not relay.
 const MIN_DUST_LIMIT: Amount = Amount::from_sat(354);
 /// Keeps the reserve above any usual dust limit.
@@ -26,24 +29,22 @@ impl Opening {
     ) -> Result<Opening, Violation> {
         let limits = env.limits;
         require!(
-            (limits.min_capacity..=Amount::MAX_MONEY).contains(&capacity),
-            "a channel must hold at least {} sat, and no more than exist",
-            limits.min_capacity.to_sat()
+            (MIN_CAPACITY_SAT..=Amount::MAX_MONEY.to_sat()).contains(&capacity.to_sat()),
+            "a channel must hold at least {MIN_CAPACITY_SAT} sat, and no more than exist"
         );
         require!(feerate >= Feerate::FLOOR, "a fee rate of {feerate} is too low to relay");
         require!(
             Msat::from(capacity).saturating_sub(push) >= funder_cost(feerate, 0).into(),
             "after the amount pushed, the funder cannot pay the commitment fee"
         );
-        let share = u128::from(capacity.to_sat()) * u128::from(limits.reserve_ppm) / 1_000_000;
         let ours = Party {
             keys: env.keys.channel(key).basepoints(),
-            dust_limit: limits.dust_limit,
-            reserve: Amount::from_sat(share as u64).max(MIN_RESERVE).max(limits.dust_limit),
-            delay: limits.to_self_delay,
-            htlc_minimum: limits.htlc_minimum,
-            max_accepted_htlcs: limits.max_accepted_htlcs.min(MAX_HTLCS),
-            max_in_flight: capacity.into(),
+            dust_limit: Amount::from_sat(DUST_LIMIT_SAT),
+            reserve: (capacity / 100).max(MIN_RESERVE),
+            delay: limits.contest_delay_for(capacity),
+            htlc_minimum: Msat(limits.min_htlc_msat),
+            max_accepted_htlcs: limits.htlcs_for(capacity),
+            max_in_flight: limits.in_flight_for(capacity),
             upfront_script: None,
         };
         let terms = Terms {
@@ -53,7 +54,7 @@ impl Opening {
             pushed: push,
             public,
             alias_only: false,
-            minimum_depth: limits.minimum_depth,
+            minimum_depth: limits.confirmations_for(capacity),
             local: ours.clone(),
             remote: ours,
         };
@@ -62,14 +63,24 @@ impl Opening {
         Ok(Opening { key, peer, temporary_id: id, id, feerate, terms, peer_point: peer, awaiting })
     }
 
+    /// Whether the operator's policy lets the peer open this channel.
+    pub(super) fn check_policy(&self, env: &Env) -> Result<(), Violation> {
+        let (limits, sat) = (env.limits, self.terms.capacity.to_sat());
+        let (least, most) = (limits.min_capacity_sat, limits.max_capacity_sat);
+        require!(limits.admits(self.peer), "this node does not accept channels from you");
+        require!(sat >= least, "a channel must hold at least {least} sat");
+        require!(sat <= most, "a channel must hold at most {most} sat");
+        env.objection_to(self.feerate).map(Violation::Fail).map_or(Ok(()), Err)
+    }
+
     pub(super) fn check_peer(&self, env: &Env) -> Result<(), Violation> {
         let (terms, limits) = (&self.terms, env.limits);
         let (ours, theirs) = (&terms.local, &terms.remote);
         require!(
-            (MIN_DUST_LIMIT..=limits.max_peer_dust_limit).contains(&theirs.dust_limit),
+            (MIN_DUST_LIMIT..=MAX_DUST_LIMIT).contains(&theirs.dust_limit),
             "the dust limit must be {} to {} sat",
             MIN_DUST_LIMIT.to_sat(),
-            limits.max_peer_dust_limit.to_sat()
+            MAX_DUST_LIMIT.to_sat()
         );
         let dust_limit = ours.dust_limit.max(theirs.dust_limit);
         require!(
@@ -78,9 +89,9 @@ impl Opening {
         );
         require!(ours.reserve <= terms.capacity / 5, "the reserve is over a fifth of the capacity");
         require!(
-            ours.delay <= limits.max_to_self_delay,
+            ours.delay <= limits.max_own_delay_blocks,
             "`to_self_delay` must be at most {} blocks",
-            limits.max_to_self_delay
+            limits.max_own_delay_blocks
         );
         require!(
             (1..=MAX_HTLCS).contains(&theirs.max_accepted_htlcs),

@@ -9,6 +9,7 @@ use bitcoin::secp256k1::ecdsa::Signature;
 use bitcoin::{Amount, OutPoint, TxOut};
 use lightning::ln::msgs;
 
+pub(crate) use self::limits::DUST_LIMIT_SAT;
 use crate::channel::{sign_commitment, verify_commitment};
 use crate::commitment::{Commitment, Contents, Keyring};
 use crate::effects::require;

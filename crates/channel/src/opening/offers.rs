@@ -6,13 +6,12 @@ use lightning::types::features::ChannelTypeFeatures;
 
 use super::{FIRST, Opening, Progress, Proposal, Step};
 use crate::effects::require;
+use crate::limits::MAX_CONFIRMATIONS;
 use crate::message::encode;
 use crate::{
     Basepoints, ChannelKey, Effects, Env, Feerate, Msat, NodeId, Party, Side, Violation, curve,
 };
 
-/// The longest that a peer may have us wait for our funding to be buried.
-const MAX_MINIMUM_DEPTH: u32 = 144;
 const ANNOUNCE: u8 = 1;
 
 /// Reads the peer's keys and limits from the fields that both of its first messages have.
@@ -85,6 +84,7 @@ impl Opening {
         );
 
         let mut opening = Opening::new(env, (key, peer), Side::Remote, proposal, feerate)?;
+        opening.check_policy(env)?;
         opening.temporary_id = fields.temporary_channel_id.into();
         opening.id = opening.temporary_id;
         opening.peer_point = fields.first_per_commitment_point.into();
@@ -136,8 +136,8 @@ impl Opening {
         let (fields, terms) = (&accept.common_fields, &mut self.terms);
         require!(fields.channel_type == Some(channel_type(false)), "the channel type was changed");
         require!(
-            fields.minimum_depth <= MAX_MINIMUM_DEPTH,
-            "`minimum_depth` must be at most {MAX_MINIMUM_DEPTH}"
+            fields.minimum_depth <= MAX_CONFIRMATIONS,
+            "`minimum_depth` must be at most {MAX_CONFIRMATIONS}"
         );
         terms.remote = peer_party!(fields, terms.remote.reserve, terms.remote.delay);
         terms.local.reserve = Amount::from_sat(accept.channel_reserve_satoshis);

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::hub::Settings;
-use crate::network::{ACCEPTED, LINKS, Network, OPENED, Setup};
+use crate::network::{ACCEPTED, LINKS, Network, OPENED, Setup, Status};
 use crate::peer::{ADD, FULFILL, Peer, REVOKE, SIGNED, START};
 use crate::random::{act, seeds};
 
@@ -88,7 +88,7 @@ fn a_bad_fee_rate_fails_the_channel() {
 }
 
 #[test]
-fn an_error_of_any_bytes_fails_the_channel_for_a_reason_that_fits_in_a_message() {
+fn an_error_of_any_bytes_closes_nothing_and_the_next_connection_goes_on() {
     let complaint = |kind: u8, data: &[u8]| {
         [&[0, kind][..], &[7; 32], &(data.len() as u16).to_be_bytes(), data].concat()
     };
@@ -96,8 +96,15 @@ fn an_error_of_any_bytes_fails_the_channel_for_a_reason_that_fits_in_a_message()
         assert!(matches!(decode(&complaint(1, data)), Ok(Message::Warning(_))));
         let sent = complaint(17, data);
         assert!(decode(&sent[..sent.len() - 1]).is_err());
-        let reason = failure(ACCEPTED, ADD, |message| *message = decode(&sent).unwrap());
-        assert!(error(ChannelId::ALL, &reason).len() <= 65_535);
+        let mut network = Network::new();
+        let hash = network.pay(ACCEPTED, Msat(5_000_000));
+        network.hub.receive(ACCEPTED, decode(&sent).unwrap()).unwrap();
+        network.deliver_all();
+        assert!(!network.channel(ACCEPTED).is_live() && !network.channel(ACCEPTED).is_closed());
+        network.take_over(false);
+        network.finish();
+        assert_eq!(network.status(hash), Status::Paid);
+        network.assert_settled();
     }
 }
 

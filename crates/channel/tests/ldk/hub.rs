@@ -14,6 +14,7 @@ pub struct Settings {
     pub keys: Keys,
     pub limits: Limits,
     pub feerate: Feerate,
+    pub least_feerate: Feerate,
     pub close_script: ScriptBuf,
 }
 
@@ -21,8 +22,9 @@ impl Settings {
     pub fn new() -> Settings {
         Settings {
             keys: Keys::from_seed(&[9; 32]),
-            limits: Limits::default(),
+            limits: Limits::uniform(),
             feerate: Feerate(500),
+            least_feerate: Feerate::FLOOR,
             close_script: ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(b"hub")),
         }
     }
@@ -34,6 +36,8 @@ impl Settings {
             chain_hash: ChainHash::REGTEST,
             height: START,
             feerate: self.feerate,
+            least_feerate: self.least_feerate,
+            max_onions: usize::MAX,
             close_script: &self.close_script,
         }
     }
@@ -188,7 +192,9 @@ impl Hub {
                 self.refusals.push(refusal);
                 Some(refusal.code(amount))
             });
-            self.outcomes.extend(code.map(|code| (source, Outcome::Failed(code.into()))));
+            // LDK does not read the update.
+            let failure = code.map(|code| Failure::WithUpdate(code, vec![1; 138]));
+            self.outcomes.extend(failure.map(|failure| (source, Outcome::Failed(failure))));
         }
         self.with(link, |channel, env, effects| channel.sign(env, effects));
     }

@@ -150,7 +150,7 @@ fn an_offer_may_spend_down_to_the_reserve_and_no_further() {
 #[test]
 fn dust_beyond_the_limit_is_not_forwarded() {
     let mut setup = Setup::default();
-    setup.settings.limits.max_dust_exposure = Msat(1_000_000);
+    setup.settings.limits.max_dust_sat = Some(1_000);
     let mut network = Network::with(setup);
     let hashes = [400_000, 400_000, 400_000, 600_000].map(|amount| {
         let hash = network.pay(ACCEPTED, Msat(amount));
@@ -181,8 +181,11 @@ fn each_funder_changes_the_fee_rate() {
 fn a_fee_spike_raises_our_commitments_only_as_far_as_peers_bear() {
     let mut network = Network::new();
     network.hub.settings.feerate = Feerate(200_000);
-    network.deliver_all();
-    assert_eq!(network.channel(OPENED).balances().feerate, Feerate(25_000));
+    for (least, expected) in [(253, 2_500), (6_000, 6_000), (90_000, 25_000)] {
+        network.hub.settings.least_feerate = Feerate(least);
+        network.deliver_all();
+        assert_eq!(network.channel(OPENED).balances().feerate, Feerate(expected));
+    }
     network.assert_settled();
 }
 

@@ -56,7 +56,7 @@ fn run(seed: u64) -> usize {
     let push = Msat(capacity.to_sat() * rng.random_range(0..800));
     let max_htlcs = [3, 12, 483][rng.random_range(0..3)];
     let mut setup = Setup { capacity, push, max_htlcs, ..Setup::default() };
-    setup.settings.limits.max_accepted_htlcs = [4, 483][rng.random_range(0..2)];
+    setup.settings.limits.max_htlcs = Some([4, 483][rng.random_range(0..2)]);
     let mut network = Network::with(setup);
     for _ in 0..1_500 {
         act(&mut network, &mut rng);

@@ -64,7 +64,8 @@ impl Shard {
                     expiry: *expiry,
                     onion: onion.clone(),
                 };
-                Ok((shard, Letter::Forward(key, Forward { htlc, source_expiry: incoming.expiry })))
+                let forward = Forward { htlc, source_expiry: incoming.expiry, scid: *scid };
+                Ok((shard, Letter::Forward(key, forward)))
             }
         }
     }
@@ -84,7 +85,9 @@ impl Shard {
                 self.remember(Entry::Forward(line.expect("only a forward is fulfilled")));
                 self.enforce(key);
             }
-            Outcome::Failed(Failure::Local(_)) => self.stats.failed_here += 1,
+            Outcome::Failed(Failure::Local(_) | Failure::WithUpdate(..)) => {
+                self.stats.failed_here += 1
+            }
             Outcome::Failed(_) => self.stats.failed_downstream += 1,
         }
         self.remove_if_finished(key);

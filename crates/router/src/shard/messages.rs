@@ -47,6 +47,11 @@ impl Shard {
     pub(super) fn deliver(&mut self, peer: NodeId, key: ChannelKey, message: Message) {
         let id = message.channel_id();
         let is_reestablish = matches!(message, Message::Reestablish(_));
+        if let Message::Error(error) = &message
+            && self.channel(key).is_some_and(|c| !c.is_closed() && !c.is_failed_by_peer())
+        {
+            tracing::warn!(%peer, channel = %id, text = ?error.data, "a peer sent an error");
+        }
         if sabotaged("broadcast_revoked") && matches!(message, Message::CommitmentSigned(_)) {
             let mut stale = self.state.links[&key].channel.clone();
             stale.force_close(&mut Default::default());

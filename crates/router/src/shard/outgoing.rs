@@ -3,13 +3,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use picket_channel::{Channel, ChannelKey, FailureCode, Outcome, Preimage, Source};
+use picket_channel::{
+    Channel, ChannelKey, Failure, FailureCode, Outcome, Preimage, ShortChannelId, Source,
+};
 
 use super::Shard;
 use super::line::{Job, Stage};
 use crate::mail::{Forward, Letter, Settle};
 use crate::policy::check_expiry;
-use crate::{Directory, Item, Link, Policy};
+use crate::{Directory, Item, Link, Policy, Update};
 
 /// Twice what a channel can have pending. More could never be offered in time.
 const MAX_WAITING: usize = 2 * 483;
@@ -55,7 +57,7 @@ impl Shard {
                 self.queues.entry(key).or_default().push_back((self.now.online, forward));
                 self.touched.insert(key);
             }
-            Err(code) => self.refuse(forward.htlc.source, code),
+            Err(code) => self.refuse(key, forward.htlc.source, forward.scid, code),
         }
     }
 
@@ -124,7 +126,7 @@ impl Shard {
         let mut stats = self.stats;
         let (directory, mut refused) = (self.directory.clone(), Vec::new());
         let signing = self.decide(key, |channel, env, effects| {
-            for (since, Forward { htlc, source_expiry }) in queue.into_iter().flatten() {
+            for (since, Forward { htlc, source_expiry, scid }) in queue.into_iter().flatten() {
                 let (source, amount) = (htlc.source, htlc.amount);
                 match check_source(&directory, source)
                     .and_then(|()| check_expiry(env.height, max_expiry, htlc.expiry, source_expiry))
@@ -134,7 +136,7 @@ impl Shard {
                         stats.offered += 1;
                         stats.waited += now - since;
                     }
-                    Err(code) => refused.push((source, code)),
+                    Err(code) => refused.push((source, scid, code)),
                 }
             }
             Some((channel.peer(), channel.begin_signing(env, effects)?))
@@ -149,7 +151,7 @@ impl Shard {
             self.line.signed(key, link.htlcs(), now);
         }
         self.touched.remove(&key);
-        refused.into_iter().for_each(|(source, code)| self.refuse(source, code));
+        refused.into_iter().for_each(|(source, scid, code)| self.refuse(key, source, scid, code));
     }
 
     /// Fails the waiting forwards that have run out of time or of hope.
@@ -162,7 +164,7 @@ impl Shard {
                 Some(peer) if peer.absent => (WAIT_FOR_ABSENT_PEER, FailureCode::ChannelDisabled),
                 _ => (self.settings.reconnect_wait, FailureCode::TemporaryChannelFailure),
             };
-            queue.retain(|(since, Forward { htlc, source_expiry })| {
+            queue.retain(|(since, Forward { htlc, source_expiry, scid })| {
                 let verdict = usable.and_then(|()| {
                     if self.now.online - *since >= patience {
                         return Err(code);
@@ -172,7 +174,7 @@ impl Shard {
                         if self.chain.is_fresh { self.settings.max_expiry } else { u16::MAX };
                     check_expiry(self.chain.height, limit, htlc.expiry, *source_expiry)
                 });
-                verdict.map_err(|code| self.refuse(htlc.source, code)).is_ok()
+                verdict.map_err(|code| self.refuse(key, htlc.source, *scid, code)).is_ok()
             });
             if !queue.is_empty() {
                 self.queues.insert(key, queue);
@@ -181,9 +183,15 @@ impl Shard {
     }
 
     /// Fails a forward that was never signed. Nothing is logged: a successor would try it afresh.
-    fn refuse(&mut self, source: Source, code: FailureCode) {
+    fn refuse(&mut self, key: ChannelKey, source: Source, scid: ShortChannelId, code: FailureCode) {
         tracing::debug!(?source, ?code, "refused a forward");
-        let outcome = Outcome::Failed(code.into());
+        let with_update = self.state.link(key).filter(|_| code.needs_update()).and_then(|link| {
+            // A payer that knows only an alias must not learn where the channel is in the chain.
+            let (update, settings) = (Update { scid, ..link.update? }, &self.settings);
+            let signed = update.sign(&settings.keys, settings.chain_hash, link.channel.peer());
+            Some(Failure::WithUpdate(code, signed))
+        });
+        let outcome = Outcome::Failed(with_update.unwrap_or(code.into()));
         self.tell_source(Settle { source, outcome, scid: None, keeper: None });
     }
 

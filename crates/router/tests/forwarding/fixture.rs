@@ -36,7 +36,16 @@ pub fn view(height: Height, is_fresh: bool) -> View {
 
 pub fn env<'a>(keys: &'a Keys, limits: &'a Limits, view: &'a View) -> Env<'a> {
     let (chain_hash, close_script) = (ChainHash::REGTEST, &*view.close_script);
-    Env { keys, limits, chain_hash, height: TIP, feerate: Feerate::FLOOR, close_script }
+    Env {
+        keys,
+        limits,
+        chain_hash,
+        height: TIP,
+        feerate: Feerate::FLOOR,
+        least_feerate: Feerate::FLOOR,
+        max_onions: usize::MAX,
+        close_script,
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -73,7 +82,7 @@ pub struct Peer {
 
 impl Peer {
     fn act(&mut self, action: impl FnOnce(&mut Self, &Env, &mut Effects)) {
-        let (keys, limits, view) = (self.keys.clone(), Limits::default(), view(TIP, true));
+        let (keys, limits, view) = (self.keys.clone(), Limits::uniform(), view(TIP, true));
         let env = env(&keys, &limits, &view);
         let mut effects = Effects::default();
         action(self, &env, &mut effects);
@@ -138,7 +147,7 @@ impl Fixture {
     pub fn with(backlog: Backlog) -> Self {
         let settings = Arc::new(Settings {
             keys: Keys::from_seed(&[0; 32]),
-            limits: Limits::default(),
+            limits: Limits::uniform(),
             chain_hash: ChainHash::REGTEST,
             profile: Default::default(),
             policy: POLICY,
@@ -352,7 +361,10 @@ impl Fixture {
         let refusal = |item| match item {
             Item::Channel(
                 _,
-                Event::Settled { outcome: Outcome::Failed(Failure::Local(code)), .. },
+                Event::Settled {
+                    outcome: Outcome::Failed(Failure::Local(code) | Failure::WithUpdate(code, _)),
+                    ..
+                },
             ) => Some(code),
             _ => None,
         };

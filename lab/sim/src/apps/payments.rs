@@ -68,7 +68,16 @@ struct Worker {
 fn env<'a>(settings: &'a Settings, chain: &'a View) -> Env<'a> {
     let Settings { keys, limits, chain_hash, .. } = settings;
     let (feerate, close_script) = (chain.feerates.for_channels(), &chain.close_script);
-    Env { keys, limits, chain_hash: *chain_hash, height: chain.height, feerate, close_script }
+    Env {
+        keys,
+        limits,
+        chain_hash: *chain_hash,
+        height: chain.height,
+        feerate,
+        least_feerate: feerate,
+        max_onions: usize::MAX,
+        close_script,
+    }
 }
 
 fn connect(shard: &mut Shard, peer: NodeId, link: LinkId) {
@@ -192,7 +201,7 @@ impl App for Payments {
         let is_behind = schedule.rng.random_ratio(1, 3);
         let settings = Settings {
             keys: Keys::from_seed(&schedule.rng.random()),
-            limits: Limits::default(),
+            limits: Limits::uniform(),
             chain_hash: ChainHash::REGTEST,
             profile: Default::default(),
             policy: POLICY,

@@ -1,0 +1,69 @@
+//! What a commitment gives to miners, as its fee and as HTLCs too small for an output.
+
+use bitcoin::Amount;
+
+use super::Channel;
+use super::view::View;
+use crate::commitment::{Htlc, funder_cost};
+use crate::limits::MAX_HTLCS;
+use crate::opening::DUST_LIMIT_SAT;
+use crate::{Env, Feerate, Msat, Outcome, Side};
+
+/// The most room that is left for HTLCs of the peer's that cross ours. It covers all its slots at
+/// the usual dust limits and fee rates; at higher ones, covering them would stop every offer.
+const MAX_CROSSING: Amount = Amount::from_sat(MAX_HTLCS as u64 * DUST_LIMIT_SAT);
+
+impl Channel {
+    /// Whether an HTLC of `amount` is left out of either side's commitments.
+    pub(super) fn is_dust(&self, amount: Msat) -> bool {
+        amount.floor() < self.terms.local.dust_limit.max(self.terms.remote.dust_limit)
+    }
+
+    /// What would go to miners, for want of an output, if the channel closed with `htlcs`.
+    pub(super) fn dust_exposure(&self, htlcs: &[Htlc]) -> Msat {
+        htlcs.iter().map(|htlc| htlc.amount).filter(|&amount| self.is_dust(amount)).sum()
+    }
+
+    /// Whether dust and fee stay within the limit at `feerate`, with `offer` added, and whatever
+    /// the peer adds meanwhile. Like LND, it counts an HTLC until it has left every commitment.
+    pub(super) fn bears(&self, env: &Env, feerate: Feerate, offer: Option<Msat>) -> bool {
+        let (terms, session) = (&self.terms, &self.session);
+        let output_fee = funder_cost(feerate, 1) - funder_cost(feerate, 0) + Amount::ONE_SAT;
+        let amounts = (self.incoming.iter().map(|htlc| htlc.amount))
+            .chain(self.outgoing.iter().map(|htlc| htlc.amount))
+            .chain(session.adds.iter().map(|add| add.amount))
+            .chain(session.offers.iter().map(|htlc| htlc.amount))
+            .chain(offer);
+        let least_dust = terms.local.dust_limit.min(terms.remote.dust_limit);
+        let cost = |amount: Msat| match (self.is_dust(amount), amount.floor() >= least_dust) {
+            (true, true) => amount.max(output_fee.into()),
+            (true, false) => amount,
+            (false, _) => output_fee.into(),
+        };
+        let taken = self.incoming.len() + session.adds.len();
+        let free = usize::from(terms.local.max_accepted_htlcs).saturating_sub(taken) as u64;
+        let each = output_fee.max(terms.local.dust_limit).max(terms.remote.dust_limit);
+        let fixed = funder_cost(feerate, 0) + (each * free).min(MAX_CROSSING);
+        amounts.map(cost).sum::<Msat>() + fixed.into()
+            <= Amount::from_sat(env.limits.max_dust_and_fee_sat).into()
+    }
+
+    /// What the last commitment that we signed for the peer pays to neither side. The peer can
+    /// broadcast it for the rest of the channel's life, and no penalty gets that part back.
+    pub fn remote_burn(&self) -> Msat {
+        let contents = self.contents(View::RemoteNewest);
+        let balances = [Side::Local, Side::Remote].map(|side| contents.payout(&self.terms, side));
+        let htlcs = contents.untrimmed(&self.terms).map(|htlc| htlc.amount.floor());
+        let outputs = balances.into_iter().filter(|paid| *paid >= self.terms.remote.dust_limit);
+        (self.terms.capacity - outputs.chain(htlcs).sum()).into()
+    }
+
+    /// What the peer would lose to a penalty, if each undecided HTLC went against it.
+    pub fn remote_stake(&self) -> Msat {
+        let owed = self.incoming.iter().filter(|h| !h.is_settled() || h.preimage().is_some());
+        let paid =
+            self.outgoing.iter().filter(|h| matches!(h.removal, Some(Outcome::Fulfilled(_))));
+        (Msat::from(self.terms.capacity) - self.balance + paid.map(|htlc| htlc.amount).sum())
+            .saturating_sub(owed.map(|htlc| htlc.amount).sum())
+    }
+}

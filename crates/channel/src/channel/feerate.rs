@@ -1,0 +1,54 @@
+//! The fee rate of commitments: the one that we set as funder, and those that we take.
+
+use super::Channel;
+use crate::commitment::funder_cost;
+use crate::{Env, Feerate, Side};
+
+/// As in LND and Eclair. An anchor pays the rest, and only if the channel has to close.
+const USUAL_CAP: Feerate = Feerate(2_500);
+/// Eclair closes a channel whose funder asks for more than 100 sat/vB.
+const CAP: Feerate = Feerate(25_000);
+/// A peer may set this much whatever our estimate is, which may be stale or missing.
+const ALWAYS_TAKEN: Feerate = Feerate(125_000);
+const TAKEN_MULTIPLE: u32 = 10;
+
+impl Env<'_> {
+    /// The rate for commitments that we fund. Peers close a channel whose commitment their mempool
+    /// would not take.
+    pub(crate) fn commitment_feerate(&self) -> Feerate {
+        self.feerate.min(USUAL_CAP).max(self.least_feerate).clamp(Feerate::FLOOR, CAP)
+    }
+
+    /// Why a funder may not set `feerate`, if no market could explain it.
+    pub(crate) fn objection_to(&self, feerate: Feerate) -> Option<String> {
+        let most = Feerate(self.feerate.0.saturating_mul(TAKEN_MULTIPLE)).max(ALWAYS_TAKEN);
+        (feerate > most).then(|| format!("a fee rate of {feerate} is over the limit of {most}"))
+    }
+}
+
+impl Channel {
+    /// Whether [`Channel::sign`] would send `update_fee`.
+    pub fn owes_feerate(&self, env: &Env) -> bool {
+        self.terms.funder == Side::Local
+            && self.can_sign()
+            && self.next_feerate(env) != self.remote.feerate
+    }
+
+    /// As funder, follows the market when it has risen by a tenth or halved, as far as we can pay.
+    pub(super) fn next_feerate(&self, env: &Env) -> Feerate {
+        if self.terms.funder == Side::Remote {
+            return self.local.feerate;
+        }
+        let (current, target) = (self.remote.feerate, env.commitment_feerate());
+        let near_enough = (current.0 / 2..=current.0 + current.0 / 10).contains(&target.0)
+            && current >= env.least_feerate.min(target);
+        if near_enough || self.local.feerate != current || self.is_shutting_down() {
+            return current;
+        }
+        let contents = self.planned_contents();
+        let outputs = self.most_outputs(contents.htlcs.iter().map(|htlc| htlc.amount));
+        let floor = self.terms.local.reserve + funder_cost(target, outputs + 1);
+        let is_borne = target < current || self.bears(env, target, None);
+        if contents.local >= floor.into() && is_borne { target } else { current }
+    }
+}

@@ -1,0 +1,194 @@
+//! The operator's policy for channels: who may open one, on what terms, and what it may put at risk.
+
+use bitcoin::Amount;
+use bitcoin::secp256k1::PublicKey;
+use serde::{Deserialize, Serialize};
+
+use crate::{Msat, NodeId};
+
+/// BOLT 2's cap, which keeps a commitment's signatures in one message.
+pub(crate) const MAX_HTLCS: u16 = 483;
+/// LND takes no channel with fewer slots.
+const MIN_HTLCS: u16 = 5;
+/// The most that other nodes wait for a funding transaction to be buried, and so do we.
+pub(crate) const MAX_CONFIRMATIONS: u32 = 144;
+/// The longest contest delay that other nodes accept.
+const MAX_CONTEST_DELAY: u16 = 2016;
+/// A day. Less would not outlast an outage of the cluster or a full mempool.
+const MIN_CONTEST_DELAY: u16 = 144;
+/// A smaller channel cannot pay for its own close.
+pub(crate) const MIN_CAPACITY_SAT: u64 = 10_000;
+
+/// The terms that the node asks for and the worst that it accepts. A value that is `None` follows
+/// from each channel's capacity; `journal/channel-limits.md` has the reasons.
+///
+/// The two limits on dust apply at once. The others are agreed when a channel opens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The smallest channel that a peer may open.
+    pub min_capacity_sat: u64,
+    /// The largest channel that a peer may open.
+    pub max_capacity_sat: u64,
+    /// If there are any, only these nodes may open channels.
+    pub allow_peers: Vec<PublicKey>,
+    /// These nodes may not open channels.
+    pub deny_peers: Vec<PublicKey>,
+    /// Confirmations before a channel is used.
+    pub confirmations: Option<u32>,
+    /// For how long the peer's own commitment locks its coins: our time to punish it.
+    pub contest_delay_blocks: Option<u16>,
+    /// The longest such lock accepted on our own coins.
+    pub max_own_delay_blocks: u16,
+    /// The most HTLCs pending in each direction.
+    pub max_htlcs: Option<u16>,
+    /// The share of the capacity that the peer's pending HTLCs may add up to.
+    pub max_in_flight_percent: u8,
+    /// The smallest HTLC accepted.
+    pub min_htlc_msat: u64,
+    /// The most that forwarded HTLCs too small to claim on chain may add up to on one channel.
+    /// Also the most that a revoked commitment may give to miners beyond its owner's balance.
+    pub max_dust_sat: Option<u64>,
+    /// The node offers no HTLC and no fee rate that could take a commitment's dust and fee past
+    /// this. LND stops a channel that passes 500,000 sat.
+    pub max_dust_and_fee_sat: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            min_capacity_sat: MIN_CAPACITY_SAT,
+            max_capacity_sat: Amount::MAX_MONEY.to_sat(),
+            allow_peers: Vec::new(),
+            deny_peers: Vec::new(),
+            confirmations: None,
+            contest_delay_blocks: None,
+            max_own_delay_blocks: MAX_CONTEST_DELAY,
+            max_htlcs: None,
+            max_in_flight_percent: 100,
+            min_htlc_msat: 1,
+            max_dust_sat: None,
+            max_dust_and_fee_sat: 500_000,
+        }
+    }
+}
+
+impl Limits {
+    /// The same terms for channels of every size, as the lab's workloads fix them.
+    pub fn uniform() -> Limits {
+        Limits {
+            confirmations: Some(3),
+            contest_delay_blocks: Some(MIN_CONTEST_DELAY),
+            max_htlcs: Some(MAX_HTLCS),
+            max_dust_sat: Some(500_000),
+            max_dust_and_fee_sat: 2_000_000,
+            ..Limits::default()
+        }
+    }
+
+    /// Names the first value that is out of range, and its range.
+    pub fn check(&self) -> Result<(), String> {
+        fn within(
+            key: &str,
+            value: Option<impl Into<u64>>,
+            min: u64,
+            max: u64,
+        ) -> Result<(), String> {
+            match value.map(Into::into).filter(|value| !(min..=max).contains(value)) {
+                Some(value) => Err(format!("{key} must be {min} to {max}, not {value}")),
+                None => Ok(()),
+            }
+        }
+        let (all, smallest) = (Amount::MAX_MONEY.to_sat(), self.min_capacity_sat);
+        let (shortest, longest) = (MIN_CONTEST_DELAY.into(), MAX_CONTEST_DELAY.into());
+        within("min_capacity_sat", Some(smallest), MIN_CAPACITY_SAT, all)?;
+        within("max_capacity_sat", Some(self.max_capacity_sat), smallest, all)?;
+        within("confirmations", self.confirmations, 1, MAX_CONFIRMATIONS.into())?;
+        within("contest_delay_blocks", self.contest_delay_blocks, shortest, longest)?;
+        within("max_own_delay_blocks", Some(self.max_own_delay_blocks), shortest, u16::MAX.into())?;
+        within("max_htlcs", self.max_htlcs, MIN_HTLCS.into(), MAX_HTLCS.into())?;
+        within("max_in_flight_percent", Some(self.max_in_flight_percent), 1, 100)?;
+        within("min_htlc_msat", Some(self.min_htlc_msat), 1, smallest * 1000)?;
+        within("max_dust_sat", self.max_dust_sat, 0, all)?;
+        within("max_dust_and_fee_sat", Some(self.max_dust_and_fee_sat), 300_000, all)?;
+        match self.deny_peers.iter().find(|peer| self.allow_peers.contains(peer)) {
+            Some(peer) => Err(format!("{peer} is in both allow_peers and deny_peers")),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn admits(&self, peer: NodeId) -> bool {
+        let lists = |list: &[PublicKey]| list.iter().any(|key| key.serialize() == peer.0);
+        !lists(&self.deny_peers) && (self.allow_peers.is_empty() || lists(&self.allow_peers))
+    }
+
+    /// Undoing the funding of a large channel must cost more in block rewards than it holds.
+    pub(crate) fn confirmations_for(&self, capacity: Amount) -> u32 {
+        let scaled = match capacity.to_sat() {
+            ..1_000_000 => 3,
+            sat => (6 + sat / 300_000_000).min(MAX_CONFIRMATIONS.into()),
+        };
+        self.confirmations.unwrap_or(scaled as u32)
+    }
+
+    pub(crate) fn contest_delay_for(&self, capacity: Amount) -> u16 {
+        let scaled = (capacity.to_sat() / 10_000).clamp(288, MAX_CONTEST_DELAY.into());
+        self.contest_delay_blocks.unwrap_or(scaled as u16)
+    }
+
+    /// At 10 sat/vB, full slots both ways add under 2% of the capacity to a commitment's fee.
+    pub(crate) fn htlcs_for(&self, capacity: Amount) -> u16 {
+        self.max_htlcs.unwrap_or((capacity.to_sat() / 50_000).clamp(30, MAX_HTLCS.into()) as u16)
+    }
+
+    pub(crate) fn in_flight_for(&self, capacity: Amount) -> Msat {
+        Msat(Msat::from(capacity).0 / 100 * u64::from(self.max_in_flight_percent))
+    }
+
+    /// [`Limits::max_dust_sat`] for a channel of this size.
+    pub fn dust_for(&self, capacity: Amount) -> Msat {
+        let scaled = (capacity.to_sat() / 400).clamp(10_000, 200_000);
+        Amount::from_sat(self.max_dust_sat.unwrap_or(scaled)).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_defaults_grow_with_the_channel() {
+        let limits = Limits::default();
+        for (sat, expected) in [
+            (100_000, (3, 288, 30, 10_000)),
+            (5_000_000, (6, 500, 100, 12_500)),
+            (25_000_000, (6, 2016, 483, 62_500)),
+            (5_000_000_000, (22, 2016, 483, 200_000)),
+            (Amount::MAX_MONEY.to_sat(), (144, 2016, 483, 200_000)),
+        ] {
+            let size = Amount::from_sat(sat);
+            let (depth, delay) = (limits.confirmations_for(size), limits.contest_delay_for(size));
+            let dust = limits.dust_for(size).floor().to_sat();
+            assert_eq!((depth, delay, limits.htlcs_for(size), dust), expected);
+        }
+    }
+
+    #[test]
+    fn a_bad_value_is_refused_by_its_key() {
+        assert_eq!((Limits::default().check(), Limits::uniform().check()), (Ok(()), Ok(())));
+        let id = crate::Keys::from_seed(&[1; 32]).node_id();
+        for (json, key) in [
+            (r#"{"min_capacity_sat": 1}"#, "min_capacity_sat"),
+            (r#"{"min_capacity_sat": 50000, "max_capacity_sat": 40000}"#, "max_capacity_sat"),
+            (r#"{"confirmations": 0}"#, "confirmations"),
+            (r#"{"contest_delay_blocks": 6}"#, "contest_delay_blocks"),
+            (r#"{"max_htlcs": 484}"#, "max_htlcs"),
+            (r#"{"max_in_flight_percent": 101}"#, "max_in_flight_percent"),
+            (r#"{"max_dust_sat": 18446744073709551615}"#, "max_dust_sat"),
+            (&format!(r#"{{"allow_peers": ["{id}"], "deny_peers": ["{id}"]}}"#), "deny_peers"),
+        ] {
+            let refusal = serde_json::from_str::<Limits>(json).unwrap().check().unwrap_err();
+            assert!(refusal.contains(key), "{refusal}");
+        }
+    }
+}
