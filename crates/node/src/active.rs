@@ -40,7 +40,7 @@ impl Standing {
     pub fn prepare(config: &Config) -> Result<Self> {
         let settings = Arc::new(Settings {
             keys: Keys::from_seed(config.seed()?.expose()),
-            limits: Limits::default(),
+            limits: Limits::uniform(),
             chain_hash: ChainHash::using_genesis_block_const(config.network.name().parse()?),
             profile: Profile {
                 alias: config.node.alias.clone(),
@@ -94,9 +94,11 @@ impl Standing {
         let view = service.last_view();
         let active = Active { journal, workers, chain: service.handle(), floating };
 
+        // All listen before any worker runs: a connection that is being resumed blocks the port.
+        let open = |each: Prepared| each.open(active.journal.log.gate(), active.floating.clone());
+        let endpoints: Result<Vec<_>, _> = endpoints.into_iter().map(open).collect();
+        let endpoints = endpoints.context("cannot listen for peers")?;
         for ((share, endpoint), inbox) in shares.into_iter().zip(endpoints).zip(inboxes) {
-            let endpoint = endpoint.open(active.journal.log.gate(), active.floating.clone());
-            let endpoint = endpoint.context("cannot listen for peers")?;
             let (settings, view, active) = (settings.clone(), view.clone(), active.clone());
             instance.spawn("worker", move |_| {
                 Worker::new(share.start(settings, view), endpoint, inbox, active).run();

@@ -47,7 +47,11 @@ impl Shard {
     pub(super) fn deliver(&mut self, peer: NodeId, key: ChannelKey, message: Message) {
         let id = message.channel_id();
         let is_reestablish = matches!(message, Message::Reestablish(_));
-        let may_be_our_slip = !matches!(message, Message::Error(_)) && self.is_resumed(peer);
+        if let Message::Error(error) = &message
+            && self.channel(key).is_some_and(|c| !c.is_closed() && !c.is_failed_by_peer())
+        {
+            tracing::warn!(%peer, channel = %id, text = ?error.data, "a peer sent an error");
+        }
         if sabotaged("broadcast_revoked") && matches!(message, Message::CommitmentSigned(_)) {
             let mut stale = self.state.links[&key].channel.clone();
             stale.force_close(&mut Default::default());
@@ -63,7 +67,7 @@ impl Shard {
             }
             None | Some(Ok(())) => {}
             Some(Err(Violation::Warn(reason))) => self.disconnect(peer, id, &reason),
-            Some(Err(Violation::Fail(reason))) if may_be_our_slip => {
+            Some(Err(Violation::Fail(reason))) if self.is_resumed(peer) => {
                 self.disconnect(peer, id, &reason);
             }
             Some(Err(Violation::Fail(reason))) => self.force_close(key, &reason),

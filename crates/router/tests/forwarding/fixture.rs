@@ -1,5 +1,7 @@
 //! A node of two shards between a payer and a receiver, moved one step at a time.
 
+mod resuming;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,7 +38,16 @@ pub fn view(height: Height, is_fresh: bool) -> View {
 
 pub fn env<'a>(keys: &'a Keys, limits: &'a Limits, view: &'a View) -> Env<'a> {
     let (chain_hash, close_script) = (ChainHash::REGTEST, &*view.close_script);
-    Env { keys, limits, chain_hash, height: TIP, feerate: Feerate::FLOOR, close_script }
+    Env {
+        keys,
+        limits,
+        chain_hash,
+        height: TIP,
+        feerate: Feerate::FLOOR,
+        least_feerate: Feerate::FLOOR,
+        max_onions: usize::MAX,
+        close_script,
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +77,8 @@ pub struct Peer {
     inbox: VecDeque<Vec<u8>>,
     outbox: VecDeque<Vec<u8>>,
     to_offer: Vec<NewHtlc>,
+    /// What the log would tell a successor, while it shows the connection at rest.
+    memo: Option<Vec<u8>>,
     /// The hash of each HTLC that was locked in here.
     pub received: Vec<PaymentHash>,
     pub outcomes: Vec<Outcome>,
@@ -73,7 +86,7 @@ pub struct Peer {
 
 impl Peer {
     fn act(&mut self, action: impl FnOnce(&mut Self, &Env, &mut Effects)) {
-        let (keys, limits, view) = (self.keys.clone(), Limits::default(), view(TIP, true));
+        let (keys, limits, view) = (self.keys.clone(), Limits::uniform(), view(TIP, true));
         let env = env(&keys, &limits, &view);
         let mut effects = Effects::default();
         action(self, &env, &mut effects);
@@ -138,7 +151,7 @@ impl Fixture {
     pub fn with(backlog: Backlog) -> Self {
         let settings = Arc::new(Settings {
             keys: Keys::from_seed(&[0; 32]),
-            limits: Limits::default(),
+            limits: Limits::uniform(),
             chain_hash: ChainHash::REGTEST,
             profile: Default::default(),
             policy: POLICY,
@@ -159,6 +172,7 @@ impl Fixture {
             inbox: VecDeque::new(),
             outbox: VecDeque::new(),
             to_offer: Vec::new(),
+            memo: None,
             received: Vec::new(),
             outcomes: Vec::new(),
         };
@@ -204,15 +218,19 @@ impl Fixture {
 
     /// Loses all memory, mail and unsent output, and starts again from the log.
     pub fn take_over(&mut self) {
+        (0..2).for_each(|peer| self.cut(peer));
+        self.start_from_log();
+        (0..2).for_each(|shard| self.turn(shard, |_| ()));
+    }
+
+    fn start_from_log(&mut self) {
         let mut state = State::default();
         self.items().into_iter().for_each(|item| state.apply(item));
         self.mail.clear();
-        (0..2).for_each(|peer| self.cut(peer));
         self.now.online = Duration::ZERO;
         self.directory = Arc::new(Directory::new(2));
         let shares = resume(state, &self.directory, &mut self.rng).into_iter();
         self.shards = shares.map(|s| s.start(self.settings.clone(), view(TIP, true))).collect();
-        (0..2).for_each(|shard| self.turn(shard, |_| ()));
     }
 
     fn items(&self) -> Vec<Item> {
@@ -246,7 +264,7 @@ impl Fixture {
 
     fn cut(&mut self, index: usize) {
         let peer = &mut self.peers[index];
-        peer.connection = None;
+        (peer.connection, peer.memo) = (None, None);
         peer.inbox.clear();
         peer.outbox.clear();
         peer.channel.iter_mut().for_each(Channel::disconnected);
@@ -352,7 +370,10 @@ impl Fixture {
         let refusal = |item| match item {
             Item::Channel(
                 _,
-                Event::Settled { outcome: Outcome::Failed(Failure::Local(code)), .. },
+                Event::Settled {
+                    outcome: Outcome::Failed(Failure::Local(code) | Failure::WithUpdate(code, _)),
+                    ..
+                },
             ) => Some(code),
             _ => None,
         };
@@ -362,7 +383,7 @@ impl Fixture {
     pub fn turn(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard)) {
         self.shards[shard].advance(self.now);
         input(&mut self.shards[shard]);
-        let output = self.shards[shard].finish_turn(|record, _, _| self.log.push(record.to_vec()));
+        let output = self.finish_turn(shard);
         assert_eq!(output.halt, None);
         self.mail.extend(output.mail);
         let connection = self.peers[shard].connection;
@@ -382,8 +403,7 @@ impl Fixture {
                 return true;
             }
             if let Some(bytes) = peer.outbox.pop_front() {
-                let id = peer.keys.node_id();
-                self.turn(index, |shard| shard.handle_message(id, &bytes));
+                self.read(index, &bytes);
                 return true;
             }
         }

@@ -4,6 +4,7 @@ mod backlog;
 mod fixture;
 mod hostile;
 mod proposals;
+mod resuming;
 
 use fixture::*;
 use picket_channel::{ChannelKey, FailureCode, Height, Msat, Outcome, ShortChannelId};

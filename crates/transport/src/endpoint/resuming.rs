@@ -41,8 +41,8 @@ impl Resuming {
 
 impl Endpoint {
     /// Carries on the sessions of this worker's peers that the log shows at rest, and appends an
-    /// [`Event::Resumed`] for each. Call it once, and handle those before any channel changes. The
-    /// floating address is not claimed until every worker has.
+    /// [`Event::Resumed`] for each. Call it once, after all endpoints have been opened, and handle
+    /// those before any channel changes. The floating address is not claimed until every worker has.
     pub fn resume(&mut self, events: &mut Vec<Event>) {
         let Some(resuming) = &self.resuming else { return };
         let (floating, verdicts) = (resuming.floating.clone(), resuming.verdicts.0.clone());
@@ -99,7 +99,10 @@ impl Endpoint {
                     self.connections[conn].pass_trial();
                     self.plan_flush(conn);
                 }
-                Verdict::Slow if can_dial && !is_whole => self.end(conn, Ended::Unresumed),
+                Verdict::Slow if can_dial && !is_whole => {
+                    tracing::debug!(?peer, "a resumed session is slower than a new one");
+                    self.end(conn, Ended::Unresumed);
+                }
                 Verdict::MaySend | Verdict::Slow => {}
                 Verdict::Whole | Verdict::Lost if is_whole => floating.count_resumed(),
                 Verdict::Whole if connection.is_some() => floating.count_resumed(),
@@ -163,6 +166,12 @@ impl Endpoint {
             match memo.zip(unread) {
                 Some((memo, unread)) => connection.rest(&self.shared.init, memo, unread),
                 None => connection.stir(),
+            }
+        }
+        if stage == Stage::Gone && before != stage {
+            for connection in self.connections.values().filter(|it| it.kept && !it.is_resting()) {
+                let (address, is_quiet) = (connection.address, connection.is_quiet());
+                tracing::debug!(%address, is_quiet, "a session is not at rest for the handover");
             }
         }
         if stage != Stage::Serving {

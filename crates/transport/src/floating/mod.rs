@@ -163,6 +163,7 @@ impl FloatingAddress {
                     .extend(inherited.insert((entry.route.remote, entry.route.local_port), id)),
             }
         }
+        tracing::info!(were_open, at_rest = heirlooms.len(), "inherited the peers' connections");
         let (notices, inbox) = unbounded();
         forgotten.into_iter().for_each(|id| drop(notices.send(Notice::Closed(id))));
         let shared = Arc::new(Shared {

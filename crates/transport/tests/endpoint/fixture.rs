@@ -13,7 +13,7 @@ use lightning::types::features::InitFeatures;
 use picket_log::{Gate, Gatekeeper, Held, Position};
 use picket_transport::floating::Floating;
 use picket_transport::noise::{Initiator, KeyPair, Responder, Session};
-use picket_transport::{ConnId, Endpoint, Event, Limits, Options, Waker, endpoints};
+use picket_transport::{ConnId, Endpoint, Event, Limits, Options, Prepared, Waker, endpoints};
 
 /// How long a test waits for something that must happen.
 pub const PATIENCE: Duration = Duration::from_secs(20);
@@ -30,6 +30,7 @@ pub struct Node {
     pub address: SocketAddr,
     pub keeper: Gatekeeper,
     pub events: Receiver<Event>,
+    pub floating: Option<Floating>,
     workers: Vec<(Sender<Task>, Arc<Waker>, JoinHandle<()>)>,
 }
 
@@ -84,14 +85,15 @@ impl Node {
     ) -> Self {
         let (id, address) = (KeyPair::new(options.node_secret).public(), options.listen);
         let (report, events) = unbounded();
-        let start = |prepared: picket_transport::Prepared| {
-            let endpoint = prepared.open(keeper.gate(), floating.clone()).unwrap();
+        let open = |each: Prepared| each.open(keeper.gate(), floating.clone()).unwrap();
+        let opened: Vec<_> = endpoints(options, workers).unwrap().into_iter().map(open).collect();
+        let start = |endpoint: Endpoint| {
             let (tasks, inbox) = unbounded();
             let (waker, report) = (endpoint.waker(), report.clone());
             (tasks, waker, std::thread::spawn(move || work(endpoint, &inbox, &report)))
         };
-        let workers = endpoints(options, workers).unwrap().into_iter().map(start).collect();
-        Self { id, address, keeper, events, workers }
+        let workers = opened.into_iter().map(start).collect();
+        Self { id, address, keeper, events, floating, workers }
     }
 
     /// Has the worker that owns `peer` run `task`, which may also turn its reading off.
@@ -179,6 +181,7 @@ impl Drop for Node {
 fn work(mut endpoint: Endpoint, tasks: &Receiver<Task>, report: &Sender<Event>) {
     let (mut events, mut read) = (Vec::new(), true);
     endpoint.resume(&mut events);
+    events.drain(..).for_each(|event| drop(report.send(event)));
     loop {
         match tasks.try_recv() {
             Ok(task) => task(&mut endpoint, &mut read),
@@ -186,6 +189,7 @@ fn work(mut endpoint: Endpoint, tasks: &Receiver<Task>, report: &Sender<Event>) 
             Err(TryRecvError::Empty) => endpoint.poll(PATIENCE, read, &mut events),
         }
         events.drain(..).for_each(|event| drop(report.send(event)));
+        endpoint.rest(|peer| Some(peer.serialize().to_vec()));
     }
 }
 

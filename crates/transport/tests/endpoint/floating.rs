@@ -2,90 +2,19 @@
 
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
-use std::process::Command;
-use std::sync::Arc;
 use std::time::Instant;
 
-use bitcoin::secp256k1::SecretKey;
-use nix::sched::{CloneFlags, unshare};
-use parking_lot::Mutex;
-use picket_log::{Gate, Position, Time};
+use picket_log::{Position, Time};
 use picket_testbed::isolated;
-use picket_transport::floating::{FloatingAddress, RouteLog, Routes};
+use picket_transport::floating::FloatingAddress;
 use picket_transport::noise::{Initiator, KeyPair};
-use picket_transport::{Limits, Options};
 
 use crate::fixture::*;
+use crate::hosts::*;
 
-const ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 100);
-const PEERS_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 254);
-
-#[derive(Clone, Default)]
-struct MemoryLog(Arc<Mutex<Vec<Vec<u8>>>>);
-
-impl RouteLog for MemoryLog {
-    fn append(&self, record: &[u8]) -> Position {
-        let mut records = self.0.lock();
-        records.push(record.to_vec());
-        Position(records.len() as u64)
-    }
-
-    fn hurry(&self) {}
-}
-
-impl MemoryLog {
-    fn replay(&self) -> Routes {
-        let mut routes = Routes::default();
-        self.0.lock().iter().for_each(|record| routes.apply(record).unwrap());
-        routes
-    }
-}
-
-fn ip(arguments: &str) {
-    assert!(Command::new("ip").args(arguments.split(' ')).status().unwrap().success());
-}
-
-fn make_network() {
-    ip("link add lan type bridge");
-    ip(&format!("address add {PEERS_ADDRESS}/24 dev lan"));
-    ip("link set lan up");
-}
-
-/// Starts a node whose threads are in a namespace of their own, plugged in as `port<number>`.
+/// A host that resumes no session.
 fn start_host(number: u8, log: &MemoryLog) -> Node {
-    let outside = nix::unistd::gettid();
-    let start = || {
-        unshare(CloneFlags::CLONE_NEWNET).unwrap();
-        ip(&format!("link add eth0 type veth peer name port{number} netns {outside}"));
-        ip(&format!("address add 192.0.2.{number}/24 dev eth0"));
-        ip("link set eth0 up");
-        ip("link set lo up");
-        let (gate, mut keeper) = Gate::detached();
-        keeper.park();
-        let floating = FloatingAddress::prepare(ADDRESS).unwrap();
-        let floating = floating.claim(gate, log.replay(), log.clone()).unwrap();
-        let options = Options {
-            node_secret: SecretKey::from_slice(&[7; 32]).unwrap(),
-            listen: (ADDRESS, 9735).into(),
-            ..options(2, Limits::default())
-        };
-        Node::open(options, 2, keeper, Some(floating))
-    };
-    let node = std::thread::scope(|scope| scope.spawn(start).join().unwrap());
-    ip(&format!("link set port{number} master lan up"));
-    wait_until("the host is reachable", || host_has(Ipv4Addr::new(192, 0, 2, number)));
-    node
-}
-
-/// A host refuses a connection to a closed port of its own addresses, and ignores any other.
-fn host_has(address: Ipv4Addr) -> bool {
-    let error = TcpStream::connect_timeout(&(address, 1).into(), QUIET).unwrap_err();
-    error.kind() == std::io::ErrorKind::ConnectionRefused
-}
-
-fn activate(node: &mut Node) {
-    node.keeper.open_until(Time::NEVER);
-    wait_until("the address is claimed", || host_has(ADDRESS));
+    Start { resumes: false, ..Start::of(number) }.on(log)
 }
 
 #[test]
@@ -103,7 +32,7 @@ fn a_successor_resets_the_connections_of_a_silent_host() {
         peers.push(Peer::accept(&listener, &key).greet());
         assert_eq!(peers[callers].stream.peer_addr().unwrap().ip(), ADDRESS);
 
-        ip("link set port1 nomaster");
+        unplug(1);
         let mut second = start_host(2, &log);
         second.keeper.commit(Position(u64::MAX - 1));
         expect_silence(&peers[0].stream);
@@ -112,6 +41,31 @@ fn a_successor_resets_the_connections_of_a_silent_host() {
         peers.iter().for_each(|peer| expect_end(&peer.stream));
         println!("{} connections were reset in {:?}", peers.len(), started.elapsed());
         second.connect();
+    });
+}
+
+/// The streams have moved on by many windows since the connection was first logged.
+#[test]
+fn the_reset_passes_a_stateful_firewall() {
+    isolated(|| {
+        make_network();
+        let log = MemoryLog::default();
+        let mut first = start_host(1, &log);
+        first.keeper.commit(Position(u64::MAX - 1));
+        activate(&mut first);
+        let mut peers: Vec<_> = (0..20).map(|_| first.connect_kept()).collect();
+        for (peer, conn) in &mut peers {
+            first.send_bulk(peer, *conn, 20);
+            (0..20).for_each(|_| drop(peer.receive().unwrap()));
+            (0..20).for_each(|_| peer.send(&[0x81; 60_000]).unwrap());
+            (0..20).for_each(|_| drop(first.next()));
+        }
+
+        unplug(1);
+        let mut second = start_host(2, &log);
+        activate(&mut second);
+        peers.iter().for_each(|(peer, _)| expect_end(&peer.stream));
+        assert_eq!(dropped_by_firewall(), 0);
     });
 }
 
@@ -127,7 +81,7 @@ fn a_handshake_completes_only_once_its_route_is_committed() {
         caller.write_all(&Initiator::start(&node.id, KeyPair::random()).1).unwrap();
         wait_until("the route is appended", || log.replay().len() == 1);
         expect_silence(&caller);
-        node.keeper.commit(Position(1));
+        node.keeper.commit(log.tail());
         read_act::<50>(&mut caller);
 
         let (key, listener) = (KeyPair::random(), TcpListener::bind((PEERS_ADDRESS, 0)).unwrap());
@@ -136,7 +90,7 @@ fn a_handshake_completes_only_once_its_route_is_committed() {
         wait_until("the route is appended", || log.replay().len() == 2);
         std::thread::sleep(QUIET);
         assert!(!answering.is_finished());
-        node.keeper.commit(Position(2));
+        node.keeper.commit(log.tail());
         let _answered = answering.join().unwrap();
 
         drop(caller);
@@ -167,7 +121,7 @@ fn the_address_lasts_no_longer_than_the_open_gate() {
 #[test]
 fn an_address_on_no_subnet_is_refused_at_start() {
     isolated(|| {
-        let error = FloatingAddress::prepare(Ipv4Addr::new(198, 51, 100, 1)).err().unwrap();
+        let error = FloatingAddress::prepare(Ipv4Addr::new(198, 51, 100, 1), true).err().unwrap();
         assert!(error.to_string().contains("198.51.100.1: no network interface"), "{error}");
     });
 }

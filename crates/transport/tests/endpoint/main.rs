@@ -4,6 +4,8 @@ mod fixture;
 mod floating;
 mod fuzz;
 mod gate;
+mod hosts;
 mod limits;
 mod protocol;
 mod reconnect;
+mod resuming;

@@ -1,0 +1,138 @@
+//! Hosts in network namespaces, and peers behind a stateful firewall.
+
+use std::net::{Ipv4Addr, TcpStream};
+use std::process::Command;
+use std::sync::Arc;
+
+use bitcoin::secp256k1::SecretKey;
+use lightning::types::features::InitFeatures;
+use nix::sched::{CloneFlags, unshare};
+use parking_lot::Mutex;
+use picket_log::{Epoch, Gate, Position, Time};
+use picket_transport::floating::{FloatingAddress, RouteLog, Routes, Succession};
+use picket_transport::{Limits, Options};
+
+use crate::fixture::*;
+
+pub const ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 100);
+pub const PEERS_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 254);
+
+#[derive(Clone, Default)]
+pub struct MemoryLog(Arc<Mutex<Vec<Vec<u8>>>>);
+
+impl RouteLog for MemoryLog {
+    fn append(&self, record: &[u8]) -> Position {
+        let mut records = self.0.lock();
+        records.push(record.to_vec());
+        Position(records.len() as u64)
+    }
+
+    fn hurry(&self) {}
+}
+
+impl MemoryLog {
+    pub fn replay(&self) -> Routes {
+        let mut routes = Routes::default();
+        self.0.lock().iter().for_each(|record| routes.apply(record).unwrap());
+        routes
+    }
+
+    pub fn tail(&self) -> Position {
+        Position(self.0.lock().len() as u64)
+    }
+
+    /// A copy of the records after `from` and up to `to`, which their writer cannot add to.
+    pub fn between(&self, from: Position, to: Position) -> Self {
+        Self(Arc::new(Mutex::new(self.0.lock()[from.0 as usize..to.0 as usize].to_vec())))
+    }
+
+    pub fn so_far(&self) -> Self {
+        self.between(Position(0), self.tail())
+    }
+}
+
+fn run(program: &str, arguments: &str) -> String {
+    let output = Command::new(program).args(arguments.split_whitespace()).output().unwrap();
+    assert!(output.status.success(), "{program} {arguments}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn ip(arguments: &str) {
+    run("ip", arguments);
+}
+
+pub fn make_network() {
+    ip("link add lan type bridge");
+    ip(&format!("address add {PEERS_ADDRESS}/24 dev lan"));
+    ip("link set lan up");
+    run("nft", "add table ip firewall");
+    run("nft", "add chain ip firewall input { type filter hook input priority 0 ; }");
+    run("nft", "add rule ip firewall input ct state invalid counter drop");
+}
+
+/// How many segments have fitted no connection.
+pub fn dropped_by_firewall() -> u64 {
+    let rules = run("nft", "list table ip firewall");
+    rules.split_whitespace().skip_while(|word| *word != "packets").nth(1).unwrap().parse().unwrap()
+}
+
+pub fn unplug(number: u8) {
+    ip(&format!("link set port{number} nomaster down"));
+}
+
+/// How a host's instance starts.
+pub struct Start {
+    pub number: u8,
+    pub epoch: u64,
+    pub resumes: bool,
+    pub is_in_doubt: bool,
+    pub features: InitFeatures,
+}
+
+impl Start {
+    /// Each host holds the epoch of its number.
+    pub fn of(number: u8) -> Self {
+        let features = InitFeatures::empty();
+        Self { number, epoch: number.into(), resumes: true, is_in_doubt: false, features }
+    }
+
+    /// Starts a parked node whose threads are in a namespace of their own.
+    pub fn on(self, log: &MemoryLog) -> Node {
+        let Self { number, epoch, resumes, is_in_doubt, features } = self;
+        let outside = nix::unistd::gettid();
+        let start = || {
+            unshare(CloneFlags::CLONE_NEWNET).unwrap();
+            ip(&format!("link add eth0 type veth peer name port{number} netns {outside}"));
+            ip(&format!("address add 192.0.2.{number}/24 dev eth0"));
+            ip("link set eth0 up");
+            ip("link set lo up");
+            let (gate, mut keeper) = Gate::detached();
+            keeper.park();
+            let succession = Succession { epoch: Epoch(epoch), routes: log.replay(), is_in_doubt };
+            let floating = FloatingAddress::prepare(ADDRESS, resumes).unwrap();
+            let floating = floating.claim(gate, succession, log.clone()).unwrap();
+            let options = Options {
+                node_secret: SecretKey::from_slice(&[7; 32]).unwrap(),
+                listen: (ADDRESS, 9735).into(),
+                features,
+                ..options(2, Limits::default())
+            };
+            Node::open(options, 2, keeper, Some(floating))
+        };
+        let node = std::thread::scope(|scope| scope.spawn(start).join().unwrap());
+        ip(&format!("link set port{number} master lan up"));
+        wait_until("the host is reachable", || host_has(Ipv4Addr::new(192, 0, 2, number)));
+        node
+    }
+}
+
+/// A host refuses a connection to a closed port of its own addresses, and ignores any other.
+pub fn host_has(address: Ipv4Addr) -> bool {
+    let error = TcpStream::connect_timeout(&(address, 1).into(), QUIET).unwrap_err();
+    error.kind() == std::io::ErrorKind::ConnectionRefused
+}
+
+pub fn activate(node: &mut Node) {
+    node.keeper.open_until(Time::NEVER);
+    wait_until("the address is claimed", || host_has(ADDRESS));
+}
