@@ -92,6 +92,9 @@ pub enum Step {
         htlc_id: u64,
         /// What the node forwarded.
         amount_msat: u64,
+        /// From the node's signature before this one until the revocation that answered it, both
+        /// at the socket. The node could not sign on this channel meanwhile.
+        last_round: Option<(Instant, Instant)>,
     },
     /// It is locked in at the receiver, whose hold starts. Probes skip this step.
     Held,

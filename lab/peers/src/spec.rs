@@ -38,6 +38,9 @@ pub struct Options {
     pub patience: Duration,
     /// Whether to report every message's bytes, as [`crate::Event::Wire`].
     pub reports_wire: bool,
+    /// Whether the network delays each peer's packets by its round trip. Peers then add only the
+    /// jitter, and take the delay out of their times at the socket.
+    pub network_delays: bool,
 }
 
 impl Options {
@@ -56,6 +59,7 @@ impl Options {
             feerate_per_kw: 253,
             patience: Duration::from_secs(60),
             reports_wire: false,
+            network_delays: false,
         }
     }
 }

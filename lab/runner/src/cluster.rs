@@ -73,6 +73,8 @@ pub struct Setup {
     pub channels: Vec<ChannelSpec>,
     /// Whether the cluster has a floating address.
     pub floating_address: bool,
+    /// Whether the peers' round trips apply to packets, so that TCP's own timers are real.
+    pub delays_packets: bool,
     /// The faults to come. Disks can delay, lose or roll back writes only if one here needs that.
     pub faults: Vec<Fault>,
     /// Seeds the peers and the choice among a fault's candidates.
@@ -121,6 +123,7 @@ impl Cluster {
             seed: setup.seed,
             feerate_per_kw: FEERATE_PER_KW,
             reports_wire: setup.reports_wire,
+            network_delays: setup.delays_packets,
             ..picket_peers::Options::new(testbed.node_id(), testbed.node_addresses(), addressing)
         };
         let (swarm, observations) =
@@ -194,6 +197,7 @@ fn start_hosts(setup: &Setup, scratch: &TempDir, sharing: Sharing) -> Result<Tes
     let sabotage = node.sabotage.map(|names| ("PICKET_SABOTAGE".into(), names));
     let cores = thread::available_parallelism()?.get();
     let node_cores = node.node_cores.map_or(0, usize::from).min(cores);
+    let delayed = setup.peers.iter().filter(|_| setup.delays_packets);
     Testbed::start(picket_testbed::Options {
         picket: Some(picket),
         other_node: node.other_node,
@@ -201,6 +205,7 @@ fn start_hosts(setup: &Setup, scratch: &TempDir, sharing: Sharing) -> Result<Tes
         node_cpus: (0..node_cores).collect(),
         niceness: sharing.hosts_niceness,
         floating_address: setup.floating_address,
+        round_trips: delayed.map(|peer| peer.round_trip).collect(),
         relays_store: node.relays_store,
         faults: setup.faults.clone(),
         seed: setup.seed,

@@ -159,6 +159,8 @@ pub struct Payment {
     /// When the first signature that covers it reached the receiver. Like `accepted`, this is
     /// taken at the socket, so that no simulated delay lies between the two.
     pub arrived: Option<Seconds>,
+    /// The node's last wait for a revocation on the outgoing channel, before `arrived`.
+    pub last_round: Option<Span>,
     /// How many HTLCs for it the receiver got signed.
     pub forwards: u32,
     /// When the receiver's hold began.
@@ -181,6 +183,7 @@ impl Payment {
             held: None,
             forwards: 0,
             arrived: None,
+            last_round: None,
             answered: None,
             ended: None,
         }

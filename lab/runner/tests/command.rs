@@ -50,6 +50,20 @@ fn a_takeover_is_measured_and_plotted() {
 }
 
 #[test]
+fn round_trips_on_packets_show_in_waits_and_not_in_the_time_through_the_node() {
+    let far = SMALL.replace("rtt_ms = 40", "rtt_ms = 400").replace("rtt_ms = 2", "rtt_ms = 300");
+    let far = far.replace("seed = 2", "seed = 2\nfloating_address = true");
+    let (_, report, _) = run(&format!("{far}outage_p99_s = 10"));
+    assert!(report["run"]["wait_ms"]["p50"].as_f64().unwrap() > 1_200.0, "{:#}", report["run"]);
+    assert!((0.0..150.0).contains(&report["run"]["own_through_ms"]["p50"].as_f64().unwrap()));
+    assert_eq!(
+        report["reasons"].as_array().unwrap().len(),
+        1,
+        "without a fault there is no outage"
+    );
+}
+
+#[test]
 fn a_repeated_fault_keeps_its_target_and_has_one_clock() {
     let fault = "[[faults]]\nat_s = 2\ntarget = 'active'\naction = 'kill'\nfor_s = 0.5\n\
                  repeat = { times = 100, every_s = 2 }";

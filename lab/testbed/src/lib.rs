@@ -11,6 +11,7 @@ mod fault;
 mod findings;
 mod hosts;
 mod injector;
+mod internet;
 mod options;
 mod outside;
 mod patience;

@@ -23,8 +23,10 @@ pub struct Options {
     pub node_cpus: Vec<usize>,
     /// How far everything on the hosts gives way to the lab, from 0 to 19.
     pub niceness: i32,
-    /// Whether the cluster is given [`crate::FLOATING_ADDRESS`].
+    /// Whether the cluster is given [`crate::FLOATING_ADDRESS`], and the peers a stateful firewall.
     pub floating_address: bool,
+    /// The round trip to apply to the packets of each [`crate::peer_address`], or empty for none.
+    pub round_trips: Vec<Duration>,
     /// Whether the instances reach the store through a [`crate::Relay`].
     pub relays_store: bool,
     /// The faults to come. Disks can lose, delay and roll back writes only if one needs that.
@@ -45,6 +47,7 @@ impl Options {
             node_cpus: Vec::new(),
             niceness: 0,
             floating_address: false,
+            round_trips: Vec::new(),
             relays_store: false,
             faults: Vec::new(),
             seed: 0,

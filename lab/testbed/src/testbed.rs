@@ -21,14 +21,14 @@ use crate::patience::{Ticker, wait_until};
 use crate::view::{Origin, Timeline, View};
 use crate::{
     Attach, Audit, CommittedChannel, EpochSeen, Fault, Host, Options, Outage, SentMessage, Service,
-    Struck, Usage, availability, sandbox,
+    Struck, Usage, availability, internet, sandbox,
 };
 
 /// How long a new cluster may take to have three members and an active instance.
 const START_PATIENCE: Duration = Duration::from_secs(60);
 
 enum Site {
-    Here { _tending: Ticker, injector: Arc<Injector> },
+    Here { _tending: Ticker, _delaying: Option<Ticker>, injector: Arc<Injector> },
     Elsewhere(Mutex<Outside>),
 }
 
@@ -45,6 +45,10 @@ impl Testbed {
     /// Sets up three hosts and returns once an instance is active. The chain must be listening.
     pub fn start(options: Options) -> Result<Self> {
         ensure!(sandbox::is_inside(), "a testbed needs `enter` or `isolated` first");
+        // Only an address that moves brings packets that fit no connection.
+        options.floating_address.then(internet::raise_firewall).transpose()?;
+        let delayed = Some(&options.round_trips[..]).filter(|peers| !peers.is_empty());
+        let _delaying = delayed.map(internet::delay_packets).transpose()?;
         let hosts = Hosts::install(&options)?;
         let config = Config::load(&hosts::config_path(&options.folder, Host::ALL[0]))?;
         let origin = Origin::Started(Host::ALL.map(|host| hosts.instance_births(host)));
@@ -52,7 +56,7 @@ impl Testbed {
         let injector = Arc::new(Injector::new(hosts, view.clone(), options.seed));
         let tended = injector.clone();
         let _tending = Ticker::start("hosts", TEND_EVERY, move || tended.tend())?;
-        Self::ready(Site::Here { _tending, injector }, view, options.folder, config)
+        Self::ready(Site::Here { _tending, _delaying, injector }, view, options.folder, config)
     }
 
     /// Watches hosts on other machines, and returns once an instance is active.

@@ -28,3 +28,9 @@ pub(crate) fn ip(commands: &str) -> Result<()> {
         .context("cannot set up the lab's network, which needs the package iproute2")?;
     Ok(())
 }
+
+/// Runs an `nft` script in the calling thread's network namespace, and returns what it printed.
+pub(crate) fn nft(script: &str) -> Result<String> {
+    run(Command::new("nft").args(["-f", "-"]), script)
+        .context("cannot filter packets, which needs the package nftables")
+}

@@ -16,8 +16,11 @@ const CHUNK_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Delay {
+    /// The part of the round trip that is added here.
     pub round_trip: Duration,
     pub jitter: Duration,
+    /// What the network itself takes each way, beyond the socket.
+    pub network: Duration,
 }
 
 impl Delay {
@@ -48,7 +51,7 @@ struct Parcel<Mark> {
 /// A `Mark` travels with outgoing bytes, and comes back when they are written.
 pub(crate) struct Link<Mark> {
     pub socket: Socket,
-    inbound_delay: Duration,
+    delay: Delay,
     /// No byte reaches the peer before this, which accounts for TCP's own handshake.
     first_delivery: Instant,
     inbound: VecDeque<Chunk>,
@@ -60,10 +63,10 @@ pub(crate) struct Link<Mark> {
 }
 
 impl<Mark> Link<Mark> {
-    pub fn new(socket: Socket, inbound_delay: Duration, first_delivery: Instant) -> Self {
+    pub fn new(socket: Socket, delay: Delay, first_delivery: Instant) -> Self {
         Self {
             socket,
-            inbound_delay,
+            delay,
             first_delivery,
             inbound: VecDeque::new(),
             outbound: VecDeque::new(),
@@ -106,7 +109,8 @@ impl<Mark> Link<Mark> {
             };
             self.ended = bytes.is_empty();
             let pause = self.read_limit.map(|rate| bytes.len() as f64 / rate.max(1) as f64);
-            let due = (arrived + self.inbound_delay).max(self.first_delivery);
+            let due = (arrived + self.delay.inbound()).max(self.first_delivery);
+            let arrived = arrived - self.delay.network;
             let pieces = bytes.chunks(CHUNK_BYTES).chain(self.ended.then_some(&[][..]));
             self.inbound.extend(pieces.map(|piece| Chunk { due, arrived, bytes: piece.to_vec() }));
             if let Some(seconds) = pause {
@@ -162,7 +166,7 @@ impl<Mark> Link<Mark> {
                 let _ = self.socket.shutdown(Shutdown::Write);
                 continue;
             }
-            let at = Instant::now();
+            let at = Instant::now() + self.delay.network;
             let length = match self.socket.send_with_flags(&parcel.bytes, libc::MSG_NOSIGNAL) {
                 Ok(length) => length,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => 0,

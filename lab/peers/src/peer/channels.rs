@@ -17,7 +17,7 @@ use crate::offers::Offers;
 use crate::witness::Witness;
 use crate::{
     ChannelIndex, ChannelInfo, ChannelReport, ChannelSpec, Closure, ClosureKind, Event, Finding,
-    PaymentId, Policy, Step,
+    PaymentId, Policy,
 };
 
 const ANCHORS_MSAT: u64 = 2 * 330_000;
@@ -53,7 +53,11 @@ pub(super) struct Channel {
     pub cheating: Option<Cheating>,
     pub witness: Witness,
     pub offers: Offers,
-    pub unsigned_arrivals: Vec<(PaymentId, Step)>,
+    /// Payments that the node has added and not yet signed, with their ids and amounts.
+    pub unsigned_arrivals: Vec<(PaymentId, u64, u64)>,
+    /// When the node's latest signature reached the socket, and when its answer was written.
+    pub signed_at: Option<Instant>,
+    pub revoked_at: Option<Instant>,
     pub waiting: VecDeque<Order>,
     pub slots_used: u16,
 }

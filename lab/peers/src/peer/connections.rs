@@ -58,7 +58,11 @@ pub(super) struct Connection {
 
 impl Peer {
     fn delay(&self) -> Delay {
-        Delay { round_trip: self.spec.round_trip, jitter: self.spec.jitter }
+        let (round_trip, jitter) = (self.spec.round_trip, self.spec.jitter);
+        match self.shared().options.network_delays {
+            true => Delay { round_trip: Duration::ZERO, jitter, network: round_trip / 2 },
+            false => Delay { round_trip, jitter, network: Duration::ZERO },
+        }
     }
 
     pub(super) fn connection_id(&self, serial: u32) -> ConnectionId {
@@ -99,9 +103,8 @@ impl Peer {
         if self.shared().open_sockets.load(Relaxed) > FULL {
             return self.plan_dial(Duration::from_millis(20));
         }
-        for serial in
-            self.serials(|c| c.session.is_none() && c.last_heard.elapsed() > CONNECT_TIMEOUT)
-        {
+        let patience = CONNECT_TIMEOUT + self.delay().network * 2;
+        for serial in self.serials(|c| c.session.is_none() && c.last_heard.elapsed() > patience) {
             self.discard(serial);
         }
         for address in self.shared().options.node_addresses.clone() {
@@ -139,7 +142,7 @@ impl Peer {
             return tracing::warn!(%error, "a peer dropped a connection that it could not poll");
         }
         self.shared().open_sockets.fetch_add(1, Relaxed);
-        let mut link = Link::new(socket, self.delay().inbound(), first_delivery);
+        let mut link = Link::new(socket, self.delay(), first_delivery);
         link.set_read_limit(self.read_limit);
         let now = Instant::now();
         let connection = Connection {

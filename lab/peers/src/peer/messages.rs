@@ -142,13 +142,21 @@ impl Peer {
         if let Some((index, channel)) = index.and_then(|i| Some((i, self.channels.get_mut(&i)?))) {
             match &message {
                 Message::UpdateAddHTLC(add) => {
-                    let (htlc_id, amount_msat) = (add.htlc_id, add.amount_msat);
-                    let step = Step::Arrived { channel: index, htlc_id, amount_msat };
                     let payment = self.context.shared.payment(&add.payment_hash);
-                    channel.unsigned_arrivals.extend(payment.map(|payment| (payment.id, step)));
+                    channel
+                        .unsigned_arrivals
+                        .extend(payment.map(|it| (it.id, add.htlc_id, add.amount_msat)));
                 }
                 Message::CommitmentSigned(_) => {
-                    covered = std::mem::take(&mut channel.unsigned_arrivals);
+                    let last_round =
+                        channel.signed_at.replace(arrived).zip(channel.revoked_at.take());
+                    let arrivals = channel.unsigned_arrivals.drain(..);
+                    covered.extend(arrivals.map(|(payment, htlc_id, amount_msat)| {
+                        (
+                            payment,
+                            Step::Arrived { channel: index, htlc_id, amount_msat, last_round },
+                        )
+                    }));
                     channel.offers.signature_received();
                 }
                 Message::RevokeAndACK(_) => channel.offers.revocation_received(),
@@ -214,6 +222,7 @@ impl Peer {
 
     pub(super) fn revocation_written(&mut self, revocation: Revocation, at: Instant) {
         let Some(channel) = self.channels.get_mut(&revocation.channel) else { return };
+        channel.revoked_at = Some(at);
         for payment in channel.offers.revocation_written(revocation.signatures) {
             self.observe_at(at, Event::Payment(payment, Step::LockedIn));
         }

@@ -36,6 +36,16 @@ pub fn through_ms(record: &Record, share: f64) -> Option<f64> {
     percentile(&mut times.collect::<Vec<_>>(), share)
 }
 
+/// Each undisturbed payment's time through the node, less its wait for the next peer's revocation.
+pub fn own_through_ms(record: &Record) -> Vec<f64> {
+    let times = undisturbed(record).filter_map(|(_, payment)| {
+        let through = Span::new(payment.accepted?, payment.arrived?);
+        let waited = payment.last_round.map_or(0.0, |round| round.shared_with(through));
+        Some((through.length() - waited) * 1e3)
+    });
+    times.collect()
+}
+
 pub fn completed_per_s(record: &Record) -> Option<f64> {
     let from = record.workload.phases.iter().nth_back(1).map_or(0.0, |phase| phase.until_s);
     let until = record.covered_load_end();
@@ -68,6 +78,14 @@ mod tests {
         record.population.peers[1].slow = true;
         assert_eq!(complete_share(&record).value, None);
         assert_eq!(through_ms(&record, 0.5), None);
+    }
+
+    #[test]
+    fn a_wait_for_a_revocation_is_not_the_nodes_own_time() {
+        let mut record = made_up::record("");
+        let last_round = Some(Span::new(0.9, 1.005));
+        record.payments = vec![Payment { last_round, ..settled(1.0, 2.0) }];
+        assert!((own_through_ms(&record)[0] - 1.0).abs() < 1e-6);
     }
 
     #[test]

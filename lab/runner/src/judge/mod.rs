@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use strum::IntoEnumIterator;
 
 pub use self::clock::{Timing, allowance, clock_start};
-pub use self::completion::DISTURBED_FOR;
+pub use self::completion::{DISTURBED_FOR, own_through_ms};
 pub use self::validity::late_share;
 use crate::record::Record;
 use crate::report::figure;

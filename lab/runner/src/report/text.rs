@@ -29,6 +29,8 @@ impl fmt::Display for Report {
                 run.machine_cores,
                 figure(run.store_bytes_per_attempt),
             )?;
+            let [p50, p99] = [run.own_through_ms.p50, run.own_through_ms.p99].map(figure);
+            writeln!(f, "through the node, less waits for revocations: {p50} ms, {p99} ms at p99")?;
             let seconds = run.seconds.iter().map(|(service, count)| format!("{count} s {service}"));
             writeln!(f, "{}", seconds.collect::<Vec<_>>().join(", "))?;
         }

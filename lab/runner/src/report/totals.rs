@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::judge::service::{self, Service};
-use crate::judge::{late_share, percentile};
+use crate::judge::{late_share, own_through_ms, percentile};
 use crate::record::{Payment, Record};
 
 /// The median, the 99th percentile and the worst of some times.
@@ -39,6 +39,8 @@ pub struct Totals {
     pub seconds: BTreeMap<Service, usize>,
     /// The payer's whole wait, from the scheduled time.
     pub wait_ms: Spread,
+    /// The time through the node, less its waits for the next peer's revocation.
+    pub own_through_ms: Spread,
     pub signatures_checked: u64,
     pub messages_checked: u64,
     pub superseded_messages_on_the_wire: u64,
@@ -74,6 +76,7 @@ impl Totals {
             attempts_per_s: attempts as f64 / duration,
             settlements_per_s: settled.count() as f64 / duration,
             wait_ms: Spread::of(waits.collect()),
+            own_through_ms: Spread::of(own_through_ms(record)),
             signatures_checked: costs.signatures_checked,
             messages_checked: costs.messages_checked,
             superseded_messages_on_the_wire: costs.messages_on_the_wire,

@@ -15,7 +15,7 @@ pub fn write(record: &mut Record, seen: Observation, clock: Clock) -> Option<usi
         Event::Payment(id, step) => {
             let id = id.0 as usize;
             let was_open = record.payments[id].ended.is_none();
-            take_step(&mut record.payments[id], step, at);
+            take_step(&mut record.payments[id], step, at, clock);
             return (was_open && record.payments[id].ended.is_some()).then_some(id);
         }
         Event::Connected { dialed, .. } => connections.push(Connection {
@@ -43,15 +43,17 @@ pub fn write(record: &mut Record, seen: Observation, clock: Clock) -> Option<usi
     None
 }
 
-fn take_step(payment: &mut Payment, step: Step, at: Seconds) {
+fn take_step(payment: &mut Payment, step: Step, at: Seconds, clock: Clock) {
     match step {
         Step::Started => payment.started = Some(at),
         Step::Offered { .. } => payment.offered = Some(at),
         Step::LockedIn => payment.accepted = Some(at),
-        Step::Arrived { channel, .. } => {
+        Step::Arrived { channel, last_round, .. } => {
             // BOLT 4 lets a node use any of its channels with the next peer.
             payment.route.to = channel.0;
             payment.arrived.get_or_insert(at);
+            payment.last_round = last_round
+                .map(|(from, until)| Span::new(clock.seconds(from), clock.seconds(until)));
             payment.forwards += 1;
         }
         Step::Held => payment.held = Some(at),

@@ -23,6 +23,8 @@ pub fn describe(workload: &Workload, population: &Population, node: Node) -> Set
     });
     let peers = population.peers.iter().enumerate().zip(loads(workload, population));
     Setup {
+        // The way to other machines is not the lab's to change.
+        delays_packets: workload.measures_outage() && node.attach.is_none(),
         node,
         peers: peers.map(|((i, p), load)| PeerSpec { load, ..spec(workload, i, p) }).collect(),
         channels: channels.collect(),

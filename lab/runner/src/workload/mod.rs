@@ -227,8 +227,7 @@ impl Workload {
         self.peers.iter().map(|class| class.channels).sum()
     }
 
-    /// Whether it expects `outage_p50_s` or `outage_p99_s`. Its packets are then delayed, and its
-    /// sampled payments timed before the load.
+    /// Whether it expects `outage_p50_s` or `outage_p99_s`. Its packets are then delayed.
     pub(crate) fn measures_outage(&self) -> bool {
         [Measure::OutageP50S, Measure::OutageP99S].iter().any(|it| self.expect.contains_key(it))
     }

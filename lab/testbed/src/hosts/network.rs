@@ -2,14 +2,14 @@
 
 use std::fmt::Write;
 use std::fs::File;
-use std::process::{self, Command};
-use std::thread;
+use std::{process, thread};
 
 use anyhow::{Context, Result};
 use nix::sched::{CloneFlags, setns, unshare};
 use picket_config::{Ports, Service as Listener};
 
 use crate::address::{BRIDGE, LAB_ADDRESS, LAB_MAC, SUBNET_PREFIX, host_address, host_mac};
+use crate::tool::nft;
 use crate::{Direction, Host, Service, Side, Struck, tool};
 
 /// A host's network stack, plugged into the switch at the port that bears the host's name.
@@ -81,11 +81,6 @@ pub(super) fn heal(struck: &Struck) -> Result<u64> {
     let listed = listed?;
     let count = listed.split_whitespace().skip_while(|word| *word != "packets").nth(1);
     Ok(count.context("nft listed no counter")?.parse()?)
-}
-
-fn nft(script: &str) -> Result<String> {
-    tool::run(Command::new("nft").args(["-f", "-"]), script)
-        .context("cannot filter packets, which needs the package nftables")
 }
 
 /// The names of a packet's fields, as seen from the target's host.

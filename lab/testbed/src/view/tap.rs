@@ -163,6 +163,10 @@ fn parse<'a>(
     bytes: &'a [u8],
     (now, wall_now): (Instant, SystemTime),
 ) -> Option<Captured<'a>> {
+    // What comes out of the delaying device was captured on its way in.
+    if link.sll_hatype == libc::ARPHRD_NONE {
+        return None;
+    }
     let ip = Ipv4HeaderSlice::from_slice(bytes).ok()?;
     let tcp = TcpHeaderSlice::from_slice(&bytes[ip.slice().len()..]).ok()?;
     let headers = ip.slice().len() + tcp.slice().len();
