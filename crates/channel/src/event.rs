@@ -108,15 +108,6 @@ pub struct ReceivedHtlc {
     pub(crate) secret: Option<SharedSecret>,
 }
 
-impl ReceivedHtlc {
-    /// What is the same in every copy of its onion, if it is to be forwarded. Only the payer could
-    /// tell what this is, and it reveals too little of the secret to read a failure.
-    pub fn onion_mark(&self) -> Option<[u8; 12]> {
-        let secret = self.secret.filter(|_| matches!(self.route, Route::Forward { .. }))?;
-        secret.0.first_chunk().copied()
-    }
-}
-
 /// The peer's half of a `channel_announcement`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AnnouncementProof {

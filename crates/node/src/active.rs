@@ -55,6 +55,8 @@ impl Standing {
             max_expiry: config.fees.max_expiry,
             reconnect_wait: config.node.reconnect_wait(),
             backlog: Backlog::default(),
+            // The log grows to several times the state before a checkpoint trims it.
+            state_bytes: (config.store.quota_mb as usize / 8).max(16) << 20,
         });
         let directory = Arc::new(Directory::new(config.node.workers()));
         let owners = directory.clone();

@@ -2,9 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId};
 use picket_gossip::Catalog;
+
+use crate::Replays;
 
 /// The index of a shard and of its worker.
 pub type ShardId = usize;
@@ -16,6 +18,10 @@ pub struct Directory {
     entries: RwLock<Entries>,
     /// Any shard may be asked about any announced channel.
     pub(crate) catalog: RwLock<Catalog>,
+    /// An onion may be replayed over any channel.
+    pub(crate) replays: Mutex<Replays>,
+    /// The size of each shard's state.
+    bytes: Mutex<Vec<usize>>,
 }
 
 #[derive(Debug, Default)]
@@ -28,7 +34,8 @@ struct Entries {
 impl Directory {
     /// An empty directory for this many shards.
     pub fn new(shards: usize) -> Self {
-        Self { shards, entries: RwLock::default(), catalog: RwLock::default() }
+        let (entries, catalog, replays) = Default::default();
+        Self { shards, entries, catalog, replays, bytes: Mutex::new(vec![0; shards]) }
     }
 
     /// How many shards there are.
@@ -51,6 +58,13 @@ impl Directory {
         let entries = self.entries.read();
         let key = *entries.names.get(&scid)?;
         Some((*entries.owners.get(&key)?, key))
+    }
+
+    /// Takes the size of one shard's state, and gives that of all.
+    pub(crate) fn report_bytes(&self, shard: ShardId, own: usize) -> usize {
+        let mut bytes = self.bytes.lock();
+        bytes[shard] = own;
+        bytes.iter().sum()
     }
 
     /// Whether the channel exists, and its shard has not closed it or seen it spent.

@@ -1,10 +1,10 @@
 //! The stored form of a log record: a format version, then items that take effect together.
 
-use picket_channel::{ChannelKey, Event, NodeId, Source};
+use picket_channel::{ChannelKey, Event, Msat, NodeId, Source};
 use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::{Link, Peer, Policy};
+use crate::{Link, Peer, Policy, Replays};
 
 const FORMAT_VERSION: u8 = 1;
 /// Most records without an onion fit in this.
@@ -45,6 +45,10 @@ pub enum Item {
     Barrier,
     /// An image of what all hosts share: settings, tokens and past outages.
     Shared(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// No commitment of the channel's peer, revoked or not, gives miners more than this.
+    Burn(ChannelKey, Msat),
+    /// Part of a checkpoint: onions that were forwarded.
+    Replays(Replays),
 }
 
 /// Why a committed record cannot be read.

@@ -27,6 +27,7 @@ pub fn resume(
     entropy: &mut impl RngCore,
 ) -> Vec<Share> {
     restore_onions(&mut state);
+    *directory.replays.lock() = std::mem::take(&mut state.replays);
     let forwarded = Arc::new(state.links().flat_map(sources).collect());
     let share = |id| Share {
         id,

@@ -31,6 +31,8 @@ pub struct Settings {
     pub reconnect_wait: Duration,
     /// When channels wait in line.
     pub backlog: Backlog,
+    /// The size of the channels and their HTLCs at which the node begins to refuse more.
+    pub state_bytes: usize,
 }
 
 /// When channels begin to wait in line for their signatures, and how fast the line moves.

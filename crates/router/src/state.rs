@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Bound;
 
-use picket_channel::{Channel, ChannelKey, NodeId, Notice, Outcome, Source};
+use picket_channel::{Channel, ChannelKey, Msat, NodeId, Notice, Outcome, Source};
 use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::policy::Policies;
-use crate::{Item, Policy};
+use crate::{Item, Policy, Replays};
 
 /// A node with which we have a channel.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,9 @@ pub struct Link {
     pub(crate) peer_update: Option<PeerUpdate>,
     pub(crate) swept: bool,
     pub(crate) in_doubt: bool,
+    /// From [`Item::Burn`], which follows each image.
+    #[serde(skip)]
+    pub(crate) burn: Msat,
 }
 
 impl Link {
@@ -49,6 +52,7 @@ impl Link {
             peer_update: None,
             swept: false,
             in_doubt: false,
+            burn: Msat::ZERO,
         }
     }
 
@@ -93,6 +97,8 @@ impl Link {
 pub struct State {
     pub(crate) peers: BTreeMap<NodeId, Peer>,
     pub(crate) links: BTreeMap<ChannelKey, Box<Link>>,
+    /// Empty in a shard: they all share the directory's.
+    pub(crate) replays: Replays,
 }
 
 impl State {
@@ -100,11 +106,15 @@ impl State {
     /// changes before its image, because a trimmed log starts at some point before each image.
     pub fn apply(&mut self, item: Item) {
         match item {
-            Item::Channel(key, event) => self.change(key, |link| {
+            Item::Channel(key, event) => {
+                let Some(link) = self.links.get_mut(&key) else { return };
                 let mut notices = Vec::new();
                 link.channel.apply(&event, &mut notices);
                 notices.iter().for_each(|notice| link.note(notice));
-            }),
+                self.replays.note(&link.channel, &event);
+            }
+            Item::Burn(key, burn) => self.change(key, |link| link.burn = burn),
+            Item::Replays(image) => self.replays.merge(image),
             Item::Acknowledged(key, source) => {
                 self.change(key, |link| drop(link.outcomes.remove(&source)));
             }

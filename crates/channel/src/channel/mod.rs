@@ -20,10 +20,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::commitment::{Commitment, Keyring};
 use crate::curve::Signature;
+use crate::htlc::Fate;
 use crate::revocations::Revocations;
 use crate::{
-    AddHtlc, AnnouncementProof, ChannelId, ChannelKey, CommitmentNumber, Feerate, HtlcId,
-    IncomingHtlc, Msat, NewHtlc, NodeId, Outcome, OutgoingHtlc, Point, ShortChannelId, Terms,
+    AddHtlc, AnnouncementProof, ChannelId, ChannelKey, CommitmentNumber, Failure, Feerate, HtlcId,
+    IncomingHtlc, Msat, NewHtlc, NodeId, Onion, Outcome, OutgoingHtlc, Point, Route,
+    ShortChannelId, Terms,
 };
 
 pub(crate) use closing::is_close_script;
@@ -289,6 +291,24 @@ impl Channel {
     /// Our HTLCs that are in any unrevoked commitment, in order of id.
     pub fn outgoing(&self) -> impl ExactSizeIterator<Item = &OutgoingHtlc> {
         self.outgoing.iter()
+    }
+
+    /// About how much its HTLCs add to its image.
+    pub fn htlc_bytes(&self) -> usize {
+        const FIELDS_AND_SIGNATURE: usize = 170;
+        let failure = |outcome: &Outcome| match outcome {
+            Outcome::Failed(Failure::Downstream(bytes) | Failure::WithUpdate(_, bytes)) => {
+                bytes.len()
+            }
+            _ => 0,
+        };
+        let incoming = self.incoming.iter().map(|htlc| match &htlc.fate {
+            Fate::Open(Route::Forward { .. }) => Onion::LENGTH,
+            Fate::Open(Route::Reject(_)) => 0,
+            Fate::Settled(outcome) => failure(outcome),
+        });
+        let outgoing = self.outgoing.iter().map(|htlc| htlc.removal.as_ref().map_or(0, failure));
+        incoming.chain(outgoing).map(|bytes| FIELDS_AND_SIGNATURE + bytes).sum()
     }
 
     /// One of [`Channel::incoming`].

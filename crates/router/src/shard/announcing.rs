@@ -13,7 +13,8 @@ use picket_gossip::{Announcement, Listing, PeerUpdate, Update, is_announceable};
 use super::Shard;
 use crate::{Item, Link, features};
 
-/// Channels looked at in each tick, for what no event reports: depth, age, an absent peer.
+/// Channels looked at in each tick, for what no event reports: depth, age, an absent peer, and
+/// the fee rate of an idle channel.
 const REVIEWED_PER_TICK: usize = 256;
 
 /// The network passes on only so many updates of a channel. A peer that comes and goes must not
@@ -63,6 +64,9 @@ impl Shard {
         let links = self.state.links.range((after, Unbounded)).take(REVIEWED_PER_TICK);
         let keys: Vec<ChannelKey> = links.map(|(key, _)| *key).collect();
         self.announcing.reviewed = keys.get(REVIEWED_PER_TICK - 1).copied();
+        let env = self.settings.env(&self.chain);
+        let owes_feerate = |key: &&ChannelKey| self.state.links[key].channel.owes_feerate(&env);
+        self.touched.extend(keys.iter().filter(owes_feerate));
         keys.into_iter().for_each(|key| self.announce(key));
 
         let (settings, unix_s) = (&self.settings, self.now.unix_s());

@@ -1,6 +1,6 @@
 //! A checkpoint is an image of each peer and channel, logged a few at a time between payments.
 
-use picket_channel::{ChannelKey, NodeId};
+use picket_channel::{ChannelKey, Msat, NodeId};
 
 use super::Shard;
 use crate::Item;
@@ -10,6 +10,8 @@ use crate::Item;
 pub(super) struct Checkpoint {
     peers: Vec<NodeId>,
     links: Vec<ChannelKey>,
+    /// The next row of the replay table.
+    replays: Option<u32>,
 }
 
 impl Shard {
@@ -18,6 +20,8 @@ impl Shard {
         self.checkpoint = Checkpoint {
             peers: self.state.peers.keys().copied().collect(),
             links: self.state.links.keys().copied().collect(),
+            // They come last, because a channel's events before its image leave no mark.
+            replays: (self.id + 1 == self.directory.shards()).then_some(0),
         };
     }
 
@@ -26,14 +30,23 @@ impl Shard {
     pub fn continue_checkpoint(&mut self, budget_bytes: usize) -> usize {
         let start = self.record.bytes().len();
         while self.record.bytes().len() - start < budget_bytes {
-            let image = if let Some(id) = self.checkpoint.peers.pop() {
-                self.state.peers.get(&id).map(|peer| Item::Peer(id, Some(peer.clone())))
+            if let Some(id) = self.checkpoint.peers.pop() {
+                let Some(peer) = self.state.peers.get(&id) else { continue };
+                self.record.push(&Item::Peer(id, Some(peer.clone())));
             } else if let Some(key) = self.checkpoint.links.pop() {
-                self.state.links.get(&key).cloned().map(Item::Link)
+                let Some(link) = self.state.links.get(&key) else { continue };
+                self.record.push(&Item::Link(link.clone()));
+                if link.burn > Msat::ZERO {
+                    self.record.push(&Item::Burn(key, link.burn));
+                }
+            } else if let Some(row) = self.checkpoint.replays.take()
+                && let Some((image, next)) = self.directory.replays.lock().image(row)
+            {
+                self.record.push(&Item::Replays(image));
+                self.checkpoint.replays = Some(next);
             } else {
                 break;
-            };
-            image.iter().for_each(|image| self.record.push(image));
+            }
         }
         self.record.bytes().len() - start
     }

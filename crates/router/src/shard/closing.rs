@@ -5,6 +5,7 @@ use picket_onchain::deadlines::must_close;
 use picket_onchain::{Finding, ToChain, View};
 
 use super::Shard;
+use super::expiries::is_abandoned;
 use crate::{Item, Link};
 
 impl Shard {
@@ -20,6 +21,11 @@ impl Shard {
         let overdue: Vec<_> = self.busy.iter().copied().filter(is_overdue).collect();
         self.note_blocked(&overdue);
         overdue.into_iter().for_each(|key| self.close_if_overdue(key));
+        let is_left = |key: &ChannelKey| is_abandoned(&self.state.links[key].channel, tip);
+        for key in self.busy.iter().copied().filter(is_left).collect::<Vec<_>>() {
+            self.overrule_claim(key);
+            self.force_close(key, "an HTLC expired two weeks ago and was never taken back");
+        }
     }
 
     pub(super) fn close_if_overdue(&mut self, key: ChannelKey) {

@@ -45,12 +45,20 @@ impl Shard {
     }
 
     fn destination(&self, source: Source) -> Result<(crate::ShardId, Letter), Failure> {
-        let channel = self.channel(source.channel).expect("a locked-in HTLC has a channel");
+        let link = self.state.link(source.channel).expect("a locked-in HTLC has a channel");
+        let channel = &link.channel;
         let incoming = channel.incoming_htlc(source.htlc).expect("a locked-in HTLC is listed");
+        let is_replay = |onion| self.directory.replays.lock().is_replay(onion, source);
         match incoming.route().expect("an HTLC is routed before it is settled") {
             Route::Reject(failure) => Err(failure.clone()),
             Route::Forward { .. } if channel.is_closed() => {
                 Err(FailureCode::PermanentChannelFailure.into())
+            }
+            Route::Forward { .. }
+                if incoming.onion_mark().is_some_and(is_replay)
+                    || !link.is_covered(&self.settings.limits) =>
+            {
+                Err(FailureCode::TemporaryChannelFailure.into())
             }
             Route::Forward { scid, amount, expiry, onion } => {
                 let (shard, key) =

@@ -6,6 +6,7 @@ mod checkpoint;
 mod closing;
 mod connections;
 mod doubt;
+mod expiries;
 mod gossip;
 mod incoming;
 mod line;
@@ -15,6 +16,8 @@ mod operator;
 mod outgoing;
 mod pacing;
 mod proposing;
+mod room;
+mod stakes;
 mod stalls;
 mod unread;
 
@@ -23,7 +26,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use picket_channel::{Channel, ChannelKey, Effects, Env, NodeId, Notice, Signing};
+use picket_channel::{Channel, ChannelKey, Effects, Env, Event, NodeId, Notice, Signing};
 use picket_history::{Change, Entry};
 use picket_onchain::{ToChain, View};
 use rand_chacha::ChaCha20Rng;
@@ -32,6 +35,7 @@ use self::agenda::Agenda;
 use self::announcing::Announcing;
 use self::checkpoint::Checkpoint;
 use self::connections::Contact;
+use self::expiries::Expiring;
 use self::gossip::Audience;
 use self::line::{Job, Line};
 use self::opening::Openings;
@@ -72,6 +76,9 @@ pub struct Shard {
     busy: BTreeSet<ChannelKey>,
     pacing: Pacing,
     stalls: Stalls,
+    expiring: Expiring,
+    /// How many onions a channel may keep, given the size of the whole state.
+    max_onions: usize,
     line: Line,
     unread: BTreeMap<ChannelKey, Unread>,
     /// When each revocation in `unread` stops waiting.
@@ -134,6 +141,8 @@ impl Shard {
             busy: BTreeSet::new(),
             pacing: Pacing::default(),
             stalls: Stalls::default(),
+            expiring: Expiring::new(),
+            max_onions: usize::MAX,
             line,
             unread: BTreeMap::new(),
             revocations: Agenda::default(),
@@ -217,6 +226,8 @@ impl Shard {
             self.hang_up_on_stalls();
             self.give_up_on_peers();
             self.give_up_on_forwards();
+            self.fail_expiring();
+            self.measure_state();
             self.review_announcements();
             self.find_readers();
             self.advance_proposals();
@@ -291,6 +302,7 @@ impl Shard {
             self.openings.unconfirmed.insert((channel.peer(), key));
         }
         self.output.chain.extend(ToChain::introduce(channel));
+        self.note_burn(key);
     }
 
     /// Lets a channel decide something, and carries out the effects. `None` if it is not here.
@@ -302,7 +314,8 @@ impl Shard {
         let link = self.state.links.get_mut(&key)?;
         let mut effects = Effects::default();
         let (htlcs, was_closed) = (link.htlcs(), link.channel.is_closed());
-        let result = decision(&mut link.channel, &self.settings.env(&self.chain), &mut effects);
+        let env = Env { max_onions: self.max_onions, ..self.settings.env(&self.chain) };
+        let result = decision(&mut link.channel, &env, &mut effects);
         effects.notices.iter().for_each(|notice| link.note(notice));
         if link.channel.is_closed() && !was_closed {
             self.directory.insert(&link.channel);
@@ -314,6 +327,9 @@ impl Shard {
         self.touched.insert(key);
         let peer = link.channel.peer();
         for event in effects.events {
+            if matches!(&event, Event::Accepted { added, .. } if !added.is_empty()) {
+                self.directory.replays.lock().note(&link.channel, &event);
+            }
             self.record.push(&Item::Channel(key, event));
         }
         self.pacing.keep_back(key, &mut effects.messages);

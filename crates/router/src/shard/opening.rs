@@ -83,6 +83,9 @@ impl Shard {
         if !self.chain.is_fresh {
             return self.refuse_opening(peer, id, "not in step with the chain; try again later");
         }
+        if self.is_crowded() {
+            return self.refuse_opening(peer, id, "no room for more channels; try again later");
+        }
         let mut channels = self.channels_with(peer).into_iter().filter_map(|key| self.channel(key));
         let is_partner = channels.any(|channel| channel.scid().is_some());
         if !self.openings.has_room(peer, is_partner, self.directory.shards()) {

@@ -68,7 +68,8 @@ impl Shard {
             Err(FailureCode::PermanentChannelFailure)
         } else if channel.scid().is_none() {
             Err(FailureCode::UnknownNextPeer)
-        } else if channel.is_shutting_down() || channel.is_stopped() {
+        } else if channel.is_shutting_down() || channel.is_stopped() || channel.is_failed_by_peer()
+        {
             Err(FailureCode::ChannelDisabled)
         } else {
             Ok(())
@@ -149,6 +150,7 @@ impl Shard {
         {
             self.pacing.signed(key, updates, link.htlcs(), now);
             self.line.signed(key, link.htlcs(), now);
+            self.note_burn(key);
         }
         self.touched.remove(&key);
         refused.into_iter().for_each(|(source, scid, code)| self.refuse(key, source, scid, code));

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use bitcoin::constants::ChainHash;
 use bitcoin::hashes::Hash;
+use bitcoin::secp256k1::SecretKey;
+use bitcoin::secp256k1::ecdh::SharedSecret;
 use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, Txid, WPubkeyHash};
 use lightning::ln::channelmanager::RecipientOnionFields;
 use lightning::routing::router::{Path, RouteHop};
@@ -15,7 +17,7 @@ use picket_channel::*;
 use picket_history::{Change, Entry};
 use picket_onchain::{Feerates, Finding, View};
 use picket_router::*;
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 pub const PAYER: usize = 0;
@@ -78,6 +80,10 @@ pub struct Peer {
     /// The hash of each HTLC that was locked in here.
     pub received: Vec<PaymentHash>,
     pub outcomes: Vec<Outcome>,
+    /// Answer no HTLC.
+    pub holds: bool,
+    /// Fail with a reason of this many bytes.
+    pub failure_bytes: Option<usize>,
 }
 
 impl Peer {
@@ -93,9 +99,18 @@ impl Peer {
                     Notice::LockedIn(id) => {
                         let hash = channel.incoming_htlc(id).unwrap().hash;
                         let mut known = (0..50).map(|half| Preimage([2 * half; 32]));
-                        let failed = Outcome::Failed(FailureCode::TemporaryNodeFailure.into());
+                        let failed = Outcome::Failed(match self.failure_bytes {
+                            Some(bytes) => Failure::Downstream(vec![7; bytes]),
+                            None => FailureCode::TemporaryNodeFailure.into(),
+                        });
                         let found = known.find(|preimage| preimage.hash() == hash);
-                        channel.settle(id, found.map_or(failed, Outcome::Fulfilled), &mut effects);
+                        if !self.holds {
+                            channel.settle(
+                                id,
+                                found.map_or(failed, Outcome::Fulfilled),
+                                &mut effects,
+                            );
+                        }
                         self.received.push(hash);
                     }
                     _ => {}
@@ -134,6 +149,8 @@ pub struct Fixture {
     directory: Arc<Directory>,
     mail: VecDeque<(ShardId, Mail)>,
     connections: u64,
+    /// With its onion's session key.
+    last_payment: Option<(NewHtlc, SecretKey)>,
     now: Now,
     rng: ChaCha20Rng,
 }
@@ -145,7 +162,11 @@ impl Fixture {
     }
 
     pub fn with(backlog: Backlog) -> Self {
-        let settings = Arc::new(Settings {
+        Self::configured(|settings| settings.backlog = backlog)
+    }
+
+    pub fn configured(change: impl FnOnce(&mut Settings)) -> Self {
+        let mut settings = Settings {
             keys: Keys::from_seed(&[0; 32]),
             limits: Limits::uniform(),
             chain_hash: ChainHash::REGTEST,
@@ -154,8 +175,10 @@ impl Fixture {
             former_policy: None,
             max_expiry: 2016,
             reconnect_wait: Duration::from_secs(90),
-            backlog,
-        });
+            backlog: Backlog::default(),
+            state_bytes: 256 << 20,
+        };
+        change(&mut settings);
         let directory = Arc::new(Directory::new(2));
         let peer = |shard| Peer {
             keys: (1..=255)
@@ -170,12 +193,15 @@ impl Fixture {
             to_offer: Vec::new(),
             received: Vec::new(),
             outcomes: Vec::new(),
+            holds: false,
+            failure_bytes: None,
         };
         let mut this = Self {
             peers: [PAYER, RECEIVER].map(peer),
             shards: Vec::new(),
             log: Vec::new(),
-            settings,
+            settings: Arc::new(settings),
+            last_payment: None,
             directory,
             mail: VecDeque::new(),
             connections: 0,
@@ -245,6 +271,13 @@ impl Fixture {
         });
         let (id, address) = (peer.keys.node_id(), ([127, 0, 0, 1], 9735).into());
         self.turn(index, |shard| shard.handle_connected(id, connection, address, true));
+    }
+
+    /// The peer connects, and neither sends `channel_reestablish` nor reads the node's.
+    pub fn connect_silently(&mut self, index: usize) {
+        self.connect(index);
+        self.peers[index].outbox.clear();
+        self.overlook_messages(index);
     }
 
     pub fn hang_up(&mut self, index: usize) {
@@ -332,10 +365,11 @@ impl Fixture {
             hop(receiver, payment.scid, payment.amount, payment.final_blocks),
         ];
         let hash = payment.preimage.hash();
+        let session_key = SecretKey::from_slice(&self.rng.random::<[u8; 32]>()).unwrap();
         let (onion, amount, expiry) = lightning::ln::onion_utils::create_payment_onion(
             &bitcoin::secp256k1::Secp256k1::new(),
             &Path { hops, blinded_tail: None },
-            &bitcoin::secp256k1::SecretKey::from_slice(&hash.0).unwrap(),
+            &session_key,
             payment.amount.0,
             &RecipientOnionFields::spontaneous_empty(),
             TIP.0,
@@ -353,7 +387,31 @@ impl Fixture {
             expiry: Height(expiry),
             onion: Arc::new(Onion(onion.encode().try_into().unwrap())),
         };
+        self.last_payment = Some((htlc, session_key));
+        self.replay();
+    }
+
+    /// Offers the last payment's HTLC, onion and all.
+    pub fn replay(&mut self) {
+        let (htlc, _) = self.last_payment.clone().unwrap();
         self.peers[PAYER].act(|peer, _, _| peer.to_offer.push(htlc));
+    }
+
+    /// The node's own failure of the last payment, as the payer decrypts it.
+    pub fn last_failure(&self) -> Vec<u8> {
+        use bitcoin::hashes::{HashEngine, Hmac, HmacEngine, sha256};
+        use chacha20::cipher::{KeyIvInit, StreamCipher};
+        let Some(Outcome::Failed(Failure::Downstream(packet))) = self.peers[PAYER].outcomes.last()
+        else {
+            panic!("the payment was not failed");
+        };
+        let (node, (_, session_key)) =
+            (self.settings.keys.node_id(), self.last_payment.as_ref().unwrap());
+        let mut engine = HmacEngine::<sha256::Hash>::new(b"ammag");
+        engine.input(SharedSecret::new(&node.key(), session_key).as_ref());
+        let (key, mut plain) = (Hmac::from_engine(engine).to_byte_array(), packet.clone());
+        chacha20::ChaCha20::new(&key.into(), &[0; 12].into()).apply_keystream(&mut plain);
+        plain[34..][..u16::from_be_bytes([plain[32], plain[33]]).into()].to_vec()
     }
 
     /// Why the node itself failed each payment that it did, as its log has it.

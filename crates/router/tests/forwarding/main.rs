@@ -1,6 +1,8 @@
 //! Forwarding between two channels, with takeovers, absent peers and bad offers.
 
 mod backlog;
+mod endings;
+mod exposure;
 mod fixture;
 mod hostile;
 mod proposals;

@@ -1,13 +1,14 @@
 //! A public channel that the node opens to a third peer, whose side is played by hand.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use picket_channel::*;
 use picket_gossip::Announcement;
 use picket_onchain::Finding;
-use picket_router::{Connection, OpenRequest, Shard};
+use picket_router::{Connection, Now, OpenRequest, Shard};
 
 use crate::fixture::*;
 
@@ -108,5 +109,32 @@ fn a_peer_that_dialled_us_is_redialled_at_the_address_that_the_operator_gave() {
         opening.handle(env, created, &mut effects).unwrap();
         shard.handle_message(peer, &effects.messages[0]);
         assert_eq!(shard.finish_turn(|_, _, _| ()).dials, [(peer, Some(vec![LISTENING]))]);
+    });
+}
+
+#[test]
+fn an_idle_channel_that_we_funded_follows_a_rise_in_fees() {
+    after_funding_created(|shard, key, env, mut opening, created| {
+        let (peer, mut effects) = (env.keys.node_id(), Effects::default());
+        let Ok(Progress::Funded(mut channel)) = opening.handle(env, created, &mut effects) else {
+            panic!("the peer refused the funding");
+        };
+        let scid = ShortChannelId::new(TIP, 1, 0);
+        channel.funding_confirmed(env, scid, &mut effects);
+        answer(shard, |shard| {
+            effects.messages.iter().for_each(|bytes| shard.handle_message(peer, bytes));
+            shard.handle_finding(key, Finding::Confirmed(scid));
+        });
+        let mut spike = view(TIP, true);
+        spike.feerates.normal = bitcoin::FeeRate::from_sat_per_kwu(12_500);
+        let sent = answer(shard, |shard| {
+            shard.set_chain(spike);
+            shard.advance(Now { online: Duration::from_secs(1), unix_ms: 0 });
+        });
+        let rate = sent.iter().find_map(|bytes| match decode(bytes) {
+            Ok(Message::UpdateFee(update)) => Some(update.feerate_per_kw),
+            _ => None,
+        });
+        assert_eq!(rate, Some(2_500));
     });
 }

@@ -202,6 +202,7 @@ impl App for Payments {
         let settings = Settings {
             keys: Keys::from_seed(&schedule.rng.random()),
             limits: Limits::uniform(),
+            state_bytes: 256 << 20,
             chain_hash: ChainHash::REGTEST,
             profile: Default::default(),
             policy: POLICY,

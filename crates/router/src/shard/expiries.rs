@@ -1,0 +1,58 @@
+//! Incoming HTLCs that reach their expiry, or stay long past it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use picket_channel::{Channel, FailureCode, Height, IncomingHtlc, Outcome, Route, Source};
+
+use super::Shard;
+use crate::mail::Settle;
+
+/// The peer closes the channel at the HTLC's expiry, and blocks can come close together.
+const FAIL_AHEAD_BLOCKS: u32 = 3;
+/// A preimage in a new block takes a few steps longer to come here than the block's height does.
+const PREIMAGE_WAIT: Duration = Duration::from_secs(10);
+/// An honest peer has long since taken its HTLC back, by message or on chain.
+const ABANDONED_BLOCKS: u32 = 2016;
+
+/// HTLCs that are about to be failed, and since when.
+pub(super) type Expiring = BTreeMap<Source, Duration>;
+
+/// Whether the peer has left an HTLC with us that only a close will let us forget.
+pub(super) fn is_abandoned(channel: &Channel, tip: Height) -> bool {
+    !channel.is_closed() && channel.incoming().any(|h| h.expiry.plus(ABANDONED_BLOCKS) <= tip)
+}
+
+impl Shard {
+    /// Fails incoming HTLCs that are about to expire while the outgoing one is undecided on chain.
+    /// The next peer might still claim that one. But ours could then no longer be collected, so
+    /// waiting would only lose the incoming channel as well.
+    pub(super) fn fail_expiring(&mut self) {
+        let (before, now) = (std::mem::take(&mut self.expiring), self.now.online);
+        if !self.chain.is_fresh {
+            return;
+        }
+        let channels = self.busy.iter().filter_map(|key| self.state.link(*key));
+        for channel in channels.map(|link| &link.channel).filter(|channel| channel.is_live()) {
+            for htlc in channel.incoming() {
+                if self.is_stranded(htlc) {
+                    let source = Source { channel: channel.key(), htlc: htlc.id };
+                    self.expiring.insert(source, before.get(&source).copied().unwrap_or(now));
+                }
+            }
+        }
+        let due = self.expiring.extract_if(.., |_, since| *since + PREIMAGE_WAIT <= now);
+        for (source, _) in due.collect::<Vec<_>>() {
+            tracing::warn!(?source, "failing an HTLC that the chain has not decided in time");
+            let outcome = Outcome::Failed(FailureCode::PermanentChannelFailure.into());
+            self.settle(Settle { source, outcome, scid: None, keeper: None });
+        }
+    }
+
+    fn is_stranded(&self, htlc: &IncomingHtlc) -> bool {
+        let Some(Route::Forward { scid, .. }) = htlc.route() else { return false };
+        htlc.is_locked_in()
+            && htlc.expiry <= self.chain.height.plus(FAIL_AHEAD_BLOCKS)
+            && self.directory.find(*scid).is_none_or(|(_, key)| !self.directory.is_open(key))
+    }
+}

@@ -1,0 +1,41 @@
+//! Keeps the state small enough that the store always has room for closes and claims.
+//!
+//! Only channels and the onions of pending HTLCs grow at a peer's wish. Past the budget, peers open
+//! no more channels and each channel forwards a few HTLCs at a time. Further on none does.
+
+use picket_channel::Channel;
+
+use super::Shard;
+
+/// About the images of a channel and of its peer.
+const CHANNEL_BYTES: usize = 1_300;
+const ONIONS_WHEN_CROWDED: usize = 8;
+
+impl Shard {
+    /// Adds this shard's size to the node's, and rations onions by that.
+    pub(super) fn measure_state(&mut self) {
+        let busy = self.busy.iter().filter_map(|key| self.channel(*key));
+        let own =
+            self.state.links.len() * CHANNEL_BYTES + busy.map(Channel::htlc_bytes).sum::<usize>();
+        let (bytes, budget) =
+            (self.directory.report_bytes(self.id, own), self.settings.state_bytes);
+        let max_onions = match bytes {
+            _ if bytes <= budget => usize::MAX,
+            _ if bytes <= budget + budget / 2 => ONIONS_WHEN_CROWDED,
+            _ => 0,
+        };
+        if self.id == 0 && max_onions < self.max_onions {
+            tracing::error!(
+                bytes,
+                budget,
+                "channels and pending HTLCs take too much of the store, so new ones are refused; \
+                 close the channels that hold many, or raise `store.quota_mb`"
+            );
+        }
+        self.max_onions = max_onions;
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        self.max_onions != usize::MAX
+    }
+}
