@@ -153,7 +153,7 @@ impl Cluster {
     }
 
     /// These metrics of the active instance, if it exports them all. No check may rest on them.
-    pub(crate) fn metrics(&self, names: &[String]) -> Option<Vec<f64>> {
+    pub fn metrics(&self, names: &[String]) -> Option<Vec<f64>> {
         let host = self.testbed.active();
         let address =
             Config::load(&self.testbed.config_path(host)).ok()?.address(host, Service::Health);

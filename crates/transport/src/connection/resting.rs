@@ -4,10 +4,11 @@ use std::io::ErrorKind;
 use std::net::SocketAddr;
 
 use lightning::types::features::InitFeatures;
+use picket_sabotage::sabotaged;
 
 use super::{Cipher, Connection, Output, Phase};
 use crate::floating::{Heirloom, Restored, Saved};
-use crate::noise::Session;
+use crate::noise::{KeyUses, Session};
 use crate::sender::Sender;
 
 /// A session with more unread input than this at a handover is reset.
@@ -16,7 +17,11 @@ const MOST_UNREAD_BYTES: usize = 32 << 10;
 impl Connection {
     pub fn resumed(restored: Restored, address: SocketAddr, heirloom: &Heirloom) -> Self {
         let (Restored { route, resting, socket, .. }, saved) = (restored, &heirloom.saved);
-        let Session { encryptor, decryptor } = Session::at(saved.keys, heirloom.rest.uses);
+        let mut uses = heirloom.rest.uses;
+        if sabotaged("resume_with_spent_nonce") {
+            uses[0] = KeyUses::default();
+        }
+        let Session { encryptor, decryptor } = Session::at(saved.keys, uses);
         Self {
             inbound: saved.inbound,
             phase: Phase::Live,

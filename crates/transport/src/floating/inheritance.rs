@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bitcoin::secp256k1::PublicKey;
 use picket_log::Gate;
+use picket_sabotage::sabotaged;
 
 use super::keeper::Notice;
 use super::routes::{Entry, Rest, Route, RouteId, Saved};
@@ -32,7 +33,9 @@ pub(crate) struct Restored {
 impl Heirloom {
     pub(super) fn of(id: RouteId, entry: &Entry) -> Option<Self> {
         let Entry { route, offsets, saved, rest, .. } = entry.clone();
-        Some(Self { id, route, offsets: offsets?, saved: saved?, rest: rest? })
+        let mut offsets = offsets?;
+        offsets.sent = offsets.sent.wrapping_sub(sabotaged("resume_a_byte_early").into());
+        Some(Self { id, route, offsets, saved: saved?, rest: rest? })
     }
 
     pub fn remote(&self) -> SocketAddrV4 {

@@ -23,7 +23,7 @@ pub struct Session {
 
 impl Session {
     pub(super) fn new(chaining_key: Key, sending: Key, receiving: Key) -> Self {
-        Self::at([sending, receiving].map(|key| Keys { chaining_key, key }), [KeyUses(0); 2])
+        Self::at([sending, receiving].map(|key| Keys { chaining_key, key }), Default::default())
     }
 
     /// A session between two frames, from the state of its encryptor and then its decryptor.
@@ -45,7 +45,7 @@ pub(crate) struct Keys {
 }
 
 /// How many nonces of a key are spent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct KeyUses(u16);
 
 impl fmt::Debug for Keys {

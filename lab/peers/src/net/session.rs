@@ -35,6 +35,8 @@ pub(crate) enum Heard {
     Init(Box<msgs::Init>),
     /// Any later message but pings, pongs and most gossip.
     Message(Message),
+    /// A frame did not decrypt, as when its nonce is not the next. `Broken` follows.
+    Garbled,
     /// The other end broke BOLT 8 or BOLT 1, or sent an error for all channels. Nothing follows.
     Broken,
 }
@@ -287,6 +289,13 @@ impl CustomMessageHandler for Tap {
 /// LDK hands a warning to no handler, and only logs it.
 impl Logger for Tap {
     fn log(&self, record: Record) {
+        if record.level == Level::Debug
+            && self.remote.get().is_some()
+            && text_after("Error handling message", record.args)
+                .is_some_and(|it| it.ends_with("Bad MAC"))
+        {
+            self.heard.borrow_mut().push(Heard::Garbled);
+        }
         if record.level == Level::Debug
             && let Some(rest) = text_after("Got warning message from ", record.args)
             && let Some((_, text)) = rest.split_once(": ")

@@ -46,6 +46,8 @@ pub(super) struct Channel {
     pub is_ready: bool,
     /// Whether it has been reestablished, or was opened, on the current connection.
     pub is_live: bool,
+    /// Whether the node has sent its peer a frame that did not decrypt.
+    pub was_garbled: bool,
     pub is_closing: bool,
     pub closure: Option<Closure>,
     pub spent_by: Option<Txid>,
@@ -297,6 +299,7 @@ impl Peer {
             let rejected = closure
                 .map(|closure| closure.reason.clone())
                 .filter(|reason| failed_verification(reason));
+            let garbled = channel.was_garbled.then(|| "a frame did not decrypt".to_owned());
             let two_secrets =
                 secrets.conflicts.iter().map(|n| format!("two revocations of commitment {n}"));
             let two_states =
@@ -306,7 +309,11 @@ impl Peer {
                     .as_ref()
                     .map_or(0, |history| history.signatures_checked),
                 conflicting_signatures: two_states.map(finding).collect(),
-                invalid_signatures: two_secrets.chain(rejected).map(finding).collect(),
+                invalid_signatures: two_secrets
+                    .chain(rejected)
+                    .chain(garbled)
+                    .map(finding)
+                    .collect(),
                 revoked_broadcasts: revoked
                     .iter()
                     .map(|n| finding(format!("revoked commitment {n}")))

@@ -233,6 +233,7 @@ impl Peer {
                 Heard::Init(init) if opening => self.adopt(serial, &init),
                 Heard::Authenticated(_) | Heard::Init(_) => {}
                 Heard::Message(message) => self.heard(serial, message, arrived),
+                Heard::Garbled => self.channels.values_mut().for_each(|it| it.was_garbled = true),
                 Heard::Broken => self.hang_up(serial),
             }
         }

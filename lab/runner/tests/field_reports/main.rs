@@ -3,6 +3,7 @@
 
 mod leadership;
 mod reconnecting;
+mod resumed_boundaries;
 mod retransmission;
 mod store_trouble;
 

@@ -1,0 +1,86 @@
+//! Peers that never notice a takeover, and the checks that would catch a resumption gone wrong.
+
+use std::time::Duration;
+
+use picket_lab::{Measure, Node, Options, Report, Scenario, Setup, Workload, executable, run};
+use picket_peers::{Event, Outcome};
+use picket_testbed::{Action, Fault, Target, isolated};
+
+const KILLS: &str = "floating_address = true
+    drain_s = 3
+    faults = [{ at_s = 2, target = 'active', action = 'kill', for_s = 0.5, repeat = { every_s = 2.5, times = 2 } }]";
+
+#[test]
+fn peers_that_cannot_be_dialled_keep_their_connections_through_every_kind_of_takeover() {
+    isolated(|| {
+        const PEERS: usize = 4;
+        let faults = [
+            Fault::new(Target::Active, Action::Handover, 0.0),
+            Fault::new(Target::Active, Action::Kill, 1.0),
+            Fault::new(Target::Active, Action::Freeze, 1.0),
+            Fault::new(Target::ActiveHost, Action::PowerLoss, 1.0),
+        ];
+        let mut setup = Setup::with_peers(PEERS);
+        (setup.floating_address, setup.faults) = (true, faults.to_vec());
+        setup.peers.iter_mut().for_each(|peer| peer.dialable = false);
+        let scenario = Scenario::start(setup);
+        for fault in faults {
+            let held = scenario.hold(0, 1, 10_000);
+            // Time for the last revocations to be logged, and for a new standby to load.
+            std::thread::sleep(Duration::from_secs(3));
+            scenario.take_over_by(fault);
+            scenario.swarm.release(held);
+            assert_eq!(scenario.outcome(held), Outcome::Settled);
+            scenario.pay(2, 3, 10_000);
+            let names = ["resumed", "reset"].map(|fate| format!("picket_sessions_{fate}_total"));
+            scenario.eventually("the sessions to be counted", || {
+                scenario.metrics(&names).filter(|counts| *counts == [PEERS as f64, 0.0])
+            });
+        }
+        let history = scenario.history();
+        assert!(!history.iter().any(|seen| matches!(seen.event, Event::Disconnected { .. })));
+        scenario.assert_safe();
+    });
+}
+
+fn run_with(switches: &str, overrides: &str) -> Report {
+    let picket = Some(executable("picket-sabotaged").unwrap());
+    let node = Node { picket, sabotage: Some(switches.into()), ..Node::default() };
+    let workload = Workload::with_overrides(include_str!("small.toml"), overrides).unwrap();
+    let report = run(&workload, &Options { node, ..Options::default() });
+    println!("{report}");
+    report
+}
+
+fn caught(switches: &str, overrides: &str, by: Measure, words: &str) {
+    isolated(|| {
+        let report = run_with(switches, overrides);
+        assert!(report.measured[&by] > Some(0.0), "{by} did not catch {switches}");
+        assert!(report.to_string().contains(words));
+    });
+}
+
+#[test]
+fn with_no_switch_on_resuming_passes_every_check() {
+    isolated(|| {
+        let report = run_with("", &KILLS.replace("drain_s = 3", ""));
+        let mut safety = report.measured.iter().filter(|(measure, _)| measure.is_safety());
+        assert!(safety.all(|(_, value)| *value == Some(0.0)));
+    });
+}
+
+#[test]
+fn a_send_that_the_log_does_not_know_is_caught_with_no_takeover() {
+    let words = "under nonces that the log calls unused";
+    caught("send_while_resting", "floating_address = true", Measure::UncommittedMessages, words);
+}
+
+#[test]
+fn a_successor_that_sends_where_its_predecessor_did_is_caught() {
+    caught("resume_a_byte_early,resume_untried", KILLS, Measure::UncommittedMessages, "used twice");
+}
+
+#[test]
+fn a_successor_that_sends_with_a_spent_nonce_is_caught() {
+    caught("resume_with_spent_nonce", KILLS, Measure::InvalidSignatures, "did not decrypt");
+}
