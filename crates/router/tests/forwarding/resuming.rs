@@ -33,21 +33,21 @@ fn a_takeover_at_any_message_boundary_finishes_each_payment_once() {
     assert!(resumed > 60 && replaced > 3, "{resumed} were resumed and {replaced} replaced");
 }
 
+/// Each takeover repeats up to two pieces of mail, so one at every step would leave no progress.
 #[test]
-fn so_does_a_takeover_at_every_boundary_in_turn() {
-    let mut node = two_payments_after(0).unwrap();
-    // Each takeover repeats some mail, so there is always a next step.
-    for _ in 0..200 {
-        node.step();
-        let rests = |index: usize| node.shards[index].memo_if_at_rest(node.channel(index).peer());
-        if rests(PAYER).is_some() && rests(RECEIVER).is_some() {
-            assert_eq!(node.take_over_resuming(), [true; 2]);
+fn so_do_takeovers_at_every_third_boundary_in_turn() {
+    for phase in 0..3 {
+        let mut node = two_payments_after(phase).unwrap();
+        while (0..3).all(|_| node.step()) && node.peers[PAYER].outcomes.len() < 2 {
+            let rests = |at: usize| node.shards[at].memo_if_at_rest(node.channel(at).peer());
+            if rests(PAYER).is_some() && rests(RECEIVER).is_some() {
+                assert_eq!(node.take_over_resuming(), [true; 2]);
+            }
         }
+        node.settle();
+        assert_connected_and_open(&node);
+        assert_each_ended_once(&node);
     }
-    assert_eq!(node.peers[PAYER].outcomes.len(), 2);
-    node.settle();
-    assert_connected_and_open(&node);
-    assert_each_ended_once(&node);
 }
 
 /// Half of the seeds have a backlog, so that signatures wait unread. No time passes, so channels
