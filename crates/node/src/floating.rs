@@ -1,12 +1,13 @@
 //! Ties the floating address to the configuration and the log.
 
 use std::net::{IpAddr, SocketAddr};
+use std::thread::JoinHandle;
 
 use anyhow::{Result, bail};
 use picket_config::{Config, Service};
 use picket_log::{Cause, Position};
 use picket_router::Item;
-use picket_transport::floating::{Floating, FloatingAddress, RouteLog};
+use picket_transport::floating::{Floating, FloatingAddress, RouteLog, remove_at_death};
 
 use crate::active::Active;
 use crate::journal::Journal;
@@ -21,6 +22,17 @@ pub fn prepare(config: &Config) -> Result<(SocketAddr, Option<FloatingAddress>)>
             Ok(((ip, own.port()).into(), Some(floating)))
         }
         Some(IpAddr::V6(_)) => bail!("`cluster.floating_address` must be an IPv4 address"),
+    }
+}
+
+/// For the parent: keeps the death of its `instance` from costing sessions. Join the thread once the
+/// instance has ended.
+pub fn watch(config: &Config, instance: u32) -> Result<Option<JoinHandle<()>>> {
+    match config.cluster.floating_address.map(|floating| floating.ip) {
+        Some(IpAddr::V4(ip)) if config.node.resume_sessions => {
+            Ok(Some(remove_at_death(ip, instance)?))
+        }
+        _ => Ok(None),
     }
 }
 

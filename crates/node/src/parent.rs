@@ -5,6 +5,7 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitStatus};
+use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{env, thread};
 
@@ -71,9 +72,11 @@ fn supervise(
     unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
     let mut child = command.spawn().context("cannot start the instance")?;
     let pid = Pid::from_raw(child.id().try_into()?);
+    let watch = crate::floating::watch(config, child.id())?;
     let mut stopping = false;
     loop {
         if let Some(status) = child.try_wait()? {
+            watch.map(JoinHandle::join);
             return Ok((status, stopping));
         }
         if signals.wait().any(|signal| signal != SIGCHLD) {

@@ -8,19 +8,22 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsRawFd, OwnedFd};
 
+use nix::ifaddrs::getifaddrs;
 use nix::sys::socket::{SockaddrIn, SockaddrLike};
 use socket2::{Domain, Socket, Type};
 
 nix::ioctl_readwrite_bad!(create_tun, libc::TUNSETIFF, libc::ifreq);
 nix::ioctl_write_ptr_bad!(set_interface_address, libc::SIOCSIFADDR, libc::ifreq);
 
-/// The kernel replaces `%d` with the first free number.
-const NAME_PATTERN: &[u8] = b"picket%d";
+/// The kernel adds the first free number.
+const NAME_PREFIX: &str = "picket";
+
+type Name = [libc::c_char; libc::IFNAMSIZ];
 
 pub struct Device {
     descriptor: OwnedFd,
     control: Socket,
-    name: [libc::c_char; libc::IFNAMSIZ],
+    name: Name,
     address: Ipv4Addr,
 }
 
@@ -28,9 +31,7 @@ impl Device {
     pub fn create(address: Ipv4Addr) -> io::Result<Self> {
         let descriptor = File::options().read(true).write(true).open("/dev/net/tun")?;
         let mut request = libc::ifreq {
-            ifr_name: std::array::from_fn(|i| {
-                NAME_PATTERN.get(i).map_or(0, |&c| c as libc::c_char)
-            }),
+            ifr_name: name(&format!("{NAME_PREFIX}%d")),
             ifr_ifru: libc::__c_anonymous_ifr_ifru { ifru_flags: libc::IFF_TUN as libc::c_short },
         };
         // SAFETY: the descriptor is open, and the request is an `ifreq` that outlives the call.
@@ -47,23 +48,40 @@ impl Device {
     }
 
     pub fn add_address(&self) -> io::Result<()> {
-        self.set_address(self.address)
+        set_address(&self.control, self.name, self.address)
     }
 
     pub fn remove_address(&self) -> io::Result<()> {
-        self.set_address(Ipv4Addr::UNSPECIFIED)
+        set_address(&self.control, self.name, Ipv4Addr::UNSPECIFIED)
     }
+}
 
-    fn set_address(&self, address: Ipv4Addr) -> io::Result<()> {
-        let address = SockaddrIn::from(SocketAddrV4::new(address, 0));
-        // SAFETY: a `sockaddr_in` is a `sockaddr` of the same size.
-        let ifru_addr = unsafe { address.as_ptr().read() };
-        let request = libc::ifreq {
-            ifr_name: self.name,
-            ifr_ifru: libc::__c_anonymous_ifr_ifru { ifru_addr },
-        };
-        // SAFETY: the socket is open, and the request is an `ifreq` that outlives the call.
-        unsafe { set_interface_address(self.control.as_raw_fd(), &request) }?;
-        Ok(())
+/// Removes `address` from another process's device, if one has it.
+pub fn strip(address: Ipv4Addr) -> io::Result<()> {
+    let control = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+    for interface in getifaddrs()?.filter(|it| it.interface_name.starts_with(NAME_PREFIX)) {
+        if interface.address.and_then(|it| Some(it.as_sockaddr_in()?.ip())) == Some(address) {
+            match set_address(&control, name(&interface.interface_name), Ipv4Addr::UNSPECIFIED) {
+                // The kernel was quicker.
+                Err(error) if error.raw_os_error() == Some(libc::ENODEV) => {}
+                outcome => outcome?,
+            }
+        }
     }
+    Ok(())
+}
+
+fn name(text: &str) -> Name {
+    std::array::from_fn(|i| text.as_bytes().get(i).map_or(0, |&c| c as libc::c_char))
+}
+
+fn set_address(control: &Socket, name: Name, address: Ipv4Addr) -> io::Result<()> {
+    let address = SockaddrIn::from(SocketAddrV4::new(address, 0));
+    // SAFETY: a `sockaddr_in` is a `sockaddr` of the same size.
+    let ifru_addr = unsafe { address.as_ptr().read() };
+    let request =
+        libc::ifreq { ifr_name: name, ifr_ifru: libc::__c_anonymous_ifr_ifru { ifru_addr } };
+    // SAFETY: the socket is open, and the request is an `ifreq` that outlives the call.
+    unsafe { set_interface_address(control.as_raw_fd(), &request) }?;
+    Ok(())
 }

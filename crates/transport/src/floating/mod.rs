@@ -8,6 +8,7 @@
 //! sends a bare ACK on it. The peer answers with its true sequence numbers, our kernel knows no such
 //! connection and resets it, and the peer is free.
 
+mod deathwatch;
 mod device;
 mod inheritance;
 mod keeper;
@@ -30,6 +31,7 @@ use mio::Waker;
 use parking_lot::{Mutex, RwLock};
 use picket_log::{Epoch, Gate, Position};
 
+pub use self::deathwatch::remove_at_death;
 use self::device::Device;
 pub(crate) use self::inheritance::{Heirloom, Restored};
 use self::keeper::{Keeper, Notice};

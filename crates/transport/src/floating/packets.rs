@@ -1,11 +1,13 @@
-//! The packets that no ordinary socket can send: an ARP announcement, a bare ACK and a reset.
+//! The packets that no ordinary socket can send: an ARP announcement, bare TCP segments, and ICMP.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 
+use etherparse::icmpv4::DestUnreachableHeader;
 use etherparse::{
-    ArpEthIpv4Packet, ArpOperation, PacketBuilder, PacketBuilderStep, TcpHeader, TcpOptionElement,
+    ArpEthIpv4Packet, ArpOperation, Icmpv4Type, PacketBuilder, PacketBuilderStep, TcpHeader,
+    TcpOptionElement,
 };
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::sys::socket::{LinkAddr, MsgFlags, sendto, setsockopt, sockopt};
@@ -24,6 +26,8 @@ const RECEIVE_BUFFER_BYTES: usize = 32 << 20;
 /// How far back a bare ACK starts: behind what the peer has received, so that it must answer, and
 /// within the window that a stateful firewall on the way allows.
 const BEHIND_BYTES: u32 = 4 << 10;
+/// Enough for an outage of about three seconds.
+const DOUBLINGS_UNDONE: usize = 3;
 /// A firewall takes this, scaled, as our window.
 const WINDOW: u16 = 512;
 
@@ -91,14 +95,48 @@ impl Packets {
     ) -> io::Result<()> {
         let Offsets { sent, received } =
             offsets.unwrap_or_else(|| Offsets { sent: rand::random(), received: rand::random() });
-        let options = timestamp.map(|now| TcpOptionElement::Timestamp(now, 0));
-        let segment = self.segment(route, sent.wrapping_sub(BEHIND_BYTES)).ack(received);
-        self.send(route, segment.options(options.as_slice()).map_err(io::Error::other)?)
+        self.acknowledge(route, (sent.wrapping_sub(BEHIND_BYTES), received), timestamp)
     }
 
     /// Resets the peer's end, if `sequence` is the next byte that it expects.
     pub fn reset(&self, _pass: Pass<'_>, route: Route, sequence: u32) -> io::Result<()> {
         self.send(route, self.segment(route, sequence).rst())
+    }
+
+    /// Has a peer that sent during the outage send again at once. Its wait has doubled at each
+    /// timeout, and it undoes one doubling for each report that the address was unreachable when
+    /// the segment that starts at `received` came (RFC 6069).
+    pub fn hurry(
+        &self,
+        _pass: Pass<'_>,
+        route: Route,
+        Offsets { sent, received }: Offsets,
+        timestamp: Option<u32>,
+    ) -> io::Result<()> {
+        // The predecessor's last acknowledgement may never have left.
+        self.acknowledge(route, (sent, received), timestamp)?;
+        let (ours, theirs) = (self.address.octets(), route.remote.ip().octets());
+        let (mut undelivered, mut report) = (Vec::new(), Vec::new());
+        PacketBuilder::ipv4(theirs, ours, TIME_TO_LIVE)
+            .tcp(route.remote.port(), route.local_port, received, WINDOW)
+            .write(&mut undelivered, &[])
+            .map_err(io::Error::other)?;
+        PacketBuilder::ipv4(ours, theirs, TIME_TO_LIVE)
+            .icmpv4(Icmpv4Type::DestinationUnreachable(DestUnreachableHeader::Host))
+            .write(&mut report, &undelivered)
+            .map_err(io::Error::other)?;
+        (0..DOUBLINGS_UNDONE).try_for_each(|_| self.send_to(route, &report))
+    }
+
+    fn acknowledge(
+        &self,
+        route: Route,
+        (sequence, received): (u32, u32),
+        timestamp: Option<u32>,
+    ) -> io::Result<()> {
+        let options = timestamp.map(|now| TcpOptionElement::Timestamp(now, 0));
+        let segment = self.segment(route, sequence).ack(received);
+        self.send(route, segment.options(options.as_slice()).map_err(io::Error::other)?)
     }
 
     fn segment(&self, route: Route, sequence: u32) -> PacketBuilderStep<TcpHeader> {
@@ -110,7 +148,11 @@ impl Packets {
     fn send(&self, route: Route, segment: PacketBuilderStep<TcpHeader>) -> io::Result<()> {
         let mut packet = Vec::new();
         segment.write(&mut packet, &[]).map_err(io::Error::other)?;
-        self.ip.send_to(&packet, &SocketAddrV4::new(*route.remote.ip(), 0).into())?;
+        self.send_to(route, &packet)
+    }
+
+    fn send_to(&self, route: Route, packet: &[u8]) -> io::Result<()> {
+        self.ip.send_to(packet, &SocketAddrV4::new(*route.remote.ip(), 0).into())?;
         Ok(())
     }
 }

@@ -74,6 +74,7 @@ pub(crate) struct Trial {
     probed: Option<(Instant, Instant)>,
     may_send: bool,
     is_input_whole: bool,
+    is_hurried: bool,
     is_slow: bool,
 }
 
@@ -85,14 +86,20 @@ struct Segment {
     acknowledged: u32,
 }
 
+impl Subject {
+    fn timestamp(&self) -> Option<u32> {
+        self.tcp.has_timestamps().then(|| self.timestamps.now())
+    }
+}
+
 impl Trial {
     pub fn new(
         subject: Subject,
         conn: ConnId,
         worker: (Sender<(ConnId, Verdict)>, Arc<Waker>),
     ) -> Self {
-        let (may_send, is_input_whole, is_slow) = (false, false, false);
-        Self { subject, conn, worker, probed: None, may_send, is_input_whole, is_slow }
+        let [may_send, is_input_whole, is_hurried, is_slow] = [false; 4];
+        Self { subject, conn, worker, probed: None, may_send, is_input_whole, is_hurried, is_slow }
     }
 
     /// Returns the last verdict, if this settles it.
@@ -181,8 +188,7 @@ impl Court {
     /// A probe that the gate keeps back counts as lost, so that trials always end.
     fn probe(&mut self, route: &Route) {
         let Some(trial) = self.trials.get_mut(route) else { return };
-        let Subject { offsets, tcp, timestamps, .. } = trial.subject;
-        let timestamp = tcp.has_timestamps().then(|| timestamps.now());
+        let (offsets, timestamp) = (trial.subject.offsets, trial.subject.timestamp());
         if let Some(pass) = self.gate.enter() {
             _ = self.shared.packets.provoke(pass, *route, Some(offsets), timestamp);
         }
@@ -195,7 +201,21 @@ impl Court {
         while let Ok(length) = self.sniffer.read(&mut packet) {
             let Some((route, segment)) = parse(&packet[..length]) else { continue };
             let Some(trial) = self.trials.get_mut(&route) else { continue };
-            let Some(last) = trial.hear(segment, Instant::now()) else { continue };
+            let Some(last) = trial.hear(segment, Instant::now()) else {
+                if trial.may_send
+                    && !std::mem::replace(&mut trial.is_hurried, true)
+                    && let Some(pass) = self.gate.enter()
+                {
+                    let subject = trial.subject;
+                    _ = self.shared.packets.hurry(
+                        pass,
+                        route,
+                        subject.offsets,
+                        subject.timestamp(),
+                    );
+                }
+                continue;
+            };
             // Our socket's own reset would have the wrong sequence number.
             if let Some(pass) = self.gate.enter().filter(|_| last == Verdict::Broken) {
                 _ = self.shared.packets.reset(pass, route, segment.acknowledged);
