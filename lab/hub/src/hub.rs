@@ -8,13 +8,15 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use bitcoin::constants::ChainHash;
 use bitcoin::secp256k1::PublicKey;
 use bitcoin::{BlockHash, Network as Chain};
 use lightning::chain::{BestBlock, Confirm};
 use lightning::events::Event as LdkEvent;
 use lightning::ln::channelmanager::{ChainParameters, ChannelManagerReadArgs};
-use lightning::ln::msgs::{BaseMessageHandler, Init};
+use lightning::ln::msgs::{BaseMessageHandler, GossipTimestampFilter, Init};
 use lightning::ln::types::ChannelId;
+use lightning::ln::wire::Type;
 use lightning::onion_message::messenger::NullMessageRouter;
 use lightning::sign::NodeSigner;
 use lightning::util::ser::{ReadableArgs, Writeable};
@@ -195,6 +197,11 @@ impl<J: Journal> Hub<J> {
     /// channel, so the first turn, when none is live, takes all, and later turns take only a few.
     fn hear(&mut self, events: Vec<Event>, turn: &mut Turn) {
         for event in events {
+            if let Event::Connected { conn, peer, .. } = event
+                && !self.addresses.contains_key(&peer)
+            {
+                turn.orders.push(Order(peer, Action::Send(conn, gossip_filter())));
+            }
             let (Event::Connected { peer, .. }
             | Event::Message { peer, .. }
             | Event::BackedUp { peer, .. }
@@ -306,6 +313,14 @@ impl<J: Journal> Hub<J> {
         }
         has_seen
     }
+}
+
+/// Asks for new gossip, without which an LDK peer does not announce its address.
+fn gossip_filter() -> Vec<u8> {
+    let (first_timestamp, timestamp_range) = (unix_time(), u32::MAX);
+    let filter =
+        GossipTimestampFilter { chain_hash: ChainHash::REGTEST, first_timestamp, timestamp_range };
+    Message::Raw(filter.type_id(), filter.encode()).to_wire()
 }
 
 /// Gives the manager one event, and returns the addresses that a peer announced in it.

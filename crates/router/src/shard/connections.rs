@@ -59,6 +59,7 @@ impl Shard {
             self.record.begin();
             self.decide(key, |channel, env, effects| channel.connected(env, effects));
         }
+        self.ask_for_profile(peer);
     }
 
     /// `peer`'s connection has ended, by this node's doing or not.

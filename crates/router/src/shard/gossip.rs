@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use lightning::ln::msgs::NodeAnnouncement;
+use lightning::ln::msgs::{GossipTimestampFilter, NodeAnnouncement};
 use picket_channel::{DecodeError, NodeId};
 use picket_gossip::{Message, PeerProfile, Revision};
 
@@ -17,6 +17,11 @@ const INTERVAL: Duration = Duration::from_millis(20);
 const STEPS_PER_SLICE: usize = 32;
 /// Every peer reconnects after a takeover, and few have missed an update. Payments go first.
 const RETELL_AFTER_TAKEOVER: Duration = Duration::from_secs(5);
+/// A public node announces itself at least this often, or the network forgets it.
+const PROFILE_LIFE_S: u32 = 14 * 24 * 3600;
+/// Gossip is asked for from this long ago, for the clocks' sake. Asked for much more, LDK sends
+/// its whole graph.
+const GOSSIP_SINCE_S: u32 = 600;
 
 /// The connections that are owed gossip.
 #[derive(Default)]
@@ -60,6 +65,24 @@ impl Shard {
         Ok(())
     }
 
+    /// LDK announces itself only to those who ask for gossip, and then relays the network's too.
+    /// So a peer is asked only while we lack a recent announcement of its own.
+    pub(super) fn ask_for_profile(&mut self, peer: NodeId) {
+        if self.is_outdated(self.state.peers.get(&peer).map_or(0, |known| known.announced_at)) {
+            self.filter_gossip(peer, self.now.unix_s().saturating_sub(GOSSIP_SINCE_S), u32::MAX);
+        }
+    }
+
+    fn is_outdated(&self, announced_at: u32) -> bool {
+        announced_at.saturating_add(PROFILE_LIFE_S) < self.now.unix_s()
+    }
+
+    fn filter_gossip(&mut self, peer: NodeId, first_timestamp: u32, timestamp_range: u32) {
+        let chain_hash = self.settings.chain_hash;
+        let filter = GossipTimestampFilter { chain_hash, first_timestamp, timestamp_range };
+        self.send_all(peer, [picket_channel::encode(&filter)]);
+    }
+
     fn learn_profile(&mut self, peer: NodeId, announcement: &NodeAnnouncement) {
         let introduction = &self.session(peer).expect("the peer is connected").introduction;
         let last = self.state.peers.get(&peer).unwrap_or(introduction).announced_at;
@@ -70,6 +93,10 @@ impl Shard {
             known.addresses.clone_from(&profile.addresses);
         });
         self.keep_connected(peer);
+        if self.is_outdated(last) && !self.is_outdated(profile.timestamp) {
+            // BOLT 7's way to ask for no more.
+            self.filter_gossip(peer, u32::MAX, 0);
+        }
     }
 
     /// Finds the connections that the catalog's changes have left behind.

@@ -13,6 +13,7 @@ use picket_router::{Connection, Now, OpenRequest, Shard};
 use crate::fixture::*;
 
 const ANNOUNCEMENT_SIGNATURES: [u8; 2] = 259u16.to_be_bytes();
+const GOSSIP_TIMESTAMP_FILTER: [u8; 2] = 265u16.to_be_bytes();
 /// Where the operator says that the peer is. The peer has dialled us from another address.
 const LISTENING: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9000);
 
@@ -28,7 +29,10 @@ fn after_funding_created(test: impl FnOnce(&mut Shard, ChannelKey, &Env, Opening
     let (env, peer, mut effects) = (env(&keys, &limits, &view), keys.node_id(), Effects::default());
     let mut node = Fixture::new();
     let shard = &mut node.shards[picket_router::Directory::new(2).shard_of_peer(&peer)];
-    shard.handle_connected(peer, Connection(99), ([127, 0, 0, 1], 9735).into(), true);
+    let address = ([127, 0, 0, 1], 9735).into();
+    let greeting =
+        answer(shard, |shard| shard.handle_connected(peer, Connection(99), address, true));
+    assert!(greeting[0].starts_with(&GOSSIP_TIMESTAMP_FILTER), "a stranger is asked who it is");
     let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: true };
     let key = shard.open(OpenRequest { peer, address: Some(LISTENING), proposal, feerate: None });
 
