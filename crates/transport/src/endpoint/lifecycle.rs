@@ -58,11 +58,13 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Strangers get only the sockets that kept peers and callers cannot need.
+    /// Strangers get the sockets that kept peers and callers cannot need, and at least a sixteenth:
+    /// a node may have more kept peers than sockets, most of them offline.
     pub(super) fn stranger_room(&self) -> usize {
         let shared = &self.shared;
         let claimed = shared.kept_peers.load(Relaxed) + self.caller_room() * shared.workers.len();
-        let for_all = shared.sockets.saturating_sub(claimed).min(shared.options.limits.strangers);
+        let spare = shared.sockets.saturating_sub(claimed).max(shared.sockets / 16);
+        let for_all = spare.min(shared.options.limits.strangers);
         for_all.div_ceil(shared.workers.len())
     }
 
