@@ -12,6 +12,8 @@ BIN := $(TARGET)/release
 NODE := --locked --release -p picket --target-dir $(TARGET)/node
 LAB := --locked --release --workspace --exclude picket
 SIM := --locked --release -p picket-sim --features sabotage --test sabotage --target-dir $(TARGET)/sim
+# The BOLTs' test vectors are beside the repository. Without them their tests show as skipped.
+VECTORS ?= $(wildcard ../shared/bolt-vectors)
 export PATH := $(PATH):$(TARGET)/tools/bin:/usr/sbin:/sbin
 
 # The node is built apart from the lab, so that the lab's features of LDK never reach it.
@@ -30,6 +32,7 @@ test: test-tools build-test-node build-test-lab build-test-sim
 	python3 -m unittest discover lab/check
 	cargo nextest run $(NODE) --no-tests=pass
 	cargo nextest run $(LAB)
+	$(if $(VECTORS),cargo nextest run $(LAB) --run-ignored only -E 'test(/^vectors::/) | binary(bolt8_vectors)')
 	cargo nextest run $(SIM)
 	$(BIN)/picket-lab scale
 	cargo nextest run $(LAB) --profile full-size

@@ -1,6 +1,6 @@
-//! The BOLTs' test vectors, read from `../shared/bolt-vectors` beside the repository.
+//! The BOLTs' test vectors, read from `../shared/bolt-vectors` beside the repository. `make test`
+//! runs them where that folder exists, and CI requires it.
 
-use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -20,15 +20,10 @@ use crate::*;
 
 const BOLT_3: &str = "bolt03-appendices-b-to-f.md";
 
-fn load(name: &str) -> Option<String> {
+fn load(name: &str) -> String {
     let path =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/bolt-vectors").join(name);
-    let text = std::fs::read_to_string(&path).ok();
-    if text.is_none() {
-        // Straight to the stream, which the test harness does not capture.
-        writeln!(std::io::stderr(), "SKIPPED: {} is missing", path.display()).unwrap();
-    }
-    text
+    std::fs::read_to_string(&path).unwrap_or_else(|error| panic!("{}: {error}", path.display()))
 }
 
 /// What follows `name: ` on each line that has it.
@@ -99,8 +94,9 @@ fn appendix_htlc(text: &str, index: u64) -> Htlc {
 }
 
 #[test]
+#[ignore = "needs ../shared/bolt-vectors"]
 fn anchor_commitments_and_their_signatures_match_appendix_f() {
-    let Some(text) = load(BOLT_3) else { return };
+    let text = load(BOLT_3);
     let json = text.split("```yaml").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
     let cases: Vec<Value> = serde_json::from_str(json).unwrap();
     assert!(cases.len() >= 9);
@@ -153,8 +149,9 @@ fn anchor_commitments_and_their_signatures_match_appendix_f() {
 }
 
 #[test]
+#[ignore = "needs ../shared/bolt-vectors"]
 fn the_secret_store_matches_appendix_d() {
-    let Some(text) = load(BOLT_3) else { return };
+    let text = load(BOLT_3);
     let section =
         text.split("## Storage Tests").nth(1).unwrap().split("# Appendix E").next().unwrap();
     let cases: Vec<_> = section.split("name: ").skip(1).collect();
@@ -174,8 +171,9 @@ fn the_secret_store_matches_appendix_d() {
 }
 
 #[test]
+#[ignore = "needs ../shared/bolt-vectors"]
 fn a_keyring_gives_the_same_commitment_secrets_near_and_far() {
-    let Some(text) = load(BOLT_3) else { return };
+    let text = load(BOLT_3);
     let (terms, mut secrets) = signing_side(&text, 546);
     secrets.commitment_seed = [7; 32];
     let numbers = (0..130).chain(4_090..4_100).map(CommitmentNumber).chain([CommitmentNumber::MAX]);
@@ -189,8 +187,9 @@ fn a_keyring_gives_the_same_commitment_secrets_near_and_far() {
 }
 
 #[test]
+#[ignore = "needs ../shared/bolt-vectors"]
 fn keys_derived_from_either_sides_secrets_match_appendix_e() {
-    let Some(text) = load(BOLT_3) else { return };
+    let text = load(BOLT_3);
     let (mut terms, mut secrets) = signing_side(&text, 546);
     let base = SecretKey::from_slice(&bytes::<32>(field(&text, "base_secret"))).unwrap();
     (secrets.revocation_base, secrets.htlc_base, secrets.delayed_payment_base) = (base, base, base);
@@ -211,8 +210,9 @@ fn keys_derived_from_either_sides_secrets_match_appendix_e() {
 }
 
 #[test]
+#[ignore = "needs ../shared/bolt-vectors"]
 fn each_hop_peels_the_test_onion() {
-    let Some(text) = load("bolt04-onion-test.json") else { return };
+    let text = load("bolt04-onion-test.json");
     let vector: Value = serde_json::from_str(&text).unwrap();
     let mut add = AddHtlc {
         channel_id: ChannelId::ALL,
@@ -242,8 +242,9 @@ fn each_hop_peels_the_test_onion() {
 }
 
 #[test]
+#[ignore = "needs ../shared/bolt-vectors"]
 fn a_failure_wrapped_by_each_hop_matches_the_test_packet() {
-    let Some(text) = load("bolt04-onion-error-test.json") else { return };
+    let text = load("bolt04-onion-error-test.json");
     let vector: Value = serde_json::from_str(&text).unwrap();
     let mut failure = Failure::Local(FailureCode::TemporaryNodeFailure);
     for hop in vector["generate"]["hops"].as_array().unwrap().iter().rev() {

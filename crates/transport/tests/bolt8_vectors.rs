@@ -53,22 +53,20 @@ impl Case {
     }
 }
 
-fn cases() -> Option<Vec<Case>> {
-    let Ok(text) = std::fs::read_to_string(VECTORS) else {
-        eprintln!("skipped: {VECTORS} is missing");
-        return None;
-    };
+fn cases() -> Vec<Case> {
+    let text = std::fs::read_to_string(VECTORS).expect(VECTORS);
     let field = |line: &str| {
         let (key, value) = line.split_once([':', '='])?;
         Some((key.trim().to_owned(), value.trim().to_owned()))
     };
     let parse = |case| Case(format!("name:{case}").lines().filter_map(field).collect());
-    Some(text.split("name:").skip(1).map(parse).collect())
+    text.split("name:").skip(1).map(parse).collect()
 }
 
 #[test]
+#[ignore = "needs ../shared/bolt-vectors"]
 fn handshakes_succeed_and_fail_as_specified() {
-    let Some(cases) = cases() else { return };
+    let cases = cases();
     let mut checked = 0;
     // An act is an array, so a short one cannot reach this module.
     for case in cases.iter().filter(|case| !case.name().contains("short read")) {
@@ -84,8 +82,9 @@ fn handshakes_succeed_and_fail_as_specified() {
 }
 
 #[test]
+#[ignore = "needs ../shared/bolt-vectors"]
 fn frames_match_across_two_key_rotations() {
-    let Some(cases) = cases() else { return };
+    let cases = cases();
     let named = |name| cases.iter().find(|case| case.name().contains(name)).unwrap();
     let mut sender = named("initiator successful").run_initiator().unwrap().encryptor;
     let mut receiver = named("responder successful").run_responder().unwrap().decryptor;
