@@ -32,6 +32,7 @@ pub use message::{Message, Outgoing};
 pub use observation::*;
 pub use report::*;
 pub use script::{Direction, Script, Verdict};
+pub use shared::most_connected;
 pub use spec::*;
 pub use swarm::Swarm;
 

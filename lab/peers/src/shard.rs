@@ -7,7 +7,6 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -20,16 +19,13 @@ use socket2::Socket;
 use crate::chain::{Advance, Block};
 use crate::ldk::{Watch, take_shortcuts};
 use crate::peer::{Peer, Timer};
-use crate::shared::Shared;
+use crate::shared::{NO_ROOM, Shared};
 use crate::timers::{Lane, Timers};
 use crate::{Addressing, Payment, PeerIndex, PeerSpec, net};
 
 pub(crate) const WAKER: Token = Token(usize::MAX);
 const WILDCARD_LISTENER: Token = Token(usize::MAX - 1);
 
-/// Above this many sockets, callers wait in the backlog until replaced connections have closed. A
-/// process may have 20,000 open files, and the hosts' simulated disks need some.
-const NO_ROOM: usize = 19_000;
 const ROOM_CHECK: Duration = Duration::from_millis(2);
 /// Connecting peers get at least this long between two looks at the sockets.
 const SHORTEST_TURN: Duration = Duration::from_micros(250);
@@ -193,7 +189,7 @@ impl Shard {
         let Addressing::AddressEach { first } = self.context.shared.options.addressing else {
             return;
         };
-        while self.callers_wait && self.context.shared.open_sockets.load(Relaxed) <= NO_ROOM {
+        while self.callers_wait && !self.context.shared.has_more_sockets_than(NO_ROOM) {
             let Some(Ok((socket, from))) = self.wildcard.as_ref().map(accept) else {
                 self.callers_wait = false;
                 return;

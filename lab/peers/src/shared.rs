@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Sender;
 use std::time::Instant;
 
@@ -15,6 +16,19 @@ use lightning::types::payment::{PaymentHash, PaymentPreimage};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{ChannelIndex, ChannelInfo, Observation, Options, Payment, PaymentId, PeerIndex};
+
+/// With more than this share of the open files in sockets, a connection that its peer has left is
+/// closed instead of listened to.
+pub(crate) const CROWDED: f64 = 0.825;
+/// Above this share, dials wait.
+pub(crate) const FULL: f64 = 0.925;
+/// Above this share, callers wait in the backlog. The hosts' simulated disks need some files too.
+pub(crate) const NO_ROOM: f64 = 0.95;
+
+/// How many peers a process that may have `open_files` can keep connected through a takeover.
+pub fn most_connected(open_files: u64) -> usize {
+    (open_files as f64 * CROWDED) as usize
+}
 
 pub(crate) struct Identity {
     pub node_id: PublicKey,
@@ -44,6 +58,10 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    pub fn has_more_sockets_than(&self, share: f64) -> bool {
+        self.open_sockets.load(Relaxed) as f64 > self.options.open_files as f64 * share
+    }
+
     pub fn identity(&self, peer: PeerIndex) -> &Identity {
         self.identities[peer.0].wait()
     }

@@ -32,6 +32,8 @@ pub struct Options {
     pub seed: u64,
     /// Threads that the peers are spread over.
     pub threads: usize,
+    /// How many files the process may have open.
+    pub open_files: u64,
     /// The fee rate of commitments, in satoshis per 1,000 weight units.
     pub feerate_per_kw: u32,
     /// How long a payer waits for a connection or a free slot.
@@ -56,6 +58,7 @@ impl Options {
             addressing,
             seed: 0,
             threads: std::thread::available_parallelism().map_or(1, usize::from),
+            open_files: 20_000,
             feerate_per_kw: 253,
             patience: Duration::from_secs(60),
             reports_wire: false,
@@ -105,6 +108,8 @@ pub struct PeerSpec {
     pub keeps_revoked_states: bool,
     /// Whether it asks the node for gossip and builds a graph from it.
     pub follows_gossip: bool,
+    /// Whether it goes offline as soon as the channels that it opens are ready.
+    pub leaves_after_opening: bool,
     /// How busy it is expected to be, beside the others. Threads get equal sums of this.
     pub load: f64,
 }
@@ -121,6 +126,7 @@ impl Default for PeerSpec {
             second_connection: SecondConnection::Replace,
             keeps_revoked_states: false,
             follows_gossip: false,
+            leaves_after_opening: false,
             load: 1.0,
         }
     }

@@ -19,6 +19,7 @@ use picket_testbed::{Attach, CHAIN_ADDRESS, CommittedChannel, Fault, Host, SentM
 use tempfile::TempDir;
 
 use crate::load::ledger::FEERATE_PER_KW;
+use crate::machine;
 use crate::sharing::Sharing;
 
 const RELAY_PAUSE: Duration = Duration::from_millis(1);
@@ -103,7 +104,7 @@ impl Cluster {
     /// Starts everything and opens the channels. From the start, `observe` gets all that the peers
     /// see, on a thread of its own.
     pub fn start(setup: Setup, observe: impl FnMut(Observation) + Send + 'static) -> Result<Self> {
-        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+        let open_files = machine::open_files()?;
         let scratch = TempDir::new()?;
         let chain_process = setup.node.chain.is_none().then(ChainProcess::start).transpose()?;
         let chain = Client::connect(setup.node.chain.unwrap_or(CHAIN_ADDRESS))?;
@@ -121,6 +122,7 @@ impl Cluster {
         let options = picket_peers::Options {
             threads: sharing.peer_threads,
             seed: setup.seed,
+            open_files,
             feerate_per_kw: FEERATE_PER_KW,
             reports_wire: setup.reports_wire,
             network_delays: setup.delays_packets,

@@ -30,6 +30,14 @@ fn an_unknown_field_is_not_run() {
 }
 
 #[test]
+fn more_peers_than_the_lab_can_connect_are_not_run() {
+    let crowd = SMALL.replace("count = 40\nchannels = 40", "count = 900_000\nchannels = 900_000");
+    let (status, report, _) = run(&crowd);
+    assert_eq!((status, &report["verdict"]), (2, &"not_run".into()));
+    assert!(report["reasons"][0].as_str().unwrap().contains("900004 peers"));
+}
+
+#[test]
 fn payments_that_no_channel_can_carry_make_a_run_invalid() {
     let (status, report, _) = run(&SMALL.replace("[1, 50_000]", "[90_000_000, 99_000_000]"));
     assert_eq!((status, &report["verdict"]), (2, &"invalid".into()));

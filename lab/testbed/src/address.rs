@@ -16,6 +16,8 @@ pub const PEER_PORT: u16 = 9735;
 pub(crate) const SUBNET_PREFIX: u8 = 24;
 /// Every address in this range is local to the lab.
 pub(crate) const PEER_RANGE: &str = "10.10.0.0/15";
+/// How many peers have an address in it.
+pub const PEER_ADDRESSES: usize = (1 << 17) - 2;
 pub(crate) const BRIDGE: &str = "switch";
 pub(crate) const LAB_MAC: &str = "02:00:00:00:00:fe";
 

@@ -24,7 +24,8 @@ mod view;
 mod vouching;
 
 pub use address::{
-    CHAIN_ADDRESS, FLOATING_ADDRESS, LAB_ADDRESS, PEER_PORT, host_address, peer_address,
+    CHAIN_ADDRESS, FLOATING_ADDRESS, LAB_ADDRESS, PEER_ADDRESSES, PEER_PORT, host_address,
+    peer_address,
 };
 pub use fault::{Action, Direction, Fault, Repeat, Service, Side, Struck, Target};
 pub use findings::{

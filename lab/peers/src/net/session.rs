@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::hash::{Hash, Hasher};
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -22,7 +23,7 @@ use lightning::util::logger::{Level, Logger, Record};
 use lightning::util::ser::{LengthLimitedRead, Writeable};
 
 use crate::Message;
-use crate::ldk::text_after;
+use crate::ldk::{text_after, unix_time};
 
 const START_BATCH: u16 = 127;
 
@@ -67,6 +68,7 @@ impl Session {
     ) -> Self {
         let tap = Rc::new(Tap {
             features,
+            node_features: RefCell::new(NodeFeatures::empty()),
             remote: Cell::new(None),
             heard: RefCell::default(),
             outbox: RefCell::default(),
@@ -78,7 +80,7 @@ impl Session {
             custom_message_handler: tap.clone(),
             send_only_message_handler: IgnoringMessageHandler {},
         };
-        let manager = Manager::new(handlers, 0, &rand::random(), tap.clone(), keys);
+        let manager = Manager::new(handlers, unix_time(), &rand::random(), tap.clone(), keys);
         let pipe = Pipe::default();
         let first_act = match responder {
             Some(key) => manager.new_outbound_connection(key, pipe.clone(), None),
@@ -102,6 +104,18 @@ impl Session {
     /// Queues a message. The other end's `init` must have come.
     pub fn send(&mut self, message: Message) {
         self.tap.outbox.borrow_mut().push(message);
+    }
+
+    /// Announces the peer as LDK does: only if the other end has asked for gossip.
+    pub fn announce(
+        &mut self,
+        features: NodeFeatures,
+        alias: [u8; 32],
+        address: Option<SocketAddr>,
+    ) {
+        self.tap.node_features.replace(features);
+        let addresses = address.into_iter().map(Into::into).collect();
+        self.manager.broadcast_node_announcement([0; 3], alias, addresses);
     }
 
     /// Takes the bytes for the other end.
@@ -149,6 +163,7 @@ impl SocketDescriptor for Pipe {
 /// Stands where the channel manager would, and queues messages in both directions.
 struct Tap {
     features: InitFeatures,
+    node_features: RefCell<NodeFeatures>,
     remote: Cell<Option<PublicKey>>,
     heard: RefCell<Vec<Heard>>,
     outbox: RefCell<Vec<Message>>,
@@ -168,7 +183,7 @@ impl BaseMessageHandler for Tap {
     fn peer_disconnected(&self, _: PublicKey) {}
 
     fn provided_node_features(&self) -> NodeFeatures {
-        NodeFeatures::empty()
+        self.node_features.borrow().clone()
     }
 
     /// LDK first asks for these when the handshake ends.

@@ -17,7 +17,7 @@ use crate::offers::Offers;
 use crate::witness::Witness;
 use crate::{
     ChannelIndex, ChannelInfo, ChannelReport, ChannelSpec, Closure, ClosureKind, Event, Finding,
-    PaymentId, Policy,
+    PaymentId, Policy, Presence,
 };
 
 const ANCHORS_MSAT: u64 = 2 * 330_000;
@@ -192,14 +192,16 @@ impl Peer {
         {
             let index = info.index;
             self.shared().channels.write()[index.0].info = Some(info);
+            self.announce();
             if !self.channels[&index].is_ready {
-                // A node may forget the announcement of a peer with which it had no channel.
-                if self.channels.values().all(|channel| !channel.is_ready) {
-                    self.announce();
-                }
                 self.channel_mut(index).is_ready = true;
                 self.observe(Event::ChannelReady(index));
             }
+        }
+        if self.spec.leaves_after_opening && self.channels.values().all(|channel| channel.is_ready)
+        {
+            self.spec.leaves_after_opening = false;
+            self.set_presence(Presence::Offline);
         }
     }
 

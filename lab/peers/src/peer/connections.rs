@@ -12,14 +12,11 @@ use socket2::Socket;
 use super::messages::{Revocation, Withheld};
 use super::{Peer, Timer};
 use crate::net::{self, Delay, Heard, Link, Session};
+use crate::shared::{CROWDED, FULL};
 use crate::timers::Lane;
 use crate::witness::Numbering;
 use crate::{ChannelIndex, ConnectionId, Disconnect, Event, Presence, SecondConnection, shard};
 
-/// Above this many sockets, a connection that the peer has left is closed instead of listened to.
-const CROWDED: usize = 16_500;
-/// Above this many, dials wait. A process may have 20,000 open files.
-const FULL: usize = 18_500;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A peer that still has channels to open redials at least this soon.
@@ -100,7 +97,7 @@ impl Peer {
         if !self.online || self.current.is_some() {
             return;
         }
-        if self.shared().open_sockets.load(Relaxed) > FULL {
+        if self.shared().has_more_sockets_than(FULL) {
             return self.plan_dial(Duration::from_millis(20));
         }
         let patience = CONNECT_TIMEOUT + self.delay().network * 2;
@@ -251,7 +248,7 @@ impl Peer {
         if let Some(old) = self.leave(Disconnect::Replaced) {
             // A close tells one instance which of its two connections lives. Another host gets
             // none, so that a superseded instance is not warned off sending.
-            if self.shared().open_sockets.load(Relaxed) > CROWDED {
+            if self.shared().has_more_sockets_than(CROWDED) {
                 self.discard(old);
             } else if self.connections[&old].host == host {
                 self.hang_up(old);
@@ -269,9 +266,6 @@ impl Peer {
         let node_id = self.node_id();
         if self.stir().manager.peer_connected(node_id, init, !dialed).is_err() {
             return self.hang_up(serial);
-        }
-        if self.channels.values().all(|channel| !channel.is_ready) {
-            self.announce();
         }
         self.open_next();
         // Its `channel_reestablish` must be out before any more is read, to number what follows.

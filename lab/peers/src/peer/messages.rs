@@ -2,14 +2,9 @@
 
 use std::time::Instant;
 
-use lightning::ln::msgs::{
-    NodeAnnouncement, RoutingMessageHandler, UnsignedGossipMessage, UnsignedNodeAnnouncement,
-};
-use lightning::routing::gossip::{NodeAlias, NodeId};
-use lightning::sign::NodeSigner;
+use lightning::ln::msgs::RoutingMessageHandler;
 
 use super::Peer;
-use crate::ldk::unix_time;
 use crate::witness::Numbering;
 use crate::{ChannelIndex, Content, Direction, Event, Message, Outgoing, Received, Step, Verdict};
 
@@ -228,24 +223,21 @@ impl Peer {
         }
     }
 
-    /// Tells the node the peer's alias and address.
+    /// Tells the node the peer's alias and address, once, if it has asked for gossip by then.
     pub(super) fn announce(&mut self) {
-        let identity = self.shared().identity(self.index);
+        if self.has_announced {
+            return;
+        }
+        let address = self.shared().identity(self.index).address;
         let mut alias = [0; 32];
         alias.iter_mut().zip(self.spec.alias.bytes()).for_each(|(slot, byte)| *slot = byte);
-        let contents = UnsignedNodeAnnouncement {
-            features: self.ldk.manager.node_features(),
-            timestamp: unix_time(),
-            node_id: NodeId::from_pubkey(&identity.node_id),
-            rgb: [0; 3],
-            alias: NodeAlias(alias),
-            addresses: identity.address.into_iter().map(Into::into).collect(),
-            excess_address_data: Vec::new(),
-            excess_data: Vec::new(),
-        };
-        let signature =
-            self.ldk.keys.sign_gossip_message(UnsignedGossipMessage::NodeAnnouncement(&contents));
-        let signature = signature.expect("the key is in memory");
-        self.screen_outbound(NodeAnnouncement { signature, contents }.into());
+        let features = self.ldk.manager.node_features();
+        if let Some(current) = self.current_mut()
+            && let Some(session) = &mut current.session
+        {
+            session.announce(features, alias, address);
+            current.unsent.get_or_insert_default();
+            self.has_announced = true;
+        }
     }
 }

@@ -88,6 +88,7 @@ pub(crate) struct Peer {
     terms_changed: bool,
     has_closed_channel: bool,
     has_cheated: bool,
+    has_announced: bool,
 
     /// The channels on which payments may be waiting.
     queues: BTreeSet<ChannelIndex>,
@@ -146,6 +147,7 @@ impl Peer {
             terms_changed: false,
             has_closed_channel: false,
             has_cheated: false,
+            has_announced: false,
             queues: BTreeSet::new(),
             sending: HashMap::new(),
             payments_sent: 0,

@@ -6,6 +6,7 @@ use crate::Seconds;
 use crate::workload::Churn;
 
 /// A time that a peer spends offline. One that starts below zero began before the load.
+/// One that the load's end finds running is endless: only a pending payment brings the peer back.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Absence {
     pub from: Seconds,
@@ -35,9 +36,10 @@ pub fn absences(churn: &Churn, duration: Seconds, rng: &mut impl Rng) -> Vec<Abs
     warm_up
         .into_iter()
         .chain(cycles)
-        .map(|a| Absence { from: a.from - zero, until: (a.until - zero).min(duration), ..a })
+        .map(|a| Absence { from: a.from - zero, until: a.until - zero, ..a })
         .take_while(|absence| absence.from < duration)
         .filter(|absence| absence.until > absence.from.max(0.0))
+        .map(|a| Absence { until: if a.until < duration { a.until } else { f64::INFINITY }, ..a })
         .collect()
 }
 
@@ -57,6 +59,6 @@ mod tests {
             let away = peers.iter().flatten().filter(|a| (a.from..a.until).contains(&moment));
             assert!((430..570).contains(&away.count()), "a quarter is away at {moment}");
         }
-        assert!(peers.iter().flatten().all(|absence| absence.until <= 60.0));
+        assert!(peers.iter().flatten().all(|away| away.until < 60.0 || away.until.is_infinite()));
     }
 }

@@ -14,7 +14,7 @@ use crate::load::ledger::{Ledger, Route};
 use crate::load::popularity::{End, Popularity};
 use crate::load::population::Population;
 use crate::load::seed::Purpose;
-use crate::record::{Payment, Record};
+use crate::record::{Payment, Record, View};
 use crate::units::Span;
 use crate::{Cluster, Msat, Seconds, Workload, judge};
 
@@ -24,6 +24,8 @@ const RELEASE_TIME: Seconds = 2.0;
 /// A payer learns of a settlement before it is irrevocable. The money is spendable this much later.
 const SETTLING_TIME: Seconds = 0.5;
 const SAMPLE_RETRY: Seconds = 0.1;
+/// Peers that start offline and are still there leave this long before the load.
+const FIRST_DEPARTURES: Seconds = 0.1;
 /// How often the drain looks whether anything is still pending.
 const DRAIN_CHECK: Seconds = 0.5;
 
@@ -49,6 +51,7 @@ pub struct Driver<'a> {
     /// By time, then in the order of planning.
     agenda: BTreeMap<(Instant, usize), Task>,
     planned: usize,
+    called_back: BTreeSet<usize>,
     progress: Progress,
 }
 
@@ -70,14 +73,16 @@ impl<'a> Driver<'a> {
             open: HashMap::new(),
             agenda: BTreeMap::new(),
             planned: 0,
+            called_back: BTreeSet::new(),
             progress: Progress::default(),
         };
+        let leavers = setup::early_leavers(driver.record);
         for (index, peer) in population.peers.iter().enumerate() {
             for absence in &peer.absences {
-                driver.plan(
-                    absence.from.max(0.0),
-                    Task::Presence(index, setup::departure(absence.silent)),
-                );
+                if absence.from > 0.0 || !leavers[index] {
+                    let departure = Task::Presence(index, setup::departure(absence.silent));
+                    driver.plan(absence.from.max(-FIRST_DEPARTURES), departure);
+                }
                 driver.plan(absence.until, Task::Presence(index, Presence::Online));
             }
         }
@@ -133,6 +138,9 @@ impl<'a> Driver<'a> {
                     swarm.set_read_limit(PeerIndex(peer), None);
                 }
                 swarm.release_holds(duration(RELEASE_TIME));
+                let busy = swarm.channels().into_iter().filter(|it| it.pending_htlcs > 0);
+                let routes = self.open.values().flat_map(|route| [route.from, route.to]);
+                self.call_back(routes.chain(busy.map(|channel| channel.index.0)).collect());
                 self.plan(now + RELEASE_TIME, Task::CheckDrain);
             }
             Task::CheckDrain if self.is_drained() => self.record.end = now,
@@ -140,6 +148,19 @@ impl<'a> Driver<'a> {
             Task::Progress => {
                 self.progress.print(now, self.open.len(), self.record, self.cluster);
                 self.plan(now.round() + 1.0, Task::Progress);
+            }
+        }
+    }
+
+    /// Brings back the peers of these channels that the load's end found offline.
+    fn call_back(&mut self, channels: Vec<usize>) {
+        let population = &self.record.population;
+        for peer in channels.into_iter().filter_map(|it| Some(population.channels.get(it)?.peer)) {
+            let last = population.peers[peer].absences.last();
+            if last.is_some_and(|absence| absence.until.is_infinite())
+                && self.called_back.insert(peer)
+            {
+                self.cluster.swarm.set_presence(PeerIndex(peer), Presence::Online);
             }
         }
     }
@@ -270,6 +291,11 @@ impl<'a> Driver<'a> {
             return false;
         }
         record.balances = audit::read_books(self.cluster, self.clock).ok();
-        self.cluster.runs_other_node || judge::balances::at_rest(record)
+        // The node may have an HTLC of which an absent peer has not heard.
+        let books = record.balances.iter().flat_map(|balances| &balances.channels).enumerate();
+        let busy = books.filter(|(_, books)| books.has(View::Busy)).map(|(channel, _)| channel);
+        let busy = busy.collect();
+        self.call_back(busy);
+        self.cluster.runs_other_node || judge::balances::at_rest(self.record)
     }
 }

@@ -119,9 +119,10 @@ fn record(
     let arrivals = arrivals::schedule(workload);
     let mut record = Record::new(workload.clone(), population.clone());
     record.samples = sampling::rehearsals(&record);
+    setup::check_fit(&record)?;
     let (inputs, heard) = mpsc::channel();
     let observations = inputs.clone();
-    let setup = setup::describe(workload, &population, options.node.clone());
+    let setup = setup::describe(&record, options.node.clone());
     let transcript = options.transcript.as_deref().map(Transcript::create).transpose()?;
     let (setup, wire) = (Setup { reports_wire: transcript.is_some(), ..setup }, transcript.clone());
     let cluster = Cluster::start(setup, move |seen| {

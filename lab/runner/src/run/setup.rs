@@ -5,16 +5,62 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use picket_peers::{ChannelSpec, PeerIndex, PeerSpec, Presence};
+use picket_peers::{ChannelReport, ChannelSpec, PeerIndex, PeerSpec, Presence};
+use picket_testbed::PEER_ADDRESSES;
 use rand::seq::IndexedRandom;
 
 use super::duration;
 use crate::load::population::{Peer, Population};
 use crate::record::Record;
 use crate::workload::SecondConnection;
-use crate::{Cluster, Node, Setup, Workload};
+use crate::{Cluster, Node, Seconds, Setup, Workload, machine};
 
-pub fn describe(workload: &Workload, population: &Population, node: Node) -> Setup {
+/// A peer that vanished no longer before the load than this still has its silent connection.
+const SILENCE_OUTLIVES: Seconds = 30.0;
+
+/// By peer, whether it starts offline and need not stay for the rest of the set-up.
+pub fn early_leavers(record: &Record) -> Vec<bool> {
+    let leaves = |peer: &Peer| {
+        let absence = peer.absences.first().filter(|absence| absence.from <= 0.0);
+        absence.is_some_and(|absence| !absence.silent || absence.from < -SILENCE_OUTLIVES)
+    };
+    let mut leavers: Vec<bool> = record.population.peers.iter().map(leaves).collect();
+    for rehearsal in &record.samples {
+        leavers[record.population.channels[rehearsal.channel].peer] = false;
+    }
+    leavers
+}
+
+/// Refuses a run for which this machine has too few open files or addresses.
+pub fn check_fit(record: &Record) -> Result<()> {
+    let peers = &record.population.peers;
+    ensure!(
+        peers.len() <= PEER_ADDRESSES,
+        "the workload has {} peers, and the lab's network has addresses for {PEER_ADDRESSES}",
+        peers.len()
+    );
+    let absences = peers.iter().flat_map(|peer| &peer.absences);
+    let mut changes: Vec<(Seconds, isize)> =
+        absences.flat_map(|absence| [(absence.from.max(0.0), -1), (absence.until, 1)]).collect();
+    changes.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let mut online = peers.len();
+    let mut most = early_leavers(record).iter().filter(|leaves| !**leaves).count();
+    for (at, change) in changes.into_iter().filter(|(at, _)| at.is_finite()) {
+        online = online.saturating_add_signed(change);
+        most = most.max(if at > 0.0 { online } else { 0 });
+    }
+    let open_files = machine::open_files()?;
+    let room = picket_peers::most_connected(open_files);
+    ensure!(
+        most <= room,
+        "the workload has {most} peers online at once, and this machine's limit of {open_files} \
+         open files carries {room}; raise the limit, or use --scale"
+    );
+    Ok(())
+}
+
+pub fn describe(record: &Record, node: Node) -> Setup {
+    let Record { workload, population, .. } = record;
     let channels = population.channels.iter().map(|channel| ChannelSpec {
         peer: PeerIndex(channel.peer),
         capacity_sat: channel.capacity.sat(),
@@ -22,11 +68,16 @@ pub fn describe(workload: &Workload, population: &Population, node: Node) -> Set
         announced: population.peers[channel.peer].dialable,
     });
     let peers = population.peers.iter().enumerate().zip(loads(workload, population));
+    let peers = peers.zip(early_leavers(record)).map(|(((index, peer), load), leaves)| PeerSpec {
+        load,
+        leaves_after_opening: leaves,
+        ..spec(workload, index, peer)
+    });
     Setup {
         // The way to other machines is not the lab's to change.
         delays_packets: workload.measures_outage() && node.attach.is_none(),
         node,
-        peers: peers.map(|((i, p), load)| PeerSpec { load, ..spec(workload, i, p) }).collect(),
+        peers: peers.collect(),
         channels: channels.collect(),
         floating_address: workload.floating_address,
         faults: workload.faults.clone(),
@@ -67,11 +118,13 @@ fn spec(workload: &Workload, index: usize, peer: &Peer) -> PeerSpec {
     }
 }
 
-/// Waits until every channel is live, and slows the slow peers.
+/// Waits until the channels of the peers that stay are live, and slows the slow peers.
 pub fn take_places(cluster: &Cluster, record: &Record) -> Result<()> {
     let Record { workload, population, .. } = record;
     let deadline = Instant::now() + Duration::from_secs(60);
-    while !cluster.swarm.channels().iter().all(|channel| channel.live) {
+    let leavers = early_leavers(record);
+    let is_in_place = |it: &ChannelReport| it.live || leavers[population.channels[it.index.0].peer];
+    while !cluster.swarm.channels().iter().all(is_in_place) {
         ensure!(Instant::now() < deadline, "some channels were not live a minute after opening");
         sleep(Duration::from_millis(100));
     }
