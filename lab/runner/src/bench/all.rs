@@ -9,7 +9,7 @@ use clap::Parser;
 use super::rate::{self, Curve, Search};
 use super::takeovers::Series;
 use super::trial::Trials;
-use super::{paths, workloads};
+use super::{SPEED_WORKLOADS, paths, workloads};
 
 /// Where the search for the hub's highest rate starts.
 const HUB_RATE: f64 = 80.0;
@@ -51,7 +51,7 @@ pub fn run(picket: &Trials) -> Result<()> {
     let hub = &picket.of_hub().context("`make bench` builds the LDK hub")?;
     let mut figures =
         Figures { trials: picket, began: Instant::now(), text: String::new(), complete: true };
-    figures.add("Waits and cost", workloads(picket, &["peak", "capacity", "fleet"]))?;
+    figures.add("Workloads", workloads(picket, &SPEED_WORKLOADS))?;
     figures.add("Takeovers", parsed::<Series>("").run(picket))?;
 
     let ours = figures.add_search("Rate by cores", picket, "")?;
@@ -60,14 +60,11 @@ pub fn run(picket: &Trials) -> Result<()> {
     let plot = |theirs: &Curve| rate::plot(picket, &[("Picket", &ours), ("LDK hub", theirs)]);
     plot(&theirs)?;
     figures.add("The hub's takeovers", workloads(hub, &["host-loss"]))?;
-    figures.add("Picket's, on the same workload", workloads(picket, &["host-loss"]))?;
 
     let overload = ours.overload().context("no rate held");
     figures.add("Overload", overload.and_then(|overload| overload.run(picket)))?;
     figures.add("Neighbours", paths::neighbours(picket))?;
     figures.add("Other paths", paths::small_and_large(picket))?;
-    // The series above already hold `crash.toml`'s and `handover.toml`'s faults to their limits.
-    figures.add("Other faults", workloads(picket, &["store-stalls", "refusing-peers"]))?;
 
     let from = theirs.0.first().map_or(HUB_RATE, |(_, rate)| *rate);
     let fewer = figures.add_search("The hub on fewer cores", hub, &hub_search(4, from))?;

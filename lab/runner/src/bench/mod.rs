@@ -18,16 +18,24 @@ use self::trial::{Draft, Trials};
 use crate::Measure;
 use crate::report::figure;
 
-/// The workloads that have a target for speed or size.
-const SPEED_WORKLOADS: [&str; 8] = [
-    "peak",
+/// The workloads that have a target for speed or size, which `bench all` runs as they are.
+pub const SPEED_WORKLOADS: [&str; 16] = [
+    "internet",
+    "host-loss",
     "crash",
     "handover",
-    "host-loss",
     "refusing-peers",
-    "store-stalls",
+    "peak",
     "capacity",
     "fleet",
+    "uplink",
+    "flapping-uplink",
+    "host-gone",
+    "slow-disks",
+    "store-stalls",
+    "freeze-even",
+    "backlog",
+    "soak",
 ];
 
 /// Measure the node. The figures are printed as Markdown tables
@@ -48,7 +56,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Benchmark {
-    /// All of the below but the soak, and the LDK hub beside them. Takes about 50 minutes
+    /// All of the below but the soak, and the LDK hub beside them. Takes about 80 minutes
     All,
     /// Run workloads as they are [default: those with a target for speed or size]
     Workloads {
@@ -59,7 +67,7 @@ enum Benchmark {
     Rate(rate::Search),
     /// Offer twice the highest rate
     Overload(rate::Overload),
-    /// Repeat a workload's first fault, for the median and the worst outage
+    /// Repeat each kind of takeover, for the median and the worst outage
     Takeovers(takeovers::Series),
     /// Time the other peers' payments beside a flooding peer, a slow reader and the like
     Neighbours,
@@ -89,9 +97,11 @@ pub fn bench(args: Args) -> Result<()> {
 }
 
 fn workloads(trials: &Trials, files: &[impl AsRef<str>]) -> Result<String> {
-    const COLUMNS: [Measure; 10] = [
+    const COLUMNS: [Measure; 12] = [
         Measure::FirstForwardS,
         Measure::ResumeP99S,
+        Measure::OutageP50S,
+        Measure::OutageP99S,
         Measure::FailedByNode,
         Measure::Takeovers,
         Measure::ThroughP50Ms,

@@ -1,6 +1,7 @@
 //! Many takeovers of one kind, in one run.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use clap::ValueEnum;
 
 use super::table;
 use super::trial::{Draft, Outage, Trials};
@@ -11,14 +12,31 @@ use crate::{Measure, Seconds};
 
 /// The calm before the first fault, so that some payments are undisturbed.
 const CALM: Seconds = 8.0;
+/// How long each fault lasts. The takeover is over by then.
+const FAULT: Seconds = 3.0;
+
+#[derive(Clone, Copy, ValueEnum, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+enum Kind {
+    HostLoss,
+    Crash,
+    Freeze,
+    Handover,
+}
 
 #[derive(clap::Parser)]
 pub struct Series {
-    /// The workloads' names, without `.toml`
-    #[arg(default_values = ["host-loss", "crash", "handover", "refusing-peers"])]
-    names: Vec<String>,
+    /// What happens to the active
+    #[arg(default_values = ["host-loss", "crash", "freeze", "handover"])]
+    kinds: Vec<Kind>,
+    /// The workload that gives the peers and the load, without `.toml`
+    #[arg(long, value_name = "NAME", default_value = "host-loss")]
+    workload: String,
+    /// Whether the cluster has a floating address
+    #[arg(long, value_name = "BOOL", value_delimiter = ',', default_value = "true,false")]
+    floating: Vec<bool>,
     /// Takeovers of each kind
-    #[arg(long, default_value_t = 21, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     count: u32,
     /// Seconds from the end of one fault to the start of the next
     #[arg(long, default_value_t = 5)]
@@ -27,23 +45,30 @@ pub struct Series {
 
 impl Series {
     pub fn run(self, trials: &Trials) -> Result<String> {
+        const TIMES: [fn(&Outage) -> Option<Seconds>; 5] = [
+            |fault| fault.first_forward_s,
+            |fault| fault.resume_p99_s,
+            |fault| fault.added_wait_s.p50,
+            |fault| fault.added_wait_s.p99,
+            |fault| fault.outage_s,
+        ];
         let (mut rows, mut lines) = (Vec::new(), Vec::new());
-        for name in &self.names {
-            let workload = self.repeat(Draft::read(trials, name)?);
-            let workload = workload.with_context(|| format!("{name} has no fault to repeat"))?;
+        for (kind, floating) in
+            self.kinds.iter().flat_map(|&kind| self.floating.iter().map(move |&it| (kind, it)))
+        {
+            let name = format!("{kind}{}", if floating { "-floating" } else { "" });
+            let workload = self.repeat(Draft::read(trials, &self.workload)?, kind, floating);
             let trial = trials.run(&format!("takeovers-{name}"), &workload, None)?;
-            let sorted = |time: fn(&Outage) -> Option<Seconds>| {
+            let all = TIMES.map(|time| {
                 let times = trial.faults.iter().map(|fault| time(fault).unwrap_or(f64::INFINITY));
                 let mut times: Vec<Seconds> = times.collect();
                 times.sort_by(f64::total_cmp);
                 times
-            };
-            let all =
-                [sorted(|f| f.first_forward_s), sorted(|f| f.resume_p99_s), sorted(|f| f.outage_s)];
+            });
             let finite = all[0].iter().copied().filter(|time| time.is_finite());
             lines.push((name.clone(), (1..).map(f64::from).zip(finite).collect()));
 
-            let mut row = vec![name.clone(), trial.outcome()];
+            let mut row = vec![name, trial.outcome()];
             row.extend(trial.figures(&[Measure::Takeovers, Measure::FailedByNode]));
             row.extend(all.map(|mut times| {
                 [0.5, 1.0].map(|share| figure(percentile(&mut times, share))).join(" / ")
@@ -59,31 +84,44 @@ impl Series {
             ..Plot::default()
         };
         trials.plot("takeovers", plot)?;
-        let heading = "workload | verdict | takeovers | failed_by_node | \
-            first_forward_s (median / worst) | resume_p99_s | outage_s";
+        let heading = "kind | verdict | takeovers | failed_by_node | \
+            first_forward_s (median / worst) | resume_p99_s | outage_p50_s | outage_p99_s | \
+            longest without a settlement";
         Ok(table(heading, rows))
     }
 
-    fn repeat(&self, workload: Draft) -> Option<Draft> {
-        let first = |key: &str| workload.0.get(key)?.get(0)?.as_table().cloned();
-        let (fault, mut phase) = (first("faults")?, first("phases")?);
-        let length = fault.get("for_s").and_then(|length| length.clone().try_into().ok());
-        let period = length.unwrap_or(0.0) + f64::from(self.rest);
-        let faults: Vec<toml::Table> = (0..self.count)
-            .map(|n| {
-                let mut fault = fault.clone();
-                fault.insert("at_s".into(), (CALM + f64::from(n) * period).into());
-                fault
-            })
-            .collect();
-        let (count, end) = (self.count, CALM + f64::from(self.count) * period);
-        phase.insert("until_s".into(), end.into());
-        let phases = vec![phase];
-        let repeated = toml::toml! {
-            duration_s = end
-            phases = phases
-            faults = faults
+    /// The workload at its first phase's rate, judged by the promised 10 s.
+    fn repeat(&self, workload: Draft, kind: Kind, floating: bool) -> Draft {
+        let (target, action, length) = match kind {
+            Kind::HostLoss => ("active_host", "power_loss", Some(FAULT)),
+            Kind::Crash => ("active", "kill", Some(FAULT)),
+            Kind::Freeze => ("active", "freeze", Some(FAULT)),
+            Kind::Handover => ("active", "handover", None),
         };
-        Some(workload.with(repeated).expecting(toml::toml!(takeovers = count)))
+        let (count, period) = (self.count, length.unwrap_or(0.0) + f64::from(self.rest));
+        let faults = (0..count).map(|n| {
+            let at_s = CALM + f64::from(n) * period;
+            let mut fault = toml::toml! {
+                at_s = at_s
+                target = target
+                action = action
+            };
+            fault.extend(length.map(|length| ("for_s".into(), length.into())));
+            fault
+        });
+        let faults: Vec<_> = faults.collect();
+        let rate = workload.0["phases"][0]["rate_per_s"].clone().try_into();
+        let repeated = toml::toml! {
+            floating_address = floating
+            faults = faults
+            drain_s = 90
+        };
+        let limits = toml::toml! {
+            takeovers = count
+            first_forward_s = 10
+            resume_p99_s = 10
+        };
+        let end = CALM + f64::from(count) * period;
+        workload.steady(rate.expect("the file was checked"), end).with(repeated).expecting(limits)
     }
 }

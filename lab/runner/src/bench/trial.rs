@@ -9,8 +9,8 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use crate::report::figure;
 use crate::report::plot::Plot;
+use crate::report::{Spread, figure};
 use crate::{Measure, Seconds, Verdict, executable};
 
 #[derive(Clone)]
@@ -50,6 +50,7 @@ pub struct Outage {
     pub takeovers_after_s: Vec<Seconds>,
     pub first_forward_s: Option<Seconds>,
     pub resume_p99_s: Option<Seconds>,
+    pub added_wait_s: Spread,
     pub outage_s: Option<Seconds>,
 }
 

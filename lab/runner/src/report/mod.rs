@@ -14,6 +14,7 @@ use serde::Serialize;
 use strum::IntoEnumIterator;
 
 use self::faults::FaultReport;
+pub(crate) use self::totals::Spread;
 use self::totals::{Second, Totals};
 use crate::judge::{Judgement, judge};
 use crate::record::Record;

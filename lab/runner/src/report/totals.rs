@@ -9,7 +9,7 @@ use crate::judge::{late_share, own_through_ms, percentile};
 use crate::record::{Payment, Record};
 
 /// The median, the 99th percentile and the worst of some times.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, serde::Deserialize)]
 pub struct Spread {
     pub p50: Option<f64>,
     pub p99: Option<f64>,
