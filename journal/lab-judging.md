@@ -130,3 +130,20 @@ with their newest revoked state. In three runs 8, 11 and 10 went unpunished. No 
 
 The same three runs then passed. The lab reads ahead in the log for this, without moving its audit on, and needs no
 quorum. A workload no longer broadcasts a state whose revocation is on its way and commits afterwards.
+
+## One contract for when service is due
+
+The lab excused more than the workload format does, in three ways. A later fault replaced an
+unfinished measurement's clock, so in `host-gone.toml` an outage of 79 s that spanned a second fault
+would have been reported as 23 s. A restarted member was excused until it *served*, so a store that
+never recovered stopped the clock for ever. And a gap ended whenever the majority did. Now all of it
+follows from the faults alone (`testbed/src/vouching.rs`), and `docs/promises.md` has the rule.
+
+| Question | Choice | Why |
+|---|---|---|
+| "Long enough for the other two to make a pact" | 2 s, or a reboot | That is when the store makes one. The format's 60 s is when it must have. |
+| When the second exception ends | When the member is recovered | The format gives no end, and a pact ends then. |
+| Time with a majority but no way to the peers | Delays a clock's start, but is not taken out later | The format takes out only time without a majority. |
+| A second with no settlement and nothing waiting | Served | At low rates, and in the drain, most seconds would be misses. |
+| What a sampled payment "took before any fault" | A rehearsal before the load, 400 a second | A file's first fault may come at once. An idle node is quicker than a loaded one, so this excuses less. Rehearsing all 300 at once would excuse the queue that they make. |
+| A sample with no rehearsal | Excused nothing | A doubt must not flatter. |
