@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
@@ -71,6 +72,19 @@ impl GatedSocket {
         // SAFETY: the descriptor is open, and the kernel writes no more than `size` bytes.
         unsafe {
             libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERNAME, value, &mut size) != 0
+        }
+    }
+
+    /// The kernel's measure of the round trip, and how often it has doubled its wait to retransmit.
+    pub fn timers(&self) -> io::Result<(Duration, u8)> {
+        // SAFETY: the structure is integers, so zeros are a value of it.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        let mut size = size_of_val(&info) as libc::socklen_t;
+        let (socket, value) = (self.0.as_raw_fd(), (&raw mut info).cast());
+        // SAFETY: the descriptor is open, and the kernel writes no more than `size` bytes.
+        match unsafe { libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, value, &mut size) } {
+            0 => Ok((Duration::from_micros(info.tcpi_rtt.into()), info.tcpi_backoff)),
+            _ => Err(io::Error::last_os_error()),
         }
     }
 

@@ -4,6 +4,7 @@ mod lifecycle;
 mod opening;
 mod reading;
 mod upkeep;
+mod uplink;
 mod writing;
 
 use std::cmp::Reverse;
