@@ -20,6 +20,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The chain source is unreachable or behind, so nothing is forwarded or claimed.
+      - alert: PicketActiveUnhealthy
+        expr: picket_unhealthy * picket_active > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The active fails at its work, and no standby is better. `picket status` says why.
       - alert: PicketStoreFilling
         expr: picket_store_size_bytes / picket_store_quota_bytes > 0.8
         for: 5m
@@ -50,6 +56,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} reaches no peer or no chain source."
+      - alert: PicketHostFilesIgnored
+        expr: picket_warnings > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A setting or token in the files on {{ $labels.instance }} is not the cluster's."
+      - alert: PicketLogLinesLost
+        expr: increase(picket_log_lines_lost_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The log of {{ $labels.instance }} is stalled, or its disk is full."
       - alert: PicketFlapping
         expr: max(delta(picket_epoch[15m])) > 4
         labels: { severity: warning }

@@ -1,9 +1,14 @@
 //! Which calls exist, and which token may make them.
 
+use std::sync::Arc;
+
 use axum::http::HeaderMap;
-use picket_config::{Config, Secret};
-use subtle::ConstantTimeEq;
+use bitcoin::hashes::{Hash, sha256};
+use picket_config::Config;
 use tonic::Status;
+
+use crate::instance::Instance;
+use crate::shared::Token;
 
 /// LND's clients send the bytes of their macaroon file under this key, in hex.
 pub const TOKEN_HEADER: &str = "macaroon";
@@ -30,11 +35,12 @@ impl Call {
                 | "GetChanInfo" | "GetNodeInfo" | "DescribeGraph",
             )
             | ("routerrpc.Router", "QueryMissionControl")
-            | ("picket.Operator", "GetEpoch") => Self::Read,
+            | ("picket.Operator", "GetEpoch" | "GetSettings" | "ListTokens") => Self::Read,
             ("lnrpc.Lightning", "UpdateChannelPolicy")
             | (
                 "picket.Operator",
-                "Handover" | "CloseChannel" | "Vouch" | "SetFees" | "NewAddress",
+                "Handover" | "CloseChannel" | "Vouch" | "SetFees" | "NewAddress" | "ChangeSettings"
+                | "AddToken" | "RevokeToken",
             ) => Self::Set,
             ("picket.Operator", "OpenChannel" | "Withdraw") => Self::Spend,
             ("picket.Operator", "Status") => Self::Status,
@@ -48,39 +54,60 @@ impl Call {
 pub enum Access {
     Read,
     Admin,
+    /// Changing tokens, and nothing else. Its token derives from the seed, so a stolen admin token
+    /// can neither make another nor lock the operator out.
+    Keyholder,
+}
+
+pub fn keyholder_token(config: &Config) -> anyhow::Result<String> {
+    Ok(hex::encode(config.seed()?.derive("api keyholder")))
 }
 
 pub struct Tokens {
-    admin: Secret<String>,
-    readonly: Secret<String>,
+    keyholder: sha256::Hash,
+    instance: Arc<Instance>,
 }
 
 impl Tokens {
-    pub fn read(config: &Config) -> anyhow::Result<Self> {
-        Ok(Self { admin: config.admin_token()?, readonly: config.readonly_token()? })
+    pub fn new(instance: Arc<Instance>) -> anyhow::Result<Self> {
+        let keyholder = sha256::Hash::hash(keyholder_token(&instance.config)?.as_bytes());
+        Ok(Self { keyholder, instance })
     }
 
-    /// Which token `headers` hold, if either.
+    /// What the token in `headers` allows. Only hashes are compared, so timing shows nothing.
     pub fn access(&self, headers: &HeaderMap) -> Option<Access> {
-        let file = headers.get(TOKEN_HEADER).and_then(|value| hex::decode(value).ok());
-        let file = file.unwrap_or_default();
+        let file = hex::decode(headers.get(TOKEN_HEADER)?).ok()?;
         let presented = file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&file).trim_ascii();
-        let is = |token: &Secret<String>| bool::from(presented.ct_eq(token.expose().as_bytes()));
-        is(&self.admin).then_some(Access::Admin).or(is(&self.readonly).then_some(Access::Read))
+        let hash = sha256::Hash::hash(presented);
+        let choices = self.instance.member.choices();
+        let is =
+            |kind| choices.tokens.iter().any(|token| token.sha256 == hash && token.kind == kind);
+        (is(Token::ADMIN).then_some(Access::Admin))
+            .or(is(Token::READONLY).then_some(Access::Read))
+            .or((hash == self.keyholder).then_some(Access::Keyholder))
     }
 
     /// Says what kind of call `path` is, if the token in `headers` may make it.
     pub fn admit(&self, path: &str, headers: &HeaderMap) -> Result<Call, Status> {
         let access = self.access(headers).ok_or_else(|| {
             Status::unauthenticated(
-                "give this cluster's admin.token or readonly.token file as the macaroon",
+                "the token is unknown or revoked; give this cluster's present admin.token or \
+                 readonly.token file as the macaroon",
             )
         })?;
-        match Call::of(path)? {
-            Call::Set | Call::Spend if access != Access::Admin => {
+        let is_about_tokens = path
+            .strip_prefix("/picket.Operator/")
+            .is_some_and(|method| matches!(method, "ListTokens" | "AddToken" | "RevokeToken"));
+        match (Call::of(path)?, access) {
+            _ if is_about_tokens != (access == Access::Keyholder) => {
+                Err(Status::permission_denied(
+                    "tokens are managed by `picket token`, with a key that allows nothing else",
+                ))
+            }
+            (Call::Set | Call::Spend, Access::Read) => {
                 Err(Status::permission_denied("this call needs admin.token"))
             }
-            call => Ok(call),
+            (call, _) => Ok(call),
         }
     }
 }

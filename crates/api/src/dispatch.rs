@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::http::HeaderMap;
 use axum::response::Response;
 use http_body_util::BodyExt;
 use picket_config::{Config, HostId, Service};
-use picket_log::{Epoch, Head};
+use picket_log::{Epoch, Head, Role};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use tonic::service::Routes;
@@ -18,7 +19,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use crate::access::{Call, Tokens};
+use crate::access::{Call, TOKEN_HEADER, Tokens};
 use crate::instance::Instance;
 use crate::resend::{is_unstarted, never_arrived, rebuild, unstarted};
 use crate::stamp::Stamp;
@@ -29,6 +30,8 @@ const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// How long a call waits for there to be an active instance.
 const PATIENCE: Duration = Duration::from_secs(10);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// How long a standby that does not know a token waits, in case its log is about to show it.
+const NEW_TOKEN_WITHIN: Duration = Duration::from_millis(500);
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Dispatcher {
@@ -68,12 +71,19 @@ impl Dispatcher {
         let config = &instance.config;
         let connect = |host| Ok(endpoint(config, host, ca_pem.as_bytes())?.connect_lazy());
         let hosts = HostId::ALL.into_iter().map(connect).collect::<anyhow::Result<_>>()?;
-        Ok(Self { tokens: Tokens::read(config)?, instance, local, hosts, setting: Arc::default() })
+        Ok(Self {
+            tokens: Tokens::new(instance.clone())?,
+            instance,
+            local,
+            hosts,
+            setting: Arc::default(),
+        })
     }
 
     async fn answer(&self, request: Request) -> Result<Response, Status> {
-        let call = self.tokens.admit(request.uri().path(), request.headers())?;
         let (mut parts, body) = request.into_parts();
+        self.await_token(&parts.headers).await;
+        let call = self.tokens.admit(parts.uri.path(), &parts.headers)?;
         let body = axum::body::to_bytes(body, MAX_REQUEST_BYTES).await.map_err(|_| {
             Status::resource_exhausted(format!("a request has at most {MAX_REQUEST_BYTES} bytes"))
         })?;
@@ -91,6 +101,8 @@ impl Dispatcher {
                 return Err(unstarted("the call reached the active instance too late"));
             }
             if call == Call::Status || self.instance.is_serving(&status) {
+                // This host may have gone by its files, or by an older log, when the call came.
+                self.tokens.admit(parts.uri.path(), &parts.headers)?;
                 return self.answer_here(call, rebuild(&parts, &body)).await;
             }
             if let Some(head) = head.filter(|_| passed_on.is_none())
@@ -116,6 +128,21 @@ impl Dispatcher {
                 let reason = status.offline.map_or(obstacle, |o| o.to_string());
                 let status = if passed_on.is_some() { unstarted } else { Status::unavailable };
                 return Err(status(reason));
+            }
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+    }
+
+    async fn await_token(&self, headers: &HeaderMap) {
+        let came = Instant::now();
+        while headers.contains_key(TOKEN_HEADER) && self.tokens.access(headers).is_none() {
+            let patience = match self.instance.member.status().role {
+                Role::Loading => PATIENCE,
+                Role::Standby => NEW_TOKEN_WITHIN,
+                Role::Active | Role::Parked | Role::Ended => return,
+            };
+            if came.elapsed() >= patience {
+                return;
             }
             sleep(LOOK_AGAIN_AFTER).await;
         }

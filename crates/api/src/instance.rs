@@ -8,9 +8,10 @@ use picket_config::{Config, HostId, Service};
 use picket_log::{Role, Status};
 use picket_mesh::listener::Door;
 
-use crate::Member;
 use crate::active::Active;
 use crate::proto::picket::{Activity, Cluster, Host, Takeover};
+use crate::shared::Outage;
+use crate::{Health, Member};
 
 /// Where the other hosts ask this one for its [`Host`].
 pub const HOST_PATH: &str = "/api/host";
@@ -44,13 +45,14 @@ impl Instance {
     }
 
     pub async fn host(&self) -> Host {
-        let status = self.member.status();
+        let (status, health) = (self.member.status(), self.member.health());
         Host {
             role: role_name(status.role).to_owned(),
             epoch: status.head.as_ref().map_or(0, |head| head.epoch.0),
             lag_batches: status.lag_batches,
             quorum: status.quorum,
-            reason: status.offline.as_ref().map(ToString::to_string).unwrap_or_default(),
+            reason: reason(&status, &health).unwrap_or_default(),
+            warnings: health.warnings,
             eligible: status.eligible,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             activity: self.activity(&status).await,
@@ -66,7 +68,15 @@ impl Instance {
             at_unix_ms: takeover.at_unix_ms,
             outage_ms: takeover.outage_ms,
         };
+        let outage = |Outage { epoch, host, cause, at_unix_ms, outage_ms }| Takeover {
+            epoch,
+            host,
+            cause,
+            at_unix_ms,
+            outage_ms: Some(outage_ms),
+        };
         Cluster {
+            outages: self.member.outages().into_iter().map(outage).collect(),
             alias: self.config.node.alias.clone(),
             network: self.config.network.name().to_owned(),
             hosts: join_all(HostId::ALL.map(|host| self.survey(host))).await,
@@ -105,6 +115,11 @@ impl Instance {
         let (name, address) = (host.to_string(), self.config.ip(host).to_string());
         Host { name, address, role: "unreachable".to_owned(), reason, ..Host::default() }
     }
+}
+
+/// Why an instance refuses work or fails at it.
+pub fn reason(status: &Status, health: &Health) -> Option<String> {
+    status.offline.as_ref().map(ToString::to_string).or_else(|| health.trouble.clone())
 }
 
 pub fn role_name(role: Role) -> &'static str {

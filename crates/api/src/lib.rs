@@ -14,11 +14,12 @@ mod node;
 mod operator;
 mod resend;
 mod server;
+pub mod shared;
 mod short_id;
 mod stamp;
 mod watch;
 
-pub use node::{Failure, Member, Node};
+pub use node::{Change, Failure, Health, Member, Node};
 pub use server::Api;
 
 /// The messages, servers and clients generated from `proto/`.

@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bitcoin::{Address, Amount, OutPoint, Txid};
 use picket_chain::{Balance, Close};
 use picket_channel::{ChannelKey, NodeId, Proposal};
 use picket_config::HostId;
 use picket_history::Forward;
-use picket_log::{Handle, Status, Takeover};
+use picket_log::{Status, Takeover};
 
 use crate::model::{Fees, Snapshot};
 use crate::proto::picket::Activity;
+use crate::shared::{Choices, Outage};
 
 /// An instance's view of the cluster, in any role.
 pub trait Member: Send + Sync {
@@ -20,17 +22,27 @@ pub trait Member: Send + Sync {
     fn status(&self) -> Status;
     /// The latest takeovers, oldest first.
     fn takeovers(&self) -> Vec<Takeover>;
+    /// The latest outages that ended with no takeover, oldest first.
+    fn outages(&self) -> Vec<Outage>;
+    /// The settings and tokens, as far as this instance has followed or written the log.
+    fn choices(&self) -> Arc<Choices>;
+    /// How its work is going. It never waits for that work.
+    fn health(&self) -> Health;
 }
 
-impl Member for Handle {
-    fn status(&self) -> Status {
-        Handle::status(self)
-    }
-
-    fn takeovers(&self) -> Vec<Takeover> {
-        Handle::takeovers(self)
-    }
+/// What an instance says of itself beyond its role.
+#[derive(Clone, Default)]
+pub struct Health {
+    /// Why it is not doing its work, or as a standby could not.
+    pub trouble: Option<String>,
+    /// What the operator should put right, though work goes on.
+    pub warnings: Vec<String>,
+    /// Lines that never reached its standard error.
+    pub lost_log_lines: u64,
 }
+
+/// A change to the settings or tokens. If it fails, nothing changes.
+pub type Change = Box<dyn FnOnce(&mut Choices) -> anyhow::Result<()> + Send>;
 
 /// The active instance. Methods may block, and **return only what has been committed**: a caller
 /// may act on an answer, and a successor must agree with it.
@@ -52,15 +64,21 @@ pub trait Node: Send + Sync {
     fn earned_msat(&self, unix_ms: u64) -> Result<u64, Failure>;
     /// The on-chain balance.
     fn wallet(&self) -> Result<Balance, Failure>;
+    /// The settings and tokens.
+    fn choices(&self) -> Result<Arc<Choices>, Failure>;
 
+    /// Changes the settings or tokens of every host, and returns the result.
+    fn choose(&self, change: Change) -> Result<Arc<Choices>, Failure>;
     /// Gives channels their own fees.
     fn set_fees(&self, changes: Vec<(ChannelKey, Fees)>) -> Result<(), Failure>;
     /// Opens a channel, dialling `address` if need be, and waits until its funding is signed.
+    /// It gives up as soon as the channel is no longer wanted.
     fn open(
         &self,
         peer: NodeId,
         address: Option<SocketAddr>,
         proposal: Proposal,
+        is_wanted: &dyn Fn() -> bool,
     ) -> Result<OutPoint, Failure>;
     /// Starts closing a channel.
     fn close(&self, channel: ChannelKey, force: bool) -> Result<(), Failure>;

@@ -6,14 +6,15 @@ use bitcoin::secp256k1::PublicKey;
 use bitcoin::{Amount, Network};
 use futures_util::future::select_ok;
 use picket_channel::{Msat, NodeId, Point, Proposal};
-use picket_config::HostId;
+use picket_config::{HostId, SharedSettings};
 use tonic::{Request, Response, Status};
 
 use crate::instance::{Instance, check_ready};
-use crate::lnd::{Answer, check_expiry_delta};
-use crate::model::{Channel, Fees, Stage, View};
+use crate::lnd::{Answer, checked_fees};
+use crate::model::{Channel, Stage, View};
 use crate::proto::picket::operator_server::Operator;
 use crate::proto::picket::*;
+use crate::shared::{Choices, Token};
 use crate::short_id;
 
 pub struct Operations(pub Arc<Instance>);
@@ -21,6 +22,13 @@ pub struct Operations(pub Arc<Instance>);
 impl Operations {
     fn epoch(&self) -> u64 {
         self.0.member.status().head.map_or(0, |head| head.epoch.0)
+    }
+
+    async fn choose(
+        &self,
+        change: impl FnOnce(&mut Choices) -> anyhow::Result<()> + Send + 'static,
+    ) -> Result<Arc<Choices>, Status> {
+        Ok(self.0.active()?.change(|node| node.choose(Box::new(change))).await?)
     }
 }
 
@@ -68,7 +76,12 @@ impl Operator for Operations {
             return Err(Status::invalid_argument("the push exceeds the capacity"));
         }
         let proposal = Proposal { capacity, push: Msat(push_sat * 1000), public: !private };
-        let funding = self.0.active()?.change(move |node| node.open(peer, address, proposal));
+        // If the caller hangs up, this future is dropped, and `waiting` with it.
+        let waiting = Arc::new(());
+        let caller = Arc::downgrade(&waiting);
+        let is_wanted = move || caller.strong_count() > 0;
+        let funding =
+            self.0.active()?.change(move |node| node.open(peer, address, proposal, &is_wanted));
         Ok(Response::new(Opened { channel_point: funding.await?.to_string() }))
     }
 
@@ -101,8 +114,7 @@ impl Operator for Operations {
 
     async fn set_fees(&self, request: Request<FeesRequest>) -> Answer<FeesChanged> {
         let request = request.into_inner();
-        let check = |delta| check_expiry_delta(delta, &self.0.config);
-        let expiry_delta = request.expiry_delta.map(check).transpose()?;
+        let defaults = self.0.member.choices().settings().fees;
         let active = self.0.active()?;
         let view = active.view().await?;
         let channels: Vec<&Channel> = match request.all {
@@ -113,14 +125,15 @@ impl Operator for Operations {
         };
         let change = |channel: &Channel| {
             let old = channel.policy.fees;
-            let fees = Fees {
-                base_msat: request.base_msat.unwrap_or(old.base_msat),
-                rate_ppm: request.rate_ppm.unwrap_or(old.rate_ppm),
-                expiry_delta: expiry_delta.unwrap_or(old.expiry_delta),
-            };
-            (channel.key, fees)
+            let fees = checked_fees(
+                defaults,
+                request.base_msat.unwrap_or(old.base_msat),
+                request.rate_ppm.unwrap_or(old.rate_ppm),
+                request.expiry_delta.unwrap_or(old.expiry_delta.into()),
+            );
+            Ok((channel.key, fees?))
         };
-        let changes: Vec<_> = channels.into_iter().map(change).collect();
+        let changes = channels.into_iter().map(change).collect::<Result<Vec<_>, Status>>()?;
         let changed = FeesChanged { channels: changes.len() as u64 };
         active.change(|node| node.set_fees(changes)).await?;
         Ok(Response::new(changed))
@@ -142,6 +155,54 @@ impl Operator for Operations {
         let txid = self.0.active()?.change(move |node| node.withdraw(to, amount)).await?;
         Ok(Response::new(Withdrawn { txid: txid.to_string() }))
     }
+
+    async fn get_settings(&self, _: Request<Empty>) -> Answer<SettingList> {
+        Ok(list_settings(&*self.0.active()?.read(|node| node.choices()).await?).into())
+    }
+
+    async fn change_settings(&self, request: Request<SettingChanges>) -> Answer<SettingList> {
+        let changes = request.into_inner().changes.into_iter();
+        let changes: Vec<_> = changes.map(|change| (change.key, change.value)).collect();
+        Ok(list_settings(&*self.choose(move |choices| choices.set(&changes)).await?).into())
+    }
+
+    async fn list_tokens(&self, _: Request<Empty>) -> Answer<TokenList> {
+        let choices = self.0.active()?.read(|node| node.choices()).await?;
+        let list = |token: &Token| ListedToken { id: token.id(), kind: token.kind.clone() };
+        Ok(Response::new(TokenList { tokens: choices.tokens.iter().map(list).collect() }))
+    }
+
+    async fn add_token(&self, request: Request<AddTokenRequest>) -> Answer<Empty> {
+        let AddTokenRequest { kind, sha256, keep_old } = request.into_inner();
+        let sha256 =
+            sha256.parse().ok().filter(|_| [Token::ADMIN, Token::READONLY].contains(&&*kind));
+        let sha256 = sha256.ok_or_else(|| {
+            Status::invalid_argument(
+                "a token is `admin` or `readonly`, with a hash of 64 hex digits",
+            )
+        })?;
+        self.choose(move |choices| choices.add_token(Token { kind, sha256 }, keep_old)).await?;
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn revoke_token(&self, request: Request<RevokeTokenRequest>) -> Answer<Empty> {
+        let revoke = move |choices: &mut Choices| {
+            choices.tokens.retain(|token| token.id() != request.get_ref().id);
+            Ok(())
+        };
+        self.choose(revoke).await?;
+        Ok(Response::new(Empty {}))
+    }
+}
+
+fn list_settings(choices: &Choices) -> SettingList {
+    let defaults = SharedSettings::default().values();
+    let setting = |(key, value): (String, serde_json::Value)| Setting {
+        value_json: value.to_string(),
+        default_json: defaults[&key].to_string(),
+        key,
+    };
+    SettingList { settings: choices.settings().values().into_iter().map(setting).collect() }
 }
 
 pub fn parse_node_id(text: &str) -> Result<NodeId, Status> {

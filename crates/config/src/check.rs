@@ -5,12 +5,13 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail, ensure};
 
-use crate::Config;
+use crate::{Config, Fees};
 
 pub(crate) fn settings(config: &Config) -> Result<()> {
     ensure!(!config.data_dir.as_os_str().is_empty(), "`data_dir` is empty; name a folder");
     addresses(config)?;
     node(config)?;
+    config.shared().check()?;
     chain(config)?;
     timings(config)
 }
@@ -54,21 +55,33 @@ fn addresses(config: &Config) -> Result<()> {
 }
 
 fn node(config: &Config) -> Result<()> {
-    let Config { node, fees, .. } = config;
+    let node = &config.node;
     let length = node.alias.len();
     ensure!(length <= 32, "`node.alias` is {length} bytes long, but Lightning allows 32");
     within("node.workers", node.workers as u64, 0..=256)?;
     within("node.reconnect_wait_s", node.reconnect_wait_s, 0..=3600)?;
-    within("fees.rate_ppm", fees.rate_ppm.into(), 0..=1_000_000)?;
-    let least = crate::Fees::MIN_EXPIRY_DELTA.into();
-    within("fees.expiry_delta", fees.expiry_delta.into(), least..=2016)?;
-    ensure!(
-        fees.max_expiry > fees.expiry_delta,
-        "`fees.max_expiry` ({}) must exceed `fees.expiry_delta` ({}), or nothing can be forwarded",
-        fees.max_expiry,
-        fees.expiry_delta
-    );
     Ok(())
+}
+
+impl Fees {
+    /// Names the first value that is not allowed, in the file or for any channel.
+    pub fn check(&self) -> Result<()> {
+        within("fees.rate_ppm", self.rate_ppm.into(), 0..=1_000_000)?;
+        Self::expiry_delta(self.expiry_delta.into())?;
+        ensure!(
+            self.max_expiry > self.expiry_delta,
+            "`fees.max_expiry` ({}) must exceed `fees.expiry_delta` ({}), or nothing can be forwarded",
+            self.max_expiry,
+            self.expiry_delta
+        );
+        Ok(())
+    }
+
+    /// `blocks`, if that is allowed as an expiry delta.
+    pub fn expiry_delta(blocks: u32) -> Result<u16> {
+        within("fees.expiry_delta", blocks.into(), Self::MIN_EXPIRY_DELTA.into()..=2016)?;
+        Ok(blocks.try_into()?)
+    }
 }
 
 fn chain(config: &Config) -> Result<()> {

@@ -102,11 +102,10 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
     let names = Files::default();
     let authority = Authority::generate(&id)?;
     let root = authority.identity()?;
-    let token = || hex::encode(rand::random::<[u8; 32]>());
     shared.extend([
         (names.seed, hex::encode(seed.expose())),
-        (names.admin_token, token()),
-        (names.readonly_token, token()),
+        (names.admin_token, new_token()),
+        (names.readonly_token, new_token()),
         (names.ca_certificate, root.certificate),
     ]);
     write_private(&authority_key, &root.key)?;
@@ -168,7 +167,13 @@ fn quoted(text: &str) -> String {
     toml::Value::from(text).to_string()
 }
 
-pub(crate) fn write_private(path: &Path, text: &str) -> Result<()> {
+/// The text of a new API token.
+pub fn new_token() -> String {
+    hex::encode(rand::random::<[u8; 32]>())
+}
+
+/// Writes and syncs a new file that only its owner can read.
+pub fn write_private(path: &Path, text: &str) -> Result<()> {
     let write = || {
         let folder = path.parent().expect("a file has a folder");
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;

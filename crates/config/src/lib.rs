@@ -9,6 +9,7 @@ mod hosts;
 pub mod init;
 mod secrets;
 mod settings;
+mod shared;
 mod tls;
 
 use std::fs;
@@ -17,11 +18,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use picket_channel::Limits;
 use serde::Deserialize;
 
 pub use hosts::{FloatingAddress, HostId, Service};
 pub use secrets::{Files, Secret, Seed};
 pub use settings::{ChainEndpoint, Cluster, Fees, Lease, Network, Node, Ports, Store};
+pub use shared::{SharedSettings, Values};
 pub use tls::Tls;
 
 /// The version of the file's format that this build reads and writes.
@@ -66,9 +69,12 @@ pub struct Config {
     /// The Lightning node.
     #[serde(default)]
     pub node: Node,
-    /// The forwarding policy of channels that have none of their own.
+    /// The first value of [`SharedSettings::fees`].
     #[serde(default)]
     pub fees: Fees,
+    /// The first value of [`SharedSettings::channels`].
+    #[serde(default)]
+    pub channels: Limits,
     /// bitcoind endpoints, in order of preference. Never empty.
     pub chain: Vec<ChainEndpoint>,
     /// The active instance's lease.

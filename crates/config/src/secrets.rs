@@ -120,7 +120,8 @@ impl ChainEndpoint {
     /// Reads `user:password`. bitcoind writes a new cookie at each start, so read again after a refusal.
     pub fn credentials(&self) -> Result<Option<Secret<String>>> {
         let Some(path) = &self.credentials_file else { return Ok(None) };
-        let text = read_private("chain.credentials_file", path)?;
+        // bitcoind runs as another user, and shares its cookie through a group.
+        let text = read_guarded("chain.credentials_file", path, 0o640)?;
         ensure!(
             text.contains(':'),
             "`chain.credentials_file`: {} must hold `user:password`",
@@ -138,12 +139,16 @@ fn read_token(key: &str, path: &Path) -> Result<Secret<String>> {
 
 /// Reads the secret that setting `key` names, unless other users could read it too.
 pub(crate) fn read_private(key: &str, path: &Path) -> Result<String> {
+    read_guarded(key, path, 0o600)
+}
+
+fn read_guarded(key: &str, path: &Path, widest_mode: u32) -> Result<String> {
     let unreadable = || format!("`{key}`: cannot read {}", path.display());
     let mut file = File::open(path).with_context(unreadable)?;
     let mode = file.metadata()?.permissions().mode() & 0o777;
     ensure!(
-        mode & 0o077 == 0,
-        "`{key}`: {0} has mode {mode:04o}, which lets other users at it; run `chmod 600 {0}`",
+        mode & 0o077 & !widest_mode == 0,
+        "`{key}`: {0} has mode {mode:04o}, which lets other users at it; run `chmod {widest_mode:o} {0}`",
         path.display()
     );
     let mut text = String::new();

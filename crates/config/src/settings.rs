@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{fmt, thread};
 
 use serde::de::Error as _;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 
 use crate::{FloatingAddress, Service};
@@ -177,7 +177,7 @@ impl Node {
 }
 
 /// `[fees]`.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Fees {
     /// Charged on every forward.

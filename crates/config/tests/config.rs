@@ -101,6 +101,7 @@ fn an_error_names_the_key_and_the_cause_and_quotes_no_password() {
             ["`store.election_ms`", "`store.heartbeat_ms`"],
         ),
         ("#expiry_delta = 80", "expiry_delta = 6", ["`fees.expiry_delta`", "from 40"]),
+        ("#min_htlc_msat = 1", "max_htlcs = 500", ["`channels`", "max_htlcs must be"]),
         ("#api = 10009", "api = 9735", ["`ports.api`", "`ports.peers`"]),
         ("\"192.0.2.2\"", "\"192.0.2.1\"", ["`cluster.hosts`", "twice"]),
         ("\"192.0.2.2\"", "\"kestrel-2\"", ["`cluster.hosts[1]`", "IP address"]),
@@ -137,6 +138,18 @@ fn a_wrong_or_exposed_secret_is_named() {
 
     fs::set_permissions(&config.files.seed, Permissions::from_mode(0o644)).unwrap();
     assert!(config.seed().unwrap_err().to_string().contains("chmod 600"));
+}
+
+#[test]
+fn bitcoinds_cookie_may_be_shared_with_a_group_and_no_further() {
+    let (_folder, [Config { chain, .. }, ..]) = cluster();
+    let with_mode = |mode| {
+        let cookie = chain[0].credentials_file.as_ref().unwrap();
+        fs::set_permissions(cookie, Permissions::from_mode(mode)).unwrap();
+        chain[0].credentials()
+    };
+    with_mode(0o640).unwrap();
+    assert!(with_mode(0o644).unwrap_err().to_string().contains("chmod 640"));
 }
 
 #[test]

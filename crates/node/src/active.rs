@@ -4,17 +4,19 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bitcoin::constants::ChainHash;
-use picket_channel::{Keys, Limits};
+use picket_channel::Keys;
 use picket_config::Config;
 use picket_log::Log;
-use picket_router::{Backlog, Directory, Item, Policy, Profile, Record, Settings};
+use picket_router::{Backlog, Directory, Item, Profile, Record, Settings};
 use picket_transport::Prepared;
 use picket_transport::floating::{Floating, FloatingAddress};
 
 use crate::chain::Ties;
+use crate::health::Screen;
 use crate::instance::Instance;
 use crate::journal::Journal;
 use crate::replica::Replica;
+use crate::shared;
 use crate::worker::Worker;
 use crate::workers::Workers;
 
@@ -40,17 +42,13 @@ impl Standing {
     pub fn prepare(config: &Config) -> Result<Self> {
         let settings = Arc::new(Settings {
             keys: Keys::from_seed(config.seed()?.expose()),
-            limits: Limits::uniform(),
+            limits: config.channels.clone(),
             chain_hash: ChainHash::using_genesis_block_const(config.network.name().parse()?),
             profile: Profile {
                 alias: config.node.alias.clone(),
                 addresses: config.peer_addresses(),
             },
-            policy: Policy {
-                base_msat: config.fees.base_msat,
-                rate_ppm: config.fees.rate_ppm,
-                expiry_delta: config.fees.expiry_delta,
-            },
+            policy: shared::policy(config.fees),
             former_policy: None,
             max_expiry: config.fees.max_expiry,
             reconnect_wait: config.node.reconnect_wait(),
@@ -75,7 +73,8 @@ impl Standing {
 
     /// Starts forwarding from `replica`, which holds every record committed before `log`'s epoch.
     pub fn take_over(self, instance: &Arc<Instance>, mut replica: Replica, log: Log) -> Result<()> {
-        let Self { settings, directory, endpoints, floating, chain } = self;
+        let Self { mut settings, directory, endpoints, floating, chain } = self;
+        shared::impose(&instance.shared.choices(), Arc::make_mut(&mut settings));
         if !log.memory_survived() {
             // It must be the epoch's first record: successors take any record as proof of this one.
             log.append(Record::of(&Item::Doubt).bytes());
@@ -89,7 +88,14 @@ impl Standing {
         let shares = picket_router::resume(replica.router, &directory, &mut rand::rng());
         let (workers, inboxes) = Workers::new(directory, endpoints.iter().map(Prepared::waker));
         let history = instance.history.clone();
-        let ties = Arc::new(Ties { journal: journal.clone(), workers: workers.clone(), history });
+        let screen = Arc::new(Screen::new(workers.clone()));
+        let ties = Ties {
+            journal: journal.clone(),
+            workers: workers.clone(),
+            screen: screen.clone(),
+            history,
+        };
+        let ties = Arc::new(ties);
         let service = picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);
         let view = service.last_view();
         let active = Active { journal, workers, chain: service.handle(), floating };
@@ -108,6 +114,8 @@ impl Standing {
             instance.runtime.block_on(active.workers.ask_each(|_| ()));
             service.run();
         });
+        instance.spawn("vigil", move |instance| crate::health::keep_vigil(instance, &screen));
+        shared::found(instance, instance.active.wait());
         instance.api.attach(Arc::new(crate::api::Ties(instance.clone())));
         instance.spawn("checkpoints", crate::checkpoints::keep);
         Ok(())

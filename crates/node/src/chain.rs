@@ -10,6 +10,7 @@ use picket_log::Position;
 use picket_onchain::{Finding, View};
 use picket_router::Item;
 
+use crate::health::Screen;
 use crate::history::Historian;
 use crate::instance::Instance;
 use crate::journal::Journal;
@@ -26,21 +27,23 @@ pub fn options(config: &Config) -> Result<picket_chain::Options> {
 /// Whether this host's bitcoind is of use, which a connection alone does not show. A standby
 /// knows at the first failure, and the active allows it some seconds.
 pub fn has_good_source(instance: &Instance) -> bool {
-    let config = &instance.config;
-    match instance.active.get() {
-        Some(active) => active.chain.has_good_source(),
-        None => config
-            .network
-            .name()
-            .parse()
-            .is_ok_and(|network| picket_chain::probe(&config.chain, network).is_ok()),
+    if let Some(active) = instance.active.get() {
+        return active.chain.has_good_source();
     }
+    let config = &instance.config;
+    let network = config.network.name().parse().expect("the names agree");
+    let outcome = picket_chain::probe(&config.chain, network);
+    if instance.active.get().is_none() {
+        instance.health.note_probe(&outcome);
+    }
+    outcome.is_ok()
 }
 
 /// The node as the chain service sees it.
 pub struct Ties {
     pub journal: Journal,
     pub workers: Workers,
+    pub screen: Arc<Screen>,
     pub history: Arc<Historian>,
 }
 
@@ -56,10 +59,7 @@ impl picket_chain::Node for Ties {
     }
 
     fn show(&self, view: View) {
-        for shard in self.workers.shards() {
-            let view = view.clone();
-            self.workers.tell(shard, |shard| shard.set_chain(view));
-        }
+        self.screen.show(view);
     }
 
     fn report(&self, key: ChannelKey, finding: Finding) {

@@ -29,6 +29,7 @@ pub fn keep(instance: &Arc<Instance>) {
         if log.needs_checkpoint() || log.wants_checkpoint() && is_quiet(instance, active) {
             let mark = log.begin_checkpoint();
             let bytes = active.journal.checkpoint_history()
+                + instance.shared.checkpoint(active)
                 + active.chain.checkpoint() as usize
                 + active.floating.as_ref().map_or(0, |floating| floating.append_image() as usize)
                 + checkpoint_shards(instance, active);

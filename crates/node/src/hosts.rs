@@ -1,4 +1,4 @@
-//! What instances ask each other, over mutual TLS: their marks, and segments of history.
+//! What instances ask each other, over mutual TLS: their marks, their health, and segments of history.
 
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -13,8 +13,10 @@ use picket_config::{Config, Service};
 use picket_history::Tip;
 use picket_log::Report;
 use picket_mesh::{Client, StatusCode};
+use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 
+use crate::health;
 use crate::instance::Instance;
 
 const SMALL_ANSWER: Duration = Duration::from_secs(1);
@@ -44,12 +46,15 @@ impl Hosts {
         self.others.iter().map(|host| Arc::new(host.clone()) as _).collect()
     }
 
+    /// What the first or the second of them answers, if it does.
+    pub async fn ask<T: DeserializeOwned>(&self, other: usize, path: &str) -> Option<T> {
+        let Host { client, address } = &self.others[other];
+        client.get_json(*address, path, SMALL_ANSWER).await.ok()
+    }
+
     /// How much history each holds on its disk, if it answers.
     pub fn history_held(&self) -> [Option<Tip>; 2] {
-        self.others.each_ref().map(|host| {
-            let answer = host.client.get_json(host.address, "/history", SMALL_ANSWER);
-            self.runtime.block_on(answer).ok()
-        })
+        [0, 1].map(|other| self.runtime.block_on(self.ask(other, "/history")))
     }
 }
 
@@ -80,6 +85,14 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
     type Shared = State<Arc<Instance>>;
     let routes = Router::new()
         .route("/report", get(async |State(node): Shared| Json(node.member.report())))
+        .route("/condition", get(async |State(node): Shared| Json(health::condition(&node))))
+        .route(
+            "/cpu-trial",
+            get(async |State(node): Shared| {
+                Json(tokio::task::block_in_place(|| health::cpu_trial(node.config.node.workers())))
+            }),
+        )
+        .route("/files", get(async |State(node): Shared| Json(node.shared.from_files.clone())))
         .route("/history", get(async |State(node): Shared| Json(node.history.archive.held())))
         .route(
             "/history/{number}",

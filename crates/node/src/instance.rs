@@ -12,10 +12,11 @@ use signal_hook::iterator::Signals;
 use tokio::runtime::{self, Runtime};
 
 use crate::active::{Active, Standing};
+use crate::health::Health;
 use crate::history::Historian;
 use crate::hosts::Hosts;
-use crate::logging;
 use crate::replica::Replica;
+use crate::{logging, shared};
 
 /// The exit status that tells the parent that starting again cannot help.
 pub const EXIT_UNFIT: u8 = 78;
@@ -37,6 +38,8 @@ pub struct Instance {
     pub hosts: Hosts,
     pub api: picket_api::Api,
     pub history: Arc<Historian>,
+    pub health: Arc<Health>,
+    pub shared: Arc<shared::Keeper>,
     /// Set when this process has won its epoch.
     pub active: OnceLock<Active>,
     /// For requests between hosts and from operators. No payment waits on it.
@@ -68,6 +71,7 @@ fn live(args: Args) -> Result<()> {
     let mesh = picket_mesh::Client::new(&config.tls()?);
     let hosts = Hosts::new(&config, &mesh, runtime.handle().clone());
     let standing = Standing::prepare(&config)?;
+    let (health, shared) = (Arc::<Health>::default(), Arc::new(shared::Keeper::new(&config)?));
     runtime.spawn_blocking(picket_channel::curve::prepare);
     let member = Member::start(picket_log::Options {
         store: store_options(&config)?,
@@ -82,18 +86,36 @@ fn live(args: Args) -> Result<()> {
     })?;
     let history = Arc::new(Historian::new(folder.join("history"), hosts.clone()));
     let (handle, active) = (member.handle(), OnceLock::new());
-    let api = picket_api::Api::start(&config, handle.clone(), mesh)?;
-    let instance =
-        Arc::new(Instance { config, member: handle, hosts, api, history, active, runtime });
+    let shown =
+        crate::api::Member { log: handle.clone(), health: health.clone(), shared: shared.clone() };
+    let api = picket_api::Api::start(&config, shown, mesh)?;
+    let instance = Arc::new(Instance {
+        config,
+        member: handle,
+        hosts,
+        api,
+        history,
+        health,
+        shared,
+        active,
+        runtime,
+    });
 
     crate::hosts::serve(&instance)?;
     instance.spawn("history", crate::history::keep);
+    instance.spawn("shared", shared::keep);
+    crate::health::start(&instance);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));
 
     let channel_list = picket_recovery::Keeper::start(&instance.config)?;
     let targets = crate::reach::Targets::default();
-    let mut replica = Replica::new(instance.history.clone(), channel_list, targets.clone());
-    instance.spawn("reach", move |instance| crate::reach::keep(instance, &targets));
+    let mut replica = Replica::new(
+        instance.history.clone(),
+        instance.shared.clone(),
+        channel_list,
+        targets.clone(),
+    );
+    crate::reach::start(&instance, targets);
     let log = member.follow(&mut replica)?;
     standing.take_over(&instance, replica, log.clone())?;
     let ended = log.wait_ended();

@@ -8,6 +8,7 @@ mod chain;
 mod checkpoints;
 mod floating;
 mod halt;
+mod health;
 mod history;
 mod hosts;
 mod instance;
@@ -18,6 +19,7 @@ mod open_files;
 mod parent;
 mod reach;
 mod replica;
+mod shared;
 mod worker;
 mod workers;
 

@@ -8,27 +8,40 @@ use picket_router::{Item, Record};
 
 use crate::history::Historian;
 use crate::reach::Targets;
+use crate::shared;
 
 pub struct Replica {
     pub router: picket_router::State,
     pub chain: picket_chain::State,
     pub routes: picket_transport::floating::Routes,
     history: Arc<Historian>,
+    shared: Arc<shared::Keeper>,
     targets: Targets,
     channel_list: Keeper,
 }
 
 impl Replica {
-    pub fn new(history: Arc<Historian>, channel_list: Keeper, targets: Targets) -> Self {
+    pub fn new(
+        history: Arc<Historian>,
+        shared: Arc<shared::Keeper>,
+        channel_list: Keeper,
+        targets: Targets,
+    ) -> Self {
         let (router, chain, routes) = Default::default();
-        Self { router, chain, routes, history, targets, channel_list }
+        Self { router, chain, routes, history, shared, targets, channel_list }
     }
 }
 
 impl picket_log::Replica for Replica {
     fn reset(&mut self) {
-        *self = Self::new(self.history.clone(), self.channel_list.clone(), self.targets.clone());
+        *self = Self::new(
+            self.history.clone(),
+            self.shared.clone(),
+            self.channel_list.clone(),
+            self.targets.clone(),
+        );
         *self.history.state.lock() = None;
+        self.shared.reset();
     }
 
     fn apply(&mut self, record: &[u8]) -> Result<(), BoxError> {
@@ -39,6 +52,7 @@ impl picket_log::Replica for Replica {
                 }
                 Item::Chain(bytes) => self.chain.apply(&bytes)?,
                 Item::Endpoints(bytes) => self.routes.apply(&bytes)?,
+                Item::Shared(image) => self.shared.apply(&image)?,
                 item => {
                     self.channel_list.note(&item, || self.chain.tip().map(|(height, _)| height));
                     let peer = if let Item::Peer(peer, _) = item { Some(peer) } else { None };

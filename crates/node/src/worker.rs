@@ -52,6 +52,7 @@ impl Worker {
                         mail.into_iter().for_each(|mail| self.shard.handle_mail(mail));
                     }
                     Task::Job(job) => replies.push(job(&mut self.shard)),
+                    Task::UplinkReturned => self.endpoint.uplink_returned(),
                 }
             }
             let is_loaded = self.shard.is_loaded();

@@ -20,6 +20,8 @@ pub type Job = Box<dyn FnOnce(&mut Shard) -> Box<dyn FnOnce()> + Send>;
 pub enum Task {
     Mail(Vec<Mail>),
     Job(Job),
+    /// Peers can be reached again after an outage.
+    UplinkReturned,
 }
 
 #[derive(Clone)]
@@ -80,6 +82,10 @@ impl Workers {
             answers.push(answer.await);
         }
         answers
+    }
+
+    pub fn announce_uplink(&self) {
+        self.shards().for_each(|shard| self.send(shard, Task::UplinkReturned));
     }
 
     pub fn shards(&self) -> std::ops::Range<ShardId> {

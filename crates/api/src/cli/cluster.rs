@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::select_all;
 use picket_config::HostId;
 use tokio::time::{sleep, timeout};
@@ -28,7 +28,8 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let row = |host: &Host| {
         let known = Some(host).filter(|host| !host.version.is_empty());
         let alerts = host.activity.iter().flat_map(|activity| activity.alerts.clone());
-        let notes = [host.reason.clone()].into_iter().chain(alerts).filter(|note| !note.is_empty());
+        let notes = [host.reason.clone()].into_iter().chain(alerts).chain(host.warnings.clone());
+        let notes = notes.filter(|note| !note.is_empty());
         row![
             host.name,
             host.address,
@@ -46,11 +47,16 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
         "host", "address", "role", "epoch", "lag", "quorum", "reach", "store", "version", "reason",
     ];
     printer.print(columns, cluster.hosts.iter().map(row))?;
-    active_of(&cluster).map(drop)
+    let Host { name, reason, .. } = active_of(&cluster)?;
+    ensure!(reason.is_empty(), "{name} is active, but {}", printable(reason));
+    Ok(())
 }
 
 pub async fn history(mut session: Session, printer: Printer<'_>) -> Result<()> {
-    print_takeovers(printer, &ask(&mut session).await?.takeovers)
+    let Cluster { takeovers, outages, .. } = ask(&mut session).await?;
+    let mut events = [takeovers, outages].concat();
+    events.sort_by_key(|event| event.epoch);
+    print_takeovers(printer, &events)
 }
 
 impl Handover {

@@ -5,6 +5,7 @@ mod cluster;
 mod money;
 mod output;
 mod session;
+mod shared;
 
 use std::io::{self, Write};
 
@@ -18,9 +19,9 @@ use crate::access::Access;
 /// The commands, to be flattened into the program's own.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show each host's role, epoch, lag and quorum, and why it is offline
+    /// Show each host's role, epoch, lag and quorum, and why it is unhealthy
     Status(Common),
-    /// Show the takeovers, with cause and outage
+    /// Show the takeovers and losses of quorum, with cause and outage
     History(Common),
     /// Make the active instance hand over to a standby, and wait until it has
     Handover(With<cluster::Handover>),
@@ -43,6 +44,10 @@ pub enum Command {
     Wallet(With<money::Wallet>),
     /// List settled forwards
     Forwards(With<money::Forwards>),
+    /// Show or change the settings that all hosts share. picket.toml gives only their first values
+    Settings(With<shared::Settings>),
+    /// List, replace or revoke the API's tokens. Editing a token file does none of that. Needs the seed
+    Token(With<shared::Tokens>),
 }
 
 /// The flags of every command.
@@ -112,6 +117,8 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         | Command::Close(With { common, .. }) => (common, Access::Admin),
         Command::Fees(With { common, own }) => (common, own.access()),
         Command::Wallet(With { common, own }) => (common, own.access()),
+        Command::Settings(With { common, own }) => (common, own.access()),
+        Command::Token(With { common, .. }) => (common, Access::Keyholder),
     };
     let printer = Printer::new(common.format, out);
     let session = Session::open(common.config.load()?, common.host, access).await?;
@@ -128,5 +135,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Fees(with) => with.own.run(session, printer).await,
         Command::Wallet(with) => with.own.run(session, printer).await,
         Command::Forwards(with) => with.own.run(session, printer).await,
+        Command::Settings(with) => with.own.run(session, printer).await,
+        Command::Token(with) => with.own.run(session, printer).await,
     }
 }

@@ -1,6 +1,6 @@
 //! `fees`, `wallet` and `forwards`.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 
@@ -18,7 +18,7 @@ pub struct Fees {
     /// The channels to change: short channel ids or channel points
     #[arg(value_name = "CHANNEL", group = "scope", requires = "change")]
     channels: Vec<String>,
-    /// Change every open channel. New channels still start with `[fees]` in picket.toml
+    /// Change every open channel. New channels still start with the fees in `picket settings`
     #[arg(long, group = "scope", requires = "change")]
     all: bool,
     #[command(flatten)]
@@ -61,11 +61,11 @@ enum WalletAction {
 #[derive(clap::Args)]
 pub struct Forwards {
     /// From this UTC date or time (2026-01-31, 2026-01-31T12:00:00), or this long ago (7d)
-    #[arg(long, value_name = "WHEN", value_parser = unix_seconds, default_value = "1d")]
-    since: u64,
+    #[arg(long, value_name = "WHEN", value_parser = unix_time, default_value = "1d")]
+    since: Duration,
     /// Up to, and not including, this moment
-    #[arg(long, value_name = "WHEN", value_parser = unix_seconds)]
-    until: Option<u64>,
+    #[arg(long, value_name = "WHEN", value_parser = unix_time)]
+    until: Option<Duration>,
 }
 
 impl Fees {
@@ -138,17 +138,21 @@ impl Forwards {
     pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
         ensure!(self.until.is_none_or(|until| until > self.since), "--until must be after --since");
         let mut request = ForwardingHistoryRequest {
-            start_time: self.since,
-            end_time: self.until.unwrap_or(0),
+            // LND's call takes whole seconds, so it is asked for more and the rest is left out here.
+            start_time: self.since.as_secs(),
+            end_time: self.until.map_or(0, |until| until.as_secs() + 1),
             index_offset: 0,
             num_max_events: FORWARDS_PER_CALL,
             peer_alias_lookup: true,
         };
         let columns = ["time", "from", "to", "amount_msat", "fee_msat", "from_alias", "to_alias"];
+        let span = self.since..self.until.unwrap_or(Duration::MAX);
+        let is_within =
+            |event: &&ForwardingEvent| span.contains(&Duration::from_nanos(event.timestamp_ns));
         let mut rows = printer.begin(columns)?;
         loop {
             let page = session.lnd.forwarding_history(request).await?.into_inner();
-            for event in &page.forwarding_events {
+            for event in page.forwarding_events.iter().filter(is_within) {
                 rows.push(row![
                     timestamp(event.timestamp_ns / 1_000_000),
                     short_id::format(event.chan_id_in),
@@ -167,11 +171,11 @@ impl Forwards {
     }
 }
 
-fn unix_seconds(text: &str) -> Result<u64, &'static str> {
+fn unix_time(text: &str) -> Result<Duration, &'static str> {
     let moment = humantime::parse_rfc3339_weak(text)
         .or_else(|_| humantime::parse_rfc3339_weak(&format!("{text}T00:00:00")))
         .ok()
         .or_else(|| SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?))
         .ok_or("expected a date (2026-01-31), a UTC time (2026-01-31T12:00:00) or an age (7d)")?;
-    Ok(moment.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
+    Ok(moment.duration_since(UNIX_EPOCH).unwrap_or_default())
 }

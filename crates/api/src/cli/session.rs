@@ -18,7 +18,7 @@ use tonic::{Request, Status};
 use tower::util::BoxCloneService;
 use tower::{BoxError, ServiceExt, service_fn};
 
-use crate::access::{Access, TOKEN_HEADER};
+use crate::access::{Access, TOKEN_HEADER, keyholder_token};
 use crate::dispatch::endpoint;
 use crate::proto::lnrpc::lightning_client::LightningClient;
 use crate::proto::picket::operator_client::OperatorClient;
@@ -35,7 +35,7 @@ type Link = BoxCloneService<http::Request<Body>, http::Response<Body>, BoxError>
 pub struct Session {
     pub lnd: LightningClient<Transport>,
     pub operator: OperatorClient<Transport>,
-    config: Config,
+    pub config: Config,
     access: Access,
 }
 
@@ -52,10 +52,11 @@ impl Interceptor for Token {
 impl Session {
     pub async fn open(config: Config, only: Option<HostId>, access: Access) -> Result<Self> {
         let token = match access {
-            Access::Read => config.readonly_token()?,
-            Access::Admin => config.admin_token()?,
+            Access::Read => config.readonly_token()?.expose().clone(),
+            Access::Admin => config.admin_token()?.expose().clone(),
+            Access::Keyholder => keyholder_token(&config)?,
         };
-        let token = Token(hex::encode(token.expose()).parse()?);
+        let token = Token(hex::encode(token).parse()?);
         let channel = Mutex::new(connect(&config, only).await?);
         let route = Arc::new(Route { config: config.clone(), only, channel });
         let link = Link::new(service_fn(move |request| route.clone().send(request)));

@@ -12,7 +12,7 @@ use picket_channel::Msat;
 use tonic::{Request, Response, Status};
 
 pub use self::channels::IN_DOUBT;
-pub use self::policy::check_expiry_delta;
+pub use self::policy::checked_fees;
 use crate::instance::Instance;
 use crate::model::View;
 use crate::proto::lnrpc::lightning_server::Lightning;
@@ -113,7 +113,7 @@ impl Lightning for Lnd {
         &self,
         request: Request<PolicyUpdateRequest>,
     ) -> Answer<PolicyUpdateResponse> {
-        Ok(policy::update(self.0.active()?, request.get_ref(), &self.0.config).await?.into())
+        Ok(policy::update(self.0.active()?, request.get_ref(), &self.0).await?.into())
     }
 }
 

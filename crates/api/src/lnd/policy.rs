@@ -2,19 +2,19 @@
 
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
-use picket_config::Config;
 use tonic::Status;
 
 use crate::active::Active;
+use crate::instance::Instance;
 use crate::model::{Channel, Fees, Stage};
 use crate::proto::lnrpc::*;
 
 pub async fn update(
     active: &Active,
     request: &PolicyUpdateRequest,
-    config: &Config,
+    instance: &Instance,
 ) -> Result<PolicyUpdateResponse, Status> {
-    let fees = requested_fees(request, config)?;
+    let fees = requested_fees(request, instance)?;
     let view = active.view().await?;
     let targets: Vec<_> = match (request.global, &request.chan_point) {
         (true, None) => view.open_channels().map(|open| (open.terms.funding, Some(open))).collect(),
@@ -44,15 +44,22 @@ pub async fn update(
     Ok(PolicyUpdateResponse { failed_updates })
 }
 
-/// Too small a delta leaves no time to claim upstream what was paid downstream.
-pub fn check_expiry_delta(blocks: u32, config: &Config) -> Result<u16, Status> {
-    let (least, most) = (picket_config::Fees::MIN_EXPIRY_DELTA, config.fees.max_expiry - 1);
-    u16::try_from(blocks).ok().filter(|blocks| (least..=most).contains(blocks)).ok_or_else(|| {
-        Status::invalid_argument(format!("the expiry delta must be from {least} to {most} blocks"))
-    })
+/// A channel's fees must pass the same checks as the default ones.
+pub fn checked_fees(
+    defaults: picket_config::Fees,
+    base_msat: u32,
+    rate_ppm: u32,
+    expiry_delta: u32,
+) -> Result<Fees, Status> {
+    let check = || {
+        let expiry_delta = picket_config::Fees::expiry_delta(expiry_delta)?;
+        picket_config::Fees { base_msat, rate_ppm, expiry_delta, ..defaults }.check()?;
+        anyhow::Ok(Fees { base_msat, rate_ppm, expiry_delta })
+    };
+    check().map_err(|error| Status::invalid_argument(error.to_string()))
 }
 
-fn requested_fees(request: &PolicyUpdateRequest, config: &Config) -> Result<Fees, Status> {
+fn requested_fees(request: &PolicyUpdateRequest, instance: &Instance) -> Result<Fees, Status> {
     let invalid = Status::invalid_argument;
     if request.inbound_fee.is_some_and(|fee| fee != InboundFee::default()) {
         return Err(Status::unimplemented("Picket charges no inbound fees"));
@@ -61,16 +68,16 @@ fn requested_fees(request: &PolicyUpdateRequest, config: &Config) -> Result<Fees
         return Err(invalid("give `fee_rate` or `fee_rate_ppm`, not both"));
     }
     let rate_ppm = (request.fee_rate * 1e6).round();
-    if !(0.0..=u32::MAX.into()).contains(&rate_ppm) {
-        return Err(invalid("`fee_rate` must be from 0 to 4294.967295"));
+    if !(0.0..=1e6).contains(&rate_ppm) {
+        return Err(invalid("`fee_rate` must be from 0 to 1"));
     }
     let base_msat = request.base_fee_msat.try_into();
-    Ok(Fees {
-        base_msat: base_msat
-            .map_err(|_| invalid("`base_fee_msat` must be from 0 to 4294967295"))?,
-        rate_ppm: request.fee_rate_ppm.max(rate_ppm as u32),
-        expiry_delta: check_expiry_delta(request.time_lock_delta, config)?,
-    })
+    checked_fees(
+        instance.member.choices().settings().fees,
+        base_msat.map_err(|_| invalid("`base_fee_msat` must be from 0 to 4294967295"))?,
+        request.fee_rate_ppm.max(rate_ppm as u32),
+        request.time_lock_delta,
+    )
 }
 
 fn parse_point(point: &ChannelPoint) -> Result<bitcoin::OutPoint, Status> {

@@ -7,6 +7,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
+use crate::Health;
 use crate::proto::picket::Activity;
 
 struct Metrics(Registry);
@@ -27,12 +28,14 @@ impl Metrics {
 
 pub fn render(
     status: &Status,
+    health: &Health,
     store: Option<&Report>,
     takeover: Option<&Takeover>,
     activity: Option<&Activity>,
 ) -> String {
     let mut metrics = Metrics(Registry::with_prefix("picket"));
     add_member(&mut metrics, status);
+    add_health(&mut metrics, health);
     add_store(&mut metrics, store);
     if let Some(outage_ms) = takeover.and_then(|takeover| takeover.outage_ms) {
         let help = "Time from the last renewal of the previous epoch to the start of this one";
@@ -65,6 +68,16 @@ fn add_member(m: &mut Metrics, status: &Status) {
     m.seconds("commit_seconds", "Time that those took", counters.commit_time_us);
     m.counter("written_bytes", "Bytes written to the store", counters.written_bytes);
     m.counter("parkings", "Times that the lease could not be renewed in time", counters.parkings);
+}
+
+fn add_health(m: &mut Metrics, health: &Health) {
+    m.gauge(
+        "unhealthy",
+        "Whether it fails at its work, or as a standby would",
+        health.trouble.is_some(),
+    );
+    m.gauge("warnings", "Things to put right on this host", health.warnings.len() as u64);
+    m.counter("log_lines_lost", "Lines that never reached standard error", health.lost_log_lines);
 }
 
 fn add_store(m: &mut Metrics, store: Option<&Report>) {

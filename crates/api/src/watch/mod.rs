@@ -16,7 +16,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use picket_log::{Role, Status};
 
-use crate::instance::{Instance, role_name};
+use crate::instance::{Instance, reason, role_name};
 
 type Shared = State<Arc<Instance>>;
 
@@ -32,10 +32,15 @@ pub fn routes(instance: Arc<Instance>) -> Router {
         .route("/status.json", get(async |State(instance): Shared| Json(instance.cluster().await)))
         .route("/metrics", get(scrape))
         .route("/health/live", check(|_, _| true))
-        .route("/health/ready", check(|instance, s| instance.is_serving(s) || is_standing_by(s)))
+        .route("/health/ready", check(is_ready))
         .route("/health/active", check(Instance::is_serving))
-        .route("/health/standby", check(|_, status| is_standing_by(status)))
+        .route("/health/standby", check(|instance, s| is_standing_by(s) && is_ready(instance, s)))
         .with_state(instance)
+}
+
+fn is_ready(instance: &Instance, status: &Status) -> bool {
+    (instance.is_serving(status) || is_standing_by(status))
+        && instance.member.health().trouble.is_none()
 }
 
 fn is_standing_by(status: &Status) -> bool {
@@ -46,7 +51,7 @@ fn health(instance: &Instance, passes: fn(&Instance, &Status) -> bool) -> Respon
     let status = instance.member.status();
     let code =
         if passes(instance, &status) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    let reason = status.offline.map(|reason| reason.to_string());
+    let reason = reason(&status, &instance.member.health());
     (code, Json(serde_json::json!({ "role": role_name(status.role), "reason": reason })))
         .into_response()
 }
@@ -57,6 +62,7 @@ async fn scrape(State(instance): Shared) -> Response {
         tokio::join!(instance.activity(&status), instance.store(instance.config.host));
     let text = metrics::render(
         &status,
+        &instance.member.health(),
         store.as_ref(),
         instance.member.takeovers().last(),
         activity.as_ref(),

@@ -24,6 +24,9 @@ const CHARTS = {
 let samples = [];
 /** @type {any} */
 let previous;
+/** Since when, by the host's clock, there has been no healthy active. 0 if that began unseen.
+ * @type {number | undefined} */
+let unwellSinceMs = 0;
 
 /** @type {(namespace: string) => (tag: string, attributes: object, ...children: any[]) => Element} */
 const maker = (namespace) => (tag, attributes, ...children) => {
@@ -58,10 +61,10 @@ function hostCard(host) {
       ["Reaches peers and chain", host.eligible ? "yes" : "no"],
     );
   }
-  const role = html("span", { class: ROLE_TONES[host.role] ?? "bad" }, host.role);
+  const role = html("span", { class: (!host.reason && ROLE_TONES[host.role]) || "bad" }, host.role);
   const list = facts.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]);
-  const reason = html("div", { class: "bad" }, host.reason);
-  return html("article", {}, html("h2", {}, host.name, role), html("dl", {}, ...list), reason);
+  const notes = [host.reason, ...host.warnings].map((text) => html("div", { class: "bad" }, text));
+  return html("article", {}, html("h2", {}, host.name, role), html("dl", {}, ...list), ...notes);
 }
 
 /** @param {any} active The active host, if there is one. */
@@ -112,8 +115,10 @@ function drawChart(id, series) {
 }
 
 /** @param {any} cluster @param {number} nowMs By the host's clock, which dated the takeovers. */
-function drawTakeovers({ hosts, takeovers }, nowMs) {
-  const shown = takeovers.slice(-TAKEOVERS_SHOWN);
+function drawTakeovers({ hosts, takeovers, outages }, nowMs) {
+  const shown = [...takeovers, ...outages]
+    .toSorted((a, b) => a.epoch - b.epoch)
+    .slice(-TAKEOVERS_SHOWN);
   const [left, right] = [60, 1074];
   const start = shown[0]?.at_unix_ms ?? nowMs;
   const end = Math.max(nowMs, start + 1, ...shown.map((takeover) => takeover.at_unix_ms));
@@ -125,10 +130,15 @@ function drawTakeovers({ hosts, takeovers }, nowMs) {
     svg("line", { x1: left, x2: right, y1: y(name), y2: y(name) }),
   ]);
   const terms = shown.flatMap(({ at_unix_ms: at, host, cause }, i) => {
-    const width = Math.max(0, x(shown[i + 1]?.at_unix_ms ?? end) - x(at));
+    // A term is green until the outage that ended it, and red from there.
+    const next = shown[i + 1];
+    const until = Math.max(at, next?.at_unix_ms ?? end);
+    const downSince = next ? until - (next.outage_ms ?? 0) : (unwellSinceMs ?? until);
+    const [from, down, to] = [at, Math.max(at, Math.min(downSince, until)), until].map(x);
     const tone = ["first-start", "handover", "shutdown"].includes(cause) ? "calm" : "bad";
     return [
-      svg("rect", { class: "good", x: x(at), y: y(host) - 4, width, height: 8 }),
+      svg("rect", { class: "good", x: from, y: y(host) - 4, width: down - from, height: 8 }),
+      svg("rect", { class: "bad", x: down, y: y(host) - 4, width: to - down, height: 8 }),
       svg("circle", { class: tone, cx: x(at), cy: y(host), r: 6 }, svg("title", {}, cause)),
     ];
   });
@@ -146,8 +156,12 @@ async function refresh() {
   try {
     const response = await fetch("status.json", { cache: "no-store", signal: AbortSignal.timeout(3000) });
     const cluster = await response.json();
-    active = cluster.hosts.find((host) => host.activity);
-    if (active) {
+    const nowMs = Date.parse(response.headers.get("date"));
+    active = cluster.hosts.find((host) => host.activity) ?? cluster.hosts.find((host) => host.role === "active");
+    unwellSinceMs = active?.activity && !active.reason ? undefined : (unwellSinceMs ?? nowMs);
+    if (active && unwellSinceMs !== undefined) {
+      summarise("bad", `${active.name} is active, but ${active.reason || "it is slow to answer"}`);
+    } else if (active) {
       const { active_channels: up, channels, connected_peers: peers } = active.activity;
       const counts = `${number(up)} of ${number(channels)} channels, ${number(peers)} peers`;
       summarise("good", `Active on ${active.name}: ${counts}`);
@@ -155,9 +169,9 @@ async function refresh() {
       summarise("bad", "No instance is active");
     }
     fill("alias", `${cluster.alias} · ${cluster.network}`);
-    fill("alerts", ...(active?.activity.alerts ?? []).map((text) => html("li", { class: "bad" }, text)));
+    fill("alerts", ...(active?.activity?.alerts ?? []).map((text) => html("li", { class: "bad" }, text)));
     fill("hosts", ...cluster.hosts.map(hostCard));
-    drawTakeovers(cluster, Date.parse(response.headers.get("date")));
+    drawTakeovers(cluster, nowMs);
   } catch {
     summarise("bad", "This host does not answer; what follows is out of date");
   }

@@ -84,7 +84,8 @@ fn fees_change_only_what_is_named_and_nothing_on_an_error() {
     assert_fails(cluster.picket("fees --all"), "required");
     assert_fails(cluster.picket("fees 100x1x0 7x7x7 --rate-ppm 5"), "there is no channel 7x7x7");
     assert_fails(cluster.picket("fees 100x1x65536 --rate-ppm 5"), "neither");
-    assert_fails(cluster.picket("fees --all --expiry-delta 3"), "expiry delta must be");
+    assert_fails(cluster.picket("fees --all --expiry-delta 3"), "`fees.expiry_delta` is 3");
+    assert_fails(cluster.picket("fees --all --rate-ppm 1000001"), "from 0 to 1000000");
     assert!(cluster.world.lock().fees.is_empty());
 
     cluster.picket("fees 101x1x0 --rate-ppm 5").unwrap();
@@ -133,4 +134,56 @@ fn an_export_has_every_forward_of_its_period_once() {
         csv.lines().skip(1).map(|line| line.split(',').nth(3).unwrap().parse::<u64>().unwrap());
     assert!(amounts.eq(86_400..172_800));
     assert_eq!(cluster.json("forwards --since 7d"), serde_json::json!([]));
+}
+
+#[test]
+fn the_span_of_forwards_keeps_fractions_of_a_second() {
+    let cluster = Cluster::start(&[]);
+    let forward = |unix_ms| picket_history::Forward {
+        unix_ms,
+        incoming_scid: 1,
+        outgoing_scid: 2,
+        amount_msat: unix_ms,
+        fee_msat: 0,
+    };
+    cluster.world.lock().forwards = [1_249, 1_250, 2_499, 2_500].map(forward).into();
+    let rows =
+        cluster.json("forwards --since 1970-01-01T00:00:01.25 --until 1970-01-01T00:00:02.5");
+    let amounts: Vec<_> = rows.as_array().unwrap().iter().map(|row| &row["amount_msat"]).collect();
+    assert_eq!(amounts, [1_250, 2_499]);
+}
+
+#[test]
+fn settings_change_together_or_not_at_all() {
+    let cluster = Cluster::start(&[]);
+    let before = cluster.json("settings");
+    for (change, error) in [
+        ("fees.rate_ppm=1000001", "from 0 to 1000000"),
+        ("fees.rate_ppm=cheap", "`fees.rate_ppm`: invalid type"),
+        ("fees.max_expiry=60", "must exceed `fees.expiry_delta`"),
+        ("channels.confirmations=0", "confirmations must be 1 to"),
+        ("channels.deny_peers=mallory", "`channels.deny_peers[0]`"),
+        ("node.workers=2", "not a shared setting"),
+        ("fees", "expected KEY=VALUE"),
+    ] {
+        assert_fails(cluster.picket(&format!("settings set fees.base_msat=0 {change}")), error);
+    }
+    assert_eq!(cluster.json("settings"), before);
+
+    let peers = [1, 2].map(|number| node_id(number).to_string());
+    let set =
+        format!("settings set channels.max_htlcs=50 channels.allow_peers={}", peers.join(","));
+    assert_eq!(cluster.json(&set)[0]["value"], serde_json::json!(peers));
+    assert_eq!(cluster.json("settings reset channels.allow_peers channels.max_htlcs"), before);
+}
+
+#[test]
+fn an_admin_token_cannot_make_another() {
+    use picket_api::proto::picket::{AddTokenRequest, operator_client::OperatorClient};
+    let cluster = Cluster::start(&[]);
+    let mut operator = OperatorClient::new(cluster.connect(1, cluster.admin_token()));
+    let request = AddTokenRequest { kind: "admin".into(), sha256: "0".repeat(64), keep_old: false };
+    let refusal = cluster.wait(operator.add_token(request)).unwrap_err();
+    assert_eq!(refusal.code(), tonic::Code::PermissionDenied);
+    assert_fails(cluster.picket("token revoke 0123"), "no valid token has the id");
 }

@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use picket_api::model::{Channel, Fees, Htlc, Peer, Policy, Snapshot, Stage, Tip};
 use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::picket::Activity;
-use picket_api::{Api, Failure, Member, Node};
+use picket_api::shared::{Choices, Outage};
+use picket_api::{Api, Change, Failure, Health, Member, Node};
 use picket_chain::{Balance, Close};
 use picket_channel::*;
 use picket_config::{Config, HostId, Service, init};
@@ -33,6 +34,9 @@ pub const DEFAULT_FEES: Fees = Fees { base_msat: 1000, rate_ppm: 100, expiry_del
 #[derive(Default)]
 pub struct World {
     pub takeovers: Vec<Takeover>,
+    pub outages: Vec<Outage>,
+    pub choices: Arc<Choices>,
+    pub health: Health,
     pub offline: Option<Offline>,
     /// The holder's clock, as its latest head gives it.
     pub renewed_ms: u64,
@@ -118,6 +122,7 @@ impl Cluster {
         let configs = init::write(&args).unwrap();
         let world = Arc::new(Mutex::new(World { stages: stages.to_vec(), ..World::default() }));
         world.lock().take_over(HostId::ALL[0], Cause::FirstStart);
+        world.lock().choices = Choices::from_files(&configs[0]).unwrap().into();
 
         let runtime = Runtime::new().unwrap();
         let apis = configs.each_ref().map(|config| {
@@ -230,6 +235,18 @@ impl Member for Scripted {
 
     fn takeovers(&self) -> Vec<Takeover> {
         self.1.lock().takeovers.clone()
+    }
+
+    fn outages(&self) -> Vec<Outage> {
+        self.1.lock().outages.clone()
+    }
+
+    fn choices(&self) -> Arc<Choices> {
+        self.1.lock().choices.clone()
+    }
+
+    fn health(&self) -> Health {
+        self.1.lock().health.clone()
     }
 }
 
@@ -355,11 +372,28 @@ impl Node for Scripted {
         self.call("wallet", |_| Balance::default())
     }
 
+    fn choices(&self) -> Result<Arc<Choices>, Failure> {
+        self.call("choices", |world| world.choices.clone())
+    }
+
+    fn choose(&self, change: Change) -> Result<Arc<Choices>, Failure> {
+        let mut choices = Choices::clone(&self.1.lock().choices);
+        change(&mut choices).map_err(|error| Failure::Refused(error.to_string()))?;
+        self.1.lock().choices = choices.into();
+        Node::choices(self)
+    }
+
     fn set_fees(&self, changes: Vec<(ChannelKey, Fees)>) -> Result<(), Failure> {
         self.call("set_fees", |world| world.fees.extend(changes))
     }
 
-    fn open(&self, _: NodeId, _: Option<SocketAddr>, _: Proposal) -> Result<OutPoint, Failure> {
+    fn open(
+        &self,
+        _: NodeId,
+        _: Option<SocketAddr>,
+        _: Proposal,
+        _: &dyn Fn() -> bool,
+    ) -> Result<OutPoint, Failure> {
         Err(Failure::Refused(format!("the peer said: {HOSTILE}")))
     }
 

@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use picket_api::model::Stage;
+use picket_api::shared::Outage;
 use picket_config::HostId;
 use picket_log::{Cause, Offline};
 use picket_testbed::isolated;
@@ -55,6 +56,14 @@ fn the_page_shows_roles_and_takeovers_and_keeps_text_as_text() {
         assert!(page.contains("<td>host-3</td><td>lease-expired</td><td>612 ms</td>"), "{page}");
         assert_eq!(page.matches("<circle").count(), 2, "{page}");
         assert!(page.contains("=&lt;img src=x") && !page.contains("<img"), "{page}");
+
+        let (host, cause) = ("host-3".into(), "no-quorum".into());
+        let outage = Outage { epoch: 2, host, cause, at_unix_ms: 300_000, outage_ms: 120_000 };
+        cluster.world.lock().outages.push(outage);
+        cluster.world.lock().health.trouble = Some("it is blind".into());
+        let page = browse(&cluster.url(0, "/"), "class=\"bad\">host-3 is active, but it is blind");
+        assert!(page.contains("<td>no-quorum</td><td>120,000 ms</td>"), "{page}");
+        assert!(!page.contains("class=\"good\">active"), "{page}");
 
         cluster.world.lock().offline = Some(Offline::Halted(HOSTILE.into()));
         let page = browse(&cluster.url(0, "/"), "No instance is active");

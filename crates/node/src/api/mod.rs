@@ -2,6 +2,7 @@
 //! and then held until a later write has committed.
 
 mod activity;
+mod member;
 mod snapshot;
 
 use std::collections::BTreeMap;
@@ -13,7 +14,8 @@ use std::time::Duration;
 use bitcoin::{Address, Amount, OutPoint, Txid};
 use picket_api::model::Snapshot;
 use picket_api::proto::picket::Activity;
-use picket_api::{Failure, Node};
+use picket_api::shared::Choices;
+use picket_api::{Change, Failure, Node};
 use picket_chain::{Balance, Close};
 use picket_channel::{ChannelKey, NodeId, Proposal};
 use picket_config::HostId;
@@ -21,6 +23,7 @@ use picket_history::{Archive, Forward, History};
 use picket_log::Cause;
 use picket_router::{Policy, Shard};
 
+pub use self::member::Member;
 use crate::active::Active;
 use crate::instance::Instance;
 
@@ -94,6 +97,19 @@ impl Node for Ties {
         self.committed(async { self.active().chain.with_state(|chain| chain.balance()) })
     }
 
+    fn choices(&self) -> Result<Arc<Choices>, Failure> {
+        self.committed(async { self.0.shared.choices() })
+    }
+
+    fn choose(&self, change: Change) -> Result<Arc<Choices>, Failure> {
+        crate::shared::found(&self.0, self.active());
+        let choices = self.0.shared.change(self.active(), change).map_err(refused)?;
+        self.committed(async {
+            self.active().workers.ask_each(|_| ()).await;
+            choices
+        })
+    }
+
     fn set_fees(&self, changes: Vec<(ChannelKey, Policy)>) -> Result<(), Failure> {
         let workers = &self.active().workers;
         self.committed(async {
@@ -113,6 +129,7 @@ impl Node for Ties {
         peer: NodeId,
         address: Option<SocketAddr>,
         proposal: Proposal,
+        is_wanted: &dyn Fn() -> bool,
     ) -> Result<OutPoint, Failure> {
         let workers = &self.active().workers;
         let owner = workers.directory.shard_of_peer(&peer);
@@ -120,6 +137,9 @@ impl Node for Ties {
         let outcome = self.committed(async {
             let key = workers.ask(owner, move |shard| shard.open(request)).await;
             loop {
+                if !is_wanted() {
+                    workers.tell(owner, move |shard| shard.cancel_open(key));
+                }
                 match workers.ask(owner, move |shard| shard.open_outcome(key)).await {
                     Some(outcome) => return outcome,
                     None => tokio::time::sleep(Duration::from_millis(20)).await,

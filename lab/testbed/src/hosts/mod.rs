@@ -60,6 +60,7 @@ impl Hosts {
 
         let mut relay = options.relays_store.then(Relay::new).transpose()?;
         let machines = Host::ALL.iter().map(|&host| {
+            fix_channel_terms(&config_path(&folder, host))?;
             let config = Config::load(&config_path(&folder, host))?;
             let mut units = Service::ALL.map(|service| {
                 let other = options.other_node.clone().filter(|_| service == Service::Node);
@@ -206,6 +207,14 @@ fn relayed_copy(original: &Path) -> Result<PathBuf> {
     let path = original.with_file_name("relayed.toml");
     fs::write(&path, config.to_string())?;
     Ok(path)
+}
+
+/// Workloads fix the same terms for channels of every size. A release that writes no `[channels]`
+/// has them built in.
+fn fix_channel_terms(config: &Path) -> Result<()> {
+    let terms = toml::to_string(&picket_channel::Limits::uniform())?;
+    let text = fs::read_to_string(config)?;
+    Ok(fs::write(config, text.replace("[channels]\n", &format!("[channels]\n{terms}")))?)
 }
 
 /// Cargo puts tests one folder below the programs.

@@ -1,14 +1,19 @@
 //! The operator's commands and the health port, against a running cluster.
 
+mod health;
+mod shared;
+
 use std::io::{Read, Write};
 use std::iter;
 use std::net::TcpStream;
 use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
 
 use bitcoin::{Address, Amount, TxOut};
 use picket_lab::Scenario;
-use picket_peers::{Outcome, PeerIndex};
-use picket_testbed::{Action, Fault, Host, Target, host_address, isolated};
+use picket_peers::{Outcome, PeerIndex, Presence};
+use picket_testbed::{Action, Fault, Host, Service, Target, host_address, isolated};
 use serde_json::Value;
 
 /// The rows that `picket LINE --json` prints, or its error.
@@ -37,6 +42,14 @@ fn wait_for_standbys(scenario: &Scenario) {
     let is_ready =
         |row: &&Value| row["role"] == "standby" && row["quorum"] == true && row["reach"] == true;
     wait_for_rows(scenario, "status", |rows| rows.iter().filter(is_ready).count() == 2);
+}
+
+/// Makes a standby's host the active one, with a process that has read its files afresh.
+fn restart_and_hand_over(scenario: &Scenario, host: Host) {
+    scenario.testbed.restart(host, Service::Node, None).unwrap();
+    wait_for_standbys(scenario);
+    picket(scenario, &format!("handover --to {host}"));
+    scenario.eventually("the lab to see it", || (scenario.testbed.active() == host).then_some(()));
 }
 
 fn get(host: Host, path: &str) -> String {
@@ -149,6 +162,37 @@ fn coins_are_deposited_put_in_a_channel_taken_out_and_withdrawn() {
 }
 
 #[test]
+fn an_opening_that_the_operator_interrupts_is_never_funded() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(1);
+        let address = picket(&scenario, "wallet address").remove(0);
+        let address: Address<_> = address["address"].as_str().unwrap().parse().unwrap();
+        let script_pubkey = address.assume_checked().script_pubkey();
+        scenario.chain.fund(vec![TxOut { value: Amount::ONE_BTC, script_pubkey }]).unwrap();
+        wait_for_rows(&scenario, "wallet", |rows| rows[0]["confirmed_sat"] == 100_000_000);
+        scenario.swarm.set_presence(PeerIndex(0), Presence::Offline);
+        wait_for_rows(&scenario, "peers", |rows| rows[0]["connected"] == false);
+
+        // One call reaches the active directly, and two through a standby.
+        let (id, address) = scenario.swarm.identity(PeerIndex(0));
+        let peer = format!("{id}@{}", address.unwrap());
+        let open = |host| scenario.testbed.command(host, &["open", &peer, "2000000"]).spawn();
+        let commands = Host::ALL.map(open);
+        sleep(Duration::from_secs(2));
+        for mut command in commands.map(Result::unwrap) {
+            assert_eq!(command.try_wait().unwrap(), None);
+            command.kill().and_then(|()| command.wait()).unwrap();
+        }
+        sleep(Duration::from_secs(1));
+        scenario.swarm.set_presence(PeerIndex(0), Presence::Online);
+        wait_for_rows(&scenario, "peers", |rows| rows[0]["connected"] == true);
+        sleep(Duration::from_secs(3));
+        let count = |line| picket(&scenario, line).len();
+        assert_eq!((count("channels --pending"), count("channels")), (0, 1));
+    });
+}
+
+#[test]
 fn with_no_quorum_every_answer_is_the_reason() {
     isolated(|| {
         let scenario = Scenario::with_peers(2);
@@ -177,7 +221,7 @@ fn metrics_count_forwards_and_cover_every_alert_rule() {
                 .all(|line| metrics.contains(line));
             (has_all && !metrics.contains("picket_forwards_settled_total 0")).then_some(metrics)
         });
-        let rules = include_str!("../../../monitoring/alerts.yml");
+        let rules = include_str!("../../../../monitoring/alerts.yml");
         let words = rules.split(|c: char| !c.is_ascii_lowercase() && c != '_');
         for name in words.filter(|word| word.starts_with("picket_")) {
             assert!(metrics.contains(&format!("\n{name} ")), "{name} is not exported");

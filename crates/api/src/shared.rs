@@ -1,0 +1,224 @@
+//! What must be the same on every host, as the log keeps it: settings, tokens and past outages.
+//!
+//! The stored form is JSON, so fields can be added. Those of a later release are kept as they are.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::hashes::{Hash, sha256};
+use picket_config::{Config, Fees, SharedSettings, Values};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+const OUTAGES_KEPT: usize = 64;
+const MAX_TOKENS: usize = 64;
+/// Room for lists of about 7,000 node ids.
+const MAX_SETTINGS_BYTES: usize = 512 << 10;
+const TOKEN_ID_DIGITS: usize = 12;
+
+/// One image. Each replaces the one before.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Shared {
+    /// `None` until the hosts' files have founded them.
+    pub choices: Option<Arc<Choices>>,
+    /// Oldest first.
+    pub outages: Vec<Outage>,
+    #[serde(flatten)]
+    later: Values,
+}
+
+/// What the operator has chosen.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Choices {
+    /// The settings that do not follow the release's defaults.
+    values: Values,
+    /// The same, as the files gave them.
+    first_values: Values,
+    /// The default fees before the latest change, and its Unix time in seconds.
+    pub former_fees: Option<(Fees, u32)>,
+    pub(crate) tokens: Vec<Token>,
+    #[serde(flatten)]
+    later: Values,
+}
+
+/// A token that the API accepts.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Token {
+    /// `admin` or `readonly`. Any other allows nothing.
+    pub kind: String,
+    pub sha256: sha256::Hash,
+}
+
+/// A time in which the active could not commit, and that ended with no takeover.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Outage {
+    /// The active's epoch.
+    pub epoch: u64,
+    /// Its host.
+    pub host: String,
+    /// `no-quorum` or `store-full`.
+    pub cause: String,
+    /// When it ended.
+    pub at_unix_ms: u64,
+    /// How long it lasted.
+    pub outage_ms: u64,
+}
+
+impl Shared {
+    /// What goes into the log.
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("the keys are strings")
+    }
+
+    /// Reads an image from the log.
+    pub fn decode(image: &[u8]) -> Result<Self> {
+        let advice = "the shared settings do not parse; if a newer release wrote them, upgrade";
+        let shared: Self = serde_json::from_slice(image).context(advice)?;
+        if let Some(choices) = &shared.choices {
+            SharedSettings::with(&choices.values).context(advice)?;
+        }
+        Ok(shared)
+    }
+
+    /// Adds an outage, and forgets the oldest if there are many.
+    pub fn note_outage(&mut self, outage: Outage) {
+        self.outages.push(outage);
+        self.outages.drain(..self.outages.len().saturating_sub(OUTAGES_KEPT));
+    }
+}
+
+impl Token {
+    pub const ADMIN: &str = "admin";
+    pub const READONLY: &str = "readonly";
+
+    pub fn new(kind: &str, text: &str) -> Self {
+        Self { kind: kind.into(), sha256: sha256::Hash::hash(text.as_bytes()) }
+    }
+
+    pub fn id(&self) -> String {
+        self.sha256.to_string()[..TOKEN_ID_DIGITS].into()
+    }
+
+    pub fn in_file(config: &Config, kind: &str) -> Result<Self> {
+        let text = if kind == Self::ADMIN { config.admin_token() } else { config.readonly_token() };
+        Ok(Self::new(kind, text?.expose()))
+    }
+}
+
+impl Choices {
+    /// What one host's files say.
+    pub fn from_files(config: &Config) -> Result<Self> {
+        let tokens = [Token::ADMIN, Token::READONLY].map(|kind| Token::in_file(config, kind));
+        Ok(Self::first(config.shared().values(), tokens.into_iter().collect::<Result<_>>()?))
+    }
+
+    fn first(mut values: Values, tokens: Vec<Token>) -> Self {
+        let defaults = SharedSettings::default().values();
+        values.retain(|key, value| defaults.get(key) != Some(value));
+        Self { first_values: values.clone(), values, tokens, ..Self::default() }
+    }
+
+    /// What two of these hosts' files agree on, if they do for every setting and token.
+    pub fn agreed(files: &[&Self]) -> Option<Self> {
+        fn twice<T: PartialEq + Clone>(votes: Vec<Option<&T>>) -> Option<T> {
+            let is_seconded = |vote: &&Option<&T>| votes.iter().filter(|v| v == vote).count() > 1;
+            votes.iter().find(is_seconded)?.cloned()
+        }
+        let mut values = SharedSettings::default().values();
+        for (key, value) in &mut values {
+            let votes = files.iter().map(|file| file.values.get(key).or(Some(value)));
+            *value = twice(votes.collect())?;
+        }
+        // Values that are each allowed may still contradict each other.
+        SharedSettings::with(&values).and_then(|settings| settings.check()).ok()?;
+        let token = |index| twice(files.iter().map(|file| file.tokens.get(index)).collect());
+        Some(Self::first(values, vec![token(0)?, token(1)?]))
+    }
+
+    /// The settings in force.
+    pub fn settings(&self) -> SharedSettings {
+        SharedSettings::with(&self.values).expect("values are checked when they are read or set")
+    }
+
+    /// Sets each key to a value as typed, or with `None` back to its default.
+    pub(crate) fn set(&mut self, changes: &[(String, Option<String>)]) -> Result<()> {
+        for (key, text) in changes {
+            SharedSettings::default_of(key)?;
+            match text {
+                Some(text) => {
+                    self.values.insert(key.clone(), SharedSettings::parse_value(key, text)?)
+                }
+                None => self.values.remove(key),
+            };
+        }
+        let bytes = serde_json::to_vec(&self.values)?.len();
+        ensure!(bytes <= MAX_SETTINGS_BYTES, "the settings may take {MAX_SETTINGS_BYTES} bytes");
+        SharedSettings::with(&self.values)?.check()
+    }
+
+    pub(crate) fn add_token(&mut self, token: Token, keep_others: bool) -> Result<()> {
+        self.tokens.retain(|old| *old != token && (keep_others || old.kind != token.kind));
+        ensure!(self.tokens.len() < MAX_TOKENS, "there are {MAX_TOKENS} tokens; revoke some first");
+        self.tokens.push(token);
+        Ok(())
+    }
+
+    /// What a host's files say that has no effect, though whoever wrote it may expect one.
+    pub fn ignored_in_files(&self, config: &Config) -> Vec<String> {
+        let values = |values| SharedSettings::with(values).unwrap_or_default().values();
+        let (first, current) = (values(&self.first_values), values(&self.values));
+        let is_news =
+            |(key, value): &(String, Value)| first[key] != *value && current[key] != *value;
+        let settings = config.shared().values().into_iter().filter(is_news).map(|(key, _)| {
+            format!("`{key}` in its picket.toml is ignored: see `picket settings --help`")
+        });
+        let is_dead =
+            |kind: &&str| Token::in_file(config, kind).is_ok_and(|t| !self.tokens.contains(&t));
+        let tokens = [Token::ADMIN, Token::READONLY].into_iter().filter(is_dead).map(|kind| {
+            format!(
+                "its {kind} token file is not one that the API accepts: see `picket token --help`"
+            )
+        });
+        settings.chain(tokens).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn files(rate_ppm: u32, admin: &str) -> Choices {
+        let tokens = vec![Token::new(Token::ADMIN, admin), Token::new(Token::READONLY, "reader")];
+        Choices::first([("fees.rate_ppm".into(), rate_ppm.into())].into(), tokens)
+    }
+
+    #[test]
+    fn one_hosts_old_files_are_outvoted_and_never_stand_alone() {
+        let (old, current) = (files(100, "revoked"), files(900, "current"));
+        assert!(Choices::agreed(&[&old, &current, &current]) == Some(current.clone()));
+        assert!(Choices::agreed(&[&old, &current]).is_none());
+        assert!(Choices::agreed(&[&old]).is_none());
+    }
+
+    #[test]
+    fn what_a_later_release_added_survives_a_change() {
+        let mut image = json!({
+            "choices": { "values": { "fees.inbound_ppm": -5 }, "quotas": [1] },
+            "watchtowers": ["a"],
+        });
+        let mut shared = Shared::decode(image.to_string().as_bytes()).unwrap();
+        let choices = Arc::make_mut(shared.choices.as_mut().unwrap());
+        choices.set(&[("fees.rate_ppm".into(), Some("1_200".into()))]).unwrap();
+        assert_eq!(choices.settings().fees.rate_ppm, 1200);
+
+        image["choices"]["values"]["fees.rate_ppm"] = 1200.into();
+        let written: Value = serde_json::from_slice(&shared.encode()).unwrap();
+        for path in ["/choices/values", "/choices/quotas", "/watchtowers"] {
+            assert_eq!(written.pointer(path), image.pointer(path));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The settings that must be the same on every host. The files give their first values, and from
+//! then on the log keeps them, as values by key.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, anyhow};
+use picket_channel::Limits;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::{Config, Fees};
+
+/// Values by key, such as `fees.rate_ppm`.
+pub type Values = BTreeMap<String, Value>;
+
+/// The tables of `picket.toml` that `picket settings` changes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SharedSettings {
+    /// `[fees]`.
+    pub fees: Fees,
+    /// `[channels]`.
+    pub channels: Limits,
+}
+
+impl Config {
+    /// The first values that this host's file gives.
+    pub fn shared(&self) -> SharedSettings {
+        SharedSettings { fees: self.fees, channels: self.channels.clone() }
+    }
+}
+
+impl SharedSettings {
+    /// The defaults, with `values` in their place. Keys that only a later release knows are left out.
+    pub fn with(values: &Values) -> Result<Self> {
+        let mut tables = serde_json::to_value(Self::default())?;
+        for (key, value) in values {
+            if let Some(slot) = tables.pointer_mut(&format!("/{}", key.replace('.', "/"))) {
+                *slot = value.clone();
+            }
+        }
+        serde_path_to_error::deserialize(tables)
+            .map_err(|error| anyhow!("`{}`: {}", error.path(), error.inner()))
+    }
+
+    /// Every key and its value.
+    pub fn values(&self) -> Values {
+        let tables = serde_json::to_value(self).and_then(serde_json::from_value);
+        let tables: BTreeMap<String, Values> = tables.expect("each field is a table");
+        let flatten = |(table, values): (String, Values)| {
+            values.into_iter().map(move |(key, value)| (format!("{table}.{key}"), value))
+        };
+        tables.into_iter().flat_map(flatten).collect()
+    }
+
+    /// Names the first value that is not allowed.
+    pub fn check(&self) -> Result<()> {
+        self.fees.check()?;
+        self.channels.check().map_err(|problem| anyhow!("in `channels`, {problem}"))
+    }
+
+    /// Reads a value as it is typed in a command: as in TOML, or a list as words between commas.
+    pub fn parse_value(key: &str, text: &str) -> Result<Value> {
+        let default = Self::default_of(key)?;
+        Ok(match toml::de::ValueDeserializer::parse(text.trim()).and_then(Value::deserialize) {
+            Ok(value) if value.is_array() || !default.is_array() => value,
+            _ if default.is_array() => {
+                text.split(',').map(str::trim).filter(|word| !word.is_empty()).collect()
+            }
+            _ => text.trim().into(),
+        })
+    }
+
+    /// The value of a key that nobody has set, if there is such a key.
+    pub fn default_of(key: &str) -> Result<Value> {
+        let unknown = || format!("{key:?} is not a shared setting; `picket settings` lists them");
+        Self::default().values().remove(key).with_context(unknown)
+    }
+}

@@ -1,0 +1,41 @@
+//! What the API shows of an instance in any role.
+
+use std::sync::Arc;
+
+use picket_api::shared::{Choices, Outage};
+use picket_log::{Handle, Status, Takeover};
+
+use crate::health::Health;
+use crate::shared::Keeper;
+
+pub struct Member {
+    pub log: Handle,
+    pub health: Arc<Health>,
+    pub shared: Arc<Keeper>,
+}
+
+impl picket_api::Member for Member {
+    fn status(&self) -> Status {
+        self.log.status()
+    }
+
+    fn takeovers(&self) -> Vec<Takeover> {
+        self.log.takeovers()
+    }
+
+    fn outages(&self) -> Vec<Outage> {
+        self.shared.outages()
+    }
+
+    fn choices(&self) -> Arc<Choices> {
+        self.shared.choices()
+    }
+
+    fn health(&self) -> picket_api::Health {
+        picket_api::Health {
+            trouble: self.health.trouble(),
+            warnings: self.shared.warnings(),
+            lost_log_lines: crate::logging::lost_lines(),
+        }
+    }
+}

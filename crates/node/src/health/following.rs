@@ -1,0 +1,186 @@
+//! Whether the active follows the chain. The chain thread cannot be the only judge of that: it may
+//! have hung, or believe a source that has lost the network.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use picket_chain::Pulse;
+use picket_channel::Height;
+use picket_onchain::View;
+
+use crate::workers::Workers;
+
+/// A turn of the chain thread that takes longer than this is a long one.
+const USUAL_TURN: Duration = Duration::from_secs(1);
+/// Sources hear of a block at different moments, so this many behind another's means nothing.
+const NEAR_BLOCKS: u32 = 2;
+/// The time to reach a height that a standby's source has.
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(10);
+/// A successor forwards on an inherited grace only once its own sources have had their chance.
+const FIRST_READING_WITHIN: Duration = Duration::from_millis(500);
+/// How long forwards have been stopped, with no new block, before a standby should try.
+const YIELD_AFTER: Duration = Duration::from_secs(5);
+/// The same during one long turn, which may be honest work that a successor would only repeat.
+const YIELD_IN_TURN_AFTER: Duration = Duration::from_secs(20);
+
+/// Stands between the chain thread and the shards, and may overrule its word on freshness.
+pub struct Screen {
+    workers: Workers,
+    shown: Mutex<(Option<View>, Option<bool>)>,
+}
+
+impl Screen {
+    pub fn new(workers: Workers) -> Self {
+        Self { workers, shown: Mutex::default() }
+    }
+
+    pub fn show(&self, view: View) {
+        let mut shown = self.shown.lock();
+        shown.0 = Some(view);
+        self.tell_shards(&shown);
+    }
+
+    pub(super) fn overrule(&self, is_fresh: Option<bool>) {
+        let mut shown = self.shown.lock();
+        if std::mem::replace(&mut shown.1, is_fresh) != is_fresh {
+            self.tell_shards(&shown);
+        }
+    }
+
+    fn tell_shards(&self, (view, overruled): &(Option<View>, Option<bool>)) {
+        let Some(view) = view else { return };
+        for shard in self.workers.shards() {
+            let view = View { is_fresh: overruled.unwrap_or(view.is_fresh), ..view.clone() };
+            self.workers.tell(shard, |shard| shard.set_chain(view));
+        }
+    }
+}
+
+pub(super) struct Following {
+    began: Instant,
+    /// The grace that the predecessor had left, until a source answers.
+    inherited: Option<Instant>,
+    /// A height that a standby's source had, and when, which this host has yet to come near.
+    target: Option<(Height, Instant)>,
+    /// The tip while forwards are stopped, and since when it has been that.
+    stalled: Option<(Option<Height>, Instant)>,
+}
+
+#[derive(Debug)]
+pub(super) struct Verdict {
+    /// What the shards should believe in place of the chain thread's word.
+    pub overruled: Option<bool>,
+    pub fresh_until: Option<Instant>,
+    pub trouble: Option<String>,
+    pub should_yield: bool,
+}
+
+impl Following {
+    pub fn new(began: Instant, inherited: Option<Instant>) -> Self {
+        Self { began, inherited, target: None, stalled: None }
+    }
+
+    /// A parked instance may not ask its sources, so the wait says nothing about this host.
+    pub fn excuse(&mut self) {
+        self.stalled = None;
+    }
+
+    /// `elsewhere` is the best height of the standbys' sources.
+    pub fn judge(&mut self, now: Instant, pulse: &Pulse, elsewhere: Option<Height>) -> Verdict {
+        let tip = pulse.tip.unwrap_or(Height(0));
+        let is_ahead = |height: &Height| *height > tip.plus(NEAR_BLOCKS);
+        let unmet = self.target.filter(|(height, _)| is_ahead(height));
+        self.target = elsewhere.filter(is_ahead).map(|height| unmet.unwrap_or((height, now)));
+        let is_outpaced = self.target.is_some_and(|(_, since)| now - since >= CATCH_UP_WITHIN);
+
+        self.inherited = self.inherited.filter(|until| now < *until && !pulse.has_source);
+        let fresh_until = pulse.fresh_until.or(self.inherited).filter(|_| !is_outpaced);
+        let left = fresh_until.and_then(|until| until.checked_duration_since(now));
+        let turn = now.saturating_duration_since(pulse.at);
+        let is_in_long_turn = turn > USUAL_TURN;
+        let has_tried = pulse.obstacle.is_some() || now - self.began >= FIRST_READING_WITHIN;
+        let overruled = match left {
+            None if is_outpaced || is_in_long_turn && pulse.fresh_until.is_some() => Some(false),
+            Some(_) if self.inherited.is_some() && has_tried => Some(true),
+            _ => None,
+        };
+
+        let same_tip = self.stalled.filter(|(stalled_at, _)| *stalled_at == pulse.tip);
+        self.stalled = left.is_none().then(|| same_tip.unwrap_or((pulse.tip, now)));
+        let patience = if is_in_long_turn { YIELD_IN_TURN_AFTER } else { YIELD_AFTER };
+        let should_yield = self.stalled.is_some_and(|(_, since)| now - since >= patience);
+
+        let cause = match (&pulse.obstacle, elsewhere) {
+            (Some(obstacle), _) => Some(obstacle.clone()),
+            _ if !pulse.has_source && !is_in_long_turn => Some("no chain source answers".into()),
+            _ if left.is_some() => None,
+            _ if is_in_long_turn => {
+                Some(format!("the chain thread has finished nothing for {} s", turn.as_secs()))
+            }
+            (_, Some(height)) if is_outpaced => {
+                Some(format!("it is at block {tip}, and a standby's chain source at {height}"))
+            }
+            _ => Some(format!("it is at block {tip}, and catching up")),
+        };
+        let effect =
+            left.map_or("have stopped".into(), |left| format!("stop in {} s", left.as_secs()));
+        let trouble = cause.map(|cause| {
+            format!("it is not following the chain, so new forwards {effect}: {cause}")
+        });
+        Verdict { overruled, fresh_until, trouble, should_yield }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Clock(Instant);
+
+    impl Clock {
+        fn at(&self, seconds: u64) -> Instant {
+            self.0 + Duration::from_secs(seconds)
+        }
+
+        fn healthy(&self, seconds: u64, tip: u32) -> Pulse {
+            let (at, fresh_until) = (self.at(seconds), Some(self.at(seconds + 10)));
+            Pulse { at, tip: Some(Height(tip)), fresh_until, has_source: true, obstacle: None }
+        }
+    }
+
+    #[test]
+    fn a_hung_thread_stops_forwards_at_the_end_of_its_grace_and_yields_later() {
+        let clock = Clock(Instant::now());
+        let mut following = Following::new(clock.at(0), None);
+        let verdicts = [9, 11, 30, 31].map(|second| {
+            let verdict = following.judge(clock.at(second), &clock.healthy(0, 100), None);
+            (verdict.overruled, verdict.trouble.is_some(), verdict.should_yield)
+        });
+        let stopped = |yields| (Some(false), true, yields);
+        assert_eq!(verdicts, [(None, false, false), stopped(false), stopped(false), stopped(true)]);
+    }
+
+    #[test]
+    fn a_standby_that_is_always_a_little_ahead_is_no_sign_of_a_stall() {
+        let clock = Clock(Instant::now());
+        let mut following = Following::new(clock.at(0), None);
+        for second in 0..60 {
+            let tip = 100 + 5 * second as u32;
+            let pulse = clock.healthy(second, tip);
+            let verdict = following.judge(clock.at(second), &pulse, Some(Height(tip + 9)));
+            assert!(verdict.overruled.is_none() && verdict.trouble.is_none(), "{verdict:?}");
+        }
+    }
+
+    #[test]
+    fn an_inherited_grace_ends_on_time_or_when_a_source_answers() {
+        let clock = Clock(Instant::now());
+        let overruled = |second, has_source| {
+            let pulse = Pulse { fresh_until: None, has_source, ..clock.healthy(second, 100) };
+            let mut following = Following::new(clock.at(0), Some(clock.at(6)));
+            following.judge(clock.at(second), &pulse, None).overruled
+        };
+        assert_eq!([0, 1, 5, 7].map(|s| overruled(s, false)), [None, Some(true), Some(true), None]);
+        assert_eq!(overruled(1, true), None);
+    }
+}

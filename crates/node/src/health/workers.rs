@@ -1,0 +1,120 @@
+//! Whether the workers get their work done. Each is given an empty job ten times a second, and one
+//! that is slow to reach it, while using little CPU time, is starved and not merely busy.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nix::time::{ClockId, clock_gettime};
+use parking_lot::Mutex;
+
+use crate::workers::Workers;
+
+const WINDOW: Duration = Duration::from_secs(4);
+/// A payment takes about six turns, so this is a second on each.
+const LATE: Duration = Duration::from_millis(150);
+/// With this share of a core, a late worker has too much to do, and would have on any host.
+const FAIR_SHARE: f64 = 0.25;
+/// A turn is a bounded amount of work, which takes well under a second.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+const TRIAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Default)]
+struct Timing {
+    asked: Option<Instant>,
+    /// The thread's CPU time at its latest answer, and at the last one before this window.
+    cpu: Duration,
+    cpu_before: Duration,
+    answers: u32,
+    waited: Duration,
+}
+
+pub(super) struct Watch {
+    timings: Arc<Mutex<Vec<Timing>>>,
+    window_began: Instant,
+    share: Option<f64>,
+}
+
+impl Watch {
+    pub fn new(workers: &Workers) -> Self {
+        let timings = Mutex::new(vec![Timing::default(); workers.shards().len()]).into();
+        Self { timings, window_began: Instant::now(), share: None }
+    }
+
+    pub fn tick(&mut self, workers: &Workers) {
+        let mut timings = self.timings.lock();
+        if self.window_began.elapsed() >= WINDOW {
+            (self.share, self.window_began) = (starved_share(&timings), Instant::now());
+            for timing in timings.iter_mut() {
+                (timing.cpu_before, timing.answers, timing.waited) =
+                    (timing.cpu, 0, Duration::ZERO);
+            }
+        }
+        for (shard, timing) in timings.iter_mut().enumerate().filter(|(_, t)| t.asked.is_none()) {
+            timing.asked = Some(Instant::now());
+            let timings = self.timings.clone();
+            workers.tell(shard, move |_| {
+                let (cpu, timing) = (thread_cpu_time(), &mut timings.lock()[shard]);
+                timing.waited += timing.asked.take().map_or(Duration::ZERO, |at| at.elapsed());
+                (timing.cpu, timing.answers) = (cpu, timing.answers + 1);
+            });
+        }
+    }
+
+    /// For how long a worker has been stuck, if one is.
+    pub fn stuck_for(&self) -> Option<Duration> {
+        let asked = self.timings.lock().iter().filter_map(|timing| timing.asked).min();
+        asked.map(|at| at.elapsed()).filter(|wait| *wait >= STUCK_AFTER)
+    }
+
+    /// If the workers were starved in the last window: the most that each had of a core.
+    pub fn starved_share(&self) -> Option<f64> {
+        self.share
+    }
+}
+
+fn starved_share(timings: &[Timing]) -> Option<f64> {
+    // One pause of the whole process makes one late answer among many.
+    let is_late = |timing: &&Timing| timing.waited > LATE * timing.answers.max(1);
+    let late: Vec<_> = timings.iter().filter(is_late).collect();
+    let cpu: Duration = late.iter().map(|timing| timing.cpu - timing.cpu_before).sum();
+    let share = cpu.div_duration_f64(late.iter().map(|timing| timing.waited).sum());
+    (2 * late.len() >= timings.len() && share < FAIR_SHARE).then_some(share)
+}
+
+/// The share of a core that each of so many busy threads gets on this host now.
+pub fn cpu_trial(threads: usize) -> f64 {
+    let began = Instant::now();
+    let spin = || {
+        while began.elapsed() < TRIAL {}
+        thread_cpu_time()
+    };
+    let cpu: Duration = thread::scope(|scope| {
+        let spinners: Vec<_> = (0..threads).map(|_| scope.spawn(spin)).collect();
+        spinners.into_iter().map(|spinner| spinner.join().expect("a panic ends the process")).sum()
+    });
+    cpu.div_duration_f64(began.elapsed()) / threads as f64
+}
+
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("Linux has this clock").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn worker(answers: u32, waited_ms: u64, cpu_ms: u64) -> Timing {
+        let (waited, cpu) = (Duration::from_millis(waited_ms), Duration::from_millis(cpu_ms));
+        Timing { answers, waited, cpu, ..Timing::default() }
+    }
+
+    #[test]
+    fn only_late_workers_with_little_cpu_time_are_starved() {
+        let (idle, busy, starved) = (worker(40, 4, 2), worker(8, 4000, 3500), worker(8, 4000, 200));
+        assert_eq!(starved_share(&[idle; 4]), None);
+        assert_eq!(starved_share(&[busy; 4]), None);
+        assert_eq!(starved_share(&[starved, idle, idle, idle]), None);
+        assert_eq!(starved_share(&[starved, starved, starved, idle]), Some(0.05));
+    }
+}

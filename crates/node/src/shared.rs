@@ -1,0 +1,155 @@
+//! This instance's copy of what all hosts share, and the active's way to change it.
+//!
+//! The hosts' files only found it. From then on the log decides, so a host that comes back with
+//! old files changes nothing.
+
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use picket_api::shared::{Choices, Outage, Shared};
+use picket_config::{Config, Fees};
+use picket_router::{Item, Policy, Settings};
+
+use crate::active::Active;
+use crate::instance::Instance;
+
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Keeper {
+    /// What this host's files said at its start. It stands in until the log has choices.
+    pub from_files: Arc<Choices>,
+    /// As of the last record applied or appended.
+    logged: Mutex<Shared>,
+    warnings: Mutex<Vec<String>>,
+}
+
+impl Keeper {
+    pub fn new(config: &Config) -> Result<Self> {
+        let from_files = Arc::new(Choices::from_files(config)?);
+        Ok(Self { from_files, logged: Mutex::default(), warnings: Mutex::default() })
+    }
+
+    pub fn choices(&self) -> Arc<Choices> {
+        self.logged_choices().unwrap_or_else(|| self.from_files.clone())
+    }
+
+    fn logged_choices(&self) -> Option<Arc<Choices>> {
+        self.logged.lock().choices.clone()
+    }
+
+    pub fn outages(&self) -> Vec<Outage> {
+        self.logged.lock().outages.clone()
+    }
+
+    pub fn warnings(&self) -> Vec<String> {
+        self.warnings.lock().clone()
+    }
+
+    /// Takes in a committed image.
+    pub fn apply(&self, image: &[u8]) -> Result<()> {
+        *self.logged.lock() = Shared::decode(image)?;
+        Ok(())
+    }
+
+    pub fn reset(&self) {
+        *self.logged.lock() = Shared::default();
+    }
+
+    /// Appends an image, and returns its size.
+    pub fn checkpoint(&self, active: &Active) -> usize {
+        append(&self.logged.lock(), active)
+    }
+
+    pub fn note_outage(&self, active: &Active, outage: Outage) {
+        let mut logged = self.logged.lock();
+        logged.note_outage(outage);
+        append(&logged, active);
+    }
+
+    /// Logs a change and tells the shards, unless `change` fails.
+    pub fn change(
+        &self,
+        active: &Active,
+        change: impl FnOnce(&mut Choices) -> Result<()>,
+    ) -> Result<Arc<Choices>> {
+        let mut logged = self.logged.lock();
+        let before = logged.choices.as_ref().unwrap_or(&self.from_files);
+        let mut choices = Choices::clone(before);
+        change(&mut choices)?;
+        let fees = before.settings().fees;
+        if policy(choices.settings().fees) != policy(fees) {
+            let unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            choices.former_fees = Some((fees, unix_s.try_into().unwrap_or(u32::MAX)));
+        }
+        let choices = logged.choices.insert(choices.into()).clone();
+        append(&logged, active);
+        for shard in active.workers.shards() {
+            let choices = choices.clone();
+            let change = move |settings: &mut Settings| impose(&choices, settings);
+            active.workers.tell(shard, |shard| shard.reconfigure(change));
+        }
+        Ok(choices)
+    }
+}
+
+fn append(shared: &Shared, active: &Active) -> usize {
+    let image = shared.encode();
+    let bytes = image.len();
+    active.journal.append(&Item::Shared(image));
+    bytes
+}
+
+/// Puts `choices` into a shard's settings.
+pub fn impose(choices: &Choices, settings: &mut Settings) {
+    let chosen = choices.settings();
+    settings.policy = policy(chosen.fees);
+    settings.former_policy = choices.former_fees.map(|(fees, unix_s)| (policy(fees), unix_s));
+    settings.max_expiry = chosen.fees.max_expiry;
+    settings.limits = chosen.channels;
+}
+
+pub fn policy(Fees { base_msat, rate_ppm, expiry_delta, .. }: Fees) -> Policy {
+    Policy { base_msat, rate_ppm, expiry_delta }
+}
+
+/// If the log has no choices yet, logs those on which two hosts' files agree. One host alone may
+/// be the one that was rebuilt from old files.
+pub fn found(instance: &Instance, active: &Active) {
+    let keeper = &instance.shared;
+    if keeper.logged_choices().is_some() {
+        return;
+    }
+    let ask = |other| instance.hosts.ask::<Choices>(other, "/files");
+    let (second, third) = instance.runtime.block_on(async { tokio::join!(ask(0), ask(1)) });
+    let files = [Some(&*keeper.from_files), second.as_ref(), third.as_ref()];
+    if let Some(agreed) = Choices::agreed(&files.into_iter().flatten().collect::<Vec<_>>()) {
+        // An operator's change may have come first.
+        let adopt = |choices: &mut Choices| {
+            anyhow::ensure!(*choices == *keeper.from_files);
+            *choices = agreed;
+            Ok(())
+        };
+        keeper.change(active, adopt).ok();
+    }
+}
+
+pub fn keep(instance: &Arc<Instance>) {
+    let keeper = &instance.shared;
+    loop {
+        sleep(CHECK_EVERY);
+        let active = instance.active.get();
+        active.inspect(|active| found(instance, active));
+        let warnings = match keeper.logged_choices() {
+            Some(choices) => choices.ignored_in_files(&instance.config),
+            None if active.is_some() => vec![
+                "settings and tokens come from this host's files until a second host's agree"
+                    .into(),
+            ],
+            None => Vec::new(),
+        };
+        *keeper.warnings.lock() = warnings;
+    }
+}

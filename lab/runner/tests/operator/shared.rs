@@ -1,0 +1,113 @@
+//! Settings and tokens are the cluster's, whatever one host's files say.
+
+use std::fs;
+use std::path::PathBuf;
+
+use picket_lab::Scenario;
+use picket_peers::{ChannelSpec, Outcome, PeerIndex};
+use picket_testbed::{Action, Fault, Host, Target, isolated};
+use serde_json::Value;
+
+use crate::{picket, restart_and_hand_over, try_picket, wait_for_rows, wait_for_standbys};
+
+fn admin_token(scenario: &Scenario, host: Host) -> PathBuf {
+    scenario.testbed.config_path(host).with_file_name("admin.token")
+}
+
+fn assert_rate(scenario: &Scenario, rate_ppm: u32) {
+    let rates: Vec<_> =
+        picket(scenario, "fees").iter().map(|row| row["rate_ppm"].clone()).collect();
+    assert_eq!(rates, [rate_ppm; 2]);
+}
+
+#[test]
+fn a_host_with_other_files_changes_neither_the_fees_nor_the_tokens() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let host = scenario.testbed.active().others()[1];
+        let path = scenario.testbed.config_path(host);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, text.replace("#rate_ppm = 100", "rate_ppm = 1")).unwrap();
+        fs::write(admin_token(&scenario, host), "revoked".repeat(8)).unwrap();
+        restart_and_hand_over(&scenario, host);
+
+        let refusal = try_picket(&scenario, host, "wallet address").unwrap_err();
+        assert!(refusal.contains("revoked"), "{refusal}");
+        picket(&scenario, "wallet address");
+        assert_rate(&scenario, 100);
+        let warns = |row: &Value| {
+            let reason = row["reason"].as_str().unwrap();
+            reason.contains("`fees.rate_ppm`") && reason.contains("admin token")
+        };
+        wait_for_rows(&scenario, "status", |rows| warns(&rows[host.index()]));
+    });
+}
+
+#[test]
+fn a_rotated_token_works_at_once_everywhere_and_the_old_one_never_again() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(1);
+        let [rotated, stale] = scenario.testbed.active().others();
+        let admits = |holder, host| {
+            let answer = try_picket(&scenario, holder, &format!("wallet address --host {host}"));
+            answer.map_err(|error| assert!(error.contains("revoked"), "{error}")).is_ok()
+        };
+        let everywhere = |holder| Host::ALL.map(|host| admits(holder, host));
+        let tokens = picket(&scenario, "token rotate admin --keep-old");
+        assert_eq!([everywhere(rotated), everywhere(stale)], [[true; 3]; 2]);
+        let old = tokens.iter().find(|row| row["on_this_host"] == false).unwrap();
+        picket(&scenario, &format!("token revoke {}", old["id"].as_str().unwrap()));
+        assert_eq!([everywhere(rotated), everywhere(stale)], [[true; 3], [false; 3]]);
+
+        // No process remembers anything, and two hosts' files hold the old token.
+        let epoch = scenario.testbed.epoch().epoch;
+        let kill = |host| Fault::new(Target::Instance(host), Action::Kill, 1.0);
+        scenario.testbed.inject(&Host::ALL.map(kill));
+        scenario.testbed.wait_for_epoch_after(epoch, Scenario::PATIENCE).unwrap();
+        wait_for_standbys(&scenario);
+        assert_eq!([everywhere(rotated), everywhere(stale)], [[true; 3], [false; 3]]);
+
+        // The seed is enough to replace a token that is lost.
+        try_picket(&scenario, stale, "token rotate admin").unwrap();
+        assert_eq!([everywhere(rotated), everywhere(stale)], [[false; 3], [true; 3]]);
+    });
+}
+
+#[test]
+fn one_command_changes_fees_and_limits_for_every_later_active() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let (denied, _) = scenario.swarm.identity(PeerIndex(0));
+        picket(&scenario, &format!("settings set fees.rate_ppm=900 channels.deny_peers={denied}"));
+        assert_rate(&scenario, 900);
+
+        // A standby that starts now finds the settings only in a checkpoint.
+        let first = scenario.log_keys().end;
+        scenario.eventually("the log to be trimmed", || {
+            let payments = [0, 1].repeat(100).into_iter();
+            let send = |from| scenario.send(scenario.payment(from, 1 - from, 1_000));
+            for payment in payments.map(send).collect::<Vec<_>>() {
+                assert_eq!(
+                    scenario.outcome(payment),
+                    Outcome::Settled,
+                    "the old rate has its grace"
+                );
+            }
+            (scenario.log_keys().start > first).then_some(())
+        });
+        restart_and_hand_over(&scenario, scenario.testbed.active().others()[1]);
+        assert_rate(&scenario, 900);
+
+        let channel = ChannelSpec {
+            peer: PeerIndex(0),
+            capacity_sat: 1_000_000,
+            push_msat: 0,
+            announced: true,
+        };
+        let open = || scenario.swarm.open_channels(&[channel], Scenario::PATIENCE / 6);
+        scenario.pay(0, 1, 1_000);
+        assert!(open().is_err());
+        picket(&scenario, "settings reset channels.deny_peers");
+        open().unwrap();
+    });
+}
