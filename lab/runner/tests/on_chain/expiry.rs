@@ -32,6 +32,24 @@ fn a_silent_receiver_costs_its_own_channel_and_not_the_payers() {
 }
 
 #[test]
+fn a_close_that_miners_ignore_does_not_cost_the_payers_channel() {
+    with_peers(3, |stage| {
+        let payment = stage.hold_for(0, 1, 50_000, 60, Answer::Fail);
+        stage.set_presence(1, Presence::Offline);
+        let ignore_to = |height| {
+            (stage.height()..height).for_each(|_| stage.chain.mine_with(Vec::new()).unwrap());
+        };
+        ignore_to(payment.expiry + DELTA - 3);
+        stage.take_over();
+        stage.assert_failed_by_node(payment);
+        stage.wait_for_rest(0, 0);
+        ignore_to(payment.expiry + DELTA + 10);
+        stage.pay(0, 2, 10_000);
+        assert!(stage.is_open(0));
+    });
+}
+
+#[test]
 fn a_silent_payer_is_made_to_pay_on_chain_before_its_htlc_expires() {
     with_peers(2, |stage| {
         let payment = stage.hold_for(0, 1, 50_000, 60, Answer::Settle);

@@ -168,7 +168,7 @@ impl Stage {
         self.try_picket(arguments).unwrap()
     }
 
-    /// Has a peer force-close, offline, so that no `error` makes the node race it.
+    /// Has a peer force-close, offline, so that the node learns of it from the chain.
     pub fn peer_closes(&self, peer: usize) {
         self.set_presence(peer, Presence::Offline);
         self.swarm.force_close(ChannelIndex(peer)).unwrap();
