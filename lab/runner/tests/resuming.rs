@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use picket_lab::{Measure, Node, Options, Report, Scenario, Setup, Workload, executable, run};
+use picket_lab::{
+    Measure, Node, Options, Report, Scenario, Setup, Workload, executable, run, run_beside,
+};
 use picket_peers::{Event, Outcome};
-use picket_testbed::{Action, Fault, Target, isolated};
+use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 
 const KILLS: &str = "floating_address = true
-    drain_s = 3
-    faults = [{ at_s = 2, target = 'active', action = 'kill', for_s = 0.5, repeat = { every_s = 2.5, times = 2 } }]";
+    faults = [{ at_s = 2, target = 'active', action = 'kill', for_s = 0.5 },
+        { at_s = 5, target = 'active', action = 'kill', for_s = 0.5 }]";
 
 #[test]
 fn peers_that_cannot_be_dialled_keep_their_connections_through_every_kind_of_takeover() {
@@ -63,7 +65,7 @@ fn caught(switches: &str, overrides: &str, by: Measure, words: &str) {
 #[test]
 fn with_no_switch_on_resuming_passes_every_check() {
     isolated(|| {
-        let report = run_with("", &KILLS.replace("drain_s = 3", ""));
+        let report = run_with("", KILLS);
         let mut safety = report.measured.iter().filter(|(measure, _)| measure.is_safety());
         assert!(safety.all(|(_, value)| *value == Some(0.0)));
     });
@@ -83,4 +85,42 @@ fn a_successor_that_sends_where_its_predecessor_did_is_caught() {
 #[test]
 fn a_successor_that_sends_with_a_spent_nonce_is_caught() {
     caught("resume_with_spent_nonce", KILLS, Measure::InvalidSignatures, "did not decrypt");
+}
+
+/// Six of these side by side make 1,050 takeovers: `SEED=2 cargo test ... -- --ignored --nocapture`.
+#[test]
+#[ignore = "it takes ten minutes"]
+fn takeovers_in_a_row_under_load_close_no_channel() {
+    isolated(|| {
+        const ROUND: [(f64, &str); 5] = [
+            (2.0, "target = 'active_host', action = 'power_loss', for_s = 1"),
+            (6.0, "target = 'active', action = 'kill', for_s = 0.5"),
+            (9.0, "target = 'active', action = 'handover'"),
+            (11.5, "target = 'active', action = 'kill', for_s = 0.5"),
+            (14.0, "target = 'active', action = 'freeze', for_s = 1"),
+        ];
+        let faults = (0..35).flat_map(|round| {
+            ROUND.map(|(at, fault)| {
+                format!("{{ at_s = {}, {fault} }},", at + 15.0 * f64::from(round))
+            })
+        });
+        let seed = std::env::var("SEED").unwrap_or("1".into());
+        let overrides = format!("seed = {seed}\nfaults = [{}]", String::from_iter(faults));
+        let workload =
+            Workload::with_overrides(include_str!("takeovers.toml"), &overrides).unwrap();
+        let mut logs = String::new();
+        let report = run_beside(&workload, &Options::default(), |cluster, _| {
+            std::thread::sleep(Duration::from_secs(535));
+            logs.extend(Host::ALL.map(|host| cluster.testbed.log(host, Service::Node)));
+        });
+        let lines = logs.lines().filter_map(|line| serde_json::from_str(line).ok());
+        let lines: Vec<serde_json::Value> = lines.collect();
+        let sum = |key| lines.iter().filter_map(|line| line.get(key)?.as_u64()).sum::<u64>();
+        println!("{report}\n{} of {} connections were at rest", sum("at_rest"), sum("were_open"));
+        // The node hangs up where a slip of its own would otherwise close a channel.
+        assert!(!logs.contains("disconnecting a peer") && !logs.contains("panicked"));
+        let mut safety = report.measured.iter().filter(|(measure, _)| measure.is_safety());
+        assert!(safety.all(|(_, value)| *value == Some(0.0)));
+        assert!(report.measured[&Measure::Takeovers] >= Some(150.0) && sum("at_rest") > 0);
+    });
 }

@@ -48,6 +48,7 @@ impl Shard {
             self.record.begin();
             self.decide(key, |channel, env, effects| channel.connected(env, effects));
         }
+        self.ask_for_profile(peer);
     }
 
     pub(super) fn begin_session(

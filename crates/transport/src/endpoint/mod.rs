@@ -5,6 +5,7 @@ mod opening;
 mod reading;
 mod resuming;
 mod upkeep;
+mod uplink;
 mod writing;
 
 use std::cmp::Reverse;

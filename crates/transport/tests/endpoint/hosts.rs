@@ -80,6 +80,13 @@ pub fn unplug(number: u8) {
     ip(&format!("link set port{number} nomaster down"));
 }
 
+/// Unlike [`unplug`], this leaves the peers' side no way to tell that the host is gone.
+pub fn drop_silently(number: u8) {
+    run("nft", "add table bridge cut");
+    run("nft", "add chain bridge cut output { type filter hook output priority 0 ; }");
+    run("nft", &format!("add rule bridge cut output oifname port{number} ether type ip drop"));
+}
+
 /// How a host's instance starts.
 pub struct Start {
     pub number: u8,

@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Write};
 use std::net::TcpListener;
+use std::time::{Duration, Instant};
 
 use picket_log::Position;
 use picket_testbed::isolated;
@@ -112,6 +113,25 @@ fn what_the_peer_sent_during_the_outage_arrives() {
         second.expect_note(&peer, conn);
         talk(&second, &mut peer, conn);
         expect_counted(&second, 1, 0);
+    });
+}
+
+/// By now the peer waits over 3 s between retransmissions, and has just made one.
+#[test]
+fn a_peer_that_has_backed_off_is_hurried() {
+    isolated(|| {
+        let (log, _first, mut peer, _) = resting();
+        let mut second = Start::of(2).on(&log.so_far());
+        second.keeper.commit(Position(u64::MAX - 1));
+        let conn = expect_resumed(&second, &peer);
+        drop_silently(1);
+        peer.send(&NOTE).unwrap();
+        std::thread::sleep(Duration::from_millis(3_700));
+        unplug(1);
+        let started = Instant::now();
+        activate(&mut second);
+        second.expect_note(&peer, conn);
+        assert!(started.elapsed() < Duration::from_secs(2), "{:?}", started.elapsed());
     });
 }
 
