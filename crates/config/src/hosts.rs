@@ -60,9 +60,13 @@ impl fmt::Display for HostId {
 pub enum Service {
     /// Lightning peers.
     Peers,
-    /// etcd's clients.
+    /// The store's clients.
+    StoreClient,
+    /// The store's other members.
+    StorePeer,
+    /// The clients of 0.3.0's etcd, while a cluster migrates.
     EtcdClient,
-    /// etcd's other members.
+    /// The other members of 0.3.0's etcd, while a cluster migrates.
     EtcdPeer,
     /// The gRPC API.
     Api,
@@ -70,7 +74,7 @@ pub enum Service {
     Health,
     /// Requests to the instance from the other hosts.
     NodeMesh,
-    /// Requests to the store supervisor from the other hosts.
+    /// Requests for the store member's report, and operators' orders to it.
     StoreMesh,
 }
 

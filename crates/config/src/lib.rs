@@ -74,7 +74,7 @@ pub struct Config {
     /// The active instance's lease.
     #[serde(default)]
     pub lease: Lease,
-    /// The etcd member.
+    /// The store member.
     #[serde(default)]
     pub store: Store,
     /// Secrets and certificates.
@@ -193,7 +193,12 @@ impl Config {
         format!("https://{}", self.address(host, service))
     }
 
-    /// The client URLs of the three etcd members, in host order.
+    /// Where the three store members serve clients, in host order.
+    pub fn store_endpoints(&self) -> Vec<SocketAddr> {
+        HostId::ALL.map(|host| self.address(host, Service::StoreClient)).to_vec()
+    }
+
+    /// The client URLs of 0.3.0's three etcd members, in host order.
     pub fn etcd_endpoints(&self) -> Vec<String> {
         HostId::ALL.iter().map(|&host| self.url(host, Service::EtcdClient)).collect()
     }

@@ -100,6 +100,8 @@ pub struct Ports {
     health: u16,
     node_mesh: u16,
     store_mesh: u16,
+    store_client: u16,
+    store_peer: u16,
     etcd_client: u16,
     etcd_peer: u16,
 }
@@ -112,6 +114,8 @@ impl Default for Ports {
             health: 9736,
             node_mesh: 9737,
             store_mesh: 9738,
+            store_client: 9739,
+            store_peer: 9740,
             etcd_client: 2379,
             etcd_peer: 2380,
         }
@@ -127,18 +131,22 @@ impl Ports {
             Service::Health => self.health,
             Service::NodeMesh => self.node_mesh,
             Service::StoreMesh => self.store_mesh,
+            Service::StoreClient => self.store_client,
+            Service::StorePeer => self.store_peer,
             Service::EtcdClient => self.etcd_client,
             Service::EtcdPeer => self.etcd_peer,
         }
     }
 
-    pub(crate) fn by_key(&self) -> [(&'static str, u16); 7] {
+    pub(crate) fn by_key(&self) -> [(&'static str, u16); 9] {
         [
             ("peers", self.peers),
             ("api", self.api),
             ("health", self.health),
             ("node_mesh", self.node_mesh),
             ("store_mesh", self.store_mesh),
+            ("store_client", self.store_client),
+            ("store_peer", self.store_peer),
             ("etcd_client", self.etcd_client),
             ("etcd_peer", self.etcd_peer),
         ]
