@@ -1,0 +1,10 @@
+//! What clients ask of the store, and how they reach it.
+
+mod request;
+mod status;
+
+pub use request::{
+    Freshness, Guard, Item, LARGEST_ANSWER_BYTES, LARGEST_TXN_BYTES, Pair, Request, Response,
+    Revision, Txn,
+};
+pub use status::{MemberId, Phase, Status, Waiting};
