@@ -1,8 +1,11 @@
 //! What clients ask of the store, and how they reach it.
 
+mod client;
+pub mod link;
 mod request;
 mod status;
 
+pub use client::{Ask, CLIENT_PROTOCOL, Client, Reply, Unanswered, Watch};
 pub use request::{
     Freshness, Guard, Item, LARGEST_ANSWER_BYTES, LARGEST_TXN_BYTES, Pair, Request, Response,
     Revision, Txn,
