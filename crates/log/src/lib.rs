@@ -1,4 +1,4 @@
-//! A fenced, encrypted log over etcd, with a lease, hot standbys and a gate for output.
+//! A fenced, encrypted log over a replicated store, with a lease, hot standbys and a gate for output.
 //!
 //! Several processes follow one log of opaque records, and at most one of them writes it. The
 //! crate knows nothing of what the records mean.
@@ -30,18 +30,17 @@
 //! | A superseded instance is silent | `gate/keeper.rs`, `gate/kernel.rs`, `gate/sockets.rs` |
 
 mod error;
-mod etcd;
 mod format;
 mod gate;
 mod ids;
 mod log;
 mod options;
 pub mod protocol;
+mod runtime;
 mod status;
 mod time;
 
 pub use error::{BoxError, Error};
-pub use etcd::{Handle, Member, Observer, Releaser, Replica, clear_halts};
 pub use format::halt::Halt;
 pub use format::head::{Head, Release};
 pub use format::keys;
@@ -52,7 +51,8 @@ pub use gate::{
 };
 pub use ids::{Epoch, HolderId, Position, Sequence};
 pub use log::{Checkpoint, Log};
-pub use options::{Options, OtherHost, StoreOptions, Timings, Tls};
+pub use options::{Options, OtherHost, StoreOptions, Timings};
 pub use protocol::{Mark, Observed};
+pub use runtime::{Handle, Member, Observer, Releaser, Replica, clear_halts};
 pub use status::{Counters, Ended, Offline, Report, Role, Status};
 pub use time::Time;

@@ -1,5 +1,6 @@
 //! What a member needs to know to join a log.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -10,25 +11,15 @@ use crate::{Error, HolderId, Report};
 /// How to reach and read one log.
 #[derive(Clone)]
 pub struct StoreOptions {
-    /// The URL of each etcd member. Put this host's own first: standbys prefer to read from it.
-    pub endpoints: Vec<String>,
-    /// Credentials, for `https` endpoints.
-    pub tls: Option<Tls>,
+    /// Each member's client port. Put this host's own first: standbys prefer to read from it, and
+    /// the holder asks it to lead.
+    pub endpoints: Vec<SocketAddr>,
+    /// Trusts the members' certificates, and presents this host's.
+    pub tls: Arc<rustls::ClientConfig>,
     /// The cluster's name or id. A store that another cluster has written is refused.
     pub cluster: String,
     /// The secret that seals batches. It is the same on every host and never in the store.
     pub key: [u8; 32],
-}
-
-/// Credentials for mutual TLS to etcd, in PEM.
-#[derive(Clone)]
-pub struct Tls {
-    /// The authority that signed the members' certificates.
-    pub ca: Vec<u8>,
-    /// This host's certificate.
-    pub certificate: Vec<u8>,
-    /// This host's private key.
-    pub key: Vec<u8>,
 }
 
 /// The settings of one [`Member`](crate::Member).

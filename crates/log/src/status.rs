@@ -45,6 +45,13 @@ pub enum Offline {
     Halted(String),
 }
 
+impl Offline {
+    /// The store holds `key`, which was committed after its head.
+    pub(crate) fn head_is_behind(key: &str) -> Self {
+        Self::Damaged(format!("it holds {key}, which is newer than its head"))
+    }
+}
+
 /// Why a holder stopped. Its memory holds uncommitted state, so the process must exit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Ended {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use picket_config::{ConfigArg, Service};
 use picket_hub::{Hub, Settings, Standby};
-use picket_log::{HolderId, Member, Options, StoreOptions, Timings, Tls};
+use picket_log::{HolderId, Member, Options, StoreOptions, Timings};
 use picket_peers::Policy;
 use picket_simchain::Client;
 
@@ -32,18 +32,13 @@ fn main() -> Result<()> {
     let Command::Node(config) = Command::parse();
     let config = config.load()?;
     let (seed, tls) = (config.seed()?, config.tls()?);
-    let mut endpoints = config.etcd_endpoints();
+    let mut endpoints = config.store_endpoints();
     endpoints.rotate_left(config.host.index());
-    let tls = Tls {
-        ca: tls.ca_pem.into(),
-        certificate: tls.certificate_pem.into(),
-        key: tls.key_pem.expose().clone().into(),
-    };
     std::fs::create_dir_all(config.node_dir())?;
     let member = Member::start(Options {
         store: StoreOptions {
             endpoints,
-            tls: Some(tls),
+            tls: tls.mutual_client,
             cluster: config.cluster.id.clone(),
             key: seed.log_key(),
         },

@@ -1,4 +1,4 @@
-//! A store with etcd's promises and no more: one order of commits, and three members whose copies
+//! A store with the real one's promises and no more: one order of commits, and three members whose copies
 //! lag. Writes get lost, land late, land twice, and land although they are answered with an error.
 //! Watches drop and repeat events.
 
@@ -116,7 +116,7 @@ impl Store {
             Request::Write(txn) => self.propose(caller, txn, schedule),
             Request::Read(range) => {
                 let pairs = member.copy.range(range).map(|(k, v)| (k.clone(), v.clone())).collect();
-                let read = Answer::Read { revision: member.revision as i64, pairs };
+                let read = Answer::Read { revision: member.revision as u64, pairs };
                 answer(caller, read, schedule.now, schedule);
             }
             Request::Watch { after_revision } => {
@@ -162,9 +162,13 @@ impl Store {
         schedule: &mut Schedule,
     ) -> Option<Arc<Txn>> {
         let head = self.latest.get(keys::HEAD);
-        let commits = head == txn.expected_head.as_ref() || !txn.is_fenced();
-        let mut outcome =
-            if commits { Answer::Committed } else { Answer::Refused { head: head.cloned() } };
+        let mut outcome = match txn.absent.iter().find(|key| self.latest.contains_key(*key)) {
+            _ if !txn.is_fenced() => Answer::Committed,
+            _ if head != txn.expected_head.as_ref() => Answer::Refused { head: head.cloned() },
+            Some(key) => Answer::Occupied(key.clone()),
+            None => Answer::Committed,
+        };
+        let commits = matches!(outcome, Answer::Committed);
         if commits {
             self.write(Change { delete: txn.delete.clone(), puts: txn.puts.clone() }, schedule);
         } else {

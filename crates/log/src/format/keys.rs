@@ -38,6 +38,11 @@ pub fn sequence_of(key: &str) -> Option<Sequence> {
     u64::from_str_radix(key.strip_prefix(BATCHES)?, 16).ok().map(Sequence)
 }
 
+/// The range that holds just `key`.
+pub fn only(key: &str) -> Range<String> {
+    key.into()..format!("{key}\0")
+}
+
 /// Everything but the batches and the probe.
 pub(crate) fn description() -> Range<String> {
     CLUSTER.into()..BATCHES.into()

@@ -18,7 +18,6 @@ impl BatchSize {
 
     /// So much is sent without waiting for more.
     pub fn full_bytes(&self, is_store_slow: bool) -> usize {
-        // At the usual batch size, this is most of etcd's 1.5 MiB.
         if is_store_slow { self.usual_bytes * 23 / 4 } else { self.usual_bytes }
     }
 

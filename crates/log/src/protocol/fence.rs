@@ -5,10 +5,11 @@
 
 use std::ops::Range;
 
+use picket_kv::Guard;
 use picket_sabotage::sabotaged;
 
 use super::Pair;
-use crate::{Cause, Head, HolderId, Release, keys};
+use crate::{Cause, Epoch, Head, HolderId, Release, Sequence, keys};
 
 /// One transaction. There is no way to build one without the fence.
 #[derive(Clone, Debug)]
@@ -20,18 +21,28 @@ pub struct Txn {
     pub puts: Vec<Pair>,
     /// The keys that it deletes.
     pub delete: Option<Range<String>>,
+    /// Keys that must not exist.
+    pub absent: Vec<String>,
+    /// Whether it may use the room that a nearly full store keeps back.
+    pub may_use_reserve: bool,
 }
 
 impl Txn {
     /// Puts `puts` if the head is `expected`, and leaves the head as it is.
     pub(crate) fn fenced(expected: Option<&Head>, puts: Vec<Pair>) -> Self {
-        Self { expected_head: expected.map(|head| head.to_string().into()), puts, delete: None }
+        let expected_head = expected.map(|head| head.to_string().into());
+        Self { expected_head, puts, delete: None, absent: Vec::new(), may_use_reserve: true }
     }
 
     /// Replaces `expected` by `next`. The head goes last, so that a watcher has the rest by then.
+    ///
+    /// If the store holds what would follow `expected`, then its head has gone back. Nothing commits,
+    /// so nothing is written over.
     pub(crate) fn swap(expected: Option<&Head>, next: &Head, mut puts: Vec<Pair>) -> Self {
         puts.push((keys::HEAD.into(), next.to_string().into()));
-        Self::fenced(expected, puts)
+        let (epoch, sequence) = expected.map_or((0, 0), |head| (head.epoch.0, head.sequence.0));
+        let absent = vec![keys::batch(Sequence(sequence + 1)), keys::epoch(Epoch(epoch + 1))];
+        Self { absent, ..Self::fenced(expected, puts) }
     }
 
     /// Changes nothing that matters. Its commit proves that the store takes writes, and that
@@ -45,6 +56,24 @@ impl Txn {
         let released = Some(Release { cause: Cause::Crash, to: None });
         (head.holder == dead && head.released.is_none())
             .then(|| Self::swap(Some(head), &Head { released, ..head.clone() }, Vec::new()))
+    }
+
+    /// The same, as the store takes it.
+    pub fn for_store(&self) -> picket_kv::Txn {
+        let guard =
+            Guard { key: keys::HEAD.into(), expected: self.expected_head.clone().map(Into::into) };
+        let (guard, absent) = self.is_fenced().then(|| (guard, self.absent.clone())).unzip();
+        picket_kv::Txn {
+            guard,
+            absent: absent.unwrap_or_default(),
+            delete: self.delete.clone(),
+            puts: self
+                .puts
+                .iter()
+                .map(|(key, value)| (key.clone(), value.clone().into()))
+                .collect(),
+            may_use_reserve: self.may_use_reserve,
+        }
     }
 
     /// Whether the store must compare the head. Only a sabotaged build ever says no.

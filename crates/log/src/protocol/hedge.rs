@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Answer, CallId, Config, Outbox, Request, Txn};
-use crate::{Head, Time};
+use crate::{Head, Offline, Time};
 
 /// Copies of a larger write would pile up in a stalled store and prolong the stall. Probes go in
 /// their place, and a copy follows only a probe that found the write missing.
@@ -25,8 +25,8 @@ pub(super) enum Outcome {
 pub(super) struct HedgedWrite {
     pub next: Head,
     pub first_sent: Time,
-    /// Whether the store has refused it for lack of space.
-    pub found_full: bool,
+    /// Why the store has turned it down although the head was right.
+    pub obstacle: Option<Offline>,
     txn: Arc<Txn>,
     probe: Option<Arc<Txn>>,
     first_copy: CallId,
@@ -55,7 +55,7 @@ impl HedgedWrite {
         Self {
             next,
             first_sent: now,
-            found_full: false,
+            obstacle: None,
             txn,
             probe,
             first_copy,
@@ -117,7 +117,8 @@ impl HedgedWrite {
                 let is_ours = head.as_ref() == Some(&self.next);
                 return Some(if is_ours { Outcome::Committed } else { Outcome::Lost(head) });
             }
-            Answer::Full => self.found_full = true,
+            Answer::Full => self.obstacle = Some(Offline::StoreFull),
+            Answer::Occupied(key) => self.obstacle = Some(Offline::head_is_behind(key)),
             // The first member is plainly down, so there is nothing to wait for.
             Answer::Failed if call == self.first_copy => self.next_round = self.first_sent,
             _ => {}

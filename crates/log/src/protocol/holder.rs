@@ -280,9 +280,10 @@ impl Holder {
     /// This instance's view of the cluster.
     pub fn status(&self) -> Status {
         let gate = self.lease.state();
-        let is_full = self.in_flight.as_ref().is_some_and(|in_flight| in_flight.write.found_full);
+        let obstacle =
+            self.in_flight.as_ref().and_then(|in_flight| in_flight.write.obstacle.clone());
         let offline = (self.halt().map(|halt| Offline::Halted(halt.reason)))
-            .or(is_full.then_some(Offline::StoreFull))
+            .or(obstacle.clone())
             .or((gate == GateState::Offline && self.ended.is_none()).then_some(Offline::NoQuorum));
         Status {
             role: match gate {
@@ -292,7 +293,7 @@ impl Holder {
             },
             head: Some(self.head().clone()),
             lag_batches: 0,
-            quorum: gate == GateState::Open || is_full || self.leaving.is_some(),
+            quorum: gate == GateState::Open || obstacle.is_some() || self.leaving.is_some(),
             offline,
             mark: Some(self.head().into()),
             eligible: self.eligible,

@@ -2,7 +2,7 @@
 //!
 //! A [`Standby`] becomes a [`Holder`]. Whoever drives one sends its [`Call`]s, hands it each
 //! [`Answer`], and calls `advance` after every answer, after every wake-up and at least once a
-//! [`TICK`]. The etcd driver does that, and so does the simulation. Calls may be lost, delayed
+//! [`TICK`]. The runtime's driver does that, and so does the simulation. Calls may be lost, delayed
 //! and reordered.
 
 mod batch_size;
@@ -39,8 +39,7 @@ use crate::{HolderId, Timings};
 /// The longest that a driver may leave a machine without calling `advance`.
 pub const TICK: Duration = Duration::from_millis(5);
 
-/// The usual size of a full batch. Behind a backlog or on a slow store it grows, within etcd's
-/// stock limit of 1.5 MiB.
+/// The usual size of a full batch. Behind a backlog or on a slow store it grows.
 pub const BATCH_BYTES: usize = 256 << 10;
 
 /// The settings of one instance.

@@ -26,11 +26,12 @@ impl Standby {
         let quorum = self.quorum_seen.is_some_and(is_recent);
         // A process that has only just asked does not know yet.
         let lacks_quorum = !quorum && !self.started.is_none_or(is_recent);
-        let is_full = self.swap.as_ref().map_or(self.found_full, |swap| swap.write.found_full);
+        let full = self.found_full.then_some(Offline::StoreFull);
+        let obstacle = self.swap.as_ref().map_or(full, |swap| swap.write.obstacle.clone());
         let offline = (self.halt().map(|halt| Offline::Halted(halt.reason.clone())))
             .or_else(|| self.lost_mark().map(Offline::StoreBehind))
             .or_else(|| self.tail.damage.clone().map(Offline::Damaged))
-            .or(is_full.then_some(Offline::StoreFull))
+            .or(obstacle)
             .or(lacks_quorum.then_some(Offline::NoQuorum));
         let committed = self.newest.as_ref().map_or(0, |head| head.sequence.0);
         Status {

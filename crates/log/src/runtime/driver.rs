@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use picket_kv::Client;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 
-use super::client::{Connection, EtcdResult, is_over_a_limit};
 use crate::OtherHost;
 use crate::protocol::{Answer, Call, CallId, Request, TICK};
 
@@ -20,7 +20,7 @@ const QUEUED_ANSWERS: usize = 64;
 pub(super) struct Driver {
     /// Ends a wait for answers early.
     pub wake: Arc<Notify>,
-    connections: Vec<Connection>,
+    clients: Vec<Client>,
     others: Vec<Arc<dyn OtherHost>>,
     answers: mpsc::Receiver<(CallId, Answer)>,
     answer_sender: mpsc::Sender<(CallId, Answer)>,
@@ -29,19 +29,11 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub fn new(connections: Vec<Connection>, others: Vec<Arc<dyn OtherHost>>) -> Self {
+    pub fn new(clients: Vec<Client>, others: Vec<Arc<dyn OtherHost>>) -> Self {
         let (answer_sender, answers) = mpsc::channel(QUEUED_ANSWERS);
         let mut tick = interval(TICK);
         tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self {
-            wake: Arc::default(),
-            connections,
-            others,
-            answers,
-            answer_sender,
-            watch: None,
-            tick,
-        }
+        Self { wake: Arc::default(), clients, others, answers, answer_sender, watch: None, tick }
     }
 
     /// Waits for an answer, a wake-up or the next tick.
@@ -55,29 +47,30 @@ impl Driver {
     }
 
     pub fn make(&mut self, Call { id, request }: Call) {
-        match request {
-            Request::Write(txn) => {
-                let connection = self.connections[id.to].clone();
-                self.spawn(id, WRITE_TIMEOUT, async move { connection.write(&txn).await });
-            }
-            Request::Read(range) => {
-                self.spawn(id, READ_TIMEOUT, self.connections[id.to].clone().read(range));
-            }
-            Request::Report => {
+        match request.for_store() {
+            None => {
                 let report = self.others[id.to].report();
-                let answer = async { Ok(report.await.map_or(Answer::Failed, Answer::Report)) };
-                self.spawn(id, REPORT_TIMEOUT, answer);
+                self.spawn(id, REPORT_TIMEOUT, async { report.await.map(Answer::Report) });
             }
-            Request::Watch { after_revision } => {
+            Some(picket_kv::Request::Watch { range, after }) => {
                 self.stop_watching();
-                let (connection, sender) =
-                    (self.connections[id.to].clone(), self.answer_sender.clone());
-                let watch = async move {
-                    let ended =
-                        connection.watch(after_revision, |answer| sender.send((id, answer))).await;
-                    ended.map(|()| Answer::Failed)
-                };
-                self.watch = Some(self.spawn(id, Duration::MAX, watch));
+                let mut watch = self.clients[id.to].watch(range, after);
+                let sender = self.answer_sender.clone();
+                self.watch = Some(self.spawn(id, Duration::MAX, async move {
+                    loop {
+                        let changed = picket_kv::Response::Changed(watch.next().await?);
+                        sender.send((id, changed.into())).await.ok()?;
+                    }
+                }));
+            }
+            Some(asked) => {
+                let limit =
+                    if matches!(request, Request::Write(_)) { WRITE_TIMEOUT } else { READ_TIMEOUT };
+                let response = self.clients[id.to].call(asked);
+                self.spawn(id, limit, async {
+                    let failed = |error: &_| tracing::debug!(%error, "a call to the store failed");
+                    response.await.inspect_err(failed).ok().map(Answer::from)
+                });
             }
         }
     }
@@ -92,19 +85,11 @@ impl Driver {
         &self,
         id: CallId,
         limit: Duration,
-        call: impl Future<Output = EtcdResult<Answer>> + Send + 'static,
+        call: impl Future<Output = Option<Answer>> + Send + 'static,
     ) -> AbortHandle {
         let sender = self.answer_sender.clone();
         let task = tokio::spawn(async move {
-            let answer = timeout(limit, call).await.unwrap_or(Ok(Answer::Failed));
-            let answer = answer.unwrap_or_else(|error| {
-                if is_over_a_limit(&error) {
-                    tracing::error!(member = id.to, %error, "the store refuses a call; restore etcd's stock limits");
-                } else {
-                    tracing::debug!(member = id.to, %error, "a call to the store failed");
-                }
-                Answer::Failed
-            });
+            let answer = timeout(limit, call).await.ok().flatten().unwrap_or(Answer::Failed);
             // The receiver is gone only when the runtime is about to go too.
             _ = sender.send((id, answer)).await;
         });

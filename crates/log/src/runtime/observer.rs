@@ -4,19 +4,19 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use etcd_client::GetOptions;
 use parking_lot::Mutex;
+use picket_kv::Client;
 use tokio::sync::oneshot;
 
-use super::client::{Connection, connect, first_answer};
+use super::client::{connect, read_head};
 use super::driver::Driver;
 use crate::protocol::{Outbox, Tail};
-use crate::{Error, Head, Observed, StoreOptions, Takeover, Takeovers, Time, keys};
+use crate::{Error, Head, Observed, StoreOptions, Takeover, Takeovers, Time};
 
 /// A read-only tail of the log, on a thread of its own. It never writes, and it turns to another
 /// member when its own stalls.
 pub struct Observer {
-    connections: Vec<Connection>,
+    clients: Vec<Client>,
     runtime: tokio::runtime::Handle,
     takeovers: Arc<Mutex<Takeovers>>,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
@@ -29,10 +29,10 @@ impl Observer {
         store: &StoreOptions,
         sink: impl FnMut(Instant, Observed) + Send + 'static,
     ) -> Result<Self, Error> {
-        let (runtime, connections) = connect(store)?;
-        let tail = Tail::new(&store.cluster, &store.key, connections.len());
+        let (runtime, clients) = connect(store)?;
+        let tail = Tail::new(&store.cluster, &store.key, clients.len());
         let takeovers = Arc::default();
-        let observe = observe(tail, connections.clone(), Arc::clone(&takeovers), sink);
+        let observe = observe(tail, clients.clone(), Arc::clone(&takeovers), sink);
         runtime.spawn(async {
             let Err(error) = observe.await;
             tracing::error!(%error, "cannot observe the log");
@@ -41,12 +41,12 @@ impl Observer {
         let handle = runtime.handle().clone();
         let thread = thread::Builder::new().name("log-observer".into());
         let thread = thread.spawn(move || _ = runtime.block_on(stopped))?;
-        Ok(Self { connections, runtime: handle, takeovers, running: Some((stop, thread)) })
+        Ok(Self { clients, runtime: handle, takeovers, running: Some((stop, thread)) })
     }
 
     /// The head by a linearizable read, from the first member that answers.
     pub fn read_head(&self, timeout: Duration) -> Result<Option<Head>, Error> {
-        self.runtime.block_on(read_head(&self.connections, timeout))
+        self.runtime.block_on(read_head(&self.clients, timeout))
     }
 
     /// The latest takeovers, oldest first.
@@ -64,23 +64,13 @@ impl Drop for Observer {
     }
 }
 
-pub(super) async fn read_head(
-    connections: &[Connection],
-    within: Duration,
-) -> Result<Option<Head>, Error> {
-    let read = |connection: Connection| connection.get(keys::HEAD.into(), GetOptions::new());
-    let (_, pairs) = first_answer(connections, within, read).await?;
-    let parse = |(key, value): (String, Vec<u8>)| Head::parse(&value).ok_or(Error::Unreadable(key));
-    pairs.into_iter().next().map(parse).transpose()
-}
-
 async fn observe(
     mut tail: Tail,
-    connections: Vec<Connection>,
+    clients: Vec<Client>,
     takeovers: Arc<Mutex<Takeovers>>,
     mut sink: impl FnMut(Instant, Observed),
 ) -> Result<std::convert::Infallible, Error> {
-    let (mut driver, mut outbox) = (Driver::new(connections, Vec::new()), Outbox::default());
+    let (mut driver, mut outbox) = (Driver::new(clients, Vec::new()), Outbox::default());
     loop {
         tail.advance(Time::now(), &mut outbox);
         while let Some(call) = outbox.pop() {

@@ -8,12 +8,13 @@ use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
+use picket_kv::Client;
 use tokio::runtime::Runtime;
 
-use super::client::{Connection, connect};
+use super::client::connect;
 use super::driver::Driver;
 use super::mark_file::MarkFile;
-use super::upkeep;
+use super::store_state;
 use crate::format::head::is_host_name;
 use crate::protocol::{BATCH_BYTES, Config, Holder, Remembered, Standby};
 use crate::{
@@ -38,7 +39,7 @@ pub trait Replica {
 pub struct Member {
     standby: Standby,
     driver: Driver,
-    connections: Vec<Connection>,
+    clients: Vec<Client>,
     handle: Handle,
     runtime: Runtime,
 }
@@ -70,13 +71,13 @@ impl Member {
             )));
         }
         let mark_file = MarkFile::open(options.mark_path)?;
-        let (runtime, connections) = connect(&options.store)?;
+        let (runtime, clients) = connect(&options.store)?;
         let config = Config {
             cluster: options.store.cluster,
             key: options.store.key,
             host: options.host,
             holder: options.holder,
-            members: connections.len(),
+            members: clients.len(),
             other_hosts: options.others.len(),
             timings: options.timings,
             batch_bytes: BATCH_BYTES,
@@ -88,10 +89,9 @@ impl Member {
             eligible: AtomicBool::new(true),
             mark_file: Mutex::new(mark_file),
         }));
-        let driver = runtime.block_on(async { Driver::new(connections.clone(), options.others) });
-        runtime.spawn(upkeep::keep_small(connections.clone(), handle.clone()));
+        let driver = runtime.block_on(async { Driver::new(clients.clone(), options.others) });
         runtime.spawn(keep_mark_saved(handle.clone()));
-        Ok(Self { standby, driver, connections, handle, runtime })
+        Ok(Self { standby, driver, clients, handle, runtime })
     }
 
     /// A view for other threads.
@@ -103,7 +103,7 @@ impl Member {
     ///
     /// From then on the kernel kills the process if it stops running while its gate is open.
     pub fn follow(self, replica: &mut dyn Replica) -> Result<Log, Error> {
-        let Self { mut standby, mut driver, connections, handle, runtime } = self;
+        let Self { mut standby, mut driver, clients, handle, runtime } = self;
         let keeper = Gatekeeper::new(Box::new(KernelTimer::new()?));
         runtime.block_on(stand_by(&mut standby, &mut driver, &handle, replica))?;
         driver.stop_watching();
@@ -114,7 +114,7 @@ impl Member {
         handle.publish(View::of_holder(&holder));
         let thread_log = log.clone();
         thread::Builder::new().name("log".into()).spawn(move || {
-            let hold = || runtime.block_on(hold(&mut holder, &mut driver, connections, &handle));
+            let hold = || runtime.block_on(hold(&mut holder, &mut driver, clients, &handle));
             // A holder that cannot go on must not leave a process that looks alive.
             let ended =
                 catch_unwind(AssertUnwindSafe(hold)).unwrap_or_else(|_| std::process::abort());
@@ -158,13 +158,12 @@ async fn stand_by(
 async fn hold(
     holder: &mut Holder,
     driver: &mut Driver,
-    connections: Vec<Connection>,
+    clients: Vec<Client>,
     handle: &Handle,
 ) -> Ended {
-    let leader = Arc::default();
-    tokio::spawn(upkeep::find_leader(connections, Arc::clone(&leader)));
+    let mut leaders = store_state::follow_leader(clients);
     loop {
-        if let Some(member) = leader.lock().take() {
+        if let Ok((member, _)) = leaders.try_recv() {
             holder.set_store_leader(member);
         }
         holder.set_eligible(handle.0.eligible.load(SeqCst));

@@ -1,4 +1,4 @@
-//! Running the protocol against etcd, with real time and a real disk.
+//! Running the protocol against the store, with real time and a real disk.
 
 mod client;
 mod driver;
@@ -6,7 +6,7 @@ mod mark_file;
 mod member;
 mod observer;
 mod release;
-mod upkeep;
+mod store_state;
 
 pub use self::member::{Handle, Member, Replica};
 pub use self::observer::Observer;
