@@ -9,7 +9,7 @@ from availability import HOSTS, STOPS
 from record import Json
 from service import LIMIT_S
 
-# A handover comes this long before the fault whose role it settles, so that etcd's lead follows.
+# A handover comes this long before the fault whose role it settles, so that the store follows.
 STEERING_S = 4.0
 # The hosts' time starts a little after the load's, and no fault may reach into the drain.
 MARGIN_S = 10

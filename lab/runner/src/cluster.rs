@@ -163,17 +163,6 @@ impl Cluster {
         };
         names.iter().map(value).collect()
     }
-
-    /// `etcdctl ARGUMENTS` against one host's store member.
-    pub fn etcdctl(&self, host: Host, arguments: &[&str]) -> Command {
-        let mut command = Command::new("etcdctl");
-        command
-            .current_dir(self.testbed.config_path(host).with_file_name("."))
-            .args(["--cacert=ca.crt", "--cert=host.crt", "--key=host.key", "--command-timeout=60s"])
-            .arg(format!("--endpoints=https://{}:2379", picket_testbed::host_address(host)))
-            .args(arguments);
-        command
-    }
 }
 
 fn start_hosts(setup: &Setup, scratch: &TempDir, sharing: Sharing) -> Result<Testbed> {

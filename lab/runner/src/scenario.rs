@@ -17,6 +17,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use picket_kv::{Freshness, Item, Request, Response};
+use picket_log::{Head, keys};
 use picket_peers::{
     ChannelIndex, ChannelSpec, ClosureKind, Event, Observation, Outcome, Payment, PaymentId,
     PeerIndex, PeerSpec, Step,
@@ -154,12 +156,19 @@ impl Scenario {
     /// The keys of the first and the last batch in the store. They sort in the log's order.
     #[track_caller]
     pub fn log_keys(&self) -> Range<String> {
-        let key = |order| {
-            let get = ["get", "--prefix", "picket/log/", "--keys-only", "--limit=1", order];
-            let output = self.etcdctl(Host::ALL[0], &get).output().expect("etcdctl is installed");
-            String::from_utf8(output.stdout).ok().filter(|key| !key.is_empty())
-        };
-        self.eventually("the log", || Some(key("--order=ASCEND")?..key("--order=DESCEND")?))
+        self.eventually("the log", || {
+            let head = Head::parse(&self.read_store(keys::only(keys::HEAD))?.first()?.value)?;
+            let up_to_start = keys::BATCHES.into()..keys::only(&keys::batch(head.start)).end;
+            Some(self.read_store(up_to_start)?.first()?.key.clone()..keys::batch(head.sequence))
+        })
+    }
+
+    /// What the store has committed to `range`, if its first member can say.
+    pub fn read_store(&self, range: Range<String>) -> Option<Vec<Item>> {
+        match self.testbed.ask_store(Host::ALL[0], Request::Read(range, Freshness::Latest)) {
+            Ok(Response::Read { items, .. }) => Some(items),
+            _ => None,
+        }
     }
 
     /// Kills the active instance for a second, and waits for its successor.

@@ -6,6 +6,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
+use picket_kv::{Request, Response, Txn};
 use picket_lab::{
     Cluster, Measure, Node, Options, Report, Scenario, Setup, Verdict, Workload, executable, run,
     run_beside,
@@ -160,8 +161,9 @@ fn a_write_without_the_epoch_compare_is_caught() {
 /// The head stays right, as it does when a successor with no fence writes over a late write.
 fn write_over(scenario: &Scenario, batch_key: &str) {
     scenario.assert_nothing_stale();
-    let mut put = scenario.etcdctl(Host::ALL[0], &["put", batch_key, "late"]);
-    assert!(put.status().unwrap().success());
+    let put = Txn { puts: vec![(batch_key.into(), "late".into())], ..Txn::default() };
+    let response = scenario.testbed.ask_store(Host::ALL[0], Request::Write(put));
+    assert_eq!(response.unwrap(), Response::Committed);
     assert_eq!(scenario.testbed.audit().uncommitted.count, 1);
 }
 
@@ -169,7 +171,7 @@ fn write_over(scenario: &Scenario, batch_key: &str) {
 fn a_batch_that_is_written_twice_is_counted() {
     isolated(|| {
         let scenario = Scenario::start(Setup::with_peers(2));
-        write_over(&scenario, scenario.log_keys().start.trim());
+        write_over(&scenario, &scenario.log_keys().start);
     });
 }
 
@@ -179,8 +181,8 @@ fn a_successors_batch_that_is_written_twice_is_counted() {
         let scenario = Scenario::start(Setup::with_peers(2));
         let epoch = keys::epoch(Epoch(scenario.take_over().epoch));
         scenario.pay(0, 1, 1_000);
-        let mut get = scenario.etcdctl(Host::ALL[0], &["get", &epoch, "--print-value-only"]);
-        let takeover: Takeover = serde_json::from_slice(&get.output().unwrap().stdout).unwrap();
+        let record = scenario.read_store(keys::only(&epoch)).unwrap().remove(0);
+        let takeover: Takeover = serde_json::from_slice(&record.value).unwrap();
         write_over(&scenario, &keys::batch(Sequence(takeover.after.0 + 1)));
     });
 }

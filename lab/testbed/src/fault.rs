@@ -50,7 +50,7 @@ impl Target {
 pub enum Service {
     /// `picket node` and its instance.
     Node,
-    /// `picket store` and its etcd member.
+    /// `picket store` and its member.
     Store,
 }
 

@@ -17,6 +17,7 @@ mod patience;
 mod relay;
 mod roles;
 mod sandbox;
+mod store_client;
 mod testbed;
 mod tool;
 mod view;

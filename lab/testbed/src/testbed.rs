@@ -204,7 +204,7 @@ impl Testbed {
         Ok(())
     }
 
-    /// The process id of a host's instance or etcd, if it is running.
+    /// The process id of a host's instance or store member, if it is running.
     pub fn worker(&self, host: Host, service: Service) -> Option<u32> {
         self.hosts()?.worker(host, service)
     }

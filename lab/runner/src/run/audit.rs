@@ -110,8 +110,7 @@ fn add_logs(record: &mut Record, cluster: &Cluster) {
     for host in Host::ALL {
         for service in [Service::Node, Service::Store] {
             let log = cluster.testbed.log(host, service);
-            let not_etcd = log.lines().filter(|line| !line.contains(r#""caller":"#));
-            let lines: Vec<&str> = not_etcd.filter(|line| !line.contains("] grpc: ")).collect();
+            let lines: Vec<&str> = log.lines().collect();
             let last = &lines[lines.len().saturating_sub(LINES)..];
             record.logs.extend(last.iter().map(|line| format!("{host} {line}")));
         }

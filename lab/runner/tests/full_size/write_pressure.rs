@@ -1,7 +1,6 @@
 //! Write pressure: bursts on every channel must not stall the store into a takeover.
 //!
-//! etcd runs on its stock limits for a request. Snapshots and compaction come by themselves, every
-//! few seconds at this rate.
+//! The members' snapshots and trimming come by themselves at this rate.
 
 use picket_lab::{Measure, Node};
 use picket_testbed::{Host, Service, isolated};
@@ -9,7 +8,7 @@ use picket_testbed::{Host, Service, isolated};
 use crate::{assert_holds, full_channels, run, sleep_until};
 
 #[test]
-fn full_channels_slow_disks_and_defragmentation_cause_no_takeover() {
+fn full_channels_and_slow_disks_cause_no_takeover() {
     isolated(|| {
         let slow_disks = "
             { at_s = 10, target = 'store_majority', action = 'slow_disk', sync_ms = 200, for_s = 6 },
@@ -20,17 +19,13 @@ fn full_channels_slow_disks_and_defragmentation_cause_no_takeover() {
             .expecting(Measure::StoreMb, Some(1_000.0));
         let mut crowded = Vec::new();
         let report = run(workload, Node::default(), |cluster, start| {
-            sleep_until(start, 20);
-            for host in Host::ALL {
-                assert!(cluster.etcdctl(host, &["defrag"]).status().unwrap().success());
-            }
             sleep_until(start, 39);
             crowded = full_channels::crowded(cluster);
             for host in Host::ALL {
                 let logs = [Service::Node, Service::Store]
                     .map(|service| cluster.testbed.log(host, service))
                     .concat();
-                assert!(!logs.contains("too large") && !logs.contains("too many operations"));
+                assert!(!logs.contains("over the limit") && !logs.contains("store is full"));
             }
         });
         assert_holds(&report);

@@ -12,7 +12,7 @@ static ZEROES: [u8; PAGE as usize] = [0; PAGE as usize];
 
 pub(super) struct Preimage {
     length: u64,
-    /// `None` stands for zeroes, which is what etcd's preallocated log is written over.
+    /// `None` stands for zeroes, which is what a preallocated log is written over.
     pages: BTreeMap<u64, Option<Box<[u8]>>>,
 }
 

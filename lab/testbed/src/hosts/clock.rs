@@ -1,7 +1,7 @@
 //! Steps one process's wall clock.
 //!
-//! Time namespaces leave the wall clock alone, and etcd, being Go, ignores `LD_PRELOAD`. Both Go
-//! and libc read the clock through the kernel's vDSO, so the lab rewrites `clock_gettime` in the
+//! Time namespaces leave the wall clock alone, and `LD_PRELOAD` cannot reach a process that
+//! runs already. The clock is read through the kernel's vDSO, so the lab rewrites `clock_gettime` in the
 //! process's private copy of it, as a debugger would.
 
 use std::fs::{self, File, OpenOptions};

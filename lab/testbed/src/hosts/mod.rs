@@ -202,7 +202,7 @@ pub(crate) fn config_path(cluster: &Path, host: Host) -> PathBuf {
 fn relayed_copy(original: &Path) -> Result<PathBuf> {
     let mut config: toml::Table = fs::read_to_string(original)?.parse()?;
     let port = relay::PORT;
-    config.insert("ports".into(), toml::toml! { etcd_client = port }.into());
+    config.insert("ports".into(), toml::toml! { store_client = port }.into());
     let path = original.with_file_name("relayed.toml");
     fs::write(&path, config.to_string())?;
     Ok(path)

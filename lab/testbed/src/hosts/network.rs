@@ -135,9 +135,9 @@ fn rules(way: &Way, host: Host, struck: &Struck, side: Side, ports: &Ports) -> S
         let ports: Vec<_> = listeners.iter().map(|&kind| ports.of(kind).to_string()).collect();
         format!("{{ {} }}", ports.join(", "))
     };
-    let watched = set(&[Listener::EtcdClient, Listener::Api, Listener::Health]);
-    let store_serves = set(&[Listener::EtcdClient, Listener::EtcdPeer, Listener::StoreMesh]);
-    let store_calls = set(&[Listener::EtcdPeer, Listener::StoreMesh]);
+    let watched = set(&[Listener::StoreClient, Listener::Api, Listener::Health]);
+    let store_serves = set(&[Listener::StoreClient, Listener::StorePeer, Listener::StoreMesh]);
+    let store_calls = set(&[Listener::StorePeer, Listener::StoreMesh]);
     let services = struck.fault.target.services();
     let owners = match services {
         [Service::Node] => {

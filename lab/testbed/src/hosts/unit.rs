@@ -46,7 +46,7 @@ pub(super) struct Orders {
     pub(super) clock_offset_ns: i64,
 }
 
-/// The *worker* is the instance or etcd; the *supervisor* is the `picket` command above it.
+/// The *worker* is the instance or the store member; the *supervisor* is the `picket` command above it.
 pub(super) struct Unit {
     pub(super) launch: Launch,
     /// When each worker started.

@@ -56,7 +56,7 @@ impl Flows {
             self.config.ip(host) == IpAddr::V4(*source.ip()) || host_mac(host) == packet.source_mac
         })?;
         let answers = [
-            Service::EtcdClient,
+            Service::StoreClient,
             Service::Api,
             Service::Health,
             Service::NodeMesh,

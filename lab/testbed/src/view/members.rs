@@ -1,12 +1,13 @@
 //! Asks each store member, over and over, for the head, its status and rewritten batches.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use etcd_client::{Client, ConnectOptions, GetOptions};
+use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use picket_config::Config;
+use picket_kv::{Client, Freshness, Item, Request, Response};
 use picket_log::{Head, Sequence, Takeover, keys};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -19,7 +20,6 @@ use crate::Host;
 const READ_EVERY: Duration = Duration::from_millis(30);
 const STATUS_EVERY: Duration = Duration::from_millis(100);
 const REWRITES_EVERY: Duration = Duration::from_secs(1);
-/// After this long the connection is dropped, so that TCP's back-off cannot outlast a fault.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Polls until the returned runtime is dropped. `hurry` has every question asked at once.
@@ -30,14 +30,11 @@ pub(super) fn poll(
 ) -> Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(1).thread_name("store-view").enable_all().build()?;
-    let options = Some(picket_store::connect_options(&config.tls()?));
-    for (host, endpoint) in Host::ALL.into_iter().zip(config.etcd_endpoints()) {
+    let (_inside, tls) = (runtime.enter(), config.tls()?.mutual_client);
+    for (host, endpoint) in Host::ALL.into_iter().zip(config.store_endpoints()) {
         for question in [Question::Head, Question::Status, Question::Rewrites] {
-            let (endpoint, options, timeline) =
-                (endpoint.clone(), options.clone(), timeline.clone());
-            runtime.spawn(
-                Poller { host, endpoint, options, question, timeline }.run(hurry.subscribe()),
-            );
+            let (client, timeline) = (Client::new(endpoint, tls.clone()), timeline.clone());
+            runtime.spawn(Poller { host, client, question, timeline }.run(hurry.subscribe()));
         }
     }
     Ok(runtime)
@@ -54,8 +51,7 @@ enum Question {
 
 struct Poller {
     host: Host,
-    endpoint: String,
-    options: Option<ConnectOptions>,
+    client: Client,
     question: Question,
     timeline: Arc<Mutex<Timeline>>,
 }
@@ -70,59 +66,53 @@ impl Poller {
         let first = Instant::now() + period * self.host.index() as u32 / 3;
         let mut turns = interval_at(first.into(), period);
         turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut client = None;
         loop {
             tokio::select! {
                 _ = turns.tick() => {}
                 Ok(()) = hurry.changed() => {}
             }
-            if !matches!(timeout(PATIENCE, self.ask(&mut client)).await, Ok(Ok(()))) {
-                client = None;
+            if !matches!(timeout(PATIENCE, self.ask()).await, Ok(Ok(()))) {
                 tokio::time::sleep(STATUS_EVERY).await;
             }
         }
     }
 
-    async fn ask(&self, client: &mut Option<Client>) -> Result<()> {
-        let client = match client {
-            Some(client) => client,
-            None => client.insert(Client::connect([&self.endpoint], self.options.clone()).await?),
-        };
+    async fn read(&self, range: Range<String>, freshness: Freshness) -> Result<Vec<Item>> {
+        match self.client.call(Request::Read(range, freshness)).await? {
+            Response::Read { items, .. } => Ok(items),
+            other => bail!("{} answered {other:?}", self.host),
+        }
+    }
+
+    async fn ask(&self) -> Result<()> {
         match self.question {
             Question::Head => {
                 let known = self.timeline.lock().latest.clone();
                 let began = Instant::now();
-                let reply = client.get(keys::HEAD, None).await?;
-                let head = reply.kvs().first().and_then(|entry| Head::parse(entry.value()));
+                let items = self.read(keys::only(keys::HEAD), Freshness::Latest).await?;
+                let head = items.first().and_then(|item| Head::parse(&item.value));
                 self.timeline.lock().read(self.host, began, known.as_ref(), head.as_ref());
             }
             Question::Status => {
-                let status = client.status().await?;
-                let id = status.header().map_or(0, |header| header.member_id());
-                let bytes = status.db_size().unsigned_abs();
-                self.timeline.lock().saw_status(
-                    self.host,
-                    id,
-                    status.raft_term(),
-                    status.leader(),
-                    bytes,
-                );
+                if let Response::Status(status) = self.client.call(Request::Status).await? {
+                    self.timeline.lock().saw_status(&status);
+                }
             }
             Question::Rewrites => {
                 let began = Instant::now();
                 let start = self.timeline.lock().latest.as_ref().map(|head| head.start);
                 // This read is linearizable, so the member's own copy is recent enough for the rest.
                 let takeovers =
-                    client.get(keys::EPOCHS, Some(GetOptions::new().with_prefix())).await?;
-                for record in takeovers.kvs() {
-                    let takeover: Takeover = serde_json::from_slice(record.value())?;
+                    self.read(keys::EPOCHS.into()..keys::HALTS.into(), Freshness::Latest).await?;
+                for record in takeovers {
+                    let takeover: Takeover = serde_json::from_slice(&record.value)?;
                     let first = Sequence(takeover.after.0 + 1);
                     if Some(first) < start {
                         continue;
                     }
-                    let key_only = Some(GetOptions::new().with_serializable().with_keys_only());
-                    let reply = client.get(keys::batch(first), key_only).await?;
-                    if reply.kvs().iter().any(|batch| batch.version() > 1) {
+                    let batch =
+                        self.read(keys::only(&keys::batch(first)), Freshness::Local).await?;
+                    if batch.iter().any(|batch| batch.puts > 1) {
                         self.timeline.lock().rewritten.insert(first);
                     }
                 }

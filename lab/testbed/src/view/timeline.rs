@@ -16,7 +16,6 @@ pub(super) struct Bound {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct MemberSeen {
-    pub(super) id: Option<u64>,
     /// The start of the last linearizable read that it served, as only a caught-up voter does.
     pub(crate) served: Option<Instant>,
 }
@@ -44,8 +43,8 @@ pub(crate) struct Timeline {
     pub(super) rewritten: BTreeSet<Sequence>,
     /// `rewritten` has all that were written over before this.
     pub(super) rewrites_known_until: Instant,
-    /// The Raft term and id of the last known leader.
-    leader: (u64, u64),
+    /// The Raft term and the host of the last known leader.
+    leader: Option<(u64, Host)>,
     last_read_began: Instant,
 }
 
@@ -63,7 +62,7 @@ impl Timeline {
             bounds: VecDeque::new(),
             rewritten: BTreeSet::new(),
             rewrites_known_until: since,
-            leader: (0, 0),
+            leader: None,
             last_read_began: since,
         }
     }
@@ -104,7 +103,7 @@ impl Timeline {
         known: Option<&Head>,
         head: Option<&Head>,
     ) {
-        // etcd before 3.4.42 can serve a stale read after a pause. It proves nothing.
+        // A store that has gone back in time proves nothing about what was committed.
         if known.is_some_and(|known| head.is_none_or(|head| known.is_after(head))) {
             return;
         }
@@ -119,17 +118,21 @@ impl Timeline {
         }
     }
 
-    pub(super) fn saw_status(&mut self, member: Host, id: u64, term: u64, leader: u64, bytes: u64) {
-        self.members[member.index()].id = Some(id);
-        self.peak_store_bytes = self.peak_store_bytes.max(bytes);
-        if leader != 0 && (term >= self.leader.0 || self.store_leader().is_none()) {
-            self.leader = (term, leader);
+    pub(super) fn saw_status(&mut self, status: &picket_kv::Status) {
+        self.peak_store_bytes = self.peak_store_bytes.max(status.size_bytes);
+        // Terms begin again in a store that was founded anew, so the last leader's word always counts.
+        if let Some(leader) = status.leader
+            && self
+                .leader
+                .is_none_or(|(term, host)| status.term >= term || host.index() == status.id.index())
+        {
+            self.leader = Some((status.term, Host::ALL[leader.index()]));
         }
     }
 
     /// The store's leader, or its last one.
     pub(crate) fn store_leader(&self) -> Option<Host> {
-        Host::ALL.into_iter().find(|host| self.members[host.index()].id == Some(self.leader.1))
+        self.leader.map(|(_, host)| host)
     }
 
     /// When the holder of `epochs[index]` sent its last committed renewal, and why its lease was
