@@ -3,12 +3,14 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use rustls::client::verify_server_name;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::secrets::read_private;
@@ -29,6 +31,27 @@ pub struct Tls {
     pub mutual_server: Arc<ServerConfig>,
     /// Trusts only the authority, and presents this host's certificate.
     pub mutual_client: Arc<ClientConfig>,
+}
+
+/// The time by which certificates are judged. A host with no battery starts in 1970, before its
+/// certificate does, and must still reach the others.
+#[derive(Debug)]
+struct Calendar;
+
+impl Calendar {
+    /// The start of 2026.
+    const EARLIEST: UnixTime = UnixTime::since_unix_epoch(Duration::from_secs(1_767_225_600));
+
+    fn now() -> UnixTime {
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        UnixTime::since_unix_epoch(since_1970).max(Self::EARLIEST)
+    }
+}
+
+impl TimeProvider for Calendar {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(Self::now())
+    }
 }
 
 impl Config {
@@ -52,19 +75,19 @@ impl Config {
         let mut roots = RootCertStore::empty();
         roots.add(ca).context("`files.ca_certificate`")?;
         let roots = Arc::new(roots);
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, and so does etcd 3.4")]
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let clients =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         clients
-            .verify_client_cert(&own, &[], UnixTime::now())
+            .verify_client_cert(&own, &[], Calendar::now())
             .context("`files.certificate` was not issued by `files.ca_certificate`")?;
-        let server = ServerConfig::builder_with_provider(provider.clone())
+        let server = ServerConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(clients)
             .with_single_cert(vec![own.clone()], key.clone_key())
             .context("`files.key` is not the key of `files.certificate`")?;
-        let client = ClientConfig::builder_with_provider(provider)
+        let client = ClientConfig::builder_with_details(provider, Arc::new(Calendar))
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![own], key)?;
