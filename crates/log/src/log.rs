@@ -114,9 +114,10 @@ impl Log {
         self.0.queue.lock().is_store_slow
     }
 
-    /// Says how much the store may hold. In a small one, checkpoints are wanted sooner.
-    pub fn set_quota(&self, bytes: u64) {
-        self.0.queue.lock().quota_bytes = Some(bytes);
+    /// Whether the store is nearly full. Take on nothing new while it is: the room that is left is
+    /// for finishing what was begun, and for on-chain work.
+    pub fn is_short_of_room(&self) -> bool {
+        self.0.queue.lock().is_short_of_room()
     }
 
     /// Whether the log since its start has grown long for the size of the last checkpoint's images.

@@ -37,6 +37,13 @@ pub enum Offline {
          restored from an old copy, so bring back the newest store disks"
     )]
     StoreBehind(Mark),
+    /// One host's mark, which had no checksum, is not in the store, and too few others speak.
+    #[error(
+        "the store lacks {0}, which one host's mark file names; that file has no checksum, so it \
+         may be damaged, or the store may be an old copy; start the other hosts, or run `picket \
+         clear-halt` if you know that the store is current"
+    )]
+    MarkInDoubt(Mark),
     /// The log in the store fails verification.
     #[error("the log in the store is damaged: {0}; replace the damaged store member")]
     Damaged(String),
@@ -110,6 +117,9 @@ pub struct Report {
     pub host: String,
     /// The highest point of the log that the host has seen.
     pub mark: Option<Mark>,
+    /// A mark that the host read with no checksum, and has not yet seen in the store.
+    #[serde(default)]
+    pub unchecked_mark: Option<Mark>,
     /// A halt that the host knows and has not seen cleared.
     pub halt: Option<Halt>,
     /// Whether it is a hot, eligible standby.

@@ -23,7 +23,6 @@ const OTHER_BYTES_PER_IMAGE_BYTE: usize = 3;
 pub fn keep(instance: &Arc<Instance>) {
     let active = instance.active.wait();
     let log = &active.journal.log;
-    log.set_quota(instance.config.store.quota_mb << 20);
     loop {
         sleep(CHECK_EVERY);
         if log.needs_checkpoint() || log.wants_checkpoint() && is_quiet(instance, active) {

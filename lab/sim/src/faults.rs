@@ -91,7 +91,7 @@ impl<A: App> World<A> {
     }
 
     fn inject_store_fault(&mut self, until: Duration) {
-        let (store, kind) = (&mut self.store, self.schedule.rng.random_range(0..7));
+        let (store, kind) = (&mut self.store, self.schedule.rng.random_range(0..8));
         let member = self.schedule.rng.random_range(0..MEMBERS);
         tracing::info!(
             ms = self.schedule.now.as_millis() as u64,
@@ -107,6 +107,7 @@ impl<A: App> World<A> {
             3 => store.full_until = until,
             4 => store.members[member].frozen_until = until,
             5 => store.members[member].down_until = until,
+            6 => store.nearly_full_until = until,
             _ => store.members[member].lags_until = until,
         }
     }

@@ -34,6 +34,8 @@ pub struct Store {
     /// Until this time, each commit takes this much longer.
     pub slow: (Duration, Duration),
     pub full_until: Duration,
+    /// Until this time, only the reserve has room.
+    pub nearly_full_until: Duration,
     /// Whether single writes and watch events go astray.
     pub is_erratic: bool,
     latest: BTreeMap<String, Vec<u8>>,
@@ -135,7 +137,11 @@ impl Store {
         if schedule.now < self.swallows_until || self.is_erratic && schedule.one_in(100) {
             return answer(caller, Answer::Failed, timeout, schedule);
         }
-        if schedule.now < self.full_until {
+        let is_nearly_full = schedule.now < self.nearly_full_until && !txn.may_use_reserve;
+        if is_nearly_full {
+            schedule.coverage.note("batches turned down while renewals had room");
+        }
+        if schedule.now < self.full_until || is_nearly_full {
             answer(caller.take(), Answer::Full, schedule.now, schedule);
             if !schedule.one_in(20) {
                 return;

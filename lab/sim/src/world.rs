@@ -129,8 +129,7 @@ impl<A: App> World<A> {
         self.schedule.coverage.note("stores restored from an old copy");
         for host in &mut self.hosts {
             if let Some(process) = &host.process {
-                let report = process.report();
-                host.disk = Remembered { mark: report.mark, halt: report.halt };
+                host.disk = process.report().into();
             }
         }
         self.store.restore(revision, &mut self.schedule);
@@ -281,8 +280,7 @@ impl<A: App> World<A> {
         }
         let host = &mut self.hosts[index];
         if is_tick && self.schedule.one_in(50) {
-            let report = process.report();
-            host.disk = Remembered { mark: report.mark, halt: report.halt };
+            host.disk = process.report().into();
         }
         host.process = Some(process);
         if !is_tick && self.interrupt(index) || self.pass_gate(index)? {

@@ -10,6 +10,7 @@ fn pass(workload: Workload, count: u64) -> Coverage {
 fn the_log_keeps_its_promises_and_the_runs_reach_its_rare_branches() {
     let coverage = pass(Workload::Counters, 6_000);
     for branch in [
+        "batches turned down while renewals had room",
         "checkpoints",
         "connections dropped while offline",
         "halts cleared",

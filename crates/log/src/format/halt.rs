@@ -22,6 +22,9 @@ pub(crate) struct HaltRecord {
 }
 
 impl Halt {
+    /// A cleared halt by this holder says that an operator has vouched for the store.
+    pub(crate) const OPERATOR: HolderId = HolderId([0; 8]);
+
     /// The key and value that record this halt.
     pub(crate) fn to_pair(&self, cleared: bool) -> (String, Vec<u8>) {
         (super::keys::halt(self.by), super::to_json(&HaltRecord { halt: self.clone(), cleared }))

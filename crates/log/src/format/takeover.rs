@@ -45,8 +45,8 @@ pub struct Takeover {
     pub cause: Cause,
     /// When it began, by the new holder's wall clock.
     pub at_unix_ms: u64,
-    /// The time from the old holder's last renewal to the takeover, if the new holder saw that
-    /// renewal. Reconnecting to peers comes on top.
+    /// The time from the old holder's last renewal to the takeover: by two hosts' wall clocks if the
+    /// new holder did not see that renewal. Reconnecting to peers comes on top.
     pub outage_ms: Option<u64>,
     /// See [`Log::memory_survived`](crate::Log::memory_survived).
     pub memory_survived: bool,

@@ -2,14 +2,32 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::Pair;
 use super::queue::{LogSize, Piece};
-use crate::format::batch::{Cipher, Finished, Header};
+use crate::format::batch::{Cipher, Finished, Header, Link};
 use crate::{Head, Position, Sequence, keys};
 
 /// Each write deletes a few old batches, so that no single write stalls the store.
 const TRIM_STEP: u64 = 64;
+
+/// A batch, and what a head that covers it must say.
+#[derive(Clone)]
+pub(super) struct Sealed {
+    pub sequence: Sequence,
+    pub start: Sequence,
+    pub hash: Link,
+    /// Where it ends in the queue's stream.
+    pub position: Position,
+    value: Arc<Vec<u8>>,
+}
+
+impl Sealed {
+    pub fn pair(&self) -> Pair {
+        (keys::batch(self.sequence), self.value.to_vec())
+    }
+}
 
 pub(super) struct Batcher {
     cipher: Cipher,
@@ -41,8 +59,8 @@ impl Batcher {
         LogSize { since_start_bytes, image_bytes: self.image_bytes }
     }
 
-    /// Seals `piece` as the batch after `head`, and moves `head` on to cover it.
-    pub fn seal(&mut self, piece: &Piece, head: &mut Head) -> Pair {
+    /// Seals `piece` as the batch after `head`.
+    pub fn seal(&mut self, piece: &Piece, mut head: Head) -> Sealed {
         head.sequence.0 += 1;
         if piece.begins_checkpoint {
             self.anchors.insert(piece.from, (head.sequence, self.stored_bytes));
@@ -55,10 +73,15 @@ impl Batcher {
         });
         let anchor = piece.begins_checkpoint.then_some(head.hash);
         let header = Header { epoch: head.epoch, holder: head.holder, anchor, finishes };
-        let value;
-        (value, head.hash) = self.cipher.seal(head.sequence, head.hash, header, &piece.bytes);
+        let (value, hash) = self.cipher.seal(head.sequence, head.hash, header, &piece.bytes);
         self.stored_bytes += value.len() as u64;
-        (keys::batch(head.sequence), value)
+        let Head { sequence, start, .. } = head;
+        Sealed { sequence, start, hash, position: piece.to, value: Arc::new(value) }
+    }
+
+    /// Has the next write delete all that is needless, since an earlier one may not commit.
+    pub fn trim_afresh(&mut self) {
+        self.trimmed_to = Sequence(0);
     }
 
     /// The next keys to delete, given the start in the committed head.

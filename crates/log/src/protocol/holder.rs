@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use super::batch_size::BatchSize;
-use super::batcher::Batcher;
+use super::batcher::{Batcher, Sealed};
 use super::hedge::{HedgedWrite, Outcome};
 use super::lease::{Lease, Term};
 use super::others::Others;
 use super::queue::{Leave, LogSize};
-use super::{Answer, Call, CallId, Config, Description, Outbox, Remembered, Txn};
+use super::{Answer, Call, CallId, Config, Description, Outbox, Remembered, Room, Txn};
 use crate::{
     Callback, Cause, Counters, Ended, GateState, Gatekeeper, Halt, Head, Log, Mark, Offline,
-    Position, Report, Role, Status, Takeovers, Time,
+    Report, Role, Status, Takeovers, Time,
 };
 
 /// How long records that nobody hurries wait for company.
@@ -20,6 +20,9 @@ const LINGER: Duration = Duration::from_millis(15);
 const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a holder is ineligible, while a standby is or may be ready, before it hands over.
 const INELIGIBLE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How often a batch is offered again to a store that had no room for it.
+const FULL_RETRY: Duration = Duration::from_millis(500);
 
 /// What a standby brings along from its swap.
 pub(super) struct Won {
@@ -47,6 +50,11 @@ pub struct Holder {
     /// The member that gets the first copy of each write.
     member: usize,
     in_flight: Option<InFlight>,
+    /// A write whose batch found no room, while a renewal of the same head is in flight in its
+    /// place. A copy of it may still commit first.
+    displaced: Option<InFlight>,
+    /// The next batch, if it has found no room, and when to offer it again.
+    turned_down: Option<(Sealed, Time)>,
     eligible: bool,
     /// Since when this host is ineligible and another is or may be ready.
     outdone_since: Option<Time>,
@@ -58,7 +66,7 @@ pub struct Holder {
 struct InFlight {
     write: HedgedWrite,
     term: Term,
-    position: Position,
+    batch: Option<Sealed>,
 }
 
 impl Holder {
@@ -80,7 +88,7 @@ impl Holder {
         let log = Log::new(takeover, keeper.gate(), 8 * config.batch_bytes, wake);
         log.with_queue(|queue| queue.size = won.size);
         let mut lease = Lease::new(now, config.timings, keeper);
-        lease.begin(now, won.began, won.term);
+        lease.renew(now, won.began, won.term);
         let holder = Self {
             batcher: Batcher::new(&config.key, won.size),
             batch_size: BatchSize::new(config.batch_bytes, config.timings.resend),
@@ -94,6 +102,8 @@ impl Holder {
             last_sent: won.began,
             member: won.member,
             in_flight: None,
+            displaced: None,
+            turned_down: None,
             eligible: true,
             outdone_since: None,
             leaving: None,
@@ -126,6 +136,22 @@ impl Holder {
         }
     }
 
+    /// Says how full the store is.
+    pub fn set_room(&mut self, room: Room) {
+        let was_short = self.log.is_short_of_room();
+        self.log.with_queue(|queue| queue.room = Some(room));
+        let (size_mb, quota_mb) = (room.size_bytes >> 20, room.quota_bytes >> 20);
+        match (was_short, self.log.is_short_of_room()) {
+            (false, true) => tracing::error!(
+                size_mb,
+                quota_mb,
+                "the store is nearly full, so no new payment is taken; raise `store.quota_mb`"
+            ),
+            (true, false) => tracing::info!(size_mb, quota_mb, "the store has room again"),
+            _ => {}
+        }
+    }
+
     fn head(&self) -> &Head {
         self.committed.head.as_ref().expect("a holder has committed a head")
     }
@@ -140,6 +166,13 @@ impl Holder {
                 self.member = call.to;
                 self.handle_commit(now);
             }
+            Some(Outcome::Lost(Some(head)))
+                if self.displaced.as_ref().is_some_and(|other| other.write.next == head) =>
+            {
+                self.in_flight = self.displaced.take();
+                self.batcher.trim_afresh();
+                self.handle_commit(now);
+            }
             Some(Outcome::Lost(Some(head))) if head.epoch > self.head().epoch => {
                 self.end(Ended::Superseded(head.epoch));
             }
@@ -148,8 +181,13 @@ impl Holder {
     }
 
     fn handle_commit(&mut self, now: Time) {
-        let InFlight { write, term, position } = self.in_flight.take().expect("one was in flight");
-        self.log.with_queue(|queue| queue.is_writing = false);
+        let InFlight { write, term, batch } = self.in_flight.take().expect("one was in flight");
+        self.displaced = None;
+        self.turned_down.take_if(|_| batch.is_some());
+        self.log.with_queue(|queue| {
+            queue.is_writing = false;
+            queue.room.iter_mut().for_each(|room| room.size_bytes += write.size_bytes() as u64);
+        });
         self.counters.commits += 1;
         self.counters.commit_time_us += now.since(write.first_sent).as_micros() as u64;
         self.counters.written_bytes += write.size_bytes() as u64;
@@ -168,7 +206,7 @@ impl Holder {
             self.end(Ended::HandedOver);
         } else if self.leaving.is_none() {
             self.lease.renew(now, write.first_sent, term);
-            self.lease.keeper.commit(position);
+            self.lease.keeper.commit(batch.map(|batch| batch.position).unwrap_or_default());
         }
     }
 
@@ -177,15 +215,32 @@ impl Holder {
         if self.ended.is_some() {
             return;
         }
+        self.lease.is_unchallenged = self.others.leave_unchallenged(self.head().epoch);
         self.lease.advance(now);
         self.heed_others(now);
         self.take_up_leave(now);
         if self.leaving.as_ref().is_some_and(|(_, since)| now.since(*since) > LEAVE_PATIENCE) {
             return self.end(Ended::HandedOver);
         }
+        self.make_way_for_renewal(now);
         match &mut self.in_flight {
             Some(in_flight) => in_flight.write.advance(now, &mut self.outbox),
             None => self.write_if_due(now),
+        }
+    }
+
+    /// A batch that finds no room must not cost the lease.
+    fn make_way_for_renewal(&mut self, now: Time) {
+        let is_stuck = |InFlight { write, batch, .. }: &mut InFlight| {
+            batch.is_some()
+                && write.obstacle == Some(Offline::StoreFull)
+                && now.since(write.first_sent) >= self.config.timings.renew
+        };
+        if let Some(stuck) = self.in_flight.take_if(is_stuck) {
+            self.turned_down = stuck.batch.clone().map(|batch| (batch, now + FULL_RETRY));
+            self.displaced = Some(stuck);
+            self.batcher.trim_afresh();
+            self.write(now, None);
         }
     }
 
@@ -223,6 +278,12 @@ impl Holder {
         if now < self.lease.unhurried_until(self.last_sent) && !is_full && self.leaving.is_none() {
             return;
         }
+        if let Some((batch, retry_at)) = &self.turned_down {
+            if must_write {
+                self.write(now, (now >= *retry_at).then(|| batch.clone()));
+            }
+            return;
+        }
         let was_congested = self.log.is_congested();
         let piece = self.log.with_queue(|queue| {
             let is_due = must_write || idle >= LINGER || queue.hurried || is_full;
@@ -231,7 +292,15 @@ impl Holder {
         if piece.is_none() && !must_write {
             return;
         }
+        let head = self.head().clone();
+        let batch = piece.map(|piece| self.batcher.seal(&piece, head));
+        self.write(now, batch);
+        if was_congested && !self.log.is_congested() {
+            self.lease.keeper.wake_all();
+        }
+    }
 
+    fn write(&mut self, now: Time, batch: Option<Sealed>) {
         let term = self.lease.next_term(now);
         let mut next = Head {
             lease_ms: term.length_ms,
@@ -239,26 +308,28 @@ impl Holder {
             released: self.leaving.as_ref().map(|(leave, _)| leave.release.clone()),
             ..self.head().clone()
         };
-        let mut puts =
-            Vec::from_iter(piece.as_ref().map(|piece| self.batcher.seal(piece, &mut next)));
-        puts.extend(self.halt().map(|halt| halt.to_pair(false)));
+        if let Some(batch) = &batch {
+            (next.sequence, next.start, next.hash) = (batch.sequence, batch.start, batch.hash);
+        }
+        let halt = self.halt().map(|halt| halt.to_pair(false));
+        let puts = batch.iter().map(Sealed::pair).chain(halt).collect();
         let mut txn = Txn::swap(Some(self.head()), &next, puts);
         txn.delete = self.batcher.trim(self.head().start);
+        let room = self.log.with_queue(|queue| {
+            (queue.size, queue.is_writing) = (self.batcher.size(), true);
+            queue.room
+        });
+        txn.may_use_reserve =
+            batch.is_none() || room.is_some_and(|room| room.fits(txn.size_bytes() as u64));
         let heads = (self.committed.head.as_ref(), next);
         let write = HedgedWrite::send(now, heads, txn, self.member, &self.config, &mut self.outbox)
             .not_before(self.lease.unhurried_until(now));
-        let position = piece.map(|piece| piece.to).unwrap_or_default();
-        (self.in_flight, self.last_sent) = (Some(InFlight { write, term, position }), now);
-
-        self.log.with_queue(|queue| (queue.size, queue.is_writing) = (self.batcher.size(), true));
-        if was_congested && !self.log.is_congested() {
-            self.lease.keeper.wake_all();
-        }
+        (self.in_flight, self.last_sent) = (Some(InFlight { write, term, batch }), now);
     }
 
     fn end(&mut self, ended: Ended) {
         self.lease.keeper.go_offline();
-        self.in_flight = None;
+        (self.in_flight, self.displaced) = (None, None);
         self.ended = Some(self.halt().map_or(ended, |halt| Ended::Halted(halt.reason)));
     }
 
@@ -269,7 +340,7 @@ impl Holder {
 
     /// What the host's disk should hold.
     pub fn remembered(&self) -> Remembered {
-        Remembered { mark: Some(self.head().into()), halt: self.halt() }
+        Remembered { mark: Some(self.head().into()), unchecked_mark: None, halt: self.halt() }
     }
 
     /// The takeovers that the store keeps.
@@ -282,9 +353,10 @@ impl Holder {
         let gate = self.lease.state();
         let obstacle =
             self.in_flight.as_ref().and_then(|in_flight| in_flight.write.obstacle.clone());
+        let obstacle = obstacle.or(self.turned_down.as_ref().map(|_| Offline::StoreFull));
         let offline = (self.halt().map(|halt| Offline::Halted(halt.reason)))
             .or(obstacle.clone())
-            .or((gate == GateState::Offline && self.ended.is_none()).then_some(Offline::NoQuorum));
+            .or((self.lease.is_long_parked && self.ended.is_none()).then_some(Offline::NoQuorum));
         Status {
             role: match gate {
                 _ if self.ended.is_some() => Role::Ended,
@@ -303,7 +375,14 @@ impl Holder {
 
     /// What to tell other hosts.
     pub fn report(&self) -> Report {
-        let Remembered { mark, halt } = self.remembered();
-        Report { host: self.config.host.clone(), mark, halt, ready: false, witness: true }
+        let Remembered { mark, unchecked_mark, halt } = self.remembered();
+        Report {
+            host: self.config.host.clone(),
+            mark,
+            unchecked_mark,
+            halt,
+            ready: false,
+            witness: true,
+        }
     }
 }

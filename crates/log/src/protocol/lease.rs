@@ -1,9 +1,13 @@
 //! The holder's side of the lease: how long it asks for, and when the gate is open.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::health::Health;
 use crate::{GateState, Gatekeeper, Time, Timings};
+
+/// A holder whose epoch nobody has challenged keeps its peers so many times as long. Beyond that, a
+/// peer's TCP would have backed off so far that a new connection is quicker.
+const UNCHALLENGED_PATIENCE: u32 = 4;
 
 /// What one head asks for.
 #[derive(Clone, Copy)]
@@ -24,13 +28,15 @@ impl Term {
 pub(super) struct Lease {
     pub keeper: Gatekeeper,
     pub parkings: u64,
+    /// Whether other hosts answer, and know of no later epoch.
+    pub is_unchallenged: bool,
+    /// Whether the gate has been shut for so long that the holder counts as offline.
+    pub is_long_parked: bool,
     timings: Timings,
     deadline: Time,
     /// `None` while the gate is open.
     parked_since: Option<Time>,
-    /// The end and the duration of each recent commit that was too slow for the usual length.
-    slow_commits: VecDeque<(Time, Duration)>,
-    last_commit_time: Duration,
+    health: Health,
 }
 
 impl Lease {
@@ -39,11 +45,12 @@ impl Lease {
         Self {
             keeper,
             parkings: 0,
+            is_unchallenged: false,
+            is_long_parked: false,
             timings,
             deadline,
             parked_since,
-            slow_commits: VecDeque::new(),
-            last_commit_time: Duration::ZERO,
+            health: Health::default(),
         }
     }
 
@@ -54,23 +61,14 @@ impl Lease {
     /// The term for a head that is first sent now. It never ends before the current one, which
     /// the holder may still be acting on when a standby sees the new head.
     pub fn next_term(&self, now: Time) -> Term {
-        let length = self
-            .length_for(self.slow_commit_time())
-            .clamp(self.timings.lease, self.timings.longest_lease);
+        let length = self.needed_length().clamp(self.timings.lease, self.timings.longest_lease);
         Term::new(now, self.deadline.max(now + length))
-    }
-
-    /// How long a commit takes on a slow store, and zero on a healthy one.
-    fn slow_commit_time(&self) -> Duration {
-        // One slow commit is a stall that is over. Only a second one shows a slow store.
-        let mut times: Vec<_> = self.slow_commits.iter().map(|&(_, time)| time).collect();
-        times.sort_unstable();
-        times.iter().rev().nth(1).copied().unwrap_or_default()
     }
 
     /// The time that the latest commit shows a slow store to need, and zero on a healthy one.
     pub fn pace(&self) -> Duration {
-        self.last_commit_time.min(self.slow_commit_time()).min(self.timings.longest_lease / 4)
+        let pace = self.health.likely().min(self.timings.longest_lease / 4);
+        if self.is_store_slow() { pace } else { Duration::ZERO }
     }
 
     /// Until when the holder may hold back what would follow a write that it sent at `sent`. This
@@ -81,42 +79,24 @@ impl Lease {
     }
 
     /// A term must outlast its own commit and the next, with one more to spare.
-    fn length_for(&self, commit_time: Duration) -> Duration {
-        3 * commit_time + self.timings.park_ahead
+    fn needed_length(&self) -> Duration {
+        3 * self.health.expected() + self.timings.park_ahead
     }
 
-    fn is_slow(&self, commit_time: Duration) -> bool {
-        self.length_for(commit_time) > self.timings.lease
-    }
-
+    /// Whether the usual length is too short.
     pub fn is_store_slow(&self) -> bool {
-        !self.slow_commits.is_empty()
-    }
-
-    /// Takes up the term of the swap. If that was long, the last holder had found the store slow,
-    /// and a slow swap is already the second slow commit.
-    pub fn begin(&mut self, now: Time, first_sent: Time, term: Term) {
-        let commit_time = now.since(first_sent);
-        let was_slow = Duration::from_millis(term.length_ms.into()) > self.timings.lease;
-        if was_slow && self.is_slow(commit_time) {
-            self.slow_commits.push_back((now, commit_time));
-        }
-        self.renew(now, first_sent, term);
+        self.needed_length() > self.timings.lease
     }
 
     /// Takes up the term of a head that has committed. A late commit leaves the gate shut.
     pub fn renew(&mut self, now: Time, first_sent: Time, term: Term) {
-        let commit_time = now.since(first_sent);
-        self.last_commit_time = commit_time;
-        self.slow_commits.retain(|&(at, _)| now.since(at) < self.timings.longest_lease);
-        if self.is_slow(commit_time) {
-            self.slow_commits.push_back((now, commit_time));
-        }
+        self.health.committed(now, first_sent);
         self.deadline = term.deadline;
         if !self.is_running_out(now) {
             if let Some(since) = self.parked_since.take() {
                 tracing::info!(shut_ms = now.since(since).as_millis() as u64, "gate open");
             }
+            self.is_long_parked = false;
             self.keeper.open_until(self.deadline);
         }
     }
@@ -133,7 +113,10 @@ impl Lease {
     }
 
     pub fn park(&mut self, now: Time) {
-        if now.since(*self.parked_since.get_or_insert(now)) < self.timings.offline_after {
+        let parked = now.since(*self.parked_since.get_or_insert(now));
+        let patience = if self.is_unchallenged { UNCHALLENGED_PATIENCE } else { 1 };
+        self.is_long_parked = parked >= self.timings.offline_after;
+        if parked < patience * self.timings.offline_after {
             self.keeper.park();
         } else {
             self.keeper.go_offline();
@@ -168,33 +151,52 @@ mod tests {
         (term.length_ms, lease.state() == GateState::Open)
     }
 
+    /// Commits quickly every 75 ms, and returns the last length.
+    fn renewals(lease: &mut Lease, from_ms: u64, until_ms: u64) -> u32 {
+        let lengths = (from_ms..until_ms).step_by(75).map(|ms| write(lease, ms, ms + 2).0);
+        lengths.last().unwrap()
+    }
+
     #[test]
-    fn one_stall_parks_the_holder_and_leaves_the_length_alone() {
+    fn one_stall_parks_the_holder_and_lengthens_the_lease_only_a_little_and_briefly() {
         let lease = &mut lease();
         assert_eq!(write(lease, 0, 2), (500, true));
-        assert_eq!(write(lease, 2, 3_000), (500, false));
-        assert_eq!(write(lease, 3_000, 3_002), (500, true));
+        assert_eq!(write(lease, 2, 30_000), (500, false));
+        assert_eq!(write(lease, 30_000, 30_002), (1_650, true));
+        assert_eq!(renewals(lease, 30_075, 32_300), 500);
     }
 
     #[test]
     fn a_successor_keeps_a_long_lease_only_if_its_swap_was_slow_too() {
         for (swap_ms, next) in [(400, (1_350, true)), (2, (500, false))] {
             let lease = &mut lease();
-            lease.begin(at(swap_ms), at(0), Term::new(at(0), at(900)));
+            lease.renew(at(swap_ms), at(0), Term::new(at(0), at(900)));
             assert_eq!(lease.state(), GateState::Open);
             assert_eq!(write(lease, 400, 800), next);
         }
     }
 
     #[test]
-    fn a_slow_store_lengthens_the_lease_until_it_is_fast_again() {
+    fn the_first_slow_commit_lengthens_the_lease_until_the_store_is_fast_again() {
         let lease = &mut lease();
         assert_eq!(write(lease, 0, 400), (500, false));
-        assert_eq!(write(lease, 400, 800), (500, false));
-        assert_eq!(write(lease, 800, 1_200), (1_350, true));
-        assert_eq!(write(lease, 1_200, 1_600), (1_350, true));
-        assert_eq!(write(lease, 6_500, 6_502), (1_350, true));
-        assert_eq!(write(lease, 6_800, 6_802), (1_050, true), "it covers the last deadline");
-        assert_eq!(write(lease, 7_500, 7_502), (500, true));
+        assert_eq!(write(lease, 400, 800), (1_350, true));
+        assert_eq!(write(lease, 800, 1_900), (1_350, true));
+        assert_eq!(write(lease, 1_900, 3_000).0, 2_390);
+        assert_eq!(write(lease, 3_000, 4_100), (3_450, true));
+        assert_eq!(write(lease, 4_100, 4_102), (3_450, true));
+        assert_eq!(renewals(lease, 4_175, 5_100), 2_475, "it covers the last deadline");
+        assert_eq!(renewals(lease, 5_150, 7_600), 500);
+    }
+
+    #[test]
+    fn a_parked_holder_keeps_its_peers_longer_while_nobody_has_challenged_it() {
+        for (is_unchallenged, offline_at_ms) in [(false, 3_000), (true, 12_000)] {
+            let mut lease = Lease { is_unchallenged, ..lease() };
+            lease.advance(at(offline_at_ms - 1));
+            assert_eq!((lease.state(), lease.is_long_parked), (GateState::Parked, is_unchallenged));
+            lease.advance(at(offline_at_ms));
+            assert_eq!((lease.state(), lease.is_long_parked), (GateState::Offline, true));
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::Description;
-use crate::{Epoch, Halt, Head, HolderId, Sequence};
+use crate::{Epoch, Halt, Head, HolderId, Report, Sequence};
 
 /// The highest point of the log that a host has seen committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,8 +38,17 @@ impl fmt::Display for Mark {
 pub struct Remembered {
     /// Its high-water mark.
     pub mark: Option<Mark>,
+    /// A mark that was read with no checksum, until the store is seen to have it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unchecked_mark: Option<Mark>,
     /// A halt that it has not seen cleared.
     pub halt: Option<Halt>,
+}
+
+impl From<Report> for Remembered {
+    fn from(Report { mark, unchecked_mark, halt, .. }: Report) -> Self {
+        Self { mark, unchecked_mark, halt }
+    }
 }
 
 impl Description {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Answer, CallId, Outbox, Request};
-use crate::{Halt, Head, Mark, Report, Time};
+use crate::{Epoch, Halt, Head, Mark, Report, Time};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// How long a takeover waits for a host that answered the last time.
@@ -100,6 +100,15 @@ impl Others {
         self.hosts
             .iter()
             .filter_map(|host| Some((host.report.as_ref()?.mark?, host.reported_after)))
+    }
+
+    pub fn unchecked(&self) -> impl Iterator<Item = Mark> {
+        self.hosts.iter().filter_map(|host| host.report.as_ref()?.unchecked_mark)
+    }
+
+    /// Whether some host answers, and none has seen an epoch after `epoch`.
+    pub fn leave_unchallenged(&self, epoch: Epoch) -> bool {
+        self.reachable().next().is_some() && self.marks().all(|(mark, _)| mark.epoch <= epoch)
     }
 
     pub fn halts(&self) -> impl Iterator<Item = &Halt> {

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::BytesMut;
 
+use super::Room;
 use crate::{Position, Release};
 
 /// Below this a log loads so fast that no checkpoint is worth its writes.
@@ -24,7 +25,8 @@ pub(crate) struct Queue {
     pub is_store_slow: bool,
     /// The most that the next batch may hold, once the holder has said.
     pub batch_bytes: Option<usize>,
-    pub quota_bytes: Option<u64>,
+    /// As the store last reported it, with what was written since.
+    pub room: Option<Room>,
     pub leave: Option<Leave>,
     stream: BytesMut,
     taken: Position,
@@ -104,7 +106,11 @@ impl Queue {
     }
 
     fn room_bytes(&self) -> u64 {
-        self.quota_bytes.map_or(u64::MAX, |quota| quota / 8)
+        self.room.map_or(u64::MAX, |room| room.quota_bytes / 8)
+    }
+
+    pub fn is_short_of_room(&self) -> bool {
+        self.room.is_some_and(|room| room.is_short(self.size.image_bytes))
     }
 
     /// Whether the log has passed `wished_bytes`, as far as a quick load and the store allow that.
@@ -116,7 +122,13 @@ impl Queue {
             .max(self.size.image_bytes.saturating_mul(4));
         // A slow store has no room to spare for images, so the log may grow for a while.
         let limit_bytes = limit_bytes.saturating_mul(if self.is_store_slow { 4 } else { 1 });
-        self.finish.is_none() && self.size.since_start_bytes > limit_bytes
+        let LogSize { since_start_bytes, image_bytes } = self.size;
+        // A checkpoint that cannot finish would take the room that is left for on-chain work.
+        let is_due = |room: Room| {
+            room.fits(image_bytes)
+                && since_start_bytes > limit_bytes.min(room.longest_log_bytes(image_bytes))
+        };
+        self.finish.is_none() && self.room.map_or(since_start_bytes > limit_bytes, is_due)
     }
 
     pub fn mark(&mut self) -> Position {
@@ -152,6 +164,26 @@ pub(super) fn split_record(stream: &[u8]) -> Option<(&[u8], &[u8])> {
 mod tests {
     use super::*;
 
+    fn room(size_mb: u64, quota_mb: u64) -> Option<Room> {
+        Some(Room { size_bytes: size_mb << 20, quota_bytes: quota_mb << 20 })
+    }
+
+    #[test]
+    fn a_store_that_fills_up_stops_new_work_and_gets_each_checkpoint_that_fits() {
+        for ((size_mb, log_mb, image_mb), expected) in [
+            ((760, 760, 400), (false, false)),
+            ((770, 770, 400), (false, true)),
+            ((600, 600, 600), (true, false)),
+            ((640, 640, 600), (true, true)),
+            ((1_800, 50, 10), (true, true)),
+            ((1_800, 500, 300), (true, false)),
+        ] {
+            let size = LogSize { since_start_bytes: log_mb << 20, image_bytes: image_mb << 20 };
+            let queue = Queue { size, room: room(size_mb, 2_048), ..Queue::default() };
+            assert_eq!((queue.is_short_of_room(), queue.needs_checkpoint()), expected);
+        }
+    }
+
     #[test]
     fn hurrying_wakes_an_idle_holder_once_and_leaves_word_for_one_that_is_writing() {
         let mut queue = Queue::default();
@@ -182,7 +214,7 @@ mod tests {
         {
             let queue = |since_start_bytes| {
                 let size = LogSize { since_start_bytes, image_bytes: image_mb << 20 };
-                Queue { size, quota_bytes: Some(quota_mb << 20), ..Queue::default() }
+                Queue { size, room: room(0, quota_mb), ..Queue::default() }
             };
             assert!(!queue(limit_mb << 20).needs_checkpoint());
             assert!(queue((limit_mb << 20) + 1).needs_checkpoint());
@@ -203,7 +235,7 @@ mod tests {
     #[test]
     fn a_small_store_keeps_a_shorter_log() {
         let size = LogSize { since_start_bytes: 49 << 20, image_bytes: 8 << 20 };
-        let within = |mb: u64| Queue { size, quota_bytes: Some(mb << 20), ..Queue::default() };
+        let within = |mb: u64| Queue { size, room: room(0, mb), ..Queue::default() };
         assert!(within(128).wants_checkpoint() && !within(2048).wants_checkpoint());
     }
 }

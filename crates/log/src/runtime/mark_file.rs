@@ -1,8 +1,10 @@
-//! The high-water mark and any halt, on the host's own disk.
+//! The high-water mark and any halt, on the host's own disk: a line of JSON, and its SHA-256.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
+
+use ring::digest::{SHA256, digest};
 
 use crate::Error;
 use crate::format::{from_json, to_json};
@@ -14,18 +16,37 @@ pub(super) struct MarkFile {
 }
 
 impl MarkFile {
-    /// Reads the file, or creates it on a new disk.
+    /// Reads the file, or creates it on a new disk or in place of a damaged one.
     pub fn open(path: PathBuf) -> Result<Self, Error> {
         let mut file = Self { path, saved: Remembered::default() };
-        let opened = match fs::read(&file.path) {
-            Ok(bytes) => from_json(&bytes)
-                .map(|saved| file.saved = saved)
-                .ok_or_else(|| io::Error::other("it is damaged, or of a newer version")),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => file.write(&file.saved),
-            Err(error) => Err(error),
-        };
-        opened.map_err(|source| Error::MarkFile { path: file.path.clone(), source })?;
+        file.load().map_err(|source| Error::MarkFile { path: file.path.clone(), source })?;
         Ok(file)
+    }
+
+    fn load(&mut self) -> io::Result<()> {
+        let bytes = match fs::read(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return self.write(&self.saved);
+            }
+            bytes => bytes?,
+        };
+        let json = bytes.split(|&byte| byte == b'\n').next().unwrap_or_default();
+        if bytes == with_checksum(json) {
+            self.saved = from_json(json).ok_or(io::Error::other("a newer version wrote it"))?;
+        } else if let Some(Remembered { mark, halt, .. }) = from_json(&bytes) {
+            // Releases before 0.4.0 wrote the JSON alone.
+            self.saved = Remembered { mark: None, unchecked_mark: mark, halt };
+        } else {
+            let set_aside = self.path.with_added_extension("damaged");
+            tracing::error!(
+                path = %self.path.display(),
+                kept_as = %set_aside.display(),
+                "the mark file is damaged; rebuilding it from the store and the other hosts"
+            );
+            fs::rename(&self.path, set_aside)?;
+            self.write(&self.saved)?;
+        }
+        Ok(())
     }
 
     pub fn saved(&self) -> &Remembered {
@@ -49,9 +70,48 @@ impl MarkFile {
     fn write(&self, remembered: &Remembered) -> io::Result<()> {
         let draft = self.path.with_added_extension("new");
         let mut file = File::create(&draft)?;
-        file.write_all(&to_json(remembered))?;
+        file.write_all(&with_checksum(&to_json(remembered)))?;
         file.sync_all()?;
         fs::rename(draft, &self.path)?;
         File::open(std::path::absolute(&self.path)?.parent().unwrap_or(&self.path))?.sync_all()
+    }
+}
+
+fn with_checksum(json: &[u8]) -> Vec<u8> {
+    [json, b"\n", hex::encode(digest(&SHA256, json)).as_bytes(), b"\n"].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Epoch, HolderId, Mark, Sequence};
+
+    const MARK: Mark =
+        Mark { epoch: Epoch(3), holder: HolderId([0xab; 8]), sequence: Sequence(9041) };
+
+    #[test]
+    fn any_flipped_bit_sets_the_file_aside() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("mark");
+        let remembered = Remembered { mark: Some(MARK), ..Remembered::default() };
+        MarkFile::open(path.clone()).unwrap().save(remembered.clone());
+        assert_eq!(*MarkFile::open(path.clone()).unwrap().saved(), remembered);
+        let sound = fs::read(&path).unwrap();
+        for at in 0..sound.len() {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 1 << (at % 8);
+            fs::write(&path, &damaged).unwrap();
+            assert_eq!(*MarkFile::open(path.clone()).unwrap().saved(), Remembered::default());
+            assert_eq!(fs::read(folder.path().join("mark.damaged")).unwrap(), damaged);
+        }
+    }
+
+    #[test]
+    fn a_mark_with_no_checksum_opens_as_unchecked() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mark = r#"{"epoch":3,"holder":"abababababababab","sequence":9041}"#;
+        fs::write(&file, format!(r#"{{"version":1,"mark":{mark},"halt":null}}"#)).unwrap();
+        let expected = Remembered { unchecked_mark: Some(MARK), ..Remembered::default() };
+        assert_eq!(*MarkFile::open(file.path().into()).unwrap().saved(), expected);
     }
 }

@@ -16,7 +16,7 @@ use super::driver::Driver;
 use super::mark_file::MarkFile;
 use super::store_state;
 use crate::format::head::is_host_name;
-use crate::protocol::{BATCH_BYTES, Config, Holder, Remembered, Standby};
+use crate::protocol::{BATCH_BYTES, Config, Holder, Room, Standby};
 use crate::{
     BoxError, Ended, Error, Gatekeeper, KernelTimer, Log, Observed, Options, Report, Role, Status,
     Takeover, Takeovers, Time,
@@ -163,8 +163,10 @@ async fn hold(
 ) -> Ended {
     let mut leaders = store_state::follow_leader(clients);
     loop {
-        if let Ok((member, _)) = leaders.try_recv() {
+        if let Ok((member, picket_kv::Status { size_bytes, quota_bytes, .. })) = leaders.try_recv()
+        {
             holder.set_store_leader(member);
+            holder.set_room(Room { size_bytes, quota_bytes });
         }
         holder.set_eligible(handle.0.eligible.load(SeqCst));
         holder.advance(Time::now());
@@ -240,7 +242,6 @@ impl Handle {
 
     fn save_mark(&self) {
         let mut file = self.0.mark_file.lock();
-        let Report { mark, halt, .. } = self.report();
-        file.save(Remembered { mark, halt });
+        file.save(self.report().into());
     }
 }

@@ -54,7 +54,7 @@ impl Releaser {
 }
 
 /// Clears every halt that the store records, and returns them. The hosts then forget theirs, and
-/// one takes over. Use it outside any Tokio runtime.
+/// one takes over. It also overrules a lone mark that had no checksum. Use it outside any Tokio runtime.
 pub fn clear_halts(store: &StoreOptions) -> Result<Vec<Halt>, Error> {
     let (runtime, clients): (Runtime, _) = connect(store)?;
     let identity = Identity::new(&store.cluster, &store.key);
@@ -67,7 +67,11 @@ pub fn clear_halts(store: &StoreOptions) -> Result<Vec<Halt>, Error> {
             {
                 log.learn(&identity, &key, &value)?;
             }
-            let puts: Vec<_> = log.standing_halts().map(|halt| halt.to_pair(true)).collect();
+            let mut puts: Vec<_> = log.standing_halts().map(|halt| halt.to_pair(true)).collect();
+            if !log.is_cleared(Halt::OPERATOR) {
+                let reason = "an operator vouched for the store".into();
+                puts.push(Halt { by: Halt::OPERATOR, reason }.to_pair(true));
+            }
             if puts.is_empty() {
                 return Ok(cleared);
             }

@@ -2,6 +2,7 @@
 
 mod status;
 mod swap;
+mod unchecked;
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use super::probes::Probes;
 use super::silence::Silence;
 use super::{Answer, Call, CallId, Config, Observed, Outbox, Remembered, Tail, Txn};
 use crate::format::keys;
-use crate::{Error, Halt, Head, Mark, Time};
+use crate::{Error, Halt, Head, Mark, Offline, Time};
 use swap::Swap;
 
 /// How often a standby probes while it may not take over whatever the probes show.
@@ -175,8 +176,10 @@ impl Standby {
 
     /// Moves the mark on, unless the store has left it: then the mark is the evidence.
     fn remember(&mut self) {
-        let log = &self.tail.description;
-        if self.tail.is_loaded() && self.remembered.mark.is_none_or(|mark| log.contains(mark)) {
+        self.settle_unchecked_mark();
+        let (log, Remembered { mark, unchecked_mark, .. }) =
+            (&self.tail.description, &self.remembered);
+        if self.tail.is_loaded() && mark.or(*unchecked_mark).is_none_or(|mark| log.contains(mark)) {
             self.remembered.mark = log.head.as_ref().map(Mark::from);
         }
         self.remembered.halt = self.halt().cloned();
@@ -215,7 +218,7 @@ impl Standby {
     }
 
     fn probe(&mut self, now: Time) {
-        let is_refusing = self.halt().is_some() || self.lost_mark().is_some();
+        let is_refusing = self.halt().is_some() || self.objection().is_some();
         let interval = if is_refusing { IDLE_PROBES } else { self.config.timings.resend };
         if self.probes.is_due(now, interval) {
             let mut probe = Txn::probe(self.newest.as_ref());
@@ -244,6 +247,13 @@ impl Standby {
                 && self.probes.confirm_head_after(known_after)
         };
         self.marks().find(is_lost).map(|(mark, _)| mark)
+    }
+
+    /// What the hosts' marks say against the store.
+    fn objection(&self) -> Option<Offline> {
+        let is_proven = self.is_current() && self.probes.confirm_head_after(CallId::default());
+        (self.lost_mark().map(Offline::StoreBehind))
+            .or_else(|| self.unchecked_objection().filter(|_| is_proven))
     }
 
     fn halt(&self) -> Option<&Halt> {

@@ -29,7 +29,7 @@ impl Standby {
         let full = self.found_full.then_some(Offline::StoreFull);
         let obstacle = self.swap.as_ref().map_or(full, |swap| swap.write.obstacle.clone());
         let offline = (self.halt().map(|halt| Offline::Halted(halt.reason.clone())))
-            .or_else(|| self.lost_mark().map(Offline::StoreBehind))
+            .or_else(|| self.objection())
             .or_else(|| self.tail.damage.clone().map(Offline::Damaged))
             .or(obstacle)
             .or(lacks_quorum.then_some(Offline::NoQuorum));
@@ -51,6 +51,7 @@ impl Standby {
         Report {
             host: self.config.host.clone(),
             mark: self.remembered.mark,
+            unchecked_mark: self.remembered.unchecked_mark,
             halt: self.remembered.halt.clone(),
             ready: self.eligible
                 && status.role == Role::Standby

@@ -53,6 +53,7 @@ impl Standby {
             && (self.tail.observed.is_empty() || sabotaged("resume_behind"))
             && self.others.have_answered_since(now, doubting_since, self.newest.as_ref())
             && self.marks().all(|(mark, _)| log.contains(mark))
+            && self.unchecked_objection().is_none()
             && self.halt().is_none()
     }
 
@@ -72,6 +73,16 @@ impl Standby {
             && (last.memory_survived || head.sequence > last.after)
     }
 
+    /// The time since the last renewal. A process that did not see it has only wall clocks to go by.
+    fn outage_ms(&self, now: Time, unix_ms: u64) -> Option<u64> {
+        let head = self.newest.as_ref()?;
+        if self.is_witness() {
+            return Some(now.since(self.silence.sent_by).as_millis() as u64);
+        }
+        let began_unix_ms = self.tail.description.takeovers[&head.epoch].at_unix_ms;
+        unix_ms.checked_sub(began_unix_ms)?.checked_sub(head.renewed_ms)
+    }
+
     pub(super) fn send_swap(&mut self, now: Time) {
         let Config { host, holder, timings, .. } = &self.config;
         let previous = self.newest.as_ref();
@@ -89,7 +100,7 @@ impl Standby {
             hash: previous.map(|head| head.hash).unwrap_or_default(),
             released: None,
         };
-        let outage = now.since(self.silence.sent_by);
+        let at_unix_ms = (self.config.unix_ms)();
         let takeover = Takeover {
             epoch: next.epoch,
             host: host.clone(),
@@ -98,8 +109,8 @@ impl Standby {
             cause: previous.map_or(Cause::FirstStart, |head| {
                 head.released.as_ref().map_or(Cause::LeaseExpired, |release| release.cause)
             }),
-            at_unix_ms: (self.config.unix_ms)(),
-            outage_ms: self.is_witness().then_some(outage.as_millis() as u64),
+            at_unix_ms,
+            outage_ms: self.outage_ms(now, at_unix_ms),
             memory_survived: self.memory_survived(),
         };
         let mut puts = vec![(keys::epoch(next.epoch), to_json(&takeover))];
@@ -126,7 +137,8 @@ impl Standby {
     }
 
     /// Begins the epoch that was won. The log runs `wake` when the holder has work to do.
-    pub fn into_holder(self, now: Time, keeper: Gatekeeper, wake: Callback) -> (Holder, Log) {
+    pub fn into_holder(mut self, now: Time, keeper: Gatekeeper, wake: Callback) -> (Holder, Log) {
+        self.discard_unchecked_mark();
         let swap = self.swap.filter(|swap| swap.committed).expect("the standby has won");
         let size = self.tail.size();
         let mut log = self.tail.description;

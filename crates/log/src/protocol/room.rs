@@ -1,0 +1,38 @@
+//! How the store's quota is shared out, so that it always has room for what protects funds.
+//!
+//! | Up to | Takes |
+//! |---|---|
+//! | 7/8 | New payments |
+//! | 31/32 | All other records: settlements, on-chain work and checkpoints |
+//! | The quota | Renewals, takeovers and halts |
+
+/// What the store holds, and may hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// The bytes of its keys and values.
+    pub size_bytes: u64,
+    /// The size at which it refuses every write.
+    pub quota_bytes: u64,
+}
+
+impl Room {
+    /// Whether records of so many bytes leave room for the lease.
+    pub(super) fn fits(self, bytes: u64) -> bool {
+        self.size_bytes + bytes <= self.quota_bytes - self.quota_bytes / 32
+    }
+
+    /// Whether to take no new work. A checkpoint must fit beside the log that it replaces, also
+    /// after a takeover has abandoned one, so a state of a quarter of the quota is enough.
+    pub(super) fn is_short(self, image_bytes: u64) -> bool {
+        self.size_bytes >= self.quota_bytes - self.quota_bytes / 8
+            || image_bytes > self.quota_bytes / 4
+    }
+
+    /// The length of log at which a checkpoint is due for want of room. All of it may be live state.
+    pub(super) fn longest_log_bytes(self, image_bytes: u64) -> u64 {
+        match self.is_short(image_bytes) {
+            true => image_bytes + self.quota_bytes / 64,
+            false => self.quota_bytes / 8 * 3,
+        }
+    }
+}
