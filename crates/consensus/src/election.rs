@@ -1,0 +1,77 @@
+//! When a member stands for election. None of this bears on safety.
+//!
+//! Raft has one timeout. A short one finds a dead leader quickly but lets no election finish on
+//! slow disks, where each vote needs a sync. So the library's own timer is never run.
+
+use crate::settings::{HEARTBEAT, Ticks};
+
+/// What the member has been waiting for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Awaited {
+    Heartbeat,
+    /// Answers to its pre-vote, which need no disk.
+    PreVotes,
+    /// The end of an election that it stands or has voted in.
+    Outcome,
+}
+
+/// How long disks take to sync.
+#[derive(Clone, Copy)]
+pub(crate) struct Syncs {
+    pub own: Ticks,
+    /// The quicker of the other members that are heard from.
+    pub other: Ticks,
+}
+
+pub(crate) struct Election {
+    failover: Ticks,
+    /// Keeps two members from standing at once.
+    stagger: Ticks,
+    awaited: Awaited,
+    waited: Ticks,
+}
+
+impl Election {
+    pub fn new(failover: Ticks, stagger: Ticks) -> Self {
+        Self { failover, stagger, awaited: Awaited::PreVotes, waited: HEARTBEAT }
+    }
+
+    pub fn wait_for(&mut self, awaited: Awaited) {
+        (self.awaited, self.waited) = (awaited, 0);
+    }
+
+    /// The leader's connection has closed, so its silence need not be waited out.
+    pub fn lose_leader(&mut self) {
+        if self.awaited == Awaited::Heartbeat {
+            self.waited = self.waited.max(self.failover);
+        }
+    }
+
+    pub fn hears_leader(&self) -> bool {
+        self.awaited == Awaited::Heartbeat && self.waited < self.failover
+    }
+
+    /// Whether to refuse a pre-vote. Two followers miss the same heartbeat at slightly different times.
+    pub fn trusts_leader(&self) -> bool {
+        self.awaited == Awaited::Heartbeat && self.waited + HEARTBEAT < self.failover
+    }
+
+    /// Lets a tick pass, and returns whether it is time to stand.
+    pub fn tick(&mut self, syncs: Syncs) -> bool {
+        self.waited = self.waited.saturating_add(1);
+        let patience = match self.awaited {
+            // A member with a slower disk lets the other go first.
+            Awaited::Heartbeat => {
+                self.failover + syncs.own.saturating_sub(syncs.other).min(self.failover)
+            }
+            Awaited::PreVotes => (self.failover / 3).max(HEARTBEAT),
+            Awaited::Outcome => self.patience(syncs),
+        };
+        self.waited >= patience.saturating_add(self.stagger)
+    }
+
+    /// How long an election may take. Each of its two syncs may wait for one under way.
+    pub fn patience(&self, syncs: Syncs) -> Ticks {
+        self.failover.saturating_add(syncs.own.max(syncs.other).saturating_mul(4))
+    }
+}

@@ -1,0 +1,116 @@
+//! What members send each other.
+//!
+//! Raft's messages are copied into types of our own, so that no protobuf is ever parsed.
+
+use bytes::Bytes;
+use picket_kv::{MemberId, Phase};
+use raft::prelude::{Message, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::comparison::Sample;
+use crate::disk::raft_id;
+use crate::pact::Pledge;
+use crate::recovery::{Answer, Question};
+use crate::settings::Ticks;
+use crate::transfer::Part;
+use crate::{Entry, LogId};
+
+/// One message of a session. Its keys and values come to at most
+/// [`Settings::frame_bytes`](crate::Settings::frame_bytes) and one largest transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Frame(pub(crate) Body);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// The first of a session. It says that the sender has ended the one before.
+    Hello,
+    Ask(Question),
+    Tell(Answer),
+    Report(Report),
+    Raft(RaftMessage),
+    /// A client's write, for the leader of this term only.
+    Propose {
+        term: u64,
+        data: Bytes,
+    },
+    /// Asks the leader for the lead.
+    Lead,
+    Part(Part),
+    /// Asks for another part of an image.
+    NextPart,
+}
+
+/// What a member tells another several times a second.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub phase: Phase,
+    pub term: u64,
+    pub last: LogId,
+    pub is_leaving: bool,
+    pub sync_ticks: Ticks,
+    /// How long the third member has been silent, if it is missing.
+    pub third_missing: Option<Ticks>,
+    pub pledge: Pledge,
+    pub sample: Sample,
+    pub agrees_with_third: bool,
+}
+
+/// The kinds of Raft message that travel, in the order of their numbers on the wire.
+const KINDS: [MessageType; 11] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgTimeoutNow,
+    MessageType::MsgReadIndex,
+    MessageType::MsgReadIndexResp,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    kind: u8,
+    term: u64,
+    log: LogId,
+    commit: LogId,
+    entries: Vec<Entry>,
+    /// The hint that goes with a rejection.
+    reject: Option<u64>,
+    context: Bytes,
+}
+
+impl RaftMessage {
+    pub fn pack(message: Message) -> Self {
+        let kind = KINDS.iter().position(|kind| *kind == message.msg_type);
+        Self {
+            kind: kind.expect("no other kind is sent") as u8,
+            term: message.term,
+            log: LogId { term: message.log_term, index: message.index },
+            commit: LogId { term: message.commit_term, index: message.commit },
+            entries: message.entries.iter().map(Entry::from).collect(),
+            reject: message.reject.then_some(message.reject_hint),
+            context: message.context,
+        }
+    }
+
+    pub fn unpack(self, from: MemberId, to: MemberId) -> Option<Message> {
+        Some(Message {
+            msg_type: *KINDS.get(usize::from(self.kind))?,
+            from: raft_id(from),
+            to: raft_id(to),
+            term: self.term,
+            log_term: self.log.term,
+            index: self.log.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            entries: self.entries.into_iter().map(Into::into).collect(),
+            reject: self.reject.is_some(),
+            reject_hint: self.reject.unwrap_or(0),
+            context: self.context,
+            ..Message::default()
+        })
+    }
+}

@@ -1,0 +1,40 @@
+//! One member of the store, with no sockets, no disk and no clock.
+//!
+//! Raft assumes that disks remember. Here any start may be from an empty or an old disk, so a
+//! [`Member`] withholds its vote until it knows what it may have forgotten.
+//!
+//! Whoever drives one calls its `handle_*` methods, [`Member::handle_tick`] once each [`TICK`],
+//! and then carries out what [`Member::poll`] returns, in order.
+//!
+//! | Rule | File |
+//! |---|---|
+//! | Nothing from an earlier process of a member counts again | `sessions.rs`, `member/peers.rs` |
+//! | A member votes as if its disk had forgotten nothing | `recovery.rs` |
+//! | One witness may answer for a missing host | `pact.rs` |
+//! | A vote or an acknowledgement waits for the disk | `member/replication.rs` |
+//! | Damage is found, and never copied | `machine.rs`, `comparison.rs`, `transfer.rs` |
+
+mod clients;
+mod comparison;
+mod disk;
+mod effect;
+mod election;
+mod frame;
+mod log;
+mod machine;
+mod member;
+pub mod pact;
+pub mod recovery;
+mod sessions;
+mod settings;
+mod transfer;
+
+pub use clients::{Call, ClientId};
+pub use disk::{Entry, HardState, LogId, Stored, Write, WriteNumber};
+pub use effect::{Damage, Effect, Order};
+pub use frame::Frame;
+pub use machine::{Image, Record};
+pub use member::Member;
+pub use recovery::Memory;
+pub use sessions::SessionId;
+pub use settings::{Settings, TICK};

@@ -1,0 +1,139 @@
+//! Standing for election, leading, and passing the lead on.
+
+use picket_kv::{MemberId, Phase};
+use raft::{INVALID_ID, ProgressState, SnapshotStatus};
+
+use super::Member;
+use crate::disk::{member_id, raft_id};
+use crate::election::{Awaited, Syncs};
+use crate::frame::Body;
+use crate::settings::{HEARTBEAT, SECOND, Ticks};
+use crate::transfer::{Sending, WINDOW};
+
+/// Moving the lead stops writes for two syncs, so it is done for convenience only on quicker disks.
+const QUICK_SYNC: Ticks = 3;
+/// Commits do not wait for the leader's disk, so only one that has all but stopped loses the lead.
+const STUCK_SYNC: Ticks = 2 * SECOND;
+/// An image that has not been acknowledged this long after its last part is sent again.
+const IMAGE_PATIENCE: Ticks = 20 * SECOND;
+
+/// What a leader keeps track of.
+#[derive(Default)]
+pub(super) struct Leading {
+    followers_silence: Ticks,
+    since_passing: Ticks,
+    /// Each with the time since its last part.
+    images: [Option<(Sending, Ticks)>; 3],
+}
+
+impl Leading {
+    pub fn hear_follower(&mut self) {
+        self.followers_silence = 0;
+    }
+
+    pub fn stop_sending(&mut self, peer: MemberId) {
+        self.images[peer.index()] = None;
+    }
+
+    pub fn oldest_image(&self) -> Option<u64> {
+        self.images.iter().flatten().map(|(sending, _)| sending.at().index).min()
+    }
+}
+
+impl Member {
+    /// The leader, if it is this member or is heard from.
+    pub(super) fn leader(&self) -> Option<MemberId> {
+        member_id(self.node.raft.leader_id)
+            .filter(|_| self.is_leader() || self.election.hears_leader())
+    }
+
+    pub(super) fn tick_leadership(&mut self) {
+        self.leading.since_passing = self.leading.since_passing.saturating_add(1);
+        self.tick_images();
+        let other = self.reports().map(|(_, report)| report.sync_ticks).min();
+        let syncs = Syncs { own: self.syncing.sync_ticks(), other: other.unwrap_or(0) };
+        if !self.is_leader() {
+            self.leading.followers_silence = 0;
+            if self.election.tick(syncs) && self.may_stand() {
+                self.election.wait_for(Awaited::PreVotes);
+                _ = self.node.campaign();
+            }
+            return;
+        }
+        // Whenever it is deposed, it gives its successor time to be heard.
+        self.election.wait_for(Awaited::Outcome);
+        self.leading.followers_silence += 1;
+        if self.leading.followers_silence > self.settings.missing_ticks() {
+            let term = self.node.raft.term;
+            return self.node.raft.become_follower(term, INVALID_ID);
+        }
+        if self.now.is_multiple_of(HEARTBEAT) {
+            self.node.ping();
+        }
+        let syncs_of_successor = Syncs { own: 0, ..syncs };
+        if self.leading.since_passing > self.election.patience(syncs_of_successor) {
+            self.node.raft.abort_leader_transfer();
+        }
+        if syncs.own > STUCK_SYNC {
+            self.id().others().into_iter().for_each(|peer| self.consider_passing_lead(peer));
+        }
+    }
+
+    /// Passes the lead to `peer` if that will be quick.
+    pub(super) fn consider_passing_lead(&mut self, peer: MemberId) {
+        let is_fit = self.sessions.report(peer).is_some_and(|report| {
+            report.phase == Phase::Whole && !report.is_leaving && report.sync_ticks <= QUICK_SYNC
+        });
+        let third = self.sessions.report(self.id().third(peer));
+        let has_quick_voter = self.syncing.sync_ticks() <= QUICK_SYNC
+            || third.is_some_and(|report| report.sync_ticks <= QUICK_SYNC);
+        let progress = self.node.raft.prs().get(raft_id(peer)).expect("the membership is fixed");
+        let is_close = progress.state == ProgressState::Replicate
+            && progress.matched + 16 >= self.standing().last.index;
+        if is_fit && has_quick_voter && is_close && self.leading.since_passing > SECOND {
+            self.pass_lead(peer);
+        }
+    }
+
+    pub(super) fn pass_lead(&mut self, peer: MemberId) {
+        if self.is_leader() && self.node.raft.lead_transferee.is_none() && self.works_with(peer) {
+            self.leading.since_passing = 0;
+            self.node.transfer_leader(raft_id(peer));
+        }
+    }
+
+    /// A state that differs from the third member's may be the damaged one, so it is not copied.
+    pub(super) fn send_image(&mut self, to: MemberId) {
+        let is_doubted = self.comparison.differs_from(self.id().third(to));
+        if !self.is_leader() || !self.sessions.is_greeted(to) || !self.works_with(to) || is_doubted
+        {
+            return self.node.report_snapshot(raft_id(to), SnapshotStatus::Failure);
+        }
+        let sending = Sending::new(self.node.raft.term, self.image().clone());
+        self.leading.images[to.index()] = Some((sending, 0));
+        (0..WINDOW).for_each(|_| self.send_part(to));
+    }
+
+    pub(super) fn send_part(&mut self, to: MemberId) {
+        let Some((sending, idle)) = &mut self.leading.images[to.index()] else { return };
+        *idle = 0;
+        let part = sending.next_part(self.settings.frame_bytes);
+        if let Some(part) = self.sound(part).flatten() {
+            self.send(to, Body::Part(part));
+        }
+    }
+
+    fn tick_images(&mut self) {
+        for peer in self.id().others() {
+            let raft = &self.node.raft;
+            let progress = raft.prs().get(raft_id(peer)).expect("the membership is fixed");
+            let is_awaited = self.is_leader() && progress.state == ProgressState::Snapshot;
+            let Some((sending, idle)) = &mut self.leading.images[peer.index()] else { continue };
+            *idle += 1;
+            if !is_awaited || sending.term != raft.term || *idle > IMAGE_PATIENCE {
+                self.leading.stop_sending(peer);
+                self.node.report_snapshot(raft_id(peer), SnapshotStatus::Failure);
+            }
+        }
+    }
+}

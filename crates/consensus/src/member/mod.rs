@@ -1,0 +1,187 @@
+//! One member: raft-rs, with the recovery rules in front of it.
+
+mod leading;
+mod orders;
+mod peers;
+mod replication;
+mod serving;
+mod status;
+mod syncing;
+
+use picket_kv::{MemberId, Phase};
+use picket_sabotage::sabotaged;
+use raft::{INVALID_ID, RawNode, StateRole};
+
+use self::leading::Leading;
+use self::orders::Leaving;
+use self::syncing::Syncing;
+use crate::clients::Clients;
+use crate::comparison::Comparison;
+use crate::disk::raft_id;
+use crate::election::Election;
+use crate::frame::Body;
+use crate::log::Log;
+use crate::pact::Pacts;
+use crate::recovery::{Recovery, Standing};
+use crate::sessions::Sessions;
+use crate::settings::{REPORT, SECOND, Ticks};
+use crate::transfer::Receiving;
+use crate::{Damage, Effect, Frame, Image, LogId, Memory, Settings, Stored};
+
+/// One of the store's three members.
+pub struct Member {
+    settings: Settings,
+    node: RawNode<Log>,
+    recovery: Recovery,
+    pacts: Pacts,
+    sessions: Sessions,
+    election: Election,
+    leading: Leading,
+    syncing: Syncing,
+    receiving: Receiving,
+    clients: Clients,
+    comparison: Comparison,
+    leaving: Option<Leaving>,
+    remembered: Option<Memory>,
+    /// The most that another member had applied, one and two seconds ago.
+    others_applied: [u64; 2],
+    is_full: bool,
+    damage: Option<Damage>,
+    now: Ticks,
+    effects: Vec<Effect>,
+}
+
+impl Member {
+    /// Starts from a disk, all of which must have been synced, and from what the parent kept of the
+    /// process before. A parent that has just started gives the default.
+    pub fn new(settings: Settings, stored: Stored, memory: Memory) -> Result<Self, Damage> {
+        let id = settings.id;
+        let config = raft::Config {
+            id: raft_id(id),
+            applied: stored.image.at().index,
+            pre_vote: true,
+            max_size_per_msg: settings.frame_bytes,
+            max_inflight_msgs: 1_024,
+            ..raft::Config::default()
+        };
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        let node =
+            RawNode::new(&config, Log::new(stored)?, &silent).expect("a valid configuration");
+        let standing = standing_of(&node);
+        let mut member = Self {
+            node,
+            recovery: Recovery::new(id, standing.last, memory),
+            pacts: Pacts::new(id, memory.pact()),
+            sessions: Sessions::new(settings.missing_ticks()),
+            election: Election::new(settings.failover_ticks(), id.index() as Ticks),
+            leading: Leading::default(),
+            syncing: Syncing::new(standing),
+            receiving: Receiving::default(),
+            clients: Clients::new(settings.incarnation),
+            comparison: Comparison::default(),
+            leaving: None,
+            remembered: None,
+            others_applied: [0; 2],
+            is_full: false,
+            damage: None,
+            now: 0,
+            effects: Vec::new(),
+            settings,
+        };
+        member.comparison.note(&member.node.store().applied);
+        member.apply_committed();
+        member.adopt_floor();
+        member.damage.take().map_or(Ok(member), Err)
+    }
+
+    /// A [`TICK`](crate::TICK) has passed.
+    pub fn handle_tick(&mut self) {
+        self.now = self.now.wrapping_add(1);
+        self.sessions.tick();
+        self.clients.tick();
+        self.syncing.tick();
+        self.tick_leadership();
+        self.tick_leaving();
+        self.tend_pact();
+        if self.now.is_multiple_of(REPORT) {
+            self.ask();
+            self.report();
+            self.ask_leader_for_reads();
+        }
+        if self.now.is_multiple_of(SECOND) {
+            let applied = self.reports().map(|(_, report)| report.sample.index).max();
+            self.others_applied = [applied.unwrap_or(0), self.others_applied[0]];
+        }
+    }
+
+    /// What the process must now do, in order.
+    pub fn poll(&mut self) -> Vec<Effect> {
+        if self.damage.is_none() {
+            self.send_writes();
+            self.advance();
+            self.release_synced();
+        }
+        let mut effects = std::mem::take(&mut self.effects);
+        effects.append(&mut self.clients.responses);
+        if let Some(damage) = &self.damage {
+            return vec![Effect::Damaged(damage.clone())];
+        }
+        let memory = self.recovery.memory(self.syncing.durable, self.pacts.own());
+        if self.remembered.replace(memory) != Some(memory) {
+            effects.insert(0, Effect::Remember(memory));
+        }
+        effects
+    }
+
+    /// The state as far as it has been applied.
+    pub fn image(&self) -> &Image {
+        &self.node.store().applied
+    }
+
+    fn id(&self) -> MemberId {
+        self.settings.id
+    }
+
+    fn phase(&self) -> Phase {
+        self.recovery.phase()
+    }
+
+    fn standing(&self) -> Standing {
+        standing_of(&self.node)
+    }
+
+    fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    /// An earlier process may have voted in any term up to the floor's.
+    fn adopt_floor(&mut self) {
+        let Some(floor) = self.recovery.floor() else { return };
+        let raft = &mut self.node.raft;
+        if floor.term > raft.term && !sabotaged("no_raising_term") {
+            raft.become_follower(floor.term, INVALID_ID);
+        }
+        if raft.vote == INVALID_ID && !sabotaged("no_spending_vote") {
+            raft.vote = raft.id;
+        }
+    }
+
+    fn send(&mut self, to: MemberId, body: Body) {
+        if self.sessions.is_greeted(to) {
+            self.effects.push(Effect::Send(to, Frame(body)));
+        }
+    }
+
+    /// Returns what a sound state gave, or marks the member as damaged.
+    fn sound<T>(&mut self, result: Result<T, Damage>) -> Option<T> {
+        result.map_err(|damage| self.damage.get_or_insert(damage)).ok()
+    }
+}
+
+fn standing_of(node: &RawNode<Log>) -> Standing {
+    let log = &node.raft.raft_log;
+    Standing {
+        term: node.raft.term,
+        last: LogId { term: log.last_term(), index: log.last_index() },
+    }
+}

@@ -1,0 +1,104 @@
+//! Leaving with a goodbye, and the operator's ways to end a wait.
+
+use picket_kv::{MemberId, Phase, Waiting};
+
+use super::Member;
+use crate::frame::Report;
+use crate::recovery::Standing;
+use crate::settings::{SECOND, Ticks};
+use crate::{Effect, Order};
+
+/// Long enough for an election and a commit on slow disks.
+const GOODBYE_PATIENCE: Ticks = 5 * SECOND;
+/// Takes a store that goes on without some of its data past every term that the missing host has seen.
+const TERMS_SKIPPED: u64 = 1_000_000;
+
+pub(super) struct Leaving {
+    ticks: Ticks,
+    has_stopped: bool,
+}
+
+impl Member {
+    /// Obeys, or says why not.
+    pub fn handle_order(&mut self, order: Order) -> Result<(), &'static str> {
+        match (order, self.waiting()) {
+            (Order::Leave, _) => {
+                self.leaving.get_or_insert(Leaving { ticks: 0, has_stopped: false });
+            }
+            (_, None) => return Err("this member is not waiting for anything"),
+            (_, Some(Waiting::Alone)) => {
+                return Err("no other member answers, and no command can make a quorum of one");
+            }
+            (_, Some(Waiting::NotFounded)) => {
+                return Err("all three disks are empty, so there is no store to go on with");
+            }
+            (Order::DiskNotRestored, _) if self.recovery.has_forgotten() => {
+                return Err("this disk is known to be empty or old");
+            }
+            (Order::DiskNotRestored, Some(Waiting::Unvouched { .. })) => {
+                self.recovery.assume(self.standing());
+                self.adopt_floor();
+            }
+            (Order::DiskNotRestored, _) => {
+                return Err("this member is not waiting for its own disk");
+            }
+            (Order::WitnessIsOff, Some(Waiting::Pact { .. })) => self.abandon_pact(),
+            (Order::WitnessIsOff, _) => return Err("this member is not waiting for a witness"),
+            (Order::AcceptDataLoss, Some(Waiting::Pact { .. })) => self.abandon_pact(),
+            (Order::AcceptDataLoss, _) => {
+                let heard = self.reports().map(|(_, it)| Standing { term: it.term, last: it.last });
+                let best = heard.fold(self.standing(), Standing::covering);
+                if best.last.index == 0 {
+                    return Err("every disk that answers is empty");
+                }
+                self.recovery.assume(Standing { term: best.term + TERMS_SKIPPED, ..best });
+                self.adopt_floor();
+            }
+        }
+        self.report();
+        Ok(())
+    }
+
+    /// The first whole member to be heard from after the order is likely to be up.
+    pub(super) fn say_goodbye_to(&mut self, peer: MemberId, report: Report) {
+        let is_fit = report.phase == Phase::Whole && !report.is_leaving;
+        if self.leaving.is_some() && is_fit && self.pacts.own().is_none() {
+            self.pacts.promise(peer, self.phase(), self.standing());
+            if self.pacts.own().is_some() {
+                self.report();
+            }
+        }
+    }
+
+    /// Until then it may have to lead, to bring the witness the entries that only it has.
+    pub(super) fn has_said_goodbye(&self) -> bool {
+        self.leaving.is_some() && self.pacts.is_vouched()
+    }
+
+    pub(super) fn tick_leaving(&mut self) {
+        let witness = self.pacts.own().map(|pact| pact.witness);
+        let witness_is_there = witness.is_some_and(|it| self.sessions.report(it).is_some());
+        let is_done = self.has_said_goodbye() && !self.is_leader();
+        if let Some(witness) = witness.filter(|_| self.has_said_goodbye()) {
+            self.pass_lead(witness);
+        }
+        let patience = match self.phase() {
+            Phase::Whole if witness_is_there => GOODBYE_PATIENCE,
+            Phase::Whole => self.settings.missing_ticks(),
+            Phase::Asking | Phase::Behind => 0,
+        };
+        let Some(leaving) = &mut self.leaving else { return };
+        leaving.ticks = leaving.ticks.saturating_add(1);
+        if (is_done || leaving.ticks > patience) && !leaving.has_stopped {
+            leaving.has_stopped = true;
+            self.effects.push(Effect::Stop);
+        }
+    }
+
+    fn abandon_pact(&mut self) {
+        if let Some(ignored) = self.pacts.ignored() {
+            self.pacts.abandon();
+            self.void_acknowledgements(ignored);
+        }
+    }
+}

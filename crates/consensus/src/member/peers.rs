@@ -1,0 +1,181 @@
+//! Sessions with the other members, and what passes on them beside Raft.
+
+use picket_kv::{MemberId, Phase};
+use picket_sabotage::sabotaged;
+use raft::Progress;
+
+use super::Member;
+use crate::comparison::Sample;
+use crate::disk::{member_id, raft_id};
+use crate::frame::{Body, Report};
+use crate::recovery::Answer;
+use crate::settings::ticks;
+use crate::{Damage, Effect, Frame, SessionId};
+
+impl Member {
+    /// A connection with `peer` is up, and replaces any other. Its number must be above zero.
+    /// Returns `false` if a later one is up already. No effect that was polled before this call may
+    /// be sent on it, and each that is polled after it must be.
+    pub fn handle_connected(&mut self, peer: MemberId, session: SessionId) -> bool {
+        if !self.sessions.open(peer, session) {
+            return false;
+        }
+        if !sabotaged("no_ending_sessions") {
+            self.node.raft.msgs.retain(|message| message.to != raft_id(peer));
+            self.syncing.discard_messages_to(raft_id(peer));
+            self.effects.retain(|effect| !matches!(effect, Effect::Send(to, _) if *to == peer));
+        }
+        if !sabotaged("no_voiding_acks") {
+            self.void_acknowledgements(peer);
+        }
+        self.pacts.handle_session(peer);
+        self.comparison.forget(peer);
+        self.effects.push(Effect::Send(peer, Frame(Body::Hello)));
+        true
+    }
+
+    /// A connection has ended.
+    pub fn handle_disconnected(&mut self, peer: MemberId, session: SessionId) {
+        if self.sessions.close(peer, session) {
+            self.leading.stop_sending(peer);
+            if member_id(self.node.raft.leader_id) == Some(peer) {
+                self.election.lose_leader();
+            }
+        }
+    }
+
+    /// A frame has come. Those of one session must come in order, with none left out.
+    pub fn handle_frame(&mut self, peer: MemberId, session: SessionId, Frame(body): Frame) {
+        if self.damage.is_some() || !self.sessions.hear(peer, session) {
+            return;
+        }
+        match body {
+            Body::Hello => {
+                self.recovery.handle_greeting(peer);
+                self.ask();
+                self.report();
+                self.node.ping();
+            }
+            Body::Ask(question) => {
+                let answer = self.recovery.answer(question, self.standing(), self.pacts.held(peer));
+                self.send(peer, Body::Tell(answer));
+            }
+            Body::Tell(answer) => self.handle_answer(peer, answer),
+            Body::Report(report) => self.handle_report(peer, report),
+            _ if !self.works_with(peer) => {}
+            Body::Raft(message) => {
+                if let Some(message) = message.unpack(peer, self.id()) {
+                    self.step(peer, message);
+                }
+            }
+            Body::Propose { term, data } => {
+                if term == self.node.raft.term && self.takes_proposals() {
+                    self.propose(data);
+                }
+            }
+            Body::Lead => self.consider_passing_lead(peer),
+            Body::Part(part) => self.handle_part(peer, part),
+            Body::NextPart => self.send_part(peer),
+        }
+    }
+
+    /// Whether Raft may pass between this member and `peer`.
+    pub(super) fn works_with(&self, peer: MemberId) -> bool {
+        self.phase() != Phase::Asking && !self.pacts.ignores(peer)
+    }
+
+    /// The other members that are heard from, and what they last said.
+    pub(super) fn reports(&self) -> impl Iterator<Item = (MemberId, Report)> {
+        let others = self.id().others().into_iter();
+        others.filter_map(|peer| Some((peer, self.sessions.report(peer)?)))
+    }
+
+    pub(super) fn ask(&mut self) {
+        if let Some(question) = self.recovery.question() {
+            self.id().others().into_iter().for_each(|peer| self.send(peer, Body::Ask(question)));
+        }
+    }
+
+    pub(super) fn report(&mut self) {
+        let (phase, standing) = (self.phase(), self.standing());
+        for peer in self.id().others() {
+            let third = self.id().third(peer);
+            let report = Report {
+                phase,
+                term: standing.term,
+                last: standing.last,
+                is_leaving: self.leaving.is_some(),
+                sync_ticks: self.syncing.sync_ticks(),
+                third_missing: self.sessions.missing(third),
+                pledge: self.pacts.pledge(peer, phase, standing.last),
+                sample: Sample::of(self.image()),
+                agrees_with_third: self.comparison.agrees_with(third),
+            };
+            self.send(peer, Body::Report(report));
+        }
+    }
+
+    /// Makes a pact when both that are left have missed the third for long enough, and ends it as
+    /// soon as either hears from the third. A member that is leaving keeps its pact.
+    pub(super) fn tend_pact(&mut self) {
+        if self.leaving.is_some() || self.phase() == Phase::Asking {
+            return;
+        }
+        let before = self.pacts.clone();
+        for witness in self.id().others() {
+            let ours = self.sessions.missing(self.id().third(witness));
+            let report = self.sessions.report(witness);
+            if self.pacts.own().is_some_and(|pact| pact.witness == witness) {
+                if ours.is_none() || report.is_some_and(|it| it.third_missing.is_none()) {
+                    self.pacts.release();
+                }
+            } else if let Some(report) = report.filter(|report| report.phase == Phase::Whole)
+                && let Some((ours, theirs)) = ours.zip(report.third_missing)
+                && ours.max(theirs) >= ticks(self.settings.pact_after)
+            {
+                self.pacts.promise(witness, self.phase(), self.standing());
+            }
+        }
+        if self.pacts != before {
+            self.report();
+        }
+    }
+
+    /// Has a leader find out afresh what `peer` holds, and count nothing that it said before.
+    pub(super) fn void_acknowledgements(&mut self, peer: MemberId) {
+        self.leading.stop_sending(peer);
+        let raft = &mut self.node.raft;
+        let fresh = Progress::new(raft.raft_log.last_index() + 1, raft.max_inflight);
+        *raft.mut_prs().get_mut(raft_id(peer)).expect("the membership is fixed") = fresh;
+    }
+
+    fn handle_answer(&mut self, peer: MemberId, answer: Answer) {
+        let phase = self.phase();
+        self.pacts.inherit(peer, phase, answer.promise());
+        self.recovery.handle_answer(peer, answer, self.pacts.own());
+        if phase == Phase::Asking {
+            self.adopt_floor();
+        }
+    }
+
+    fn handle_report(&mut self, peer: MemberId, report: Report) {
+        self.sessions.set_report(peer, report);
+        let (before, ignored) = (self.pacts.clone(), self.pacts.ignored());
+        self.pacts.handle_pledge(peer, self.phase(), report.pledge);
+        if let Some(ignored) = ignored.filter(|_| self.pacts.own().is_none()) {
+            self.void_acknowledgements(ignored);
+        }
+        if self.pacts != before {
+            self.report();
+        }
+        self.say_goodbye_to(peer, report);
+
+        self.comparison.compare(peer, report.sample);
+        let outvoting = self.reports().filter(|(peer, report)| {
+            self.comparison.differs_from(*peer) && report.agrees_with_third
+        });
+        if outvoting.count() == 2 {
+            self.damage = Some(Damage::Outvoted);
+        }
+    }
+}

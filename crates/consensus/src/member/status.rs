@@ -1,0 +1,56 @@
+//! What a member says of itself.
+
+use picket_kv::{MemberId, Phase, Revision, Status, Waiting};
+
+use super::Member;
+use crate::TICK;
+
+impl Member {
+    /// The member's state.
+    pub fn status(&self) -> Status {
+        let those = |holds: &dyn Fn(MemberId) -> bool| {
+            self.id().others().into_iter().filter(|peer| holds(*peer)).collect()
+        };
+        let (standing, image) = (self.standing(), self.image());
+        Status {
+            id: self.id(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            phase: self.phase(),
+            waiting: self.waiting(),
+            term: standing.term,
+            leader: self.leader(),
+            revision: Revision(image.at().index),
+            is_lagging: image.at().index < self.others_applied[1],
+            size_bytes: image.size_bytes(),
+            quota_bytes: self.settings.quota_bytes,
+            is_full: self.is_full,
+            sync_ms: u64::from(self.syncing.sync_ticks()) * TICK.as_millis() as u64,
+            hears: those(&|peer| self.sessions.missing(peer).is_none()),
+            pact_with: self.pacts.own().map(|pact| pact.witness),
+            vouches_for: those(&|peer| self.pacts.vouches(peer, standing.last).is_some()),
+            differs_from: those(&|peer| self.comparison.differs_from(peer)),
+        }
+    }
+
+    pub(super) fn waiting(&self) -> Option<Waiting> {
+        let own = self.standing().last;
+        let Some(best) = self.reports().map(|(_, report)| report.last.max(own)).max() else {
+            return Some(Waiting::Alone);
+        };
+        let missing = self.id().others().into_iter().find(|it| self.sessions.report(*it).is_none());
+        match (self.phase(), missing) {
+            (Phase::Asking, Some(missing)) => Some(Waiting::Unvouched { missing }),
+            (Phase::Asking, None) if best.index == 0 => Some(Waiting::NotFounded),
+            (Phase::Asking, None) => {
+                self.recovery.knows_two_forgot().then_some(Waiting::DataMissing)
+            }
+            (_, Some(witness)) if self.pacts.own().is_some_and(|pact| pact.witness == witness) => {
+                Some(Waiting::Pact { witness })
+            }
+            _ => {
+                let is_final = missing.is_some() || self.recovery.knows_two_forgot();
+                (is_final && !self.recovery.admits(best)).then_some(Waiting::DataMissing)
+            }
+        }
+    }
+}

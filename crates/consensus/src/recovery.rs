@@ -1,0 +1,204 @@
+//! A member votes as if its disk had forgotten nothing.
+//!
+//! An old disk looks like any other, so every start is treated as one. The member takes no part in
+//! Raft until it has a *floor*: a term and a log that cover every vote and every commit of its
+//! earlier processes. It adopts that term, counts its vote in it as cast, and until its own disk
+//! reaches that log, it neither stands nor votes for a lesser one. Any of these gives a floor:
+//!
+//! - **Both other members**, asked after both have greeted this process. Whatever an earlier process
+//!   helped to commit is on one of their disks, and nothing that it said can count again.
+//! - **The witness of a [pact](crate::pact)**, alone.
+//! - **The parent**, which kept the [`Memory`] of the process before.
+//! - An operator.
+
+use picket_kv::{MemberId, Phase};
+use picket_sabotage::sabotaged;
+use serde::{Deserialize, Serialize};
+
+use crate::LogId;
+use crate::pact::Pact;
+
+/// A term, and the end of a log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Standing {
+    /// The term.
+    pub term: u64,
+    /// The last entry.
+    pub last: LogId,
+}
+
+impl Standing {
+    /// The least standing that covers both.
+    pub fn covering(self, other: Self) -> Self {
+        Self { term: self.term.max(other.term), last: self.last.max(other.last) }
+    }
+}
+
+/// What a member's parent keeps for the next process. It must never be put on a disk, which could
+/// bring an old one back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Memory {
+    floor: Option<Standing>,
+    /// How far the disk had come.
+    durable: LogId,
+    has_forgotten: bool,
+    pact: Option<Pact>,
+}
+
+impl Memory {
+    /// The pact that bound the process.
+    pub fn pact(&self) -> Option<Pact> {
+        self.pact.filter(|_| !sabotaged("parent_forgets_pact"))
+    }
+}
+
+/// Asks a member for its standing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Question {
+    is_fenced: bool,
+}
+
+/// A member's own standing, never its floor. Members answer in every phase.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Answer {
+    question: Question,
+    standing: Standing,
+    has_forgotten: bool,
+    promise: Option<Standing>,
+}
+
+impl Answer {
+    /// The standing with which the asker made a pact that the answerer still holds.
+    pub fn promise(&self) -> Option<Standing> {
+        self.promise
+    }
+}
+
+/// How far one process has come in trusting its disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recovery {
+    id: MemberId,
+    floor: Option<Standing>,
+    is_whole: bool,
+    /// Whether this disk is known to have lost something that it has not got back.
+    has_forgotten: bool,
+    greeted: [bool; 3],
+    /// The latest answer of each member to a question that was asked after both had greeted.
+    answers: [Option<Answer>; 3],
+}
+
+impl Recovery {
+    /// Begins with a disk whose log ends at `last`.
+    pub fn new(id: MemberId, last: LogId, memory: Memory) -> Self {
+        Self {
+            id,
+            floor: memory.floor,
+            is_whole: false,
+            has_forgotten: memory.has_forgotten || last < memory.durable || last.index == 0,
+            greeted: [false; 3],
+            answers: [None; 3],
+        }
+    }
+
+    /// How far it has come.
+    pub fn phase(&self) -> Phase {
+        match self.floor {
+            None => Phase::Asking,
+            Some(_) if self.is_whole => Phase::Whole,
+            Some(_) => Phase::Behind,
+        }
+    }
+
+    /// The floor. Once it has one, the member must adopt its term and count its vote as cast.
+    pub fn floor(&self) -> Option<Standing> {
+        self.floor
+    }
+
+    /// Whether a member with this log may get its vote, or with its own log may stand.
+    pub fn admits(&self, log: LogId) -> bool {
+        self.is_whole || self.floor.is_some_and(|floor| log >= floor.last)
+    }
+
+    /// `peer` has ended its sessions with all earlier processes of this member.
+    pub fn handle_greeting(&mut self, peer: MemberId) {
+        self.greeted[peer.index()] = true;
+    }
+
+    /// What to ask the others. A floor can name an entry that never committed and is now nowhere,
+    /// so the member asks again until it is whole.
+    pub fn question(&self) -> Option<Question> {
+        let is_fenced = self.id.others().iter().all(|peer| self.greeted[peer.index()]);
+        let is_wanted = !self.is_whole && (self.floor.is_none() || !sabotaged("no_asking_again"));
+        is_wanted.then_some(Question { is_fenced: is_fenced || sabotaged("no_fence_first") })
+    }
+
+    /// Answers for a member with this standing, which holds this promise of the asker's.
+    pub fn answer(&self, question: Question, own: Standing, promise: Option<Standing>) -> Answer {
+        Answer { question, standing: own, has_forgotten: self.has_forgotten, promise }
+    }
+
+    /// Takes an answer. `pact` is the one that binds this member, once it has seen that answer.
+    pub fn handle_answer(&mut self, peer: MemberId, answer: Answer, pact: Option<Pact>) {
+        if self.is_whole {
+            return;
+        }
+        if let Some(promise) = answer.promise
+            && (pact.is_some_and(|pact| pact.witness == peer) || sabotaged("no_inherited_pact"))
+            && (answer.standing.last >= promise.last || sabotaged("unripe_pact"))
+        {
+            self.lower(Standing {
+                term: answer.standing.term.max(promise.term),
+                ..answer.standing
+            });
+        }
+        if answer.question.is_fenced {
+            self.answers[peer.index()] = Some(answer);
+        }
+        if sabotaged("no_asking_both") {
+            self.lower(answer.standing);
+        }
+        if let [Some(one), Some(other)] = self.id.others().map(|peer| self.answers[peer.index()])
+            && !self.knows_two_forgot()
+        {
+            self.lower(one.standing.covering(other.standing));
+        }
+    }
+
+    /// Whether two disks have lost data, so that the third may lack a commit too.
+    pub fn knows_two_forgot(&self) -> bool {
+        let others = self.answers.iter().flatten().filter(|answer| answer.has_forgotten);
+        others.count() + usize::from(self.has_forgotten) >= 2 && !sabotaged("no_count_of_losses")
+    }
+
+    /// Whether this disk is known to have lost something that it has not got back.
+    pub fn has_forgotten(&self) -> bool {
+        self.has_forgotten
+    }
+
+    /// Takes a floor on an operator's word.
+    pub fn assume(&mut self, floor: Standing) {
+        self.floor = Some(floor);
+    }
+
+    /// The disk has everything up to `durable`.
+    pub fn handle_durable(&mut self, durable: LogId) {
+        self.is_whole = self.admits(durable);
+        self.has_forgotten &= !self.is_whole;
+    }
+
+    /// What the parent must hold before anything leaves that rests on `durable` or on `pact`.
+    pub fn memory(&self, durable: Standing, pact: Option<Pact>) -> Memory {
+        let floor = self.floor.map(|floor| match self.is_whole {
+            _ if sabotaged("parent_trusts_disk") => Standing::default(),
+            true => Standing { term: floor.term.max(durable.term), ..durable },
+            false => floor.covering(durable),
+        });
+        Memory { floor, durable: durable.last, has_forgotten: self.has_forgotten, pact }
+    }
+
+    /// Each floor is enough by itself, so the least will do. The first one's term has been adopted.
+    fn lower(&mut self, floor: Standing) {
+        let known = self.floor.get_or_insert(floor);
+        known.last = known.last.min(floor.last);
+    }
+}

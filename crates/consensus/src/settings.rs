@@ -1,0 +1,70 @@
+//! A member's settings, and the timings that follow from them.
+
+use std::time::Duration;
+
+use picket_kv::MemberId;
+
+/// How often a member must be told that time has passed. Ticks that a stalled process has missed
+/// must be skipped, or it would blame its own stall on the others.
+pub const TICK: Duration = Duration::from_millis(10);
+
+/// A length of time, in [`TICK`]s.
+pub(crate) type Ticks = u32;
+
+pub(crate) const HEARTBEAT: Ticks = 2;
+/// Members report to each other this often, so a session is never silent for longer.
+pub(crate) const REPORT: Ticks = 5;
+pub(crate) const SECOND: Ticks = 100;
+
+/// A member's settings. None of them bears on safety, and members need not agree on them.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Which member this is.
+    pub id: MemberId,
+    /// A number that no earlier process of this member has had. A random one will do.
+    pub incarnation: u64,
+    /// How long the leader may be silent before the others elect another.
+    pub failover: Duration,
+    /// How long a host must be missing before the other two make a pact.
+    pub pact_after: Duration,
+    /// The most that the keys and values may come to.
+    pub quota_bytes: u64,
+    /// How much of the log stays in memory. A member that lags by more is sent an image.
+    pub kept_log_bytes: u64,
+    /// An image is saved when the log has grown by this, or by the image's size if that is more.
+    pub save_every_bytes: u64,
+    /// The usual size of a full frame of entries, or of a part of an image.
+    pub frame_bytes: u64,
+    /// A member whose disk is this far behind takes no more entries.
+    pub unsynced_bytes: u64,
+}
+
+impl Settings {
+    /// The defaults.
+    pub fn new(id: MemberId, incarnation: u64) -> Self {
+        Self {
+            id,
+            incarnation,
+            failover: Duration::from_millis(100),
+            pact_after: Duration::from_secs(2),
+            quota_bytes: 2 << 30,
+            kept_log_bytes: 32 << 20,
+            save_every_bytes: 64 << 20,
+            frame_bytes: 1 << 20,
+            unsynced_bytes: 128 << 20,
+        }
+    }
+
+    pub(crate) fn failover_ticks(&self) -> Ticks {
+        ticks(self.failover).max(2 * HEARTBEAT)
+    }
+
+    /// A member that has been silent for this long is missing.
+    pub(crate) fn missing_ticks(&self) -> Ticks {
+        3 * self.failover_ticks().max(2 * REPORT)
+    }
+}
+
+pub(crate) fn ticks(duration: Duration) -> Ticks {
+    duration.as_millis().div_ceil(TICK.as_millis()).min(1 << 24) as Ticks
+}
