@@ -43,6 +43,7 @@ impl Worker {
             self.shard.set_store(Store {
                 is_slow: log.is_store_slow(),
                 is_congested: log.is_congested(),
+                is_short_of_room: log.is_short_of_room(),
             });
             events.drain(..).for_each(|event| self.handle_event(event));
             while let Ok(task) = self.inbox.try_recv() {

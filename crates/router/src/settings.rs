@@ -55,6 +55,8 @@ pub struct Store {
     pub is_slow: bool,
     /// So much waits to be written that no more work should be taken in.
     pub is_congested: bool,
+    /// It is nearly full. New forwards fail back, so that the rest is left for settling and claiming.
+    pub is_short_of_room: bool,
 }
 
 impl Settings {

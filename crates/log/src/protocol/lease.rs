@@ -185,7 +185,7 @@ mod tests {
         assert_eq!(write(lease, 1_900, 3_000).0, 2_390);
         assert_eq!(write(lease, 3_000, 4_100), (3_450, true));
         assert_eq!(write(lease, 4_100, 4_102), (3_450, true));
-        assert_eq!(renewals(lease, 4_175, 5_100), 2_475, "it covers the last deadline");
+        assert_eq!(renewals(lease, 4_175, 5_100), 2_546, "it covers the last deadline");
         assert_eq!(renewals(lease, 5_150, 7_600), 500);
     }
 

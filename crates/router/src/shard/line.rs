@@ -52,7 +52,7 @@ pub(super) enum Stage {
 pub(super) struct Line {
     /// The HTLCs on this shard's channels.
     pub(super) htlcs: usize,
-    store: Store,
+    pub(super) store: Store,
     /// When the store was last slow, or else the takeover.
     troubled_at: Duration,
     /// This shard's share.
@@ -217,13 +217,16 @@ mod tests {
         let mut quiet = line();
         quiet.htlcs -= 1;
         assert_eq!(turn(&mut quiet, 966, START).len(), 100);
-        let mut slow = Line { store: Store { is_slow: true, is_congested: false }, ..line() };
+        let mut slow = Line { store: Store { is_slow: true, ..Store::default() }, ..line() };
         assert_eq!(turns(&mut slow, START).len(), 100);
     }
 
     #[test]
     fn nothing_is_added_to_a_congested_log() {
-        let mut line = Line { store: Store { is_slow: true, is_congested: true }, ..line() };
+        let mut line = Line {
+            store: Store { is_slow: true, is_congested: true, ..Store::default() },
+            ..line()
+        };
         line.join(ChannelKey(100), Job::Check, Stage::Admit, START);
         assert_eq!((turns(&mut line, START), line.next_move()), (vec![], None));
     }
@@ -263,7 +266,7 @@ mod tests {
         ] {
             let mut line = Line::new(Backlog::default(), SHARDS);
             if let Some(at) = slow_at {
-                line.set_store(Store { is_slow: true, is_congested: false }, at);
+                line.set_store(Store { is_slow: true, ..Store::default() }, at);
             }
             line.set_store(Store::default(), now);
             line.join(ChannelKey(0), Job::Check, Stage::Finish, now);

@@ -44,6 +44,9 @@ impl Shard {
     pub(super) fn enqueue(&mut self, key: ChannelKey, forward: Forward) {
         let admitted = match self.state.link(key) {
             None => Err(FailureCode::UnknownNextPeer),
+            Some(_) if self.line.store.is_short_of_room => {
+                Err(FailureCode::TemporaryChannelFailure)
+            }
             Some(_) if self.queues.get(&key).is_some_and(|queue| queue.len() >= MAX_WAITING) => {
                 Err(FailureCode::TemporaryChannelFailure)
             }

@@ -1,11 +1,12 @@
 //! A store that stalls, fills or goes back in time stops the node, and harms no channel.
 
-use std::fs::{self, File};
+use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use picket_kv::{Request, Response, Txn};
 use picket_lab::{Scenario, Setup};
-use picket_peers::{Content, Event, Outcome, Step};
+use picket_peers::{Content, Event, Outcome};
 use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 
 use crate::assert_no_error_sent;
@@ -47,45 +48,83 @@ fn a_failed_write_at_every_step_of_a_payment_sends_no_error() {
     });
 }
 
+/// A cluster with a quota of 16 MB.
+fn with_small_store() -> Scenario {
+    let scenario = Scenario::with_peers(2);
+    for host in Host::ALL {
+        let path = scenario.testbed.config_path(host);
+        let config = fs::read_to_string(&path).unwrap();
+        assert!(config.contains("#quota_mb = 2048"));
+        fs::write(path, config.replace("#quota_mb = 2048", "quota_mb = 16")).unwrap();
+        scenario.testbed.restart(host, Service::Store, None).unwrap();
+        scenario.testbed.wait_for_members(Scenario::PATIENCE).unwrap();
+    }
+    scenario
+}
+
+fn write(scenario: &Scenario, txn: Txn) -> Response {
+    scenario.eventually("the store to decide", || {
+        let response = scenario.testbed.ask_store(Host::ALL[0], Request::Write(txn.clone()));
+        response.ok().filter(|response| *response != Response::Failed)
+    })
+}
+
+/// Adds junk until the store holds `kib` KiB.
+fn fill_to(scenario: &Scenario, kib: u64) {
+    for key in (0..).map(|n| format!("junk/{n}")) {
+        let status = scenario.testbed.ask_store(Host::ALL[0], Request::Status).unwrap();
+        let Response::Status(status) = status else { panic!("{status:?}") };
+        let Some(missing) = (kib << 10).checked_sub(status.size_bytes) else { return };
+        let puts = vec![(key, vec![0; missing.min(1 << 20) as usize].into())];
+        let junk = Txn { puts, may_use_reserve: true, ..Txn::default() };
+        assert_eq!(write(scenario, junk), Response::Committed);
+    }
+}
+
+fn delete_junk(scenario: &Scenario) {
+    let delete = Txn { delete: Some("junk/".into().."junk0".into()), ..Txn::default() };
+    assert_eq!(write(scenario, delete), Response::Committed);
+}
+
+#[test]
+fn a_nearly_full_store_takes_no_new_payment_but_settles() {
+    isolated(|| {
+        let scenario = with_small_store();
+        let held = scenario.hold(0, 1, 10_000);
+        fill_to(&scenario, 15 << 10);
+        wait_for_log(&scenario, Service::Node, "store is nearly full");
+        let refused = scenario.send(scenario.payment(1, 0, 10_000));
+        assert_ne!(scenario.outcome(refused), Outcome::Settled);
+        scenario.take_over();
+        scenario.swarm.release(held);
+        assert_eq!(scenario.outcome(held), Outcome::Settled);
+
+        delete_junk(&scenario);
+        wait_for_log(&scenario, Service::Node, "store has room again");
+        scenario.pay(1, 0, 10_000);
+        scenario.assert_safe();
+        assert_no_error_sent(&scenario);
+    });
+}
+
 #[test]
 fn a_full_store_stops_work_until_there_is_room() {
     isolated(|| {
-        let scenario = Scenario::with_peers(2);
-        for host in Host::ALL {
-            let path = scenario.testbed.config_path(host);
-            let config = fs::read_to_string(&path).unwrap();
-            assert!(config.contains("#quota_mb = 2048"));
-            fs::write(path, config.replace("#quota_mb = 2048", "quota_mb = 16")).unwrap();
-            scenario.testbed.restart(host, Service::Store, None).unwrap();
-            scenario.testbed.wait_for_members(Scenario::PATIENCE).unwrap();
-        }
-        let held = scenario.hold(0, 1, 10_000);
-
-        let junk = tempfile::NamedTempFile::new().unwrap();
-        fs::write(&junk, "x".repeat(1 << 20)).unwrap();
-        let is_full = || {
-            Host::ALL
-                .iter()
-                .any(|host| scenario.testbed.log(*host, Service::Node).contains("store is full"))
-        };
-        let mut keys = (0..).map(|n| format!("junk/{n}"));
-        scenario.eventually("the store to fill", || {
-            let mut put = scenario.etcdctl(Host::ALL[0], &["put", &keys.next()?]);
-            put.stdin(File::open(&junk).unwrap()).output().unwrap();
-            is_full().then_some(())
-        });
+        let scenario = with_small_store();
+        let (held, epoch) = (scenario.hold(0, 1, 10_000), scenario.testbed.epoch().epoch);
+        fill_to(&scenario, (16 << 10) - 64);
+        sleep(Duration::from_secs(1));
         let full = Instant::now();
         scenario.swarm.release(held);
-        let waiting = scenario.send(scenario.payment(1, 0, 10_000));
-        scenario.wait_for_step(waiting, Step::Started);
+        wait_for_log(&scenario, Service::Node, "store is full");
         sleep(Duration::from_secs(2));
         assert_nothing_signed_since(&scenario, full);
 
-        scenario.eventually("the junk to go", || {
-            let output = scenario.etcdctl(Host::ALL[0], &["del", "--prefix", "junk/"]).output();
-            output.unwrap().status.success().then_some(())
-        });
-        assert_eq!([held, waiting].map(|payment| scenario.outcome(payment)), [Outcome::Settled; 2]);
+        delete_junk(&scenario);
+        assert_eq!(scenario.outcome(held), Outcome::Settled);
+        wait_for_log(&scenario, Service::Node, "store has room again");
+        scenario.pay(1, 0, 10_000);
+        assert_eq!(scenario.testbed.epoch().epoch, epoch);
         scenario.assert_safe();
         assert_no_error_sent(&scenario);
     });

@@ -1,6 +1,6 @@
 //! One instance's links to the store, which a test can hold up in either direction.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -9,7 +9,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 pub struct Relay {
-    pub endpoints: Vec<String>,
+    pub endpoints: Vec<SocketAddr>,
     /// While false, requests wait in the relay.
     pub requests_flow: watch::Sender<bool>,
     /// While false, answers wait in the relay.
@@ -18,16 +18,16 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn start(address: Ipv4Addr, members: [SocketAddr; 3]) -> Self {
+    pub fn start(members: Vec<SocketAddr>) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .enable_all()
             .build()
             .unwrap();
         let (requests_flow, answers_flow) = (watch::Sender::new(true), watch::Sender::new(true));
-        let endpoints = members.map(|member| {
-            let listener = runtime.block_on(TcpListener::bind((address, 0))).unwrap();
-            let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let endpoints = members.into_iter().map(|member| {
+            let listener = runtime.block_on(TcpListener::bind((member.ip(), 0))).unwrap();
+            let endpoint = listener.local_addr().unwrap();
             let (requests, answers) = (requests_flow.subscribe(), answers_flow.subscribe());
             runtime.spawn(async move {
                 while let Ok((client, _)) = listener.accept().await {
@@ -39,7 +39,7 @@ impl Relay {
             });
             endpoint
         });
-        Self { endpoints: endpoints.into(), requests_flow, answers_flow, _runtime: runtime }
+        Self { endpoints: endpoints.collect(), requests_flow, answers_flow, _runtime: runtime }
     }
 }
 

@@ -32,7 +32,7 @@ fn time_commits(log: &Log, size_bytes: usize, span: Duration) {
 #[test]
 #[ignore = "a measurement, which takes about a minute"]
 fn commits_and_a_cold_load() {
-    let cluster = Cluster::with_flags(&["--snapshot-count=1000"]);
+    let cluster = Cluster::start();
     let start = |host| cluster.instance_with(host, |options| options.store = cluster.store());
     let holder = start(0);
     let log = holder.lead();

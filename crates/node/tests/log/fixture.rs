@@ -1,14 +1,17 @@
-//! Three real etcd members on a loopback address of their own, and instances as threads.
+//! Three real store members on loopback addresses of their own, and instances as threads.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::TcpListener;
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Child, Command};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
+use picket_config::{Config, Service, init};
+use picket_kv::{Client, Freshness, Item, Request, Response, Txn};
 use picket_log::*;
 use tempfile::TempDir;
 
@@ -48,86 +51,105 @@ pub fn commit(log: &Log, record: &[u8]) {
 
 pub struct Cluster {
     pub folder: TempDir,
-    address: Ipv4Addr,
-    pub flags: Vec<String>,
+    configs: [Config; 3],
     members: Vec<Child>,
     handles: Arc<Mutex<[Option<Handle>; 3]>>,
 }
 
 impl Cluster {
     pub fn start() -> Self {
-        Self::with_flags(&[])
-    }
-
-    pub fn with_flags(flags: &[&str]) -> Self {
-        let [a, b, c] = [(); 3].map(|()| rand::random_range(2..255));
-        let mut cluster = Self {
-            folder: TempDir::new().unwrap(),
-            address: Ipv4Addr::new(127, a, b, c),
-            flags: flags.iter().map(|&flag| flag.into()).collect(),
-            members: Vec::new(),
-            handles: Arc::default(),
-        };
+        let (folder, [x, y]) =
+            (TempDir::new().unwrap(), [(); 2].map(|()| rand::random_range(2..255)));
+        let hosts = [1, 2, 3].map(|host| [127, x, y, host].into());
+        let args = init::Args::regtest(&folder.path().join("store"), hosts, "http://127.0.0.1:1");
+        let configs = init::write(&args).unwrap();
+        configs.iter().for_each(|config| _ = picket_store::init(config).unwrap());
+        let mut cluster = Self { folder, configs, members: Vec::new(), handles: Arc::default() };
         cluster.start_members();
         cluster
     }
 
-    fn client_address(&self, member: u16) -> SocketAddr {
-        (self.address, 2400 + member).into()
-    }
-
     pub fn start_members(&mut self) {
-        let peer_url = |member: u16| format!("http://{}:{}", self.address, 2500 + member);
-        let all: Vec<_> = (0..3).map(|member| format!("m{member}={}", peer_url(member))).collect();
-        for member in 0..3 {
-            let (client, peer) =
-                (format!("http://{}", self.client_address(member)), peer_url(member));
-            let mut etcd = Command::new("etcd");
-            etcd.args(["--name", &format!("m{member}"), "--initial-cluster", &all.join(",")])
-                .args(["--listen-client-urls", &client, "--advertise-client-urls", &client])
-                .args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer])
-                .args(["--pre-vote", "--heartbeat-interval=50", "--election-timeout=500"])
-                .args(&self.flags)
-                .arg("--data-dir")
-                .arg(self.folder.path().join(format!("store/{member}")))
-                .stderr(Stdio::null());
+        for config in &self.configs {
+            let mut store = Command::new(env!("CARGO_BIN_EXE_picket"));
+            store.args(["store", "--config"]).arg(&config.path).process_group(0);
             // SAFETY: `prctl` is a plain system call, which is safe between fork and exec.
-            unsafe { etcd.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
-            self.members.push(etcd.spawn().expect("these tests need `etcd` on the PATH"));
+            unsafe { store.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
+            self.members.push(store.spawn().unwrap());
+        }
+        for member in 0..3 {
+            wait_until(
+                "a healthy member",
+                || matches!(self.ask(member, Request::Status), Some(Response::Status(it)) if it.is_healthy()),
+            );
         }
     }
 
     pub fn stop_members(&mut self) {
-        for mut member in self.members.drain(..) {
-            member.kill().unwrap();
+        (0..self.members.len()).for_each(|member| self.signal(member, Signal::SIGKILL));
+        for (mut member, config) in self.members.drain(..).zip(&self.configs) {
             member.wait().unwrap();
+            let port = config.listen(Service::StoreClient);
+            wait_until("the member to end", || TcpListener::bind(port).is_ok());
         }
     }
 
-    pub fn signal(&self, member: usize, signal: Signal) {
-        kill(Pid::from_raw(self.members[member].id() as i32), signal).unwrap();
+    /// Restarts the members with another quota.
+    pub fn set_quota(&mut self, mb: u64) {
+        self.stop_members();
+        for Config { path, .. } in &self.configs {
+            let text = std::fs::read_to_string(path).unwrap();
+            let line = text.lines().find(|line| line.contains("quota_mb = ")).unwrap();
+            std::fs::write(path, text.replace(line, &format!("quota_mb = {mb}"))).unwrap();
+        }
+        self.start_members();
     }
 
-    /// Runs `etcdctl` until it succeeds, and returns what it printed.
-    pub fn etcdctl(&self, arguments: &[&str]) -> String {
-        let output: Output = wait_for("etcdctl", || {
-            let endpoints = self.store().endpoints.join(",");
-            let mut etcdctl = Command::new("etcdctl");
-            let output =
-                etcdctl.args(["--endpoints", &endpoints]).args(arguments).output().unwrap();
-            output.status.success().then_some(output)
+    /// Signals a member and its parent.
+    pub fn signal(&self, member: usize, signal: Signal) {
+        killpg(Pid::from_raw(self.members[member].id() as i32), signal).unwrap();
+    }
+
+    fn ask(&self, member: usize, request: Request) -> Option<Response> {
+        let StoreOptions { endpoints, tls, .. } = self.store();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let response = runtime.block_on(async {
+            tokio::time::timeout(PATIENCE / 8, Client::new(endpoints[member], tls).call(request))
+                .await
         });
-        String::from_utf8_lossy(&output.stdout).into()
+        response.ok()?.ok().filter(|response| *response != Response::Failed)
+    }
+
+    pub fn read(&self, range: Range<String>) -> Vec<Item> {
+        match wait_for("a read", || self.ask(0, Request::Read(range.clone(), Freshness::Latest))) {
+            Response::Read { items, .. } => items,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Puts a key with no fence, or deletes it.
+    pub fn tamper(&self, key: &str, value: Option<&[u8]>) {
+        let puts = Vec::from_iter(value.map(|value| (key.to_owned(), value.to_vec().into())));
+        let txn = Txn { delete: Some(keys::only(key)), puts, ..Txn::default() };
+        let response = wait_for("a write", || self.ask(0, Request::Write(txn.clone())));
+        assert_eq!(response, Response::Committed);
+    }
+
+    pub fn head(&self) -> Head {
+        Head::parse(&self.read(keys::only(keys::HEAD))[0].value).unwrap()
     }
 
     pub fn store(&self) -> StoreOptions {
-        let endpoints = (0..3).map(|member| format!("http://{}", self.client_address(member)));
         StoreOptions {
-            endpoints: endpoints.collect(),
-            tls: None,
+            endpoints: self.configs[0].store_endpoints(),
+            tls: self.configs[0].tls().unwrap().mutual_client,
             cluster: "test".into(),
             key: [7; 32],
         }
+    }
+
+    pub fn mark_path(&self, host: usize) -> std::path::PathBuf {
+        self.folder.path().join(format!("mark-{host}"))
     }
 
     pub fn instance(&self, host: usize) -> Instance {
@@ -135,13 +157,13 @@ impl Cluster {
     }
 
     pub fn instance_with(&self, host: usize, adjust: impl FnOnce(&mut Options)) -> Instance {
-        let relay = Relay::start(self.address, [0, 1, 2].map(|member| self.client_address(member)));
+        let relay = Relay::start(self.store().endpoints);
         let other = |other| Arc::new(Other(self.handles.clone(), other)) as Arc<dyn OtherHost>;
         let mut options = Options {
             store: StoreOptions { endpoints: relay.endpoints.clone(), ..self.store() },
             host: format!("host-{host}"),
             holder: HolderId::random(),
-            mark_path: self.folder.path().join(format!("mark-{host}")),
+            mark_path: self.mark_path(host),
             timings: timings(),
             others: (0..3).filter(|&other| other != host).map(other).collect(),
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use picket_log::protocol::BATCH_BYTES;
 use picket_log::*;
 
-use crate::fixture::{Cluster, commit, wait_until};
+use crate::fixture::{Cluster, commit, timings, wait_until};
 
 #[test]
 fn records_of_any_size_reach_a_hot_standby_a_cold_one_and_an_observer() {
@@ -38,7 +38,9 @@ fn the_head_is_readable_and_the_records_are_not() {
     let cluster = Cluster::start();
     let first = cluster.instance(0);
     commit(&first.lead(), b"a revocation secret");
-    let everything = cluster.etcdctl(&["get", "--prefix", ""]);
+    let everything = cluster.read(String::new().."~".into());
+    let everything: String =
+        everything.iter().map(|item| String::from_utf8_lossy(&item.value)).collect();
     assert!(
         everything.contains(&format!("v1 epoch=1 holder=host-0/{} seq=1 from=1", first.holder))
     );
@@ -72,15 +74,7 @@ fn a_checkpoint_trims_the_log_and_a_cold_start_begins_at_its_mark() {
     log.finish_checkpoint(checkpoint, 5);
     assert!(!log.wants_checkpoint());
     commit(&log, b"event");
-    wait_until("the trim", || {
-        let batches = cluster.etcdctl(&["get", "--prefix", "--keys-only", keys::BATCHES]);
-        batches.matches(keys::BATCHES).count() <= 3
-    });
-    wait_until("a compaction", || {
-        let status = cluster.etcdctl(&["endpoint", "status", "--write-out=json"]);
-        let status: serde_json::Value = serde_json::from_str(&status).unwrap();
-        status[0]["Status"]["dbSizeInUse"].as_u64().unwrap() < 4 << 20
-    });
+    wait_until("the trim", || cluster.read(keys::BATCHES.into()..keys::PROBE.into()).len() <= 3);
 
     let cold = cluster.instance(1);
     log.hand_over(Cause::Handover, None);
@@ -110,27 +104,32 @@ fn a_record_torn_by_a_takeover_is_dropped_whole() {
 }
 
 #[test]
-fn a_full_store_stops_work_until_there_is_room() {
-    let mut cluster = Cluster::with_flags(&["--quota-backend-bytes=4000000"]);
+fn a_full_store_stops_records_but_neither_the_lease_nor_a_takeover() {
+    let mut cluster = Cluster::start();
+    cluster.set_quota(16);
     let first = cluster.instance(0);
     let log = first.lead();
     let standby = cluster.instance(1).wait_hot();
     let mut records = Vec::new();
-    wait_until("a full store", || {
+    wait_until("a store that is full but for the lease's room", || {
         if log.gate().committed() == log.tail() {
             records.push(vec![records.len() as u8; 100_000]);
             log.append(records.last().unwrap());
         }
-        first.handle.status().offline == Some(Offline::StoreFull)
+        records.len() > 161 && first.handle.status().offline == Some(Offline::StoreFull)
     });
-    standby.wait_offline(|reason| *reason == Offline::StoreFull);
-    wait_until("the gate to shut", || log.gate().state() != GateState::Open);
+    assert!(log.is_short_of_room());
+    std::thread::sleep(2 * timings().lease);
+    assert!(log.gate().state() == GateState::Open && log.gate().committed() < log.tail());
+    assert_eq!(standby.handle.takeovers().len(), 1);
 
-    cluster.stop_members();
-    cluster.flags.clear();
-    cluster.start_members();
-    cluster.etcdctl(&["alarm", "disarm"]);
+    cluster.set_quota(32);
     wait_until("every record, once", || standby.records() == records);
     wait_until("the gate to open", || log.gate().state() == GateState::Open);
-    assert_eq!(standby.handle.takeovers().len(), 1);
+    assert_eq!((first.handle.status().offline, standby.handle.takeovers().len()), (None, 1));
+
+    log.append(&vec![1; 20 << 20]);
+    first.wait_offline(|reason| *reason == Offline::StoreFull);
+    first.relay.requests_flow.send_replace(false);
+    assert_eq!(standby.lead().epoch(), Epoch(2));
 }

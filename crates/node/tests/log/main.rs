@@ -1,4 +1,4 @@
-//! The log against three real etcd members on their stock limits.
+//! The log against three real store members.
 
 mod fixture;
 mod lease;
