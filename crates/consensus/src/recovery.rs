@@ -46,6 +46,11 @@ pub struct Memory {
 }
 
 impl Memory {
+    /// A standing that covers all that the member has promised, once it knows one.
+    pub fn floor(&self) -> Option<Standing> {
+        self.floor
+    }
+
     /// The pact that bound the process.
     pub fn pact(&self) -> Option<Pact> {
         self.pact.filter(|_| !sabotaged("parent_forgets_pact"))

@@ -30,6 +30,8 @@ pub enum Workload {
     Counters,
     /// Forwarding over Lightning channels.
     Payments,
+    /// No node: the store's members alone, under dense faults.
+    Store,
 }
 
 /// A broken promise.
@@ -51,6 +53,10 @@ pub enum Violation {
     FalseAlarm(String),
     /// A peer saw the node contradict itself, or a payment went wrong.
     Peer(String),
+    /// The store's members broke a promise of their own.
+    Store(String),
+    /// An assertion failed. Its message is printed.
+    Panic,
     /// Work was left after the faults had healed.
     Stuck(String),
 }
@@ -100,6 +106,22 @@ pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
     let run_one = |seed| match workload {
         Workload::Counters => World::<Counters>::new(seed).run(),
         Workload::Payments => World::<Payments>::new(seed).run(),
+        Workload::Store => match picket_quorum::storm::run(seed) {
+            Ok(counts) => Ok(Coverage { fingerprint: counts["writes committed"], counts }),
+            Err((at, broken)) => Err(Failure {
+                seed,
+                at_ms: at.as_millis() as u64,
+                violation: Violation::Store(broken),
+            }),
+        },
+    };
+    let run_one = |seed| {
+        let violation = Violation::Panic;
+        std::panic::catch_unwind(|| run_one(seed)).unwrap_or(Err(Failure {
+            seed,
+            at_ms: 0,
+            violation,
+        }))
     };
     let mut total = Coverage::default();
     for first in seeds.clone().step_by(1_000) {

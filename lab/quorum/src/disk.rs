@@ -1,0 +1,117 @@
+//! A disk that keeps every state that it has had.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use picket_consensus::{Image, Record, Stored, Write};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+/// One of the parts in which a write becomes durable.
+#[derive(Clone)]
+enum Change {
+    Replace(Stored),
+    Save(Image),
+    Truncate(u64),
+    Append(picket_consensus::Entry),
+    Hard(picket_consensus::HardState),
+}
+
+pub(crate) struct Medium {
+    changes: Vec<Change>,
+    pub unsynced: VecDeque<Write>,
+    /// How many of those the sync under way covers.
+    pub syncing: usize,
+    /// Until this time, each sync takes this much longer.
+    pub slow: (Duration, Duration),
+}
+
+impl Default for Medium {
+    fn default() -> Self {
+        let founded = Stored { image: Image::founded(0, []), ..Stored::default() };
+        let changes = vec![Change::Replace(founded)];
+        Self { changes, unsynced: VecDeque::new(), syncing: 0, slow: Default::default() }
+    }
+}
+
+impl Medium {
+    pub fn load(&self) -> Stored {
+        self.state_after(self.changes.len())
+    }
+
+    pub fn persist(&mut self, Write { image, entries, hard, .. }: Write) {
+        if let Some(image) = image {
+            // The old commit index is at most the image's.
+            self.changes.push(Change::Replace(Stored {
+                image,
+                entries: Vec::new(),
+                ..self.load()
+            }));
+        }
+        self.changes.extend(entries.first().map(|first| Change::Truncate(first.id.index)));
+        self.changes.extend(entries.into_iter().map(Change::Append));
+        self.changes.push(Change::Hard(hard));
+    }
+
+    pub fn save(&mut self, image: Image) {
+        self.changes.push(Change::Save(image));
+    }
+
+    /// Keeps some first part of what was not synced, and returns whether that tore a write.
+    pub fn interrupt(&mut self, rng: &mut impl Rng) -> bool {
+        let synced = self.changes.len();
+        std::mem::take(&mut self.unsynced).into_iter().for_each(|write| self.persist(write));
+        self.changes.truncate(rng.random_range(synced..=self.changes.len()));
+        self.syncing = 0;
+        self.changes.len() > synced && !matches!(self.changes.last(), Some(Change::Hard(_)))
+    }
+
+    /// Goes back to an earlier state, more often a recent one.
+    pub fn go_back(&mut self, rng: &mut impl Rng) {
+        let most = 1 << rng.random_range(1..14);
+        let back = rng.random_range(1..=most).min(self.changes.len() - 1);
+        self.changes.push(Change::Replace(self.state_after(self.changes.len() - back)));
+    }
+
+    pub fn wipe(&mut self) {
+        self.changes.push(Change::Replace(Stored::default()));
+    }
+
+    /// Flips one bit of a saved record. A member that finds the damage starts with an empty disk.
+    pub fn flip_bit(&mut self, rng: &mut impl Rng) {
+        let stored = self.load();
+        let image = &stored.image;
+        let pack = |record: Result<&Record, _>| postcard::to_stdvec(record.expect("it is sound"));
+        let mut packed: Vec<_> = image.records().flat_map(pack).collect();
+        if let Some(byte) = packed.iter_mut().flatten().choose(rng) {
+            *byte ^= 1 << rng.random_range(0..8);
+        }
+        let records = packed.iter().flat_map(|bytes| postcard::from_bytes(bytes));
+        match Image::assemble(image.at(), image.digest(), records) {
+            Ok(image) => self.changes.push(Change::Replace(Stored { image, ..stored })),
+            Err(_) => self.wipe(),
+        }
+    }
+
+    fn state_after(&self, count: usize) -> Stored {
+        let changes = &self.changes[..count];
+        let start = changes.iter().rposition(|change| matches!(change, Change::Replace(_)));
+        let mut disk = Stored::default();
+        for change in changes[start.expect("the first change founds it")..].iter().cloned() {
+            match change {
+                Change::Replace(stored) => disk = stored,
+                Change::Save(image) if image.at().index > disk.image.at().index => {
+                    disk.entries.retain(|entry| entry.id.index > image.at().index);
+                    disk.image = image;
+                }
+                Change::Save(_) => {}
+                Change::Truncate(from) => {
+                    while disk.entries.pop_if(|entry| entry.id.index >= from).is_some() {}
+                }
+                Change::Append(entry) => disk.entries.push(entry),
+                Change::Hard(hard) => disk.hard = hard,
+            }
+        }
+        disk
+    }
+}

@@ -1,0 +1,166 @@
+//! What can go wrong with a member, its disk and its links.
+
+use std::time::Duration;
+
+use picket_consensus::{Memory, Order};
+use picket_kv::MemberId;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::{Event, Quorum, ms};
+
+/// How a member's process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// It is killed. Its parent lives, and its connections close.
+    Crash,
+    /// Its host goes silent, and no memory survives.
+    PowerLoss,
+    /// It is asked to leave, and then no memory survives.
+    Reboot,
+}
+
+/// What becomes of a stopped member's disk, beyond losing what was not synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    /// Nothing.
+    Sound,
+    /// It goes back to an earlier state.
+    Old,
+    /// It is emptied.
+    Wiped,
+    /// One bit of its image is flipped.
+    Flipped,
+}
+
+impl Quorum {
+    /// Stops a member for `down`. While another disk has forgotten something, this one stays sound.
+    pub fn stop(&mut self, id: MemberId, how: Stop, disk: Disk, down: Duration) {
+        let may_forget = id.others().iter().all(|other| !self.hosts[other.index()].has_forgotten);
+        if how == Stop::Reboot
+            && let Some(process) = &mut self.hosts[id.index()].process
+        {
+            process.after_goodbye = Some((disk, down));
+            return self.order(id, Order::Leave).expect("a member can always leave");
+        }
+        self.stop_regardless(id, how, if may_forget { disk } else { Disk::Sound }, down);
+    }
+
+    /// Stops a member at once, even if that makes two disks that have forgotten.
+    pub fn stop_regardless(&mut self, id: MemberId, how: Stop, disk: Disk, down: Duration) {
+        tracing::info!(now = ?self.now, %id, ?how, ?disk, ?down, status = ?self.status(id), "stops");
+        if let Some(process) = self.hosts[id.index()].process_id().filter(|_| how == Stop::Crash) {
+            id.others().into_iter().for_each(|peer| self.hang_up(process, peer));
+        }
+        if let Some(status) = self.status(id).filter(|status| status.pact_with.is_some()) {
+            let is_vouched = status.pact_with.and_then(|witness| self.status(witness));
+            if is_vouched.is_some_and(|witness| witness.vouches_for.contains(&id)) {
+                self.mark("stops that a witness could vouch for");
+            }
+        }
+        let host = &mut self.hosts[id.index()];
+        (host.process, host.down_until) = (None, self.now + down);
+        if how != Stop::Crash {
+            host.memory = Memory::default();
+        }
+        let is_torn = host.disk.interrupt(&mut self.rng);
+        host.has_forgotten |= disk != Disk::Sound;
+        let mark = match disk {
+            Disk::Sound if is_torn => "torn writes",
+            Disk::Sound => "stops with a sound disk",
+            Disk::Old => {
+                host.disk.go_back(&mut self.rng);
+                "old disks"
+            }
+            Disk::Wiped => {
+                host.disk.wipe();
+                "wiped disks"
+            }
+            Disk::Flipped => {
+                host.disk.flip_bit(&mut self.rng);
+                "flipped bits"
+            }
+        };
+        self.mark(mark);
+        self.at(self.now + down, Event::Start(id));
+    }
+
+    /// Starts a stopped member now.
+    pub fn restart(&mut self, id: MemberId) {
+        self.hosts[id.index()].down_until = self.now;
+        self.start(id);
+    }
+
+    /// Holds back what `from` sends to `to`.
+    pub fn stall(&mut self, from: MemberId, to: MemberId, length: Duration) {
+        tracing::info!(now = ?self.now, %from, %to, ?length, "stalls");
+        let until = &mut self.network.stalled_until[from.index()][to.index()];
+        *until = (self.now + length).max(*until);
+    }
+
+    /// Holds back all that a member sends and receives.
+    pub fn cut_off(&mut self, id: MemberId, length: Duration) {
+        for peer in id.others() {
+            self.stall(id, peer, length);
+            self.stall(peer, id, length);
+        }
+    }
+
+    pub(crate) fn isolate(&mut self, id: MemberId, longest: Duration) {
+        let length = longest.mul_f64(self.rng.random());
+        self.cut_off(id, length);
+        if self.rng.random() {
+            let other = *id.others().choose(&mut self.rng).expect("there are two");
+            self.at(self.now + length.mul_f64(0.9), Event::Forget(other));
+        }
+    }
+
+    /// Keeps a member from running.
+    pub fn freeze(&mut self, id: MemberId, length: Duration) {
+        tracing::info!(now = ?self.now, %id, ?length, "freezes");
+        if let Some(process) = &mut self.hosts[id.index()].process {
+            process.frozen_until = self.now + length;
+        }
+    }
+
+    /// Makes each of a member's syncs take `extra` longer.
+    pub fn slow_disk(&mut self, id: MemberId, extra: Duration, length: Duration) {
+        tracing::info!(now = ?self.now, %id, ?extra, ?length, "has a slow disk");
+        self.hosts[id.index()].disk.slow = (self.now + length, extra);
+    }
+
+    /// Strikes with one random fault, which lasts for at most `longest`.
+    pub fn strike(&mut self, longest: Duration) {
+        let id = *MemberId::ALL.choose(&mut self.rng).expect("there are three");
+        let leader = self.status(id).and_then(|status| status.leader);
+        let id = leader.filter(|_| self.rng.random_ratio(1, 4)).unwrap_or(id);
+        let other = *id.others().choose(&mut self.rng).expect("there are two");
+        let length = self.draw(longest);
+        let disks = [Disk::Sound, Disk::Sound, Disk::Old, Disk::Old, Disk::Wiped, Disk::Flipped];
+        let disk = *disks.choose(&mut self.rng).expect("there are some");
+        match self.rng.random_range(0..15) {
+            0 | 1 => self.stop(id, Stop::Crash, disk, length),
+            2..=4 => self.stop(id, Stop::PowerLoss, disk, length),
+            5 => self.stop(id, Stop::Reboot, disk, length),
+            6 | 7 => self.stall(id, other, length),
+            8 => self.cut_off(id, length),
+            9 => self.freeze(id, length),
+            10 => {
+                let extra = self.draw(ms(500));
+                self.slow_disk(id, extra, length);
+            }
+            11 => self.network.jitter = self.draw(ms(20)),
+            // A pact is made while one is away, and its witness is gone when that one returns.
+            12 | 13 if self.settings.pact_after < ms(200) => {
+                let (away, overlap) = (length + ms(450), self.draw(ms(100)));
+                self.cut_off(id, away);
+                self.at(self.now + away - overlap, Event::Isolate(other, away));
+            }
+            _ => {
+                if let Some(process) = self.hosts[id.index()].process_id() {
+                    self.dial(process, other);
+                }
+            }
+        }
+    }
+}

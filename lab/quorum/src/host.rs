@@ -1,0 +1,191 @@
+//! A member's process and its parent: starting one, and carrying out its effects.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use picket_consensus::{Call, Effect, Member, Memory, Settings, TICK};
+use picket_kv::{Freshness, MemberId, Phase, Request, Response};
+use rand::Rng;
+
+use crate::disk::Medium;
+use crate::history::{AUDITOR, trail};
+use crate::network::Link;
+use crate::{Disk, Event, News, Quorum, Stop, ms};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ProcessId {
+    pub member: MemberId,
+    start: u64,
+}
+
+pub(crate) struct Process {
+    pub id: ProcessId,
+    pub member: Member,
+    pub links: [Link; 3],
+    pub frozen_until: Duration,
+    pub backlog: VecDeque<Event>,
+    /// What becomes of the host once the member has said goodbye.
+    pub after_goodbye: Option<(Disk, Duration)>,
+    /// How many commits it has applied, while the auditor's watch lasts.
+    applied: Option<usize>,
+}
+
+#[derive(Default)]
+pub(crate) struct Host {
+    pub process: Option<Process>,
+    pub disk: Medium,
+    pub memory: Memory,
+    /// Whether its disk has forgotten something, and the member has not been whole since.
+    pub has_forgotten: bool,
+    pub down_until: Duration,
+}
+
+impl Host {
+    pub fn process_id(&self) -> Option<ProcessId> {
+        self.process.as_ref().map(|process| process.id)
+    }
+}
+
+const AUDIT: Call = Call { client: AUDITOR, number: 0 };
+
+impl Quorum {
+    pub(crate) fn start(&mut self, id: MemberId) {
+        let start = self.next_serial();
+        let host = &mut self.hosts[id.index()];
+        if host.process.is_some() || self.now < host.down_until {
+            return;
+        }
+        tracing::info!(now = ?self.now, %id, ?host.memory, "starts");
+        let settings = Settings { id, incarnation: start, ..self.settings.clone() };
+        let member = match Member::new(settings, host.disk.load(), host.memory) {
+            Ok(member) => member,
+            Err(damage) => return self.history.require(false, &damage.to_string()),
+        };
+        let process = ProcessId { member: id, start };
+        host.process = Some(Process {
+            id: process,
+            member,
+            links: Default::default(),
+            frozen_until: Duration::ZERO,
+            backlog: VecDeque::new(),
+            after_goodbye: None,
+            applied: None,
+        });
+        let first_tick = self.now + TICK.mul_f64(self.rng.random());
+        self.at(first_tick, Event::Tick(process));
+        self.carry_out(id);
+    }
+
+    /// Lets a process take in all that waits for it. It is polled after some of the inputs.
+    pub(crate) fn run(&mut self, id: MemberId, is_tick: bool) {
+        while let Some(process) = &mut self.hosts[id.index()].process
+            && let Some(event) = process.backlog.pop_front()
+        {
+            match event {
+                Event::Synced(_) => self.finish_sync(id),
+                Event::Saved(_, image) => self.hosts[id.index()].disk.save(image),
+                Event::Packet(at, packet) => self.receive(at, packet),
+                Event::Request(_, call, request) => process.member.handle_request(call, request),
+                _ => unreachable!("these do not wait"),
+            }
+            if self.rng.random() {
+                self.carry_out(id);
+            }
+        }
+        if let Some(process) = self.hosts[id.index()].process.as_mut().filter(|_| is_tick) {
+            process.member.handle_tick();
+            let id = process.id;
+            self.tend_links(id);
+        }
+        self.carry_out(id);
+    }
+
+    pub(crate) fn carry_out(&mut self, id: MemberId) {
+        let Some(process) = &mut self.hosts[id.index()].process else { return };
+        let (from, mut effects) = (process.id, process.member.poll());
+        let (applied, mut has_stopped) = (process.member.image().at(), false);
+        let revision = applied.index;
+        for effect in effects.extract_if(.., |it| matches!(it, Effect::Respond(AUDIT, _))) {
+            let Effect::Respond(_, response) = effect else { continue };
+            self.audit(id, response);
+        }
+        for effect in effects {
+            let host = &mut self.hosts[id.index()];
+            match effect {
+                Effect::Remember(memory) => host.memory = memory,
+                Effect::Send(to, frame) => self.send_frame(from, to, frame),
+                Effect::Write(write) => {
+                    self.history.check_entries(&write.entries);
+                    let has_image = write.image.is_some();
+                    host.disk.unsynced.push_back(write);
+                    if has_image {
+                        self.mark("images sent to a member");
+                    }
+                }
+                Effect::Save(image) => {
+                    let saved = self.now + self.draw(ms(200));
+                    self.at(saved, Event::Saved(from, image));
+                }
+                Effect::Respond(call, response) => {
+                    self.history.check_response(call, &response);
+                    self.news.push(News::Response(call, response));
+                }
+                Effect::Damaged(damage) => self.history.require(false, &damage.to_string()),
+                Effect::Stop => has_stopped = true,
+            }
+        }
+        self.begin_sync(from);
+        self.history.check_floors(applied, self.hosts.each_ref().map(|host| host.memory.floor()));
+        let host = &mut self.hosts[id.index()];
+        let process = host.process.as_mut().expect("it runs");
+        let status = process.member.status();
+        host.has_forgotten &= status.phase != Phase::Whole;
+        if status.leader == Some(id) {
+            self.history.check_leader(status.term, id);
+        }
+        if let Some((disk, down)) = process.after_goodbye.filter(|_| has_stopped) {
+            self.stop(id, Stop::PowerLoss, disk, down);
+        } else if process.applied.is_none() && revision > 0 {
+            process.applied = Some(0);
+            let after = picket_kv::Revision(revision);
+            process.member.handle_request(AUDIT, Request::Read(trail(), Freshness::Local));
+            process.member.handle_request(AUDIT, Request::Watch { range: trail(), after });
+            self.carry_out(id);
+        }
+    }
+
+    fn audit(&mut self, id: MemberId, response: Response) {
+        let applied = &mut self.hosts[id.index()].process.as_mut().expect("it runs").applied;
+        match (response, applied.as_mut()) {
+            (Response::Read { items, .. }, Some(applied)) => {
+                *applied = self.history.check_state(items.first());
+            }
+            (Response::Changed(pairs), Some(applied)) => {
+                for (_, value) in pairs {
+                    self.news
+                        .extend(self.history.check_commit(*applied, &value).map(News::Committed));
+                    *applied += 1;
+                }
+            }
+            _ => *applied = None,
+        }
+    }
+
+    fn begin_sync(&mut self, id: ProcessId) {
+        let disk = &mut self.hosts[id.member.index()].disk;
+        if disk.syncing == 0 && !disk.unsynced.is_empty() {
+            disk.syncing = disk.unsynced.len();
+            let slowness = if self.now < disk.slow.0 { disk.slow.1 } else { Duration::ZERO };
+            let synced = self.now + slowness + Duration::from_micros(300) + self.draw(ms(3));
+            self.at(synced, Event::Synced(id));
+        }
+    }
+
+    fn finish_sync(&mut self, id: MemberId) {
+        let Host { disk, process, .. } = &mut self.hosts[id.index()];
+        let writes: Vec<_> = disk.unsynced.drain(..std::mem::take(&mut disk.syncing)).collect();
+        let number = writes.last().expect("a sync has writes").number;
+        writes.into_iter().for_each(|write| disk.persist(write));
+        process.as_mut().expect("it runs").member.handle_synced(number);
+    }
+}

@@ -1,0 +1,138 @@
+//! Connections between members: ordered, delayed, stalled and broken, as TCP's are.
+
+use std::time::Duration;
+
+use picket_consensus::{Frame, SessionId};
+use picket_kv::MemberId;
+use rand::Rng;
+
+use crate::host::ProcessId;
+use crate::{Event, Quorum, ms};
+
+const DIAL_EVERY: Duration = ms(30);
+const SILENCE: Duration = ms(1_000);
+
+pub(crate) struct Packet {
+    connection: usize,
+    content: Content,
+}
+
+enum Content {
+    Open,
+    Frame(Box<Frame>),
+    Close,
+}
+
+struct Connection {
+    ends: [ProcessId; 2],
+    /// For each end: its number for the connection, once it has seen it open.
+    sessions: [Option<SessionId>; 2],
+    /// For each end: when the last packet sent to it arrives.
+    arrivals: [Duration; 2],
+}
+
+/// A process's current connection with one other member.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Link {
+    connection: Option<usize>,
+    heard: Duration,
+    next_dial: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    connections: Vec<Connection>,
+    /// What one member sends to another arrives no sooner than this.
+    pub stalled_until: [[Duration; 3]; 3],
+    /// The most that a packet is delayed by, beyond a tenth of a millisecond.
+    pub jitter: Duration,
+}
+
+impl Quorum {
+    pub(crate) fn send_frame(&mut self, from: ProcessId, to: MemberId, frame: Frame) {
+        if let Some(connection) = self.link(from, to).connection {
+            self.send(from, connection, Content::Frame(Box::new(frame)));
+        }
+    }
+
+    pub(crate) fn receive(&mut self, at: ProcessId, Packet { connection, content }: Packet) {
+        let (now, session) = (self.now, SessionId(self.next_serial()));
+        let Connection { ends, sessions, .. } = &mut self.network.connections[connection];
+        let end = usize::from(ends[1] == at);
+        let peer = ends[1 - end].member;
+        let process = self.hosts[at.member.index()].process.as_mut().expect("it runs");
+        let (member, link) = (&mut process.member, &mut process.links[peer.index()]);
+        let session = *sessions[end].get_or_insert(session);
+        let is_current = link.connection == Some(connection);
+        match content {
+            Content::Open => {
+                assert!(member.handle_connected(peer, session), "each session is the latest");
+                link.heard = now;
+                if let Some(old) = link.connection.replace(connection) {
+                    self.send(at, old, Content::Close);
+                }
+            }
+            Content::Frame(frame) => {
+                link.heard = if is_current { now } else { link.heard };
+                member.handle_frame(peer, session, *frame);
+            }
+            Content::Close if is_current => self.hang_up(at, peer),
+            Content::Close => {}
+        }
+    }
+
+    /// Ends silent connections, and has the lower number dial.
+    pub(crate) fn tend_links(&mut self, id: ProcessId) {
+        for peer in id.member.others() {
+            let (now, link) = (self.now, *self.link(id, peer));
+            if link.connection.is_some() {
+                if now > link.heard + SILENCE {
+                    self.hang_up(id, peer);
+                }
+            } else if id.member < peer && now >= link.next_dial {
+                self.link(id, peer).next_dial = now + DIAL_EVERY;
+                self.dial(id, peer);
+            }
+        }
+    }
+
+    pub(crate) fn dial(&mut self, from: ProcessId, to: MemberId) {
+        let stalled = &self.network.stalled_until;
+        let (a, b) = (from.member.index(), to.index());
+        let is_clear = self.now >= stalled[a][b].max(stalled[b][a]);
+        let Some(other) = self.hosts[b].process_id().filter(|_| is_clear) else { return };
+        let ends = [from, other];
+        let connection = self.network.connections.len();
+        let arrivals = [self.now; 2];
+        self.network.connections.push(Connection { ends, sessions: [None; 2], arrivals });
+        // An end that has been held up may see its connections open in any order.
+        if self.network.jitter > ms(1) && self.rng.random_ratio(1, 10) {
+            self.network.connections[connection].arrivals[1] = self.now + self.draw(ms(300));
+        }
+        ends.into_iter().for_each(|end| self.send(end, connection, Content::Open));
+    }
+
+    pub(crate) fn hang_up(&mut self, id: ProcessId, peer: MemberId) {
+        let Some(connection) = self.link(id, peer).connection.take() else { return };
+        let Connection { ends, sessions, .. } = &self.network.connections[connection];
+        let session = sessions[usize::from(ends[1] == id)].expect("it was open");
+        let process = self.hosts[id.member.index()].process.as_mut().expect("it runs");
+        process.member.handle_disconnected(peer, session);
+        self.send(id, connection, Content::Close);
+    }
+
+    fn link(&mut self, id: ProcessId, peer: MemberId) -> &mut Link {
+        &mut self.hosts[id.member.index()].process.as_mut().expect("it runs").links[peer.index()]
+    }
+
+    fn send(&mut self, from: ProcessId, connection: usize, content: Content) {
+        let sent = self.now + Duration::from_micros(100) + self.draw(self.network.jitter);
+        let Connection { ends, arrivals, .. } = &mut self.network.connections[connection];
+        let end = usize::from(ends[0] == from);
+        let to = ends[end];
+        let stall = self.network.stalled_until[from.member.index()][to.member.index()];
+        arrivals[end] = arrivals[end].max(sent).max(stall);
+        let arrival = arrivals[end];
+        self.at(arrival, Event::Packet(to, Packet { connection, content }));
+    }
+}
