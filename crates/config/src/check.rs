@@ -88,17 +88,8 @@ fn chain(config: &Config) -> Result<()> {
 fn timings(config: &Config) -> Result<()> {
     let Config { store, lease, .. } = config;
     within("store.quota_mb", store.quota_mb, 16..=8192)?;
-    within("store.heartbeat_ms", store.heartbeat_ms, 5..=1000)?;
-    within("store.election_ms", store.election_ms, 25..=5000)?;
     within("store.failover_ms", store.failover_ms, 10..=4000)?;
     within("lease.offline_after_ms", lease.offline_after_ms, 100..=600_000)?;
-    ensure!(
-        store.election_ms >= 5 * store.heartbeat_ms,
-        "`store.election_ms` ({}) must be at least five times `store.heartbeat_ms` ({}), \
-         or one late heartbeat starts an election",
-        store.election_ms,
-        store.heartbeat_ms
-    );
     ensure!(
         lease.length_ms >= 2 * store.failover_ms,
         "`lease.length_ms` ({}) must be at least twice `store.failover_ms` ({}), \

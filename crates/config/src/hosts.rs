@@ -64,10 +64,6 @@ pub enum Service {
     StoreClient,
     /// The store's other members.
     StorePeer,
-    /// The clients of 0.3.0's etcd, while a cluster migrates.
-    EtcdClient,
-    /// The other members of 0.3.0's etcd, while a cluster migrates.
-    EtcdPeer,
     /// The gRPC API.
     Api,
     /// Health, metrics and the status page.

@@ -198,11 +198,6 @@ impl Config {
         HostId::ALL.map(|host| self.address(host, Service::StoreClient)).to_vec()
     }
 
-    /// The client URLs of 0.3.0's three etcd members, in host order.
-    pub fn etcd_endpoints(&self) -> Vec<String> {
-        HostId::ALL.iter().map(|&host| self.url(host, Service::EtcdClient)).collect()
-    }
-
     /// The data folder of `picket store`.
     pub fn store_dir(&self) -> PathBuf {
         self.data_dir.join("store")

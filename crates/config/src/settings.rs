@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, thread};
 
-use serde::de::Error as _;
+use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer};
 use url::Url;
 
@@ -91,6 +91,9 @@ fn address_or_waiver<'de, D: Deserializer<'de>>(
     }
 }
 
+/// A setting of etcd. A file from 0.3.0 may have it, and it means nothing now.
+type Retired = IgnoredAny;
+
 /// `[ports]`.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -102,8 +105,10 @@ pub struct Ports {
     store_mesh: u16,
     store_client: u16,
     store_peer: u16,
-    etcd_client: u16,
-    etcd_peer: u16,
+    #[serde(rename = "etcd_client")]
+    _etcd_client: Retired,
+    #[serde(rename = "etcd_peer")]
+    _etcd_peer: Retired,
 }
 
 impl Default for Ports {
@@ -116,8 +121,8 @@ impl Default for Ports {
             store_mesh: 9738,
             store_client: 9739,
             store_peer: 9740,
-            etcd_client: 2379,
-            etcd_peer: 2380,
+            _etcd_client: IgnoredAny,
+            _etcd_peer: IgnoredAny,
         }
     }
 }
@@ -133,12 +138,10 @@ impl Ports {
             Service::StoreMesh => self.store_mesh,
             Service::StoreClient => self.store_client,
             Service::StorePeer => self.store_peer,
-            Service::EtcdClient => self.etcd_client,
-            Service::EtcdPeer => self.etcd_peer,
         }
     }
 
-    pub(crate) fn by_key(&self) -> [(&'static str, u16); 9] {
+    pub(crate) fn by_key(&self) -> [(&'static str, u16); 7] {
         [
             ("peers", self.peers),
             ("api", self.api),
@@ -147,8 +150,6 @@ impl Ports {
             ("store_mesh", self.store_mesh),
             ("store_client", self.store_client),
             ("store_peer", self.store_peer),
-            ("etcd_client", self.etcd_client),
-            ("etcd_peer", self.etcd_peer),
         ]
     }
 }
@@ -256,31 +257,31 @@ impl Lease {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Store {
-    /// The etcd program: a name on the `PATH`, or an absolute path.
-    pub etcd: PathBuf,
-    /// Time between the etcd leader's heartbeats.
-    pub heartbeat_ms: u64,
-    /// etcd's own election timeout, which must outlast a sync of the slowest disk.
-    pub election_ms: u64,
     pub(crate) failover_ms: u64,
-    /// The size at which etcd refuses writes.
+    /// The size at which the store refuses writes.
     pub quota_mb: u64,
+    #[serde(rename = "etcd")]
+    _etcd: Retired,
+    #[serde(rename = "heartbeat_ms")]
+    _heartbeat_ms: Retired,
+    #[serde(rename = "election_ms")]
+    _election_ms: Retired,
 }
 
 impl Default for Store {
     fn default() -> Self {
         Store {
-            etcd: "etcd".into(),
-            heartbeat_ms: 50,
-            election_ms: 1000,
             failover_ms: 100,
             quota_mb: 2048,
+            _etcd: IgnoredAny,
+            _heartbeat_ms: IgnoredAny,
+            _election_ms: IgnoredAny,
         }
     }
 }
 
 impl Store {
-    /// How long etcd's leader may go without answering before the supervisors call an election.
+    /// How long the store's leader may be silent before the others elect another.
     pub fn failover(&self) -> Duration {
         Duration::from_millis(self.failover_ms)
     }

@@ -74,6 +74,15 @@ fn the_commented_settings_are_the_defaults() {
 }
 
 #[test]
+fn a_file_with_the_settings_of_etcd_reads_the_same() {
+    let (_folder, [config, ..]) = cluster();
+    let store = "[store]\netcd = \"/opt/etcd\"\nheartbeat_ms = 50\nelection_ms = 1000";
+    let ports = "[ports]\netcd_client = 2379\netcd_peer = 2380";
+    let old = edited(&config, |text| text.replace("[store]", store).replace("[ports]", ports));
+    assert_eq!(settings(old.unwrap()), settings(config));
+}
+
+#[test]
 fn a_file_saved_on_windows_reads_the_same() {
     let (_folder, [config, ..]) = cluster();
     let saved = edited(&config, |text| format!("\u{feff}{}", text.replace('\n', "\r\n")));
@@ -95,11 +104,7 @@ fn an_error_names_the_key_and_the_cause_and_quotes_no_password() {
         ("#key = \"", "key = \"$HOME/", ["`$HOME/host.key`", "write the path in full"]),
         ("[[chain]]", "[chain]", ["`[chain]`", "`[[chain]]`"]),
         ("http://", "", ["`chain[0].url`", "http://IP:PORT"]),
-        (
-            "#heartbeat_ms = 50",
-            "heartbeat_ms = 900",
-            ["`store.election_ms`", "`store.heartbeat_ms`"],
-        ),
+        ("#quota_mb = 2048", "quota_mb = 1", ["`store.quota_mb`", "from 16"]),
         ("#expiry_delta = 80", "expiry_delta = 6", ["`fees.expiry_delta`", "from 40"]),
         ("#api = 10009", "api = 9735", ["`ports.api`", "`ports.peers`"]),
         ("\"192.0.2.2\"", "\"192.0.2.1\"", ["`cluster.hosts`", "twice"]),

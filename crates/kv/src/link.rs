@@ -4,17 +4,21 @@
 //! bytes, big-endian, and that many bytes of postcard.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::client::verify_server_name;
+use rustls::pki_types::CertificateDer;
+use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, ServerConfig};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// How long a host may acknowledge nothing before its connection fails. Without this, TCP's backoff
@@ -23,6 +27,7 @@ const SILENCE: Duration = Duration::from_millis(1_500);
 const KEEPALIVE: Duration = Duration::from_secs(1);
 /// Shorter than the second after which the kernel would repeat a lost SYN.
 const CONNECT_WITHIN: Duration = Duration::from_millis(500);
+const DIAL_EVERY: Duration = Duration::from_millis(50);
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(3);
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// A buffer that one large frame has grown beyond this is given back.
@@ -42,6 +47,7 @@ pub struct Protocol {
 /// The reading half of a connection.
 pub struct Reader {
     stream: ReadHalf<TlsStream<TcpStream>>,
+    certificate: Option<CertificateDer<'static>>,
     largest_frame_bytes: usize,
     buffer: Vec<u8>,
     /// How much of `buffer` has been handed out.
@@ -61,7 +67,7 @@ pub async fn connect(
     tls: Arc<ClientConfig>,
     protocol: Protocol,
 ) -> io::Result<(Reader, Writer)> {
-    let tcp = timeout(CONNECT_WITHIN, TcpStream::connect(to)).await??;
+    let tcp = timeout(CONNECT_WITHIN, dial(to)).await??;
     tune(&tcp)?;
     let handshake = async {
         let stream = TlsConnector::from(tls).connect(to.ip().into(), tcp).await?;
@@ -80,6 +86,18 @@ pub async fn accept(
     let handshake =
         async { greet(TlsAcceptor::from(tls).accept(tcp).await?.into(), protocol).await };
     timeout(HANDSHAKE_WITHIN, handshake).await?
+}
+
+/// Attempts overlap, so that a host that comes back is reached at once.
+async fn dial(to: SocketAddr) -> io::Result<TcpStream> {
+    let mut attempts = JoinSet::new();
+    loop {
+        attempts.spawn(TcpStream::connect(to));
+        tokio::select! {
+            Some(first) = attempts.join_next() => return first?,
+            () = sleep(DIAL_EVERY) => {}
+        }
+    }
 }
 
 fn tune(tcp: &TcpStream) -> io::Result<()> {
@@ -107,14 +125,21 @@ async fn greet(
              run the same release on both"
         )));
     }
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
     let (reading, writing) = tokio::io::split(stream);
     Ok((
-        Reader { stream: reading, largest_frame_bytes, buffer: Vec::new(), taken: 0 },
+        Reader { stream: reading, certificate, largest_frame_bytes, buffer: Vec::new(), taken: 0 },
         Writer { stream: writing, largest_frame_bytes, buffer: Vec::new() },
     ))
 }
 
 impl Reader {
+    /// Whether the cluster's authority has certified the other side for this address.
+    pub fn is_certified_for(&self, ip: IpAddr) -> bool {
+        let parsed = self.certificate.as_ref().and_then(|it| ParsedCertificate::try_from(it).ok());
+        parsed.is_some_and(|certificate| verify_server_name(&certificate, &ip.into()).is_ok())
+    }
+
     /// The next frame. It is safe to cancel. After an error, drop the connection.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {

@@ -89,7 +89,6 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
             }),
         )
         .with_state(instance.clone())
-        .merge(picket_store::testimony::router(instance.member.clone()))
         .merge(instance.api.mesh_routes());
     let config = &instance.config;
     let _context = instance.runtime.enter();
