@@ -74,7 +74,7 @@ impl Instance {
         }
     }
 
-    /// What a host's store supervisor says, if it answers.
+    /// What a host's store member says, if it answers.
     pub async fn store(&self, host: HostId) -> Option<picket_store::Report> {
         let report = picket_store::report_of(&self.config, &self.mesh, host);
         tokio::time::timeout(HOST_WITHIN, report).await.ok()?.ok()
@@ -82,13 +82,7 @@ impl Instance {
 
     async fn survey(&self, host: HostId) -> Host {
         let (instance, store) = tokio::join!(self.ask(host), self.store(host));
-        let store = match store {
-            None => "unreachable".to_owned(),
-            Some(store) if store.vitals.is_some_and(|vitals| vitals.is_leader) => {
-                "leader".to_owned()
-            }
-            Some(store) => store.phase.to_string(),
-        };
+        let store = store.map_or_else(|| "unreachable".to_owned(), |store| store.to_string());
         Host { store, ..instance }
     }
 

@@ -1,26 +1,40 @@
 //! The `picket store` command.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use picket_config::{Config, ConfigArg, HostId};
-use picket_mesh::Client;
-use tokio::signal::unix::{SignalKind, signal};
+use anyhow::{Context, Result, bail, ensure};
+use picket_config::{Config, ConfigArg, HostId, Service};
+use picket_consensus::Order;
+use picket_kv::{Freshness, Request, Response};
+use picket_log::keys::HEAD;
+use picket_mesh::{Client, Error};
+use tokio::time::timeout;
 
-use crate::Report;
+use crate::{Report, member, mesh, parent};
 
-/// Run this host's etcd member, and decide when its disk may vote
+const READ_WITHIN: Duration = Duration::from_secs(3);
+
+/// Run this host's member of the store
 #[derive(clap::Args)]
 pub struct Args {
+    /// The host's settings.
     #[command(flatten)]
-    config: ConfigArg,
+    pub config: ConfigArg,
     #[command(subcommand)]
     command: Option<Command>,
 }
 
+impl Args {
+    /// Whether this is `picket store` itself, and none of its subcommands.
+    pub fn is_service(&self) -> bool {
+        self.command.is_none()
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Let this host found a new cluster. Run once on each host, before the first start
+    /// Found this host's part of a new cluster. Run once on each host, before the first start
     Init,
     /// Show the three members, and why any of them waits
     Status {
@@ -28,56 +42,81 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Start this host's waiting member, though nothing can vouch for its disk
+    /// Show each member's copy of the head of the log. It needs no quorum
+    Head,
+    /// End this host's wait, by stating what the store cannot find out for itself
+    #[command(subcommand)]
+    Confirm(Fact),
+    /// Go on from the best log among the members that answer, whatever it lacks
     ///
-    /// This is for when a missing host is lost for good. Power that host off first: its member is
-    /// removed from the cluster. If it held the only copy of a write, that write is lost. The node
-    /// then refuses the store if any host remembers the write, and halts if a peer proves it.
+    /// This is for when a missing host or disk is lost for good. Power that host off first. If it
+    /// held the only copy of a write, that write is lost. The node then refuses the store if any
+    /// host remembers the write, and halts if a peer proves it.
     Override {
         /// Confirm that committed writes may be lost
         #[arg(long)]
         accept_data_loss: bool,
     },
+    #[command(hide = true)]
+    Member,
+}
+
+#[derive(clap::Subcommand)]
+enum Fact {
+    /// This host's disk was not restored, replaced or rolled back, and the missing host is off
+    ///
+    /// If both are true, nothing is lost.
+    DiskNotRestored,
+    /// The missing host, which `picket store status` names as this one's witness, is powered off
+    ///
+    /// If that is true, nothing is lost.
+    WitnessIsOff,
 }
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let config = args.config.load()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    match args.command {
-        None => runtime.block_on(serve(config)),
+    let outcome = runtime.block_on(dispatch(&config, args.command));
+    // A disk that hangs must not keep the process alive.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn dispatch(config: &Config, command: Option<Command>) -> Result<()> {
+    match command {
+        None => parent::run(config).await,
+        Some(Command::Member) => member::run(config).await,
         Some(Command::Init) => {
-            crate::init(&config)?;
+            crate::init(config)?;
             println!("{} founds the store once `picket store` runs on all three.", config.host);
             Ok(())
         }
-        Some(Command::Status { json }) => runtime.block_on(status(&config, json)),
+        Some(Command::Status { json }) => status(config, json).await,
+        Some(Command::Head) => heads(config).await,
+        Some(Command::Confirm(Fact::DiskNotRestored)) => order(config, Order::DiskNotRestored).await,
+        Some(Command::Confirm(Fact::WitnessIsOff)) => order(config, Order::WitnessIsOff).await,
         Some(Command::Override { accept_data_loss }) => {
             ensure!(
                 accept_data_loss,
                 "this can lose committed writes; read `picket store override --help`, \
                  then add --accept-data-loss"
             );
-            runtime.block_on(crate::override_wait(&config, &Client::new(&config.tls()?)))?;
-            println!("{}'s member is starting. Follow it with `picket store status`.", config.host);
-            Ok(())
+            order(config, Order::AcceptDataLoss).await
         }
     }
 }
 
-async fn serve(config: Config) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let stop = async {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    };
-    crate::supervise(config, stop).await
+async fn order(config: &Config, order: Order) -> Result<()> {
+    match mesh::order(config, &Client::new(&config.tls()?), order).await {
+        Err(Error::Refused(_, _, refusal)) => bail!("{refusal}; see `picket store status`"),
+        outcome => outcome?,
+    }
+    println!("{}'s member goes on. Follow it with `picket store status`.", config.host);
+    Ok(())
 }
 
-/// Fails unless all three vote, so that a script can wait on it between restarts.
+/// Fails unless all three are healthy, so that a script can wait on it between restarts.
 async fn status(config: &Config, json: bool) -> Result<()> {
     let reports = crate::reports(config, &Client::new(&config.tls()?)).await;
     let hosts = HostId::ALL.iter().zip(&reports);
@@ -85,7 +124,7 @@ async fn status(config: &Config, json: bool) -> Result<()> {
         let named: BTreeMap<_, _> = hosts.map(|(h, r)| (h.to_string(), r.as_ref().ok())).collect();
         println!("{}", serde_json::to_string_pretty(&named)?);
     } else {
-        println!("{:<8}{:<9}{:>12}{:>9}  STATE", "HOST", "ETCD", "INDEX", "SIZE");
+        println!("{:<8}{:<9}{:>12}{:>9}  STATE", "HOST", "VERSION", "INDEX", "SIZE");
         for (host, report) in hosts {
             let row = report.as_ref().map_or_else(|error| format!("{:32}{error}", ""), row);
             println!("{host}  {row}");
@@ -97,15 +136,36 @@ async fn status(config: &Config, json: bool) -> Result<()> {
 }
 
 fn row(report: &Report) -> String {
-    let Report { version, phase, vitals, .. } = report;
-    let Some(vitals) = vitals else { return format!("{version:<32}{phase}") };
-    let notes = [
-        (vitals.is_leader, ", leader"),
-        (!vitals.has_leader(), ", no quorum"),
-        (report.is_behind, ", behind"),
-        (vitals.is_full, ", store full"),
-    ];
-    let notes: String =
-        notes.iter().filter(|(applies, _)| *applies).map(|&(_, note)| note).collect();
-    format!("{version:<9}{:>12}{:>6} MB  {phase}{notes}", vitals.committed, vitals.size_bytes >> 20)
+    let Some(status) = &report.status else { return format!("{:32}{report}", "") };
+    let (version, index, megabytes) = (&status.version, status.revision.0, status.size_bytes >> 20);
+    format!("{version:<9}{index:>12}{megabytes:>6} MB  {report}")
+}
+
+/// Fails if no member answers.
+async fn heads(config: &Config) -> Result<()> {
+    let [a, b, c] = HostId::ALL.map(|host| head(config, host));
+    let heads: [_; 3] = tokio::join!(a, b, c).into();
+    println!("{:<8}{:>12}  HEAD", "HOST", "INDEX");
+    for (host, head) in HostId::ALL.iter().zip(&heads) {
+        match head {
+            Ok((index, head)) => println!("{host}  {index:>12}  {head}"),
+            Err(error) => println!("{host}  {:12}  {error}", ""),
+        }
+    }
+    ensure!(heads.iter().any(Result::is_ok), "no member gave its head");
+    Ok(())
+}
+
+async fn head(config: &Config, host: HostId) -> Result<(u64, String)> {
+    let address = config.address(host, Service::StoreClient);
+    let client = picket_kv::Client::new(address, config.tls()?.mutual_client);
+    let read = client.call(Request::Read(HEAD.into()..format!("{HEAD}\0"), Freshness::Local));
+    let answer = timeout(READ_WITHIN, read).await;
+    match answer.with_context(|| format!("no answer from {address}"))?? {
+        Response::Read { revision, items, .. } => {
+            let head = items.first().map(|item| item.value.escape_ascii().to_string());
+            Ok((revision.0, head.unwrap_or_else(|| "none: no instance has written yet".into())))
+        }
+        _ => bail!("its disk is empty"),
+    }
 }

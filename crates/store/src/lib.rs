@@ -1,40 +1,21 @@
-//! `picket store`: supervises one etcd member, and decides when its disk may vote.
+//! `picket store`: one member of the store, as a process.
 //!
-//! Raft assumes that disks remember. A member restarted from an empty or old disk can elect a
-//! lagging one and lose a committed write, with no error. So a stopped member starts again only
-//! when `admission` finds that safe. That module, `custody`, `election` and `upkeep` do no I/O.
+//! The rules are in `picket-consensus`, which does no I/O. This crate gives a member a `parent`
+//! that outlives it, a `disk`, and its connections.
 
-mod admission;
-mod catch_up;
 mod command;
-mod custody;
 mod disk;
-mod election;
-mod etcd;
-mod failover;
-mod heads;
-mod leadership;
 mod log_access;
-mod membership;
+mod member;
+mod memory;
 mod mesh;
-mod quarantine;
-mod raft;
+mod parent;
 mod report;
-mod revival;
-mod running;
-mod seat;
-mod supervisor;
-mod survey;
-pub mod testimony;
-mod upkeep;
-mod version;
-mod wal;
+mod sealed;
 
-pub use admission::{Grounds, Waiting};
 pub use command::{Args, run};
-pub use disk::init;
+pub use disk::{found, init, is_founded};
 pub use log_access::store_options;
-pub use membership::options as connect_options;
-pub use mesh::{override_wait, report_of, reports};
-pub use report::{Phase, Report, Vitals};
-pub use supervisor::supervise;
+pub use mesh::{report_of, reports};
+pub use picket_kv::Waiting;
+pub use report::Report;

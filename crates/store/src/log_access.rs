@@ -6,16 +6,11 @@ use picket_log::StoreOptions;
 
 /// How this host reaches the log.
 pub fn store_options(config: &Config) -> Result<StoreOptions> {
-    let mut endpoints = config.etcd_endpoints();
+    let mut endpoints = config.store_endpoints();
     endpoints.rotate_left(config.host.index());
-    let tls = config.tls()?;
     Ok(StoreOptions {
         endpoints,
-        tls: Some(picket_log::Tls {
-            ca: tls.ca_pem.into(),
-            certificate: tls.certificate_pem.into(),
-            key: tls.key_pem.expose().clone().into(),
-        }),
+        tls: config.tls()?.mutual_client,
         cluster: config.cluster.id.clone(),
         key: config.seed()?.log_key(),
     })

@@ -1,122 +1,95 @@
-//! What a supervisor says about its member.
+//! What a member's process says about itself, and how that is put to an operator.
 
 use std::fmt;
-use std::time::Duration;
 
-use picket_config::HostId;
+use picket_kv::{Phase, Status, Waiting};
 use serde::{Deserialize, Serialize};
 
-use crate::custody::Sighting;
-use crate::{Grounds, Waiting};
-
-/// One host's store member, as its supervisor sees it.
+/// One host's store member.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Report {
-    /// What the member is doing.
-    pub phase: Phase,
-    /// Why it was last allowed to start.
-    pub grounds: Option<Grounds>,
-    /// etcd's last answer, while it answers.
-    pub vitals: Option<Vitals>,
-    /// etcd's process id, while it runs.
-    pub pid: Option<u32>,
-    /// etcd's version.
-    pub version: String,
-    /// How long its disk's latest sync took, or has taken so far.
-    pub sync: Duration,
-    /// Whether it has gone for seconds without applying what its leader had committed.
-    pub is_behind: bool,
-    /// The slowest of the last few seconds' syncs.
-    pub(crate) worst_sync: Duration,
-    /// Whether this host has been running the active instance for a while.
-    pub(crate) beside_active: bool,
-    /// The host of etcd's leader, if that has stopped answering this one.
-    pub(crate) silent_leader: Option<HostId>,
-    /// How far each host's member was seen to get, in host order.
-    pub(crate) sightings: [Option<Sighting>; 3],
+    /// The member's process.
+    pub pid: u32,
+    /// The member's state, once it has loaded its disk.
+    pub status: Option<Status>,
+    /// Why it cannot load its disk.
+    pub problem: Option<String>,
+    /// What was wrong with the disk that it last set aside, until an operator deletes that.
+    pub set_aside: Option<String>,
 }
 
 impl Report {
-    /// Whether the member votes, keeps up with a leader, and is not busy with upkeep.
+    /// Whether the member is a full part of a working quorum.
     pub fn is_healthy(&self) -> bool {
-        self.phase == Phase::Voting
-            && !self.is_behind
-            && self.vitals.is_some_and(|vitals| vitals.has_leader())
+        self.status.as_ref().is_some_and(Status::is_healthy)
+    }
+
+    /// Whether it leads.
+    pub fn is_leader(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.leader == Some(status.id))
+    }
+
+    /// Why it cannot be part of a quorum.
+    pub fn waiting(&self) -> Option<Waiting> {
+        self.status.as_ref()?.waiting
     }
 }
 
-/// What a member is doing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Phase {
-    /// Stopped, and about to be looked at.
-    #[default]
-    Stopped,
-    /// Stopped, because starting is not known to be safe.
-    Waiting(Waiting),
-    /// Stopped, because of this error.
-    Failed(String),
-    /// Running and silent. After a start, etcd answers only once it has been part of a quorum.
-    Silent,
-    /// Catching up, with no vote.
-    Learning,
-    /// A full member.
-    Voting,
-    /// Rewriting its database, and applying nothing meanwhile.
-    Defragmenting,
-}
-
-impl fmt::Display for Phase {
+impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Phase::Stopped => f.write_str("stopped"),
-            Phase::Waiting(reason) => write!(f, "waiting: {reason}"),
-            Phase::Failed(error) => write!(f, "failed: {error}"),
-            Phase::Silent => {
-                f.write_str("running, but not answering: it is stalled or needs a quorum")
-            }
-            Phase::Learning => f.write_str("catching up, with no vote"),
-            Phase::Voting => f.write_str("voting"),
-            Phase::Defragmenting => f.write_str("defragmenting"),
+        match (&self.status, &self.problem) {
+            (Some(status), _) => f.write_str(&describe(status))?,
+            (None, Some(problem)) => write!(f, "failed: {problem}")?,
+            (None, None) => f.write_str("loading its disk")?,
+        }
+        match &self.set_aside {
+            Some(reason) => write!(f, "; store/damaged holds a disk that was set aside: {reason}"),
+            None => Ok(()),
         }
     }
 }
 
-/// A running member's own account of itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vitals {
-    /// etcd's id for the member. A replacement gets a new one.
-    pub member_id: u64,
-    /// Whether it has no vote yet.
-    pub is_learner: bool,
-    /// etcd's id for the cluster.
-    pub cluster_id: u64,
-    /// The member that it takes for the leader, or 0.
-    pub leader_id: u64,
-    /// Whether it is that leader.
-    pub is_leader: bool,
-    /// The last Raft index that it knows to be committed.
-    pub committed: u64,
-    /// The last Raft index that it has applied.
-    pub applied: u64,
-    /// The size of its database file.
-    pub size_bytes: u64,
-    /// How much of that is in use.
-    pub used_bytes: u64,
-    /// The size at which it raises the alarm.
-    pub quota_bytes: u64,
-    /// Whether the cluster refuses writes for lack of space.
-    pub is_full: bool,
+fn describe(status: &Status) -> String {
+    let state = match (status.waiting, status.phase) {
+        (Some(waiting), _) => return format!("waiting: {}", advice(waiting)),
+        (None, Phase::Asking) => "asking the others what its disk must hold",
+        (None, Phase::Behind) => "catching up",
+        (None, Phase::Whole) if status.leader == Some(status.id) => "leader",
+        (None, Phase::Whole) => "voting",
+    };
+    let notes = [
+        (status.leader.is_none(), "no quorum"),
+        (status.is_lagging, "behind"),
+        (status.is_full, "store full"),
+    ];
+    let notes = notes.into_iter().filter(|(applies, _)| *applies).map(|(_, note)| note.to_owned());
+    let differing = status.differs_from.iter().map(|other| format!("differs from {other}"));
+    let pact = status.pact_with.map(|witness| match status.vouches_for.contains(&witness) {
+        true => format!("it and {witness} vouch for each other"),
+        false => format!("{witness} is its witness"),
+    });
+    let parts = [state.to_owned()].into_iter().chain(notes).chain(differing).chain(pact);
+    parts.collect::<Vec<_>>().join(", ")
 }
 
-impl Vitals {
-    /// Whether it knows a leader.
-    pub fn has_leader(&self) -> bool {
-        self.leader_id != 0
-    }
-
-    pub(crate) fn sighting(&self) -> Sighting {
-        Sighting { member_id: self.member_id, index: self.committed }
+fn advice(waiting: Waiting) -> String {
+    match waiting {
+        Waiting::Alone => "neither other member answers. Bring one back".into(),
+        Waiting::Unvouched { missing } => format!(
+            "nothing vouches for its disk while {missing} is missing. Bring {missing} back, or \
+             power it off and run `picket store confirm disk-not-restored` on this member's host"
+        ),
+        Waiting::Pact { witness } => format!(
+            "its witness {witness} is missing. Bring {witness} back, or power it off and run \
+             `picket store confirm witness-is-off` on this member's host"
+        ),
+        Waiting::NotFounded => {
+            "all three disks are empty. For a new cluster, run `picket store init` on each host"
+                .into()
+        }
+        Waiting::DataMissing => "the disks that answer may lack committed writes. Bring back any \
+             missing host or disk, or read `picket store override --help`"
+            .into(),
     }
 }

@@ -2,7 +2,7 @@
 
 use picket_channel::curve::Operation;
 use picket_log::{Role, Status, Takeover};
-use picket_store::Report;
+use picket_store::{Report, Waiting};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -73,11 +73,33 @@ fn add_store(m: &mut Metrics, store: Option<&Report>) {
         "Whether this host's member votes",
         store.is_some_and(Report::is_healthy),
     );
-    if let Some(vitals) = store.and_then(|store| store.vitals) {
-        m.gauge("store_leader", "Whether it leads the store", vitals.is_leader);
-        m.gauge("store_size_bytes", "The size of its database", vitals.size_bytes);
-        m.gauge("store_quota_bytes", "The size at which it refuses writes", vitals.quota_bytes);
-    }
+    let Some(report) = store else { return };
+    m.gauge("store_set_aside", "Whether it has set a damaged disk aside", report.set_aside.is_some());
+    let Some(status) = &report.status else { return };
+    m.gauge("store_leader", "Whether it leads the store", report.is_leader());
+    m.gauge("store_size_bytes", "The size of its keys and values", status.size_bytes);
+    m.gauge("store_quota_bytes", "The size at which it refuses writes", status.quota_bytes);
+    m.gauge("store_term", "Its Raft term", status.term);
+    m.gauge("store_index", "The last entry that it has applied", status.revision.0);
+    let sync = ConstGauge::new(status.sync_ms as f64 / 1e3);
+    m.0.register("store_sync_seconds", "How long its disk now takes to sync", sync);
+    let differs = !status.differs_from.is_empty();
+    m.gauge("store_differs", "Whether its state differs from another member's", differs);
+    m.gauge(
+        "store_awaits_disk_confirmation",
+        "Whether it waits because nothing vouches for its disk",
+        matches!(status.waiting, Some(Waiting::Unvouched { .. })),
+    );
+    m.gauge(
+        "store_awaits_witness",
+        "Whether it waits for the witness of its pact",
+        matches!(status.waiting, Some(Waiting::Pact { .. })),
+    );
+    m.gauge(
+        "store_data_missing",
+        "Whether it waits because the disks that answer may lack a write",
+        status.waiting == Some(Waiting::DataMissing),
+    );
 }
 
 fn add_activity(m: &mut Metrics, activity: &Activity) {

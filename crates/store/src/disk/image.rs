@@ -1,0 +1,94 @@
+//! The image file: [`sealed`] values, which are the format, a [`Header`], and each record in key order.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Write};
+use std::os::fd::AsRawFd;
+use std::path::Path;
+
+use picket_consensus::{Image, LogId};
+use serde::{Deserialize, Serialize};
+
+use super::{Folder, Trouble, unless_missing};
+use crate::sealed;
+
+/// Of the whole folder. Format 1 was etcd's.
+const FORMAT: u32 = 2;
+/// A sync of the log may have to wait for all that is on its way to the disk, so that stays small.
+const STEP_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Header {
+    owner: String,
+    at: LogId,
+    digest: u64,
+    records: u64,
+}
+
+/// Writes and syncs the file, or leaves none.
+pub(super) fn write(folder: &Folder, path: &Path, image: &Image) -> Result<(), Trouble> {
+    let write = || {
+        let mut out = BufWriter::with_capacity(STEP_BYTES, Paced(File::create(path)?));
+        let (owner, records) = (folder.owner.clone(), image.records().len() as u64);
+        let header = Header { owner, at: image.at(), digest: image.digest(), records };
+        out.write_all(&[sealed::encode(&FORMAT), sealed::encode(&header)].concat())?;
+        for record in image.records() {
+            out.write_all(&sealed::encode(record?))?;
+        }
+        out.flush()?;
+        Ok(out.get_ref().0.sync_data()?)
+    };
+    write().inspect_err(|_| _ = fs::remove_file(path))
+}
+
+/// A disk that has no image gives the empty one.
+pub(super) fn load(folder: &Folder) -> Result<Image, Trouble> {
+    let Some((header, mut input)) = open(folder)? else { return Ok(Image::default()) };
+    let records = (0..header.records).map(|_| sealed::read(&mut input).map_err(unreadable));
+    let records: Vec<_> = records.collect::<Result<_, _>>()?;
+    Ok(Image::assemble(header.at, header.digest, records)?)
+}
+
+/// Reads as far as the first record.
+pub(super) fn open(folder: &Folder) -> Result<Option<(Header, BufReader<File>)>, Trouble> {
+    let Some(file) = unless_missing(File::open(folder.image()))? else { return Ok(None) };
+    let mut input = BufReader::with_capacity(STEP_BYTES, file);
+    let path = folder.store.display();
+    let format: u32 = sealed::read(&mut input).map_err(unreadable)?;
+    if format != FORMAT {
+        return Err(Trouble::Foreign(format!(
+            "{path} has format {format}, but this version of Picket reads format {FORMAT}"
+        )));
+    }
+    let header: Header = sealed::read(&mut input).map_err(unreadable)?;
+    if header.owner != folder.owner {
+        return Err(Trouble::Foreign(format!(
+            "{path} is another cluster's or host's store ({}), not this one's ({}); \
+             correct `data_dir`, or move that folder away",
+            header.owner, folder.owner
+        )));
+    }
+    Ok(Some((header, input)))
+}
+
+fn unreadable(error: io::Error) -> Trouble {
+    Trouble::reading("raft/image", error)
+}
+
+/// Sends each write to the disk before it takes the next.
+struct Paced(File);
+
+impl Write for Paced {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.0.write(bytes)?;
+        let how = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+        // SAFETY: the call takes no pointer, and the file is open.
+        match unsafe { libc::sync_file_range(self.0.as_raw_fd(), 0, 0, how) } {
+            0 => Ok(written),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

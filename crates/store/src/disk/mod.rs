@@ -1,0 +1,149 @@
+//! A member's disk.
+//!
+//! ```text
+//! store/raft/image    all keys and values as of one entry, and whose they are
+//! store/raft/log/     the entries since, and the vote
+//! store/raft/synced   how many writes the log had a moment ago
+//! store/damaged/      the last `raft/` that was set aside, and the `reason`
+//! ```
+
+mod folder;
+mod image;
+mod log;
+#[cfg(test)]
+mod tests;
+mod threads;
+mod watch;
+
+use std::io::{self, ErrorKind};
+use std::{fs, thread};
+
+use parking_lot::Mutex;
+use picket_consensus::{Damage, Image, LogId, Stored, Write};
+
+pub use self::folder::{Folder, found, init, is_founded};
+use self::log::Log;
+pub use self::threads::Threads;
+use self::watch::{Pinned, Watch};
+
+/// A member neither starts nor saves an image unless it leaves this much free for the log.
+const SPARE_BYTES: u64 = 16 << 20;
+
+/// Why a disk cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum Trouble {
+    /// It must be set aside.
+    #[error("{0}")]
+    Damaged(String),
+    /// It must be left alone.
+    #[error("{0}")]
+    Foreign(String),
+    #[error("the disk is full; free at least {} MB under `data_dir`", .0.div_ceil(1 << 20))]
+    Full(u64),
+    #[error("the store's files were removed or replaced under the running member")]
+    Swapped,
+    #[error("`picket store init` has founded this disk")]
+    Founded,
+    #[error("cannot use the store's folder under `data_dir`: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl From<Damage> for Trouble {
+    fn from(damage: Damage) -> Self {
+        Self::Damaged(damage.to_string())
+    }
+}
+
+impl Trouble {
+    /// Tells a file that is damaged from one that is out of reach for now.
+    fn reading(what: &str, error: io::Error) -> Self {
+        let is_garbled = matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof);
+        let is_lost = matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG));
+        match is_garbled || is_lost {
+            true => Self::Damaged(format!("{what} is unreadable: {error}")),
+            false => Self::Io(error),
+        }
+    }
+}
+
+pub struct Disk {
+    folder: Folder,
+    log: Log,
+    /// Held while an image is saved and the log is trimmed to it. Appending does not take it.
+    saved: Mutex<Saved>,
+    watch: Mutex<Watch>,
+}
+
+struct Saved {
+    at: LogId,
+    file: Pinned,
+}
+
+impl Disk {
+    /// Opens the disk, or makes an empty one. All that it returns has been synced.
+    pub fn open(folder: Folder) -> Result<(Self, Stored), Trouble> {
+        let is_new = !folder.log().exists();
+        fs::create_dir_all(folder.log())?;
+        unless_missing(fs::remove_file(folder.draft()))?;
+        folder.check_room(0)?;
+        let file = Pinned::new(folder.image())?;
+        let (image, log) = thread::scope(|scope| {
+            // A process that was killed may have left writes that only the kernel holds.
+            let syncing = (!is_new).then(|| scope.spawn(|| folder.sync()));
+            let image = image::load(&folder)?;
+            let log = Log::open(&folder.log())?;
+            syncing.map_or_else(|| folder.sync(), |it| it.join().expect("a sync does not panic"))?;
+            Ok::<_, Trouble>((image, log))
+        })?;
+        let watch = Watch::begin(&folder, &log)?;
+        let (hard, entries) = log.load(image.at())?;
+        let saved = Mutex::new(Saved { at: image.at(), file });
+        Ok((Self { folder, log, saved, watch: Mutex::new(watch) }, Stored { hard, image, entries }))
+    }
+
+    /// Makes the writes durable, with one sync unless they bring an image.
+    fn write(&self, writes: &[Write]) -> Result<(), Trouble> {
+        let Some(image) = writes.iter().rev().find_map(|write| write.image.as_ref()) else {
+            return self.log.append(writes);
+        };
+        let mut saved = self.saved.lock();
+        self.replace_image(&mut saved, image)?;
+        self.log.append(writes)
+    }
+
+    /// Saves the member's own image, and frees the log before it.
+    fn save(&self, image: &Image) -> Result<(), Trouble> {
+        let mut saved = self.saved.lock();
+        if image.at() > saved.at {
+            self.replace_image(&mut saved, image)?;
+            self.log.trim(image.at())?;
+        }
+        Ok(())
+    }
+
+    fn replace_image(&self, saved: &mut Saved, image: &Image) -> Result<(), Trouble> {
+        self.folder.check_room(image.size_bytes())?;
+        image::write(&self.folder, &self.folder.draft(), image)?;
+        fs::rename(self.folder.draft(), self.folder.image())?;
+        folder::sync(&self.folder.raft())?;
+        *saved = Saved { at: image.at(), file: Pinned::new(self.folder.image())? };
+        Ok(())
+    }
+
+    /// Fails if the files that the member writes are no longer the ones that a restart would read.
+    fn check(&self) -> Result<(), Trouble> {
+        let Some(saved) = self.saved.try_lock() else { return Ok(()) };
+        match saved.file.is_in_place()? {
+            true => self.watch.lock().check(&self.log),
+            false if saved.at == LogId::default() => Err(Trouble::Founded),
+            false => Err(Trouble::Swapped),
+        }
+    }
+}
+
+fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}

@@ -1,0 +1,73 @@
+//! Noticing that a disk has lost writes, while the member runs or while it was stopped.
+//!
+//! No write's safety rests on this, since every start is treated as one from an old disk. It keeps
+//! the time for which a write has one copy too few short, and gives the damage a name.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+
+use super::log::Log;
+use super::{Folder, Trouble, unless_missing};
+use crate::sealed;
+
+/// What a path named, if anything. The file is held open, so that no other can get its number.
+pub(super) struct Pinned {
+    path: PathBuf,
+    file: Option<(File, u64)>,
+}
+
+impl Pinned {
+    pub fn new(path: PathBuf) -> io::Result<Self> {
+        let file = unless_missing(File::open(&path))?;
+        let file = file.map(|file| file.metadata().map(|it| (file, it.ino()))).transpose()?;
+        Ok(Self { path, file })
+    }
+
+    pub fn is_in_place(&self) -> io::Result<bool> {
+        let now = unless_missing(fs::metadata(&self.path))?.map(|it| it.ino());
+        Ok(now == self.file.as_ref().map(|(_, inode)| *inode))
+    }
+}
+
+/// The log takes damage in its newest file for a torn write, and drops all after it. A count beside
+/// it tells the two apart. The count is never synced, and may only be too low.
+pub(super) struct Watch {
+    count_path: PathBuf,
+    count_file: File,
+    count: u64,
+    newest: Pinned,
+}
+
+impl Watch {
+    pub fn begin(folder: &Folder, log: &Log) -> Result<Self, Trouble> {
+        let count_path = folder.raft().join("synced");
+        let count_file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&count_path)?;
+        let (had, count) = (sealed::read(&count_file).unwrap_or(0), log.appends());
+        if had > count {
+            let lost = had - count;
+            return Err(Trouble::Damaged(format!("raft/log has lost its last {lost} writes")));
+        }
+        count_file.write_all_at(&sealed::encode(&count), 0)?;
+        Ok(Self { count_path, count_file, count, newest: Pinned::new(log.newest_file())? })
+    }
+
+    pub fn check(&mut self, log: &Log) -> Result<(), Trouble> {
+        if self.newest.path != log.newest_file() {
+            self.newest = Pinned::new(log.newest_file())?;
+        }
+        // A copy over the top of the files leaves their numbers, but not the count.
+        let found = unless_missing(File::open(&self.count_path))?;
+        let is_ours = found.and_then(|file| sealed::read(file).ok()) == Some(self.count);
+        if !is_ours || self.newest.file.is_none() || !self.newest.is_in_place()? {
+            return Err(Trouble::Swapped);
+        }
+        if self.count != log.appends() {
+            self.count = log.appends();
+            self.count_file.write_all_at(&sealed::encode(&self.count), 0)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! Tells the member what has happened, and carries out what it asks.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use picket_consensus::{ClientId, Effect, Frame, Member, Order, SessionId, TICK};
+use picket_kv::{MemberId, Reply};
+use tokio::select;
+use tokio::sync::mpsc::Receiver;
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::outbox::Outbox;
+use super::{Event, QUEUED_EVENTS};
+use crate::Report;
+use crate::disk::{Threads, Trouble};
+use crate::memory::MemoryFile;
+use crate::parent::Stop;
+
+/// A state is logged once it has lasted this long, since every start passes through a wait.
+const WORTH_LOGGING: Duration = Duration::from_millis(200);
+
+pub enum Ending {
+    Left,
+    Trouble(Trouble),
+}
+
+pub struct Driver<'a> {
+    member: Member,
+    memory: &'a MemoryFile,
+    disk: Threads,
+    sessions: [Option<(SessionId, Outbox<Frame>)>; 3],
+    clients: HashMap<ClientId, Outbox<Reply>>,
+    report: Arc<Mutex<Report>>,
+    state: String,
+    unlogged_since: Option<Instant>,
+}
+
+impl<'a> Driver<'a> {
+    pub fn new(
+        member: Member,
+        memory: &'a MemoryFile,
+        disk: Threads,
+        report: Arc<Mutex<Report>>,
+    ) -> Self {
+        let (sessions, clients, state, unlogged_since) = Default::default();
+        Self { member, memory, disk, sessions, clients, report, state, unlogged_since }
+    }
+
+    pub async fn run(mut self, mut inbox: Receiver<Event>, mut stop: Stop) -> Ending {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut events = Vec::new();
+        loop {
+            select! {
+                _ = inbox.recv_many(&mut events, QUEUED_EVENTS) => {}
+                _ = ticks.tick() => {
+                    self.member.handle_tick();
+                    self.publish();
+                }
+                () = stop.asked() => _ = self.member.handle_order(Order::Leave),
+            }
+            if let Break(ending) = self.turn(&mut events) {
+                return ending;
+            }
+        }
+    }
+
+    fn turn(&mut self, events: &mut Vec<Event>) -> ControlFlow<Ending> {
+        events.drain(..).try_for_each(|event| self.handle(event))?;
+        self.member.poll().into_iter().try_for_each(|effect| self.perform(effect))
+    }
+
+    fn handle(&mut self, event: Event) -> ControlFlow<Ending> {
+        match event {
+            Event::Connected(peer, session, outbox) => {
+                if self.member.handle_connected(peer, session) {
+                    self.sessions[peer.index()] = Some((session, outbox));
+                }
+            }
+            Event::Frame(peer, session, frame) => self.member.handle_frame(peer, session, *frame),
+            Event::Disconnected(peer, session) => self.end_session(peer, session),
+            Event::ClientCame(client, outbox) => _ = self.clients.insert(client, outbox),
+            Event::Request(call, request) => self.member.handle_request(call, request),
+            Event::ClientGone(client) => {
+                self.clients.remove(&client);
+                self.member.handle_client_gone(client);
+            }
+            Event::Order(order, answer) => {
+                let outcome = self.member.handle_order(order);
+                tracing::warn!(?order, ?outcome, "an operator gave an order");
+                _ = answer.send(outcome);
+            }
+            Event::Synced(number) => self.member.handle_synced(number),
+            Event::SetAside(reason) => self.report.lock().set_aside = reason,
+            Event::Trouble(trouble) => return Break(Ending::Trouble(trouble)),
+        }
+        Continue(())
+    }
+
+    fn perform(&mut self, effect: Effect) -> ControlFlow<Ending> {
+        match effect {
+            Effect::Remember(memory) => {
+                if let Err(error) = self.memory.write(memory) {
+                    return Break(Ending::Trouble(error.into()));
+                }
+            }
+            Effect::Send(peer, frame) => {
+                if let Some((session, outbox)) = &self.sessions[peer.index()]
+                    && !outbox.push(frame)
+                {
+                    self.end_session(peer, *session);
+                }
+            }
+            Effect::Respond(call, response) => {
+                let reply = Reply { id: call.number, response };
+                if self.clients.get(&call.client).is_some_and(|outbox| !outbox.push(reply)) {
+                    self.clients.remove(&call.client);
+                }
+            }
+            Effect::Write(write) => self.disk.write(write),
+            Effect::Save(image) => self.disk.save(image),
+            Effect::Damaged(damage) => return Break(Ending::Trouble(damage.into())),
+            Effect::Stop => {
+                let witness = self.member.status().pact_with.map(tracing::field::display);
+                tracing::info!(witness, "the member leaves");
+                return Break(Ending::Left);
+            }
+        }
+        Continue(())
+    }
+
+    fn end_session(&mut self, peer: MemberId, session: SessionId) {
+        self.sessions[peer.index()].take_if(|(current, _)| *current == session);
+        self.member.handle_disconnected(peer, session);
+    }
+
+    fn publish(&mut self) {
+        let mut report = self.report.lock();
+        report.status = Some(self.member.status());
+        let state = report.to_string();
+        if state != self.state {
+            (self.state, self.unlogged_since) = (state, Some(Instant::now()));
+        } else if self.unlogged_since.take_if(|since| since.elapsed() > WORTH_LOGGING).is_some() {
+            match report.waiting() {
+                Some(_) => tracing::warn!("the member is {state}"),
+                None => tracing::info!("the member is {state}"),
+            }
+        }
+    }
+}

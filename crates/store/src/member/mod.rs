@@ -1,0 +1,106 @@
+//! The member's process. One thread runs the member and all of its connections.
+
+mod clients;
+mod driver;
+mod listener;
+mod outbox;
+mod peers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use picket_config::{Config, Service};
+use picket_consensus::{
+    Call, ClientId, Frame, Member, Memory, Order, SessionId, Settings, WriteNumber,
+};
+use picket_kv::{MemberId, Reply, Request};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use self::driver::{Driver, Ending};
+use self::outbox::Outbox;
+use crate::disk::{Disk, Folder, Threads, Trouble};
+use crate::memory::MemoryFile;
+use crate::parent::{self, Stop};
+use crate::{Report, mesh};
+
+const QUEUED_EVENTS: usize = 256;
+const LOAD_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// For the last answers to reach their sockets.
+const LINGER: Duration = Duration::from_millis(10);
+
+pub type Events = mpsc::Sender<Event>;
+
+pub enum Event {
+    Connected(MemberId, SessionId, Outbox<Frame>),
+    Frame(MemberId, SessionId, Box<Frame>),
+    Disconnected(MemberId, SessionId),
+    ClientCame(ClientId, Outbox<Reply>),
+    Request(Call, Request),
+    ClientGone(ClientId),
+    Order(Order, oneshot::Sender<Result<(), &'static str>>),
+    Synced(WriteNumber),
+    SetAside(Option<String>),
+    Trouble(Trouble),
+}
+
+/// Runs until the member has left, or cannot go on with this disk. The parent then starts another.
+pub async fn run(config: &Config) -> Result<()> {
+    parent::name_child()?;
+    let (memory_file, memory) = MemoryFile::inherit()?;
+    let (tls, folder) = (config.tls()?, Folder::of(config));
+    let (events, inbox) = mpsc::channel(QUEUED_EVENTS);
+    let report = Arc::new(Mutex::new(Report { pid: std::process::id(), ..Report::default() }));
+    let router = mesh::router(report.clone(), events.clone());
+    tokio::spawn(picket_mesh::serve(config.listen(Service::StoreMesh), &tls, router)?);
+
+    let id = MemberId::ALL[config.host.index()];
+    let settings = Settings {
+        failover: config.store.failover(),
+        quota_bytes: config.store.quota_mb << 20,
+        ..Settings::new(id, rand::random())
+    };
+    let (disk, member) = loop {
+        let (folder, settings) = (folder.clone(), settings.clone());
+        match spawn_blocking(move || load(&folder, &settings, memory)).await? {
+            Ok(loaded) => break loaded,
+            Err(trouble) => {
+                if report.lock().problem.replace(trouble.to_string()).is_none() {
+                    tracing::error!("the member cannot start: {trouble}");
+                }
+                sleep(LOAD_AGAIN_AFTER).await;
+            }
+        }
+    };
+    report.lock().problem = None;
+
+    let stop = Stop::listen()?;
+    let threads = Threads::start(disk, &events)?;
+    peers::start(config, &tls, &events).await?;
+    clients::start(config, &tls, &events).await?;
+    match Driver::new(member, &memory_file, threads, report).run(inbox, stop).await {
+        Ending::Left => sleep(LINGER).await,
+        Ending::Trouble(Trouble::Damaged(reason)) => folder.set_aside(&reason)?,
+        // The disk was empty because it was new, not because it had forgotten.
+        Ending::Trouble(Trouble::Founded) => memory_file.write(Memory::default())?,
+        Ending::Trouble(trouble) => return Err(trouble.into()),
+    }
+    Ok(())
+}
+
+fn load(folder: &Folder, settings: &Settings, memory: Memory) -> Result<(Disk, Member), Trouble> {
+    let attempt = || {
+        let (disk, stored) = Disk::open(folder.clone())?;
+        Ok((disk, Member::new(settings.clone(), stored, memory)?))
+    };
+    match attempt() {
+        Err(Trouble::Damaged(reason)) => {
+            folder.set_aside(&reason)?;
+            attempt()
+        }
+        outcome => outcome,
+    }
+}

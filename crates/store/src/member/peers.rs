@@ -1,0 +1,115 @@
+//! One connection for each pair of members, which the one with the lower number makes.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use picket_config::{Config, HostId, Service, Tls};
+use picket_consensus::SessionId;
+use picket_kv::link::{self, Protocol, Reader, Writer};
+use picket_kv::{LARGEST_TXN_BYTES, MemberId};
+use rustls::ClientConfig;
+use serde::{Deserialize, Serialize};
+use tokio::select;
+use tokio::time::{sleep, timeout};
+
+use super::{Event, Events, listener, outbox};
+
+/// A frame holds about a megabyte and one largest transaction, whose encoding adds to it.
+const PROTOCOL: Protocol =
+    Protocol { name: *b"pkt-rft", version: 1, largest_frame_bytes: 4 * LARGEST_TXN_BYTES };
+/// More than the longest log that a leader keeps in memory, with which the frames share their bytes.
+const MOST_QUEUED_BYTES: usize = 320 << 20;
+const REDIAL_AFTER: Duration = Duration::from_millis(20);
+/// A host that is cut off fails its link sooner. This is for a frozen process, whose kernel goes on
+/// acknowledging, and it leaves time for the largest frame on a slow network.
+const SILENCE: Duration = Duration::from_secs(3);
+
+/// Each side's first frame.
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    cluster: String,
+    host: HostId,
+}
+
+struct Peers {
+    config: Config,
+    events: Events,
+}
+
+pub async fn start(config: &Config, tls: &Tls, events: &Events) -> Result<()> {
+    let peers = Arc::new(Peers { config: config.clone(), events: events.clone() });
+    for host in HostId::ALL.into_iter().filter(|host| *host > config.host) {
+        tokio::spawn(peers.clone().keep_dialling(host, tls.mutual_client.clone()));
+    }
+    let serve = move |number, reader, writer| peers.clone().answer(number, reader, writer);
+    listener::start(config.listen(Service::StorePeer), tls, PROTOCOL, serve).await
+}
+
+impl Peers {
+    async fn keep_dialling(self: Arc<Self>, host: HostId, tls: Arc<ClientConfig>) {
+        let (address, mut last_problem) = (self.config.address(host, Service::StorePeer), None);
+        for number in 1.. {
+            let attempt = async {
+                let (reader, writer) = link::connect(address, tls.clone(), PROTOCOL).await?;
+                self.converse(number, reader, writer, |other| other == host).await
+            };
+            let problem = attempt.await.err().map(|error| error.to_string());
+            if let Some(problem) = problem.as_ref().filter(|_| problem != last_problem) {
+                tracing::info!(%host, problem, "cannot reach a member");
+            }
+            last_problem = problem;
+            sleep(REDIAL_AFTER).await;
+        }
+    }
+
+    async fn answer(self: Arc<Self>, number: u64, reader: Reader, writer: Writer) {
+        let may_dial = |other| other < self.config.host;
+        if let Err(error) = self.converse(number, reader, writer, may_dial).await {
+            tracing::debug!(%error, "a member's connection was refused");
+        }
+    }
+
+    /// Greets, and then carries one session to its end. Fails only if there was none.
+    async fn converse(
+        &self,
+        number: u64,
+        mut reader: Reader,
+        mut writer: Writer,
+        is_expected: impl Fn(HostId) -> bool,
+    ) -> Result<()> {
+        let config = &self.config;
+        writer.send(&Greeting { cluster: config.cluster.id.clone(), host: config.host }).await?;
+        let Greeting { cluster, host } = timeout(SILENCE, reader.receive()).await??;
+        ensure!(cluster == config.cluster.id, "it belongs to cluster {cluster:?}");
+        ensure!(
+            is_expected(host) && reader.is_certified_for(config.ip(host)),
+            "it calls itself {host}; `cluster.hosts` must be the same on all three"
+        );
+
+        let (peer, session) = (MemberId::ALL[host.index()], SessionId(number));
+        let (outbox, sending) = outbox::open(writer, MOST_QUEUED_BYTES);
+        _ = self.events.send(Event::Connected(peer, session, outbox)).await;
+        let error = select! {
+            sent = sending => sent.err(),
+            Err(error) = self.receive(peer, session, reader) => Some(error),
+        };
+        tracing::info!(%host, error = error.map(tracing::field::display), "a session ended");
+        _ = self.events.send(Event::Disconnected(peer, session)).await;
+        Ok(())
+    }
+
+    async fn receive(
+        &self,
+        peer: MemberId,
+        session: SessionId,
+        mut reader: Reader,
+    ) -> io::Result<Infallible> {
+        loop {
+            let frame = timeout(SILENCE, reader.receive()).await??;
+            _ = self.events.send(Event::Frame(peer, session, frame)).await;
+        }
+    }
+}
