@@ -94,7 +94,9 @@ async fn dispatch(config: &Config, command: Option<Command>) -> Result<()> {
         }
         Some(Command::Status { json }) => status(config, json).await,
         Some(Command::Head) => heads(config).await,
-        Some(Command::Confirm(Fact::DiskNotRestored)) => order(config, Order::DiskNotRestored).await,
+        Some(Command::Confirm(Fact::DiskNotRestored)) => {
+            order(config, Order::DiskNotRestored).await
+        }
         Some(Command::Confirm(Fact::WitnessIsOff)) => order(config, Order::WitnessIsOff).await,
         Some(Command::Override { accept_data_loss }) => {
             ensure!(

@@ -74,7 +74,11 @@ fn add_store(m: &mut Metrics, store: Option<&Report>) {
         store.is_some_and(Report::is_healthy),
     );
     let Some(report) = store else { return };
-    m.gauge("store_set_aside", "Whether it has set a damaged disk aside", report.set_aside.is_some());
+    m.gauge(
+        "store_set_aside",
+        "Whether it has set a damaged disk aside",
+        report.set_aside.is_some(),
+    );
     let Some(status) = &report.status else { return };
     m.gauge("store_leader", "Whether it leads the store", report.is_leader());
     m.gauge("store_size_bytes", "The size of its keys and values", status.size_bytes);

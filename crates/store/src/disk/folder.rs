@@ -33,7 +33,11 @@ pub fn init(config: &Config) -> Result<()> {
 
 /// Founds this host's disk on these keys, whole or not at all. Hosts that are given the same keys
 /// must be given the same `generation`, and the highest generation wins.
-pub fn found(config: &Config, generation: u64, pairs: impl IntoIterator<Item = Pair>) -> Result<()> {
+pub fn found(
+    config: &Config,
+    generation: u64,
+    pairs: impl IntoIterator<Item = Pair>,
+) -> Result<()> {
     let folder = Folder::of(config);
     folder.check_owner()?;
     ensure!(

@@ -92,7 +92,8 @@ impl Disk {
             let syncing = (!is_new).then(|| scope.spawn(|| folder.sync()));
             let image = image::load(&folder)?;
             let log = Log::open(&folder.log())?;
-            syncing.map_or_else(|| folder.sync(), |it| it.join().expect("a sync does not panic"))?;
+            syncing
+                .map_or_else(|| folder.sync(), |it| it.join().expect("a sync does not panic"))?;
             Ok::<_, Trouble>((image, log))
         })?;
         let watch = Watch::begin(&folder, &log)?;

@@ -43,8 +43,12 @@ pub(super) struct Watch {
 impl Watch {
     pub fn begin(folder: &Folder, log: &Log) -> Result<Self, Trouble> {
         let count_path = folder.raft().join("synced");
-        let count_file =
-            File::options().read(true).write(true).create(true).truncate(false).open(&count_path)?;
+        let count_file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&count_path)?;
         let (had, count) = (sealed::read(&count_file).unwrap_or(0), log.appends());
         if had > count {
             let lost = had - count;

@@ -17,7 +17,8 @@ const MOST_QUEUED_BYTES: usize = 64 << 20;
 
 pub async fn start(config: &Config, tls: &Tls, events: &Events) -> Result<()> {
     let events = events.clone();
-    let serve = move |number, reader, writer| serve(ClientId(number), reader, writer, events.clone());
+    let serve =
+        move |number, reader, writer| serve(ClientId(number), reader, writer, events.clone());
     listener::start(config.listen(Service::StoreClient), tls, CLIENT_PROTOCOL, serve).await
 }
 

@@ -60,7 +60,7 @@ impl<'a> Driver<'a> {
                     self.member.handle_tick();
                     self.publish();
                 }
-                () = stop.asked() => _ = self.member.handle_order(Order::Leave),
+                () = stop.asked() => self.member.handle_order(Order::Leave).expect("it may always leave"),
             }
             if let Break(ending) = self.turn(&mut events) {
                 return ending;
