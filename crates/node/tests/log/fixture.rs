@@ -7,7 +7,7 @@ use std::process::{Child, Command};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::{Signal, killpg};
+use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use picket_config::{Config, Service, init};
@@ -72,7 +72,7 @@ impl Cluster {
     pub fn start_members(&mut self) {
         for config in &self.configs {
             let mut store = Command::new(env!("CARGO_BIN_EXE_picket"));
-            store.args(["store", "--config"]).arg(&config.path).process_group(0);
+            store.args(["store", "--config"]).arg(&config.path);
             // SAFETY: `prctl` is a plain system call, which is safe between fork and exec.
             unsafe { store.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
             self.members.push(store.spawn().unwrap());
@@ -86,7 +86,7 @@ impl Cluster {
     }
 
     pub fn stop_members(&mut self) {
-        (0..self.members.len()).for_each(|member| self.signal(member, Signal::SIGKILL));
+        self.members.iter_mut().for_each(|member| member.kill().unwrap());
         for (mut member, config) in self.members.drain(..).zip(&self.configs) {
             member.wait().unwrap();
             let port = config.listen(Service::StoreClient);
@@ -105,9 +105,10 @@ impl Cluster {
         self.start_members();
     }
 
-    /// Signals a member and its parent.
     pub fn signal(&self, member: usize, signal: Signal) {
-        killpg(Pid::from_raw(self.members[member].id() as i32), signal).unwrap();
+        let parent = self.members[member].id();
+        let child = std::fs::read_to_string(format!("/proc/{parent}/task/{parent}/children"));
+        kill(Pid::from_raw(child.unwrap().trim().parse().unwrap()), signal).unwrap();
     }
 
     fn ask(&self, member: usize, request: Request) -> Option<Response> {
