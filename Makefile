@@ -55,9 +55,11 @@ check: build
 	python3 lab/check run $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
 		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %)
 
-# About three hours of one core, shared among all.
+# About sixteen hours of one core, shared among all.
 simulate: tools
 	cargo run --locked --release -p picket-sim -- counters --count 1000000
+	cargo run --locked --release -p picket-sim -- store --count 1000000
+	cargo run --locked --release -p picket-sim -- together --count 1000000
 	cargo run --locked --release -p picket-sim -- payments --count 20000
 	MODEL_WRITES=5 cargo test --locked --release -p picket-sim --test model
 

@@ -74,6 +74,10 @@ impl Sessions {
         self.sessions[peer.index()].is_greeted
     }
 
+    pub fn silence(&self, peer: MemberId) -> Ticks {
+        self.sessions[peer.index()].silence
+    }
+
     /// How long `peer` has been silent, if it is missing.
     pub fn missing(&self, peer: MemberId) -> Option<Ticks> {
         let session = &self.sessions[peer.index()];

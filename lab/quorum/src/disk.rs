@@ -93,6 +93,16 @@ impl Medium {
         }
     }
 
+    pub fn forge(&mut self, from: &[u8], to: &[u8]) {
+        let mut stored = self.load();
+        for entry in &mut stored.entries {
+            if let Some(at) = entry.data.windows(from.len()).position(|bytes| bytes == from) {
+                entry.data = [&entry.data[..at], to, &entry.data[at + to.len()..]].concat().into();
+            }
+        }
+        self.changes.push(Change::Replace(stored));
+    }
+
     fn state_after(&self, count: usize) -> Stored {
         let changes = &self.changes[..count];
         let start = changes.iter().rposition(|change| matches!(change, Change::Replace(_)));

@@ -85,6 +85,11 @@ impl Quorum {
         self.at(self.now + down, Event::Start(id));
     }
 
+    /// Changes `from` to `to` in a stopped member's log, where no checksum will notice.
+    pub fn forge(&mut self, id: MemberId, from: &[u8], to: &[u8]) {
+        self.hosts[id.index()].disk.forge(from, to);
+    }
+
     /// Starts a stopped member now.
     pub fn restart(&mut self, id: MemberId) {
         self.hosts[id.index()].down_until = self.now;

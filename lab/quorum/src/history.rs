@@ -20,6 +20,8 @@ pub(crate) fn trail() -> std::ops::Range<String> {
 #[derive(Default)]
 pub(crate) struct History {
     pub violation: Option<String>,
+    /// Set once a test has gone beyond the faults that the store withstands.
+    pub is_void: bool,
     writes: Vec<Call>,
     has_committed: BTreeMap<Call, bool>,
     commits: Vec<u64>,
@@ -40,7 +42,7 @@ impl History {
     }
 
     pub fn require(&mut self, holds: bool, what: &str) {
-        if !holds {
+        if !holds && !self.is_void {
             self.violation.get_or_insert_with(|| what.into());
         }
     }

@@ -130,7 +130,11 @@ impl Quorum {
                     self.history.check_response(call, &response);
                     self.news.push(News::Response(call, response));
                 }
-                Effect::Damaged(damage) => self.history.require(false, &damage.to_string()),
+                Effect::Damaged(damage) => {
+                    self.history.require(false, &damage.to_string());
+                    self.damage.push((id, damage));
+                    return self.stop_regardless(id, Stop::Crash, Disk::Wiped, ms(10));
+                }
                 Effect::Stop => has_stopped = true,
             }
         }

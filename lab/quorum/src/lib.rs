@@ -14,7 +14,7 @@ pub mod storm;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use picket_consensus::{Call, ClientId, Order, Settings, TICK};
+use picket_consensus::{Call, ClientId, Damage, Order, Settings, TICK};
 use picket_kv::{MemberId, Request, Response, Status};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -52,6 +52,8 @@ pub struct Quorum {
     pub news: Vec<News>,
     /// How often each rare thing has happened.
     pub marks: BTreeMap<&'static str, u64>,
+    /// What members have found wrong with themselves. Each then started again with an empty disk.
+    pub damage: Vec<(MemberId, Damage)>,
     now: Duration,
     rng: ChaCha8Rng,
     events: BTreeMap<(Duration, u64), Event>,
@@ -76,6 +78,7 @@ impl Quorum {
         let mut quorum = Self {
             news: Vec::new(),
             marks: BTreeMap::new(),
+            damage: Vec::new(),
             now: Duration::ZERO,
             rng,
             events: BTreeMap::new(),
@@ -121,11 +124,17 @@ impl Quorum {
         self.history.violation.clone().map_or(Ok(()), Err)
     }
 
-    /// Gives a member a request, and returns whether it is running.
-    pub fn request(&mut self, to: MemberId, call: Call, mut request: Request) -> bool {
+    /// Gives a member a request at `time`, and returns whether it is running.
+    pub fn request_at(
+        &mut self,
+        time: Duration,
+        to: MemberId,
+        call: Call,
+        mut request: Request,
+    ) -> bool {
         let Some(process) = self.hosts[to.index()].process_id() else { return false };
         self.history.follow(call, &mut request);
-        self.at(self.now, Event::Request(process, call, request));
+        self.at(time, Event::Request(process, call, request));
         true
     }
 
@@ -146,6 +155,16 @@ impl Quorum {
     /// What a running member says of itself.
     pub fn status(&self, id: MemberId) -> Option<Status> {
         Some(self.hosts[id.index()].process.as_ref()?.member.status())
+    }
+
+    /// A checksum of a running member's state.
+    pub fn digest(&self, id: MemberId) -> Option<u64> {
+        Some(self.hosts[id.index()].process.as_ref()?.member.image().digest())
+    }
+
+    /// Stops checking the history, for a test that goes beyond what the store withstands.
+    pub fn expect_loss(&mut self) {
+        self.history.is_void = true;
     }
 
     /// How many writes have committed.

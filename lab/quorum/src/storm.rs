@@ -39,7 +39,7 @@ impl Quorum {
                 ..Txn::default()
             }),
         };
-        self.request(to, call, request);
+        self.request_at(self.now, to, call, request);
         call
     }
 

@@ -91,6 +91,9 @@ impl<A: App> World<A> {
     }
 
     fn inject_store_fault(&mut self, until: Duration) {
+        if let Some(real) = &mut self.store.real {
+            return (0..3).for_each(|_| real.quorum.strike(until - self.schedule.now));
+        }
         let (store, kind) = (&mut self.store, self.schedule.rng.random_range(0..8));
         let member = self.schedule.rng.random_range(0..MEMBERS);
         tracing::info!(

@@ -1,14 +1,15 @@
 //! A deterministic simulation of the cluster. A seed replays a run exactly.
 //!
 //! The log, the lease and the gate are the production code, and with [`Workload::Payments`] so are
-//! the router and the channels. The store, the clocks, the kernel and the network are fakes. Each
-//! run injects faults, heals them, and then demands that all work finishes.
+//! the router and the channels. The clocks, the kernel and the network are fakes, and so is the store
+//! unless the workload says otherwise. Each run injects faults, heals them, and then demands that all work finishes.
 
 mod apps;
 mod audit;
 mod faults;
 mod kernel;
 mod links;
+mod members;
 mod process;
 mod schedule;
 mod store;
@@ -30,6 +31,8 @@ pub enum Workload {
     Counters,
     /// Forwarding over Lightning channels.
     Payments,
+    /// The counters, over the store's production members in place of a fake store.
+    Together,
     /// No node: the store's members alone, under dense faults.
     Store,
 }
@@ -106,6 +109,7 @@ pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
     let run_one = |seed| match workload {
         Workload::Counters => World::<Counters>::new(seed).run(),
         Workload::Payments => World::<Payments>::new(seed).run(),
+        Workload::Together => World::<Counters>::new(seed).on_members().run(),
         Workload::Store => match picket_quorum::storm::run(seed) {
             Ok(counts) => Ok(Coverage { fingerprint: counts["writes committed"], counts }),
             Err((at, broken)) => Err(Failure {

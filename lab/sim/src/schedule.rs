@@ -28,6 +28,8 @@ pub enum Event {
     /// The process has more to do.
     Resume(ProcessId),
     Store(StoreEvent),
+    /// The production members have something due.
+    Members,
     /// A host is asked for its report.
     Asked {
         host: usize,

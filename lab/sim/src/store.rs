@@ -11,6 +11,8 @@ use picket_log::protocol::{Answer, Call, CallId, Pair, Request, Txn};
 use picket_log::{Head, keys};
 use rand::Rng;
 
+use crate::Violation;
+use crate::members::Members;
 use crate::schedule::{Event, ProcessId, Schedule, Stimulus, ms};
 
 pub const MEMBERS: usize = 3;
@@ -26,6 +28,8 @@ pub enum StoreEvent {
 
 #[derive(Default)]
 pub struct Store {
+    /// The production members, if they do the work. Only `latest` is then kept here.
+    pub real: Option<Members>,
     pub members: [Member; MEMBERS],
     /// Nothing commits before this.
     pub stalled_until: Duration,
@@ -106,8 +110,23 @@ impl Store {
         None
     }
 
+    /// Returns the transactions that the production members have committed.
+    pub fn run_members(&mut self, schedule: &mut Schedule) -> Result<Vec<Arc<Txn>>, Violation> {
+        let commits = self.real.as_mut().map_or(Ok(Vec::new()), |real| real.run(schedule))?;
+        for txn in &commits {
+            Change { delete: txn.delete.clone(), puts: txn.puts.clone() }.apply(&mut self.latest);
+        }
+        Ok(commits)
+    }
+
     fn arrive(&mut self, from: ProcessId, call: Call, schedule: &mut Schedule) {
         let (member, caller) = (&self.members[call.id.to], Some((from, call.id)));
+        if let Some(real) = &mut self.real
+            && !matches!(call.request, Request::Write(_))
+        {
+            let request = call.request.for_store().expect("reports are asked of hosts");
+            return real.ask(caller, request, None, schedule);
+        }
         if schedule.now < member.down_until {
             return answer(caller, Answer::Failed, schedule.now, schedule);
         }
@@ -133,6 +152,10 @@ impl Store {
     }
 
     pub fn propose(&mut self, mut caller: Caller, txn: Arc<Txn>, schedule: &mut Schedule) {
+        if let Some(real) = &mut self.real {
+            let request = picket_kv::Request::Write(txn.for_store());
+            return real.ask(caller, request, Some(txn), schedule);
+        }
         let timeout = schedule.now + ms(6_000);
         if schedule.now < self.swallows_until || self.is_erratic && schedule.one_in(100) {
             return answer(caller, Answer::Failed, timeout, schedule);
@@ -243,6 +266,7 @@ impl Store {
 
     pub fn end_watch(&mut self, process: ProcessId) {
         self.watches.remove(&process);
+        self.real.iter_mut().for_each(|real| real.end_watch(process));
     }
 
     /// What the operator's command does.
@@ -255,7 +279,12 @@ impl Store {
         let puts: Vec<_> = cleared.collect();
         if !puts.is_empty() {
             schedule.coverage.note("halts cleared");
-            self.write(Change { delete: None, puts }, schedule);
+            let Some(real) = &mut self.real else {
+                return self.write(Change { delete: None, puts }, schedule);
+            };
+            let puts = puts.into_iter().map(|(key, value)| (key, value.into())).collect();
+            let txn = picket_kv::Txn { puts, ..picket_kv::Txn::default() };
+            real.ask(None, picket_kv::Request::Write(txn), None, schedule);
         }
     }
 

@@ -13,6 +13,7 @@ use crate::audit::{Audit, KEY};
 use crate::faults::{EXPECTED_HALT, Weather};
 use crate::kernel::Clock;
 use crate::links::Links;
+use crate::members::Members;
 use crate::process::{Outgoing, Process};
 use crate::schedule::{Event, ProcessId, Schedule, Stimulus, ms};
 use crate::store::{self, MEMBERS, Store, StoreEvent};
@@ -78,6 +79,12 @@ impl<A: App> World<A> {
             is_store_restored: false,
             schedule,
         }
+    }
+
+    /// Has the production members do the store's work.
+    pub fn on_members(mut self) -> Self {
+        self.store.real = Some(Members::new(&mut self.schedule));
+        self
     }
 
     pub fn run(mut self) -> Result<Coverage, Failure> {
@@ -164,6 +171,10 @@ impl<A: App> World<A> {
                 if let Some(txn) = self.store.handle(event, &mut self.schedule) {
                     return self.audit_commit(&txn);
                 }
+            }
+            Event::Members => {
+                let commits = self.store.run_members(&mut self.schedule)?;
+                return commits.iter().try_for_each(|txn| self.audit_commit(txn));
             }
             Event::Asked { host, by, call } => self.answer_with_report(host, by, call),
             Event::AtPeer(link, input) => {

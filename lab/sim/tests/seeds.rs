@@ -32,6 +32,23 @@ fn the_log_keeps_its_promises_and_the_runs_reach_its_rare_branches() {
 }
 
 #[test]
+fn the_members_keep_every_write_alone_and_under_the_log() {
+    for (workload, seeds) in [(Workload::Store, 5_000), (Workload::Together, 600)] {
+        let coverage = pass(workload, seeds);
+        for branch in [
+            "flipped bits",
+            "images sent to a member",
+            "old disks",
+            "stops that a witness could vouch for",
+            "torn writes",
+            "wiped disks",
+        ] {
+            assert!(coverage.counts.contains_key(branch), "no run reached: {branch}");
+        }
+    }
+}
+
+#[test]
 fn every_payment_ends_once_and_as_its_payee_intended() {
     let coverage = pass(Workload::Payments, 300);
     assert!(coverage.counts["payments settled"] > 3_000);
@@ -46,7 +63,7 @@ fn a_holder_that_paces_a_slow_store_is_not_taken_for_dead() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for workload in [Workload::Counters, Workload::Payments] {
+    for workload in [Workload::Counters, Workload::Payments, Workload::Together, Workload::Store] {
         assert_eq!(pass(workload, 10), pass(workload, 10));
         assert_ne!(pass(workload, 1).fingerprint, run(workload, 1..2).unwrap().fingerprint);
     }

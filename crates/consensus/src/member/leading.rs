@@ -50,7 +50,9 @@ impl Member {
     pub(super) fn tick_leadership(&mut self) {
         self.leading.since_passing = self.leading.since_passing.saturating_add(1);
         self.tick_images();
-        let other = self.reports().map(|(_, report)| report.sync_ticks).min();
+        let failover = self.settings.failover_ticks();
+        let prompt = self.reports().filter(|(peer, _)| self.sessions.silence(*peer) < failover);
+        let other = prompt.map(|(_, report)| report.sync_ticks).min();
         let syncs = Syncs { own: self.syncing.sync_ticks(), other: other.unwrap_or(0) };
         if !self.is_leader() {
             self.leading.followers_silence = 0;

@@ -22,7 +22,7 @@ impl Member {
         }
         if !sabotaged("no_ending_sessions") {
             self.node.raft.msgs.retain(|message| message.to != raft_id(peer));
-            self.syncing.discard_messages_to(raft_id(peer));
+            self.syncing.discard_messages(peer);
             self.effects.retain(|effect| !matches!(effect, Effect::Send(to, _) if *to == peer));
         }
         if !sabotaged("no_voiding_acks") {

@@ -6,7 +6,8 @@ use raft::StateRole;
 use raft::prelude::Message;
 use raft::prelude::MessageType::{
     MsgAppend, MsgAppendResponse, MsgHeartbeat, MsgHeartbeatResponse, MsgReadIndex,
-    MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVote, MsgSnapshot, MsgTimeoutNow,
+    MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse,
+    MsgSnapshot, MsgTimeoutNow,
 };
 
 use super::Member;
@@ -23,6 +24,13 @@ impl Member {
         self.syncing.finish(number);
         self.node.on_persist_ready(number.0);
         self.report_applied();
+        if self.syncing.is_idle() {
+            for (voter, vote) in std::mem::take(&mut self.syncing.early_votes) {
+                if self.works_with(voter) {
+                    self.step(voter, vote);
+                }
+            }
+        }
     }
 
     pub(super) fn step(&mut self, peer: MemberId, message: Message) {
@@ -39,6 +47,11 @@ impl Member {
                 false
             }
             MsgRequestPreVote => self.considers_pre_vote(peer, term, theirs),
+            // A candidate asks for votes while it syncs its own, and counts none before that.
+            MsgRequestVoteResponse if is_current && !self.syncing.is_idle() => {
+                self.syncing.early_votes.retain(|(voter, _)| *voter != peer);
+                return self.syncing.early_votes.push((peer, message));
+            }
             MsgTimeoutNow => self.may_stand(),
             MsgReadIndex => self.is_leader(),
             MsgAppend if is_current && self.contradicts(theirs, &message) => {
@@ -224,6 +237,7 @@ impl Member {
 fn promises_nothing(message: &Message) -> bool {
     match message.msg_type {
         MsgHeartbeatResponse | MsgRequestPreVote | MsgRequestPreVoteResponse | MsgReadIndex => true,
+        MsgRequestVote => true,
         MsgAppendResponse if message.reject => true,
         // Made just before the lead was lost, and dropped for that.
         MsgSnapshot => true,

@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 
+use picket_kv::MemberId;
 use raft::prelude::Message;
 
+use crate::disk::raft_id;
 use crate::recovery::Standing;
 use crate::settings::{SECOND, Ticks};
 use crate::{Image, WriteNumber};
@@ -19,6 +21,8 @@ pub(super) struct Syncing {
     pub durable: Standing,
     /// How much has been applied since the last image was saved or installed.
     pub unsaved_bytes: u64,
+    /// Votes that have come before this member's own is synced.
+    pub early_votes: Vec<(MemberId, Message)>,
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: u64,
     messages: VecDeque<(WriteNumber, Message)>,
@@ -33,6 +37,7 @@ impl Syncing {
         Self {
             durable,
             unsaved_bytes: 0,
+            early_votes: Vec::new(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             messages: VecDeque::new(),
@@ -94,8 +99,9 @@ impl Syncing {
         (self.image, self.unsaved_bytes) = (None, 0);
     }
 
-    pub fn discard_messages_to(&mut self, raft_id: u64) {
-        self.messages.retain(|(_, message)| message.to != raft_id);
+    pub fn discard_messages(&mut self, peer: MemberId) {
+        self.messages.retain(|(_, message)| message.to != raft_id(peer));
+        self.early_votes.retain(|(voter, _)| *voter != peer);
     }
 
     pub fn pop_message(&mut self) -> Option<Message> {

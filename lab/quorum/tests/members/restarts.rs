@@ -1,0 +1,71 @@
+//! The restarts after which the store goes on by itself.
+
+use picket_quorum::{Disk, Stop, ms};
+
+use crate::fixture::{A_WHILE, FOR_GOOD, in_every_order};
+
+const DISKS: [Disk; 3] = [Disk::Sound, Disk::Old, Disk::Wiped];
+
+#[test]
+fn all_three_restart_and_one_disk_has_forgotten() {
+    for disk in DISKS {
+        in_every_order(|store, [a, b, c]| {
+            for (id, disk) in [(a, disk), (b, Disk::Sound), (c, Disk::Sound)] {
+                store.quorum.stop(id, Stop::PowerLoss, disk, ms(0));
+            }
+            store.commits_within(a, ms(300));
+            store.heals();
+        });
+    }
+}
+
+#[test]
+fn with_one_host_just_gone_a_second_reboots_on_its_goodbye() {
+    for disk in DISKS {
+        in_every_order(|store, [gone, rebooted, witness]| {
+            store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+            store.quorum.stop(rebooted, Stop::Reboot, disk, FOR_GOOD);
+            store.wait(A_WHILE);
+            store.quorum.restart(rebooted);
+            store.commits_within(witness, ms(300));
+        });
+    }
+}
+
+#[test]
+fn with_one_host_just_gone_a_second_member_crashes_and_its_parent_vouches() {
+    in_every_order(|store, [gone, crashed, other]| {
+        store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.quorum.stop(crashed, Stop::Crash, Disk::Wiped, ms(0));
+        store.commits_within(other, ms(400));
+    });
+}
+
+#[test]
+fn with_one_host_long_gone_the_other_two_lose_power_in_turn() {
+    in_every_order(|store, [gone, a, b]| {
+        store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.wait(A_WHILE);
+        for (id, disk) in [a, b, b, a, b, a].into_iter().zip(DISKS.into_iter().cycle()) {
+            store.quorum.stop(id, Stop::PowerLoss, disk, ms(1_100));
+            store.wait(ms(1_100));
+            store.commits_within(id, ms(300));
+            store.wait(ms(150));
+        }
+        store.quorum.restart(gone);
+        store.heals();
+    });
+}
+
+#[test]
+fn a_rolling_reboot_pauses_writes_only_for_a_moment() {
+    in_every_order(|store, order| {
+        for id in order {
+            store.quorum.stop(id, Stop::Reboot, Disk::Sound, ms(500));
+            for _ in 0..30 {
+                store.commits_within(id.others()[0], ms(50));
+            }
+            store.heals();
+        }
+    });
+}

@@ -1,0 +1,103 @@
+//! The cases in which the store waits, and the orders that end each wait.
+
+use picket_consensus::{Damage, Order};
+use picket_kv::{Response, Waiting};
+use picket_quorum::{Disk, Stop, ms};
+
+use crate::fixture::{A_WHILE, FOR_GOOD, in_every_order, put};
+
+#[test]
+fn two_hosts_lost_at_once_wait_for_the_missing_one_or_an_operator() {
+    in_every_order(|store, [missing, restarted, other]| {
+        store.quorum.stop(missing, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.quorum.stop(restarted, Stop::PowerLoss, Disk::Sound, ms(0));
+        store.waits(restarted, Waiting::Unvouched { missing });
+        assert!(store.quorum.order(restarted, Order::WitnessIsOff).is_err());
+        assert!(store.quorum.order(other, Order::DiskNotRestored).is_err());
+        store.quorum.order(restarted, Order::DiskNotRestored).unwrap();
+        store.commits_within(other, ms(300));
+        store.quorum.restart(missing);
+        store.heals();
+    });
+}
+
+#[test]
+fn nobody_can_assert_that_an_empty_disk_was_not_restored() {
+    in_every_order(|store, [missing, wiped, _]| {
+        store.quorum.stop(missing, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.quorum.stop(wiped, Stop::PowerLoss, Disk::Wiped, ms(0));
+        store.waits(wiped, Waiting::Unvouched { missing });
+        assert!(store.quorum.order(wiped, Order::DiskNotRestored).is_err());
+    });
+}
+
+#[test]
+fn a_host_that_was_cut_off_cannot_stand_in_for_a_lost_witness() {
+    in_every_order(|store, [cut_off, witness, bound]| {
+        store.quorum.cut_off(cut_off, A_WHILE + ms(100));
+        store.wait(A_WHILE);
+        store.quorum.stop(witness, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.waits(bound, Waiting::Pact { witness });
+        store.quorum.order(bound, Order::WitnessIsOff).unwrap();
+        store.commits_within(cut_off, ms(300));
+    });
+}
+
+#[test]
+fn a_parent_that_knows_of_a_write_keeps_its_member_from_going_on_without_it() {
+    in_every_order(|store, [missing, wiped, lagging]| {
+        store.quorum.stop(lagging, Stop::Crash, Disk::Sound, FOR_GOOD);
+        store.commits_within(wiped, ms(300));
+        store.wait(ms(20));
+        store.quorum.stop(missing, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.quorum.stop(wiped, Stop::Crash, Disk::Wiped, ms(0));
+        store.quorum.restart(lagging);
+        store.waits(wiped, Waiting::DataMissing);
+        store.quorum.restart(missing);
+        store.heals();
+    });
+}
+
+#[test]
+fn two_empty_disks_wait_and_three_are_no_store() {
+    in_every_order(|store, [a, b, c]| {
+        for id in [a, b] {
+            store.quorum.stop_regardless(id, Stop::PowerLoss, Disk::Wiped, ms(0));
+        }
+        store.waits(a, Waiting::DataMissing);
+        store.quorum.order(a, Order::AcceptDataLoss).unwrap();
+        store.heals();
+
+        for id in [a, b, c] {
+            store.quorum.stop_regardless(id, Stop::PowerLoss, Disk::Wiped, ms(0));
+        }
+        store.waits(a, Waiting::NotFounded);
+        assert!(store.quorum.order(a, Order::AcceptDataLoss).is_err());
+    });
+}
+
+#[test]
+fn a_host_that_returns_with_writes_that_were_given_up_is_rebuilt() {
+    for lost_writes in [2, 30] {
+        in_every_order(|store, [missing, wiped, lagging]| {
+            store.quorum.stop(lagging, Stop::Crash, Disk::Sound, FOR_GOOD);
+            store.commits_within(missing, ms(300));
+            for _ in 0..lost_writes {
+                assert_eq!(store.write(missing, put("key", "lost")), Response::Committed);
+            }
+            store.wait(ms(20));
+            store.quorum.stop(missing, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+            store.quorum.stop(wiped, Stop::PowerLoss, Disk::Wiped, ms(0));
+            store.quorum.restart(lagging);
+            store.waits(wiped, Waiting::Unvouched { missing });
+
+            store.quorum.expect_loss();
+            store.quorum.order(wiped, Order::AcceptDataLoss).unwrap();
+            store.commits_within(lagging, ms(300));
+            store.quorum.restart(missing);
+            store.heals();
+            assert_eq!(store.quorum.damage, [(missing, Damage::Forked)]);
+            assert_eq!(store.value(missing, "key"), None);
+        });
+    }
+}
