@@ -21,6 +21,7 @@ mod reader;
 mod silence;
 mod standby;
 mod tail;
+mod whole;
 
 use std::time::Duration;
 
@@ -34,6 +35,7 @@ pub use self::reader::Reader;
 pub use self::standby::Standby;
 pub use self::tail::Observed;
 pub(crate) use self::tail::Tail;
+pub use self::whole::WholeLog;
 use crate::{HolderId, Timings};
 
 /// The longest that a driver may leave a machine without calling `advance`.

@@ -1,0 +1,51 @@
+//! Verifying a copy of all the log's keys, with no store at hand.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{Description, Mark, Reader};
+use crate::format::identity::Identity;
+use crate::{Head, Sequence, keys};
+
+/// A copy that is this cluster's, and whose batches are exactly those that its head commits to.
+pub struct WholeLog(Description);
+
+impl WholeLog {
+    /// Verifies `pairs`, and drops from them the keys that no load would read.
+    pub fn verify(
+        cluster: &str,
+        key: &[u8; 32],
+        pairs: &mut BTreeMap<String, impl AsRef<[u8]>>,
+    ) -> Result<Self, String> {
+        let (identity, mut log) = (Identity::new(cluster, key), Description::default());
+        for (key, value) in pairs.range(keys::description()) {
+            log.learn(&identity, key, value.as_ref()).map_err(|_| format!("{key} is wrong"))?;
+        }
+        pairs.retain(|key, _| keys::watched().contains(key));
+        let Some(head) = &log.head else {
+            return pairs.is_empty().then_some(Self(log)).ok_or("the head is missing".into());
+        };
+        let took_over = log.takeovers.get(&head.epoch).is_some_and(|it| it.holder == head.holder);
+        if !(took_over && log.is_whole() && pairs.contains_key(keys::CLUSTER)) {
+            return Err("the head does not match the takeovers".into());
+        }
+        pairs.retain(|key, _| keys::sequence_of(key).is_none_or(|batch| batch >= head.start));
+        let mut reader = Reader::new(key, head.start);
+        for (key, value) in pairs.range(keys::batch(Sequence(0))..) {
+            if keys::sequence_of(key) != Some(reader.next) {
+                return Err(format!("batch {} is missing", reader.next));
+            }
+            reader.read(value.as_ref(), &mut VecDeque::new())?;
+        }
+        reader.ends_at(head).then_some(Self(log)).ok_or("the head does not match the batches".into())
+    }
+
+    /// Its head, unless no instance ever took over.
+    pub fn head(&self) -> Option<&Head> {
+        self.0.head.as_ref()
+    }
+
+    /// Whether it passes through `mark`.
+    pub fn contains(&self, mark: Mark) -> bool {
+        self.0.contains(mark)
+    }
+}

@@ -1,0 +1,179 @@
+//! The store's folder, from 0.3.0's layout to today's.
+//!
+//! ```text
+//! identity    "format 1, cluster …". The old releases refuse to start on any other text
+//! etcd/       the old member, unchanged until all three hosts hold the new store
+//! moving      there from the first change to the last: the copy that was founded, if one was
+//! raft/       the new member
+//! ```
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use picket_config::Config;
+use picket_log::Mark;
+use picket_log::protocol::Remembered;
+
+use crate::choice::{Choice, Holding, Summary};
+use crate::copy::Copy;
+use crate::{etcd, may_be_interrupted};
+
+const IDENTITY: &str = "identity";
+const MOVING: &str = "moving";
+const ETCD: &str = "etcd";
+const FOUNDING: &str = "founding";
+const OLD_NAMES: [&str; 6] = [ETCD, "replaced", FOUNDING, "evict", "sync-probe", "trusted.crt"];
+const OLD_FORMAT: &str = "format 1";
+/// The old releases quote this when they refuse the folder.
+const BAR: &str = "moved to Picket 0.4.0: no earlier release may run here again";
+/// Beyond the copy itself, for the new member's first log.
+const SLACK_BYTES: u64 = 64 << 20;
+
+#[derive(Clone)]
+pub struct Folder<'a>(pub &'a Config);
+
+impl Folder<'_> {
+    /// Whether the folder holds a store that only the migration can use.
+    pub fn is_old(&self) -> bool {
+        let identity = fs::read(self.path(IDENTITY)).unwrap_or_default();
+        identity.starts_with(OLD_FORMAT.as_bytes()) || self.path(ETCD).exists() || self.has_begun()
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.path(MOVING).exists()
+    }
+
+    /// Refuses another host's folder, and a user whose files the services could not use.
+    pub fn check(&self) -> Result<()> {
+        let Config { cluster, host, data_dir, .. } = self.0;
+        let found = unless_missing(fs::read_to_string(self.path(IDENTITY)))?.unwrap_or_default();
+        let own = format!("{OLD_FORMAT}, cluster {}, {host}", cluster.id);
+        ensure!(
+            found == own || !found.starts_with(OLD_FORMAT),
+            "{} is another cluster's or host's store ({}), not this one's ({own}); correct `data_dir`",
+            self.0.store_dir().display(),
+            found.escape_debug()
+        );
+        ensure!(
+            fs::metadata(data_dir)?.uid() == rustix::process::geteuid().as_raw(),
+            "run this as the owner of {}, as with `sudo -u picket`",
+            data_dir.display()
+        );
+        Ok(())
+    }
+
+    pub fn check_room(&self, copy_bytes: u64) -> Result<()> {
+        let space = rustix::fs::statvfs(&self.0.data_dir)?;
+        let needed = copy_bytes + SLACK_BYTES;
+        ensure!(
+            space.f_bavail.saturating_mul(space.f_frsize) >= needed,
+            "the new store needs {} MB free in {}",
+            needed >> 20,
+            self.0.data_dir.display()
+        );
+        Ok(())
+    }
+
+    pub fn old_database(&self) -> PathBuf {
+        etcd::database_in(&self.path(ETCD))
+    }
+
+    /// Reads and verifies the old store. It changes nothing, so etcd may still be running.
+    pub fn read(&self) -> (Holding, Option<Copy>) {
+        let mut marks = Vec::from_iter(self.old_mark());
+        let mut read = || {
+            let member = if self.path(ETCD).join("member").exists() {
+                etcd::read(&self.path(ETCD))?
+            } else {
+                ensure!(self.path(FOUNDING).exists(), "its disk is empty");
+                etcd::Member::default()
+            };
+            let source = self.path(ETCD).display().to_string();
+            marks.extend(member.newest_expected.map(|head| (Mark::from(&head), source)));
+            Ok((member.end, Copy::verify(self.0, member.pairs)?))
+        };
+        match read() {
+            Ok((end, copy)) => {
+                let (head, digest) = (copy.log.head().map(|it| it.to_string()), copy.digest.clone());
+                (Holding { copy: Ok(Summary { end, head, digest }), marks }, Some(copy))
+            }
+            Err(error) => (Holding { copy: Err(format!("{error:#}")), marks }, None),
+        }
+    }
+
+    /// A file that cannot be read is left to the instance, which names it.
+    fn old_mark(&self) -> Option<(Mark, String)> {
+        let path = self.0.node_dir().join("mark");
+        let remembered: Remembered = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
+        Some((remembered.mark?, path.display().to_string()))
+    }
+
+    /// The point of no return: from here no old release starts on this folder.
+    pub fn begin(&self) -> Result<()> {
+        if !self.has_begun() {
+            self.write(MOVING, b"")?;
+            may_be_interrupted("begun");
+        }
+        self.write(IDENTITY, BAR.as_bytes())
+    }
+
+    /// The copy that the new member's disk was founded on.
+    pub fn founded(&self) -> Option<Choice> {
+        let choice = serde_json::from_slice(&fs::read(self.path(MOVING)).ok()?).ok();
+        choice.filter(|_| picket_store::is_founded(self.0))
+    }
+
+    /// Founds the new member's disk, in place of any earlier attempt. None of those has ever run.
+    pub fn found(&self, choice: &Choice, copy: &Copy) -> Result<()> {
+        self.write(MOVING, b"")?;
+        self.remove("raft")?;
+        picket_store::found(self.0, choice.end.index, copy.pairs.clone())?;
+        may_be_interrupted("copied");
+        self.write(MOVING, &serde_json::to_vec(choice)?)
+    }
+
+    /// Deletes the old store. The new member may run from here on.
+    pub fn finish(&self) -> Result<()> {
+        self.write(IDENTITY, BAR.as_bytes())?;
+        OLD_NAMES.into_iter().try_for_each(|name| self.remove(name))?;
+        may_be_interrupted("deleted");
+        self.remove(MOVING)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.store_dir().join(name)
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let (path, draft) = (self.path(name), self.path("moving.draft"));
+        if fs::read(&path).is_ok_and(|found| found == bytes) {
+            return Ok(());
+        }
+        let write = || {
+            fs::create_dir_all(self.0.store_dir())?;
+            let mut file = File::create(&draft)?;
+            file.write_all(bytes)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(self.0.store_dir())?.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn remove(&self, name: &str) -> Result<()> {
+        let path = self.path(name);
+        let removed = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+        let synced = removed.and_then(|()| File::open(self.0.store_dir())?.sync_all());
+        unless_missing(synced).map(drop).with_context(|| format!("cannot remove {}", path.display()))
+    }
+}
+
+fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
