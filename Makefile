@@ -30,6 +30,9 @@ test: test-tools build-test-node build-test-lab build-test-sim
 	python3 -m unittest discover lab/check
 	cargo nextest run $(NODE) --no-tests=pass
 	cargo nextest run $(LAB)
+	if [[ -x $(BIN)/picket-0.3.0 ]]; then \
+		cargo nextest run $(LAB) --run-ignored only -E 'binary(migration)'; \
+	else echo "NOT RUN: the migration of a running 0.3.0, which needs this repository's history"; fi
 	cargo nextest run $(SIM)
 	$(BIN)/picket-lab scale
 	cargo nextest run $(LAB) --profile full-size
@@ -41,6 +44,7 @@ build-test-node: tools
 	cargo test $(NODE) --no-run
 	cargo build $(NODE)
 	install -D $(TARGET)/node/release/picket $(BIN)/picket
+	scripts/build-0.3.0 $(TARGET)/node $(BIN)/picket-0.3.0
 
 build-test-lab: tools
 	cargo test $(LAB) --no-run
@@ -75,7 +79,7 @@ lint: tools
 	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check
 	$(TARGET)/tools/python/bin/ruff check --no-cache lab/check
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy lab/check
-	shellcheck .ci/run scripts/install-tools packaging/{build-deb,postinst,prerm,postrm}
+	shellcheck .ci/run scripts/* packaging/{build-deb,postinst,prerm,postrm}
 
 tools:
 	@scripts/install-tools $(TARGET)/tools run

@@ -97,6 +97,12 @@ class Striker:
     def upgrade(self) -> str | None:
         """The runbook's steps."""
         os.replace(shutil.copy(self.successor, self.folder / "draft"), self.folder / "picket")
+        if (self.data / "store" / "etcd").exists():
+            # The schedule upgrades host 3 last. The others wait for it, as the package's service does.
+            if self.host == 3:
+                return self.error_of("migrate")
+            self.pool.submit(self.error_of, "migrate", "--when-asked")
+            return None
         if not soon(self.store_is_whole):
             return "the store was not whole beforehand"
         is_ready = {"store": self.store_is_whole, "node": lambda: self.is_healthy("standby")}

@@ -28,7 +28,3 @@ fn may_be_interrupted(step: &str) {
         std::process::exit(137);
     }
 }
-
-fn has_data(member: &picket_store::Report) -> bool {
-    todo!()
-}

@@ -130,12 +130,13 @@ impl Hosts<'_> {
         Ok(postcard::from_bytes(&self.client.get(address, &path, COPY_PATIENCE).await?)?)
     }
 
-    /// The other hosts' members of the new store, where they run.
-    pub async fn new_members(&self) -> Vec<picket_store::Report> {
+    /// Whether another host runs a new member with data, as it may only once all three were founded.
+    pub async fn have_moved_on(&self) -> bool {
         let [a, b] = self.config.host.others().map(|host| {
             let report = picket_store::report_of(self.config, &self.client, host);
             tokio::time::timeout(ANSWER_PATIENCE, report)
         });
-        <[_; 2]>::from(tokio::join!(a, b)).into_iter().flatten().flatten().collect()
+        let mut reports = <[_; 2]>::from(tokio::join!(a, b)).into_iter().flatten().flatten();
+        reports.any(|it| it.is_healthy() || it.status.is_some_and(|it| it.size_bytes > 0))
     }
 }

@@ -76,7 +76,12 @@ impl Steps<'_> {
         }
         self.shown.lock().copy = copy.map(Arc::new);
         self.reach(self.folder.founded().map_or(Stage::Read(holding), Stage::Founded), "read");
-        self.agree().await
+        // The others go on seeing what this host read, whatever keeps it from founding.
+        while let Err(error) = self.agree().await {
+            self.show_problem(Some(format!("{error:#}")));
+            sleep(RETRY_DELAY).await;
+        }
+        Ok(())
     }
 
     /// Changes nothing. Returns once the migration is wanted and all three have rehearsed it.
@@ -88,7 +93,7 @@ impl Steps<'_> {
             if statuses.iter().any(|status| status.stage.has_begun()) {
                 return Ok(Found::Nothing);
             }
-            if statuses.len() == 1 && self.hosts.new_members().await.iter().any(|it| it.is_healthy()) {
+            if statuses.len() < 3 && self.hosts.have_moved_on().await {
                 return Ok(Found::NewStore);
             }
             // With two members gone etcd has no quorum, so the node has nothing to lose by waiting.
@@ -142,7 +147,7 @@ impl Steps<'_> {
             let own = self.folder.founded();
             let is_agreed = founded.len() == 3 && founded.iter().all(|&it| Some(it) == own.as_ref())
                 || statuses.iter().any(|status| status.stage == Stage::Agreed);
-            if is_agreed || statuses.len() < 3 && self.have_others_left(own.is_some()).await {
+            if is_agreed || statuses.len() < 3 && self.hosts.have_moved_on().await {
                 self.reach(Stage::Agreed, "agreed");
                 self.linger_while(|stage| *stage != Stage::Agreed).await;
                 return Ok(());
@@ -162,12 +167,6 @@ impl Steps<'_> {
                 sleep(POLL).await;
             }
         }
-    }
-
-    /// A host starts its new member only after all three were founded.
-    async fn have_others_left(&self, is_founded: bool) -> bool {
-        let members = self.hosts.new_members().await;
-        members.iter().any(|member| member.is_healthy() || is_founded && crate::has_data(member))
     }
 
     async fn found(&self, choice: &Choice, holdings: &[&Holding]) -> Result<()> {

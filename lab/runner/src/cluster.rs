@@ -151,7 +151,7 @@ impl Cluster {
 
     /// These metrics of the active instance, if it exports them all. No check may rest on them.
     pub(crate) fn metrics(&self, names: &[String]) -> Option<Vec<f64>> {
-        let host = self.testbed.active();
+        let host = self.testbed.epochs().last()?.host;
         let address =
             Config::load(&self.testbed.config_path(host)).ok()?.address(host, Service::Health);
         let config =
@@ -177,7 +177,7 @@ fn start_hosts(setup: &Setup, scratch: &TempDir, sharing: Sharing) -> Result<Tes
     }
     let folder = node.keep.unwrap_or_else(|| scratch.path().into());
     let picket = node.picket.map_or_else(|| executable("picket"), Ok)?;
-    // `make` unpacks etcd here on a machine that has none.
+    // `make test` unpacks etcd here, for hosts that start on 0.3.0.
     let mut path = env::var("PATH").unwrap_or_default();
     path += &format!(":{}", executable("picket-lab")?.with_file_name("../tools/bin").display());
     let sabotage = node.sabotage.map(|names| ("PICKET_SABOTAGE".into(), names));

@@ -11,6 +11,7 @@ mod fault;
 mod findings;
 mod hosts;
 mod injector;
+mod on_etcd;
 mod options;
 mod outside;
 mod patience;

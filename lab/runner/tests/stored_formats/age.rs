@@ -7,7 +7,7 @@ use picket_lab::Scenario;
 use picket_peers::{Answer, Outcome, Payment};
 use picket_testbed::{Action, Fault, Host, Target};
 
-use crate::{first_segment, run};
+use crate::first_segment;
 
 /// The first peers, which pay each other in a ring.
 const RING: usize = 3;
@@ -34,13 +34,8 @@ fn pay_round(scenario: &Scenario, amount_sat: u64, answer: Answer, outcome: Outc
     round.into_iter().for_each(|payment| assert_eq!(scenario.outcome(payment), outcome));
 }
 
-/// Replaces each member in turn. It returns with a snapshot, and none of etcd's write-ahead log.
+/// Wipes each member in turn. It returns with a snapshot, and none of the log before it.
 pub fn shrink_members(scenario: &Scenario) {
-    // By now the node has compacted what it trimmed.
-    std::thread::sleep(Duration::from_secs(10));
-    for host in Host::ALL {
-        run(&mut scenario.etcdctl(host, &["defrag"]));
-    }
     for host in Host::ALL {
         let wipe = Fault::new(Target::Member(host), Action::WipeDisk, 1.0);
         assert_eq!(scenario.testbed.inject(&[wipe])[0].no_effect, None);

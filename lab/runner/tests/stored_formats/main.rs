@@ -5,6 +5,7 @@
 
 mod age;
 mod make;
+mod migration;
 mod open;
 
 use std::collections::BTreeMap;
@@ -44,11 +45,15 @@ fn first_segment(folder: &Path, host: Host) -> PathBuf {
 
 /// The rows that `picket LINE --json` prints on host 1 of the cluster in `folder`, or its error.
 fn ask(folder: &Path, line: &str) -> Result<Rows, String> {
+    ask_text(folder, line).map(|text| serde_json::from_str(&text).unwrap())
+}
+
+fn ask_text(folder: &Path, line: &str) -> Result<String, String> {
     let mut command = Command::new(picket_lab::executable("picket").unwrap());
     command.args(line.split(' ')).arg("--json").arg("--config");
     let output = command.arg(folder.join("host-1/picket.toml")).output().unwrap();
     match output.status.success() {
-        true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
+        true => Ok(String::from_utf8(output.stdout).unwrap()),
         false => Err(String::from_utf8(output.stderr).unwrap()),
     }
 }

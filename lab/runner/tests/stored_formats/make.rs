@@ -92,11 +92,11 @@ fn make() {
     let blocks = scenario.chain.blocks_since(None).unwrap().blocks;
     fs::write(folder.join(BLOCKS), serde_json::to_vec(&blocks).unwrap()).unwrap();
     fs::write(folder.join(RECORDED), serde_json::to_vec_pretty(&recorded).unwrap()).unwrap();
-    // etcd allocates 64 MB for each log. As holes, they do not keep the three copies apart.
+    // Space that a log has only reserved becomes holes, which do not keep the three copies apart.
     let sparse = scratch.path().join("sparse");
     run(Command::new("cp").args(["--archive", "--sparse=always"]).args([&folder, &sparse]));
     let mut tar = Command::new("tar");
     tar.args(["--create", "--use-compress-program=xz -9", "--sparse", "--owner=0", "--group=0"]);
-    tar.args(["--exclude=*.log", "--exclude=*.tmp", "--exclude=replaced", "--file"]).arg(&archive);
+    tar.args(["--exclude=node.log", "--exclude=store.log", "--file"]).arg(&archive);
     run(tar.arg("--directory").arg(&sparse).arg("."));
 }

@@ -12,8 +12,9 @@ use picket_lab::{Scenario, executable};
 use picket_recovery::ChannelList;
 use picket_simchain::{Args, Server};
 use picket_testbed::{CHAIN_ADDRESS, FLOATING_ADDRESS, Host, host_address, isolated};
+use tempfile::TempDir;
 
-use crate::{BLOCKS, RECORDED, Recorded, Rows, ask, fixture, run};
+use crate::{BLOCKS, RECORDED, Recorded, Rows, ask, ask_text, fixture, run};
 
 #[test]
 fn a_cluster_of_0_1_0() {
@@ -32,35 +33,60 @@ fn an_aged_cluster_of_0_3_0() {
 }
 
 fn opens_whole(name: &str) {
-    let scratch = tempfile::tempdir().unwrap();
-    let folder = scratch.path();
-    run(Command::new("tar").arg("-xf").arg(fixture(name)).arg("-C").arg(folder));
-    let read = |name| fs::read(folder.join(name)).unwrap();
-    let recorded: Recorded = serde_json::from_slice(&read(RECORDED)).unwrap();
-    Host::ALL.into_iter().for_each(|host| prepare(folder, host, &recorded));
+    Unpacked::new(name).opens_whole();
+}
 
-    let server = Server::start(Args { listen: vec![CHAIN_ADDRESS], block_ms: 0 }).unwrap();
-    let chain = server.client();
-    let blocks: Vec<Block> = serde_json::from_slice(&read(BLOCKS)).unwrap();
-    blocks.into_iter().for_each(|block| chain.replay(block).unwrap());
-    let mut local = Command::new(executable("picket").unwrap());
-    let mut local = local.args(["local", "--dir"]).arg(folder).spawn().unwrap();
+/// A fixture's stopped cluster, fit to run on this machine.
+pub struct Unpacked {
+    scratch: TempDir,
+    recorded: Recorded,
+}
 
-    for (line, then) in &recorded.answers {
-        insist(folder, line, || {
-            let now = ask(folder, line)?;
-            agrees(then, &now).then_some(()).ok_or(format!("{now:?} was {then:?}"))
-        });
+impl Unpacked {
+    pub fn new(name: &str) -> Self {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = scratch.path();
+        run(Command::new("tar").arg("-xf").arg(fixture(name)).arg("-C").arg(folder));
+        let recorded = serde_json::from_slice(&fs::read(folder.join(RECORDED)).unwrap()).unwrap();
+        Host::ALL.into_iter().for_each(|host| prepare(folder, host, &recorded));
+        Self { scratch, recorded }
     }
-    // The chain checks both signatures, so the keys and every term of the commitment are right.
-    for funding in recorded.open {
-        insist(folder, "a force close", || {
-            let said =
-                ["vouch", "close --force"].map(|verb| ask(folder, &format!("{verb} {funding}")));
-            chain.spender(funding).unwrap().map(drop).ok_or(format!("{said:?}"))
-        });
+
+    pub fn config(&self, host: Host) -> Config {
+        Config::load(&self.scratch.path().join(host.to_string()).join("picket.toml")).unwrap()
     }
-    local.kill().and_then(|()| local.wait()).unwrap();
+
+    /// Starts the hosts, and requires the recorded answers and a valid close of each channel.
+    pub fn opens_whole(&self) {
+        let folder = self.scratch.path();
+        let server = Server::start(Args { listen: vec![CHAIN_ADDRESS], block_ms: 0 }).unwrap();
+        let chain = server.client();
+        let blocks = fs::read(folder.join(BLOCKS)).unwrap();
+        let blocks: Vec<Block> = serde_json::from_slice(&blocks).unwrap();
+        blocks.into_iter().for_each(|block| chain.replay(block).unwrap());
+        let mut local = Command::new(executable("picket").unwrap());
+        let mut local = local.args(["local", "--dir"]).arg(folder).spawn().unwrap();
+
+        for (line, then) in &self.recorded.answers {
+            insist(folder, line, || {
+                let now = ask(folder, line)?;
+                agrees(then, &now).then_some(()).ok_or(format!("{now:?} was {then:?}"))
+            });
+        }
+        // The chain checks both signatures, so the keys and every term of the commitment are right.
+        for &funding in &self.recorded.open {
+            insist(folder, "a force close", || {
+                let verbs = ["vouch", "close --force"];
+                let said = verbs.map(|verb| ask(folder, &format!("{verb} {funding}")));
+                chain.spender(funding).unwrap().map(drop).ok_or(format!("{said:?}"))
+            });
+        }
+        insist(folder, "three members", || ask_text(folder, "store status").map(drop));
+        for host in Host::ALL {
+            assert!(!self.config(host).store_dir().join("etcd").exists());
+        }
+        local.kill().and_then(|()| local.wait()).unwrap();
+    }
 }
 
 /// Checks the files that are read without a cluster, and makes the host fit to run on this machine.
@@ -78,7 +104,7 @@ fn prepare(folder: &Path, host: Host, recorded: &Recorded) {
     let text = fs::read_to_string(&path).unwrap();
     fs::write(path, text.replace(&format!("{FLOATING_ADDRESS}/24"), "none")).unwrap();
     let address = host_address(host).to_string();
-    run(Command::new("ip").args(["address", "add", &address, "dev", "lo"]));
+    run(Command::new("ip").args(["address", "replace", &address, "dev", "lo"]));
 }
 
 /// Whether the rows are the same, in order. A later release may add columns.
