@@ -22,8 +22,14 @@ use crate::steps::Steps;
 const POLL: Duration = Duration::from_millis(20);
 const WISH_EVERY: Duration = Duration::from_millis(200);
 const START_PATIENCE: Duration = Duration::from_secs(30);
-const ADVICE: &str = "this host's store is still that of 0.3.0 or earlier; install this version on \
-    all three hosts, and run `picket migrate`";
+
+/// The host's folder is of a release that ran on etcd.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this host's store is still that of 0.3.0 or earlier; install this version on all three hosts, \
+     and run `picket migrate`"
+)]
+pub struct NotMigrated;
 
 /// Move a cluster of 0.3.0 or earlier from etcd to Picket's own store
 ///
@@ -61,19 +67,21 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Holds `picket store` back until the folder has moved, and takes part in that.
-pub fn before_store(config: &Config) -> Result<()> {
-    if !Folder(config).is_old() {
-        return Ok(());
+/// Holds `picket store` back until the folder has moved, and takes part in that. Its subcommands
+/// are refused meanwhile.
+pub fn before_store(args: &picket_store::Args) -> Result<()> {
+    let config = &args.config.load()?;
+    if !(args.is_service() && Folder(config).is_old()) {
+        return refuse_old_folder(config);
     }
-    tracing::warn!("{ADVICE}; it begins by itself if a second host's store is restarted");
+    tracing::warn!("{NotMigrated}; it begins by itself if a second host's store is restarted");
     take_part(config, Some(Wish::Store))
 }
 
 /// Holds `picket node` back until the folder has moved.
 pub fn before_node(config: &Config) {
     if Folder(config).is_old() {
-        tracing::warn!("waiting: {ADVICE}");
+        tracing::warn!("waiting: {NotMigrated}");
     }
     while Folder(config).is_old() {
         std::thread::sleep(POLL);
@@ -82,7 +90,7 @@ pub fn before_node(config: &Config) {
 
 /// Fails, with what to do, if the folder has not moved.
 pub fn refuse_old_folder(config: &Config) -> Result<()> {
-    ensure!(!Folder(config).is_old(), ADVICE);
+    ensure!(!Folder(config).is_old(), NotMigrated);
     Ok(())
 }
 

@@ -20,7 +20,7 @@ mod mesh;
 mod old_services;
 mod steps;
 
-pub use command::{Args, before_node, before_store, refuse_old_folder, run};
+pub use command::{Args, NotMigrated, before_node, before_store, refuse_old_folder, run};
 
 /// The tests end the process at each of these points in turn.
 fn may_be_interrupted(step: &str) {

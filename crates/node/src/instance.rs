@@ -62,6 +62,8 @@ pub fn run(args: Args) -> Result<()> {
 fn live(args: Args) -> Result<()> {
     let signals = Signals::new([SIGINT, SIGTERM])?;
     let config = args.config.load()?;
+    // Only the parent of 0.3.0 starts us on an old folder. It must end, and be started anew.
+    picket_migrate::refuse_old_folder(&config)?;
     let folder = config.node_dir();
     fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
@@ -124,7 +126,7 @@ fn stop_on_signal(instance: &Instance, mut signals: Signals) {
 
 fn is_lasting(error: &anyhow::Error) -> bool {
     use picket_log::Error::{Options, OtherCluster, Unreadable, WrongSeed};
-    matches!(
+    error.is::<picket_migrate::NotMigrated>() || matches!(
         error.downcast_ref(),
         Some(Options(_) | OtherCluster { .. } | WrongSeed | Unreadable(_))
     )

@@ -35,6 +35,7 @@ enum Command {
     Init(picket_config::init::Args),
     Store(picket_store::Args),
     Node(parent::Args),
+    Migrate(picket_migrate::Args),
     Local(local::Args),
     Certify(picket_config::certify::Args),
     ClearHalt(halt::Args),
@@ -50,7 +51,8 @@ fn main() -> ExitCode {
     logging::start();
     let outcome = match command {
         Command::Init(args) => picket_config::init::run(args),
-        Command::Store(args) => picket_store::run(args),
+        Command::Store(args) => picket_migrate::before_store(&args).and_then(|()| picket_store::run(args)),
+        Command::Migrate(args) => picket_migrate::run(args),
         Command::Node(args) => parent::run(args),
         Command::Local(args) => local::run(args),
         Command::Certify(args) => picket_config::certify::run(args),

@@ -32,6 +32,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let config = args.config.load()?;
     crate::open_files::raise()?;
+    picket_migrate::before_node(&config);
     let releaser = Releaser::connect(&store_options(&config)?)?;
     let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM])?;
     loop {
