@@ -119,8 +119,7 @@ fn take_part(config: &Config, wish: Option<Wish>) -> Result<()> {
         Ok(true)
     };
     let runtime = Runtime::new()?;
-    let _context = runtime.enter();
-    let wishing = tokio::spawn(keep_wishing(config.clone(), hosts.client.clone(), wish));
+    let wishing = runtime.spawn(keep_wishing(config.clone(), hosts.client.clone(), wish));
     let is_ours = runtime.block_on(async {
         select! {
             is_ours = take_steps => is_ours,
@@ -128,7 +127,7 @@ fn take_part(config: &Config, wish: Option<Wish>) -> Result<()> {
         }
     })?;
     // This frees the ports before the new member may start.
-    drop((_context, runtime));
+    drop(runtime);
     if is_ours {
         folder.finish()?;
         tracing::info!("the store has moved, and etcd's files are deleted");
