@@ -34,8 +34,8 @@ before anything stops.
 2. **Bar.** Overwrite `identity`. This is the point of no return.
 3. **Stop** the old node, and then the old store. systemd starts the new ones, which wait for the folder.
 4. **Read** the database, apply the whole Raft log to it, and follow the hash chain to the head.
-5. **Choose** the most advanced verified log. Require that it contains every host's mark, and the newest head that
-   any write in any of the logs expected. A host whose copy differs fetches it.
+5. **Choose** the most advanced verified log. Require that it contains the newest head that any write in any of the
+   logs expected, and the hosts' marks, but for one that both others contradict. A host whose copy differs fetches it.
 6. **Found** the new member on it. When all three have synced the same digest, delete etcd's folder.
 
 A host keeps one small file of state. Whichever process holds the lock on the data folder takes the steps: the

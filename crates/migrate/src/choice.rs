@@ -15,8 +15,10 @@ use crate::etcd::LogEnd;
 pub struct Holding {
     /// Its copy, or why it has none that can be trusted.
     pub copy: Result<Summary, String>,
-    /// Points of the log that it knows were committed, each with the path that says so.
-    pub marks: Vec<(Mark, String)>,
+    /// The newest head that a write in its Raft log expects.
+    pub expected: Option<Mark>,
+    /// What its instance's mark file says.
+    pub remembered: Option<Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,18 +59,36 @@ pub fn choose(holdings: [&Holding; 3], accepts_data_loss: bool) -> Result<Choice
     Ok(Choice { end: latest.end, digest: chosen.digest.clone() })
 }
 
+/// Fails if a host knows of a committed write that the chosen copy lacks.
+pub fn check_marks(holdings: [&Holding; 3], contains: impl Fn(Mark) -> bool) -> Result<()> {
+    // A mark file has no checksum. As in the log, one that both others contradict is damaged.
+    let agreeing = holdings.iter().filter(|it| it.remembered.is_some_and(&contains)).count();
+    for (host, holding) in HostId::ALL.iter().zip(holdings) {
+        let marks = [holding.expected, holding.remembered.filter(|_| agreeing < 2)];
+        if let Some(mark) = marks.into_iter().flatten().find(|&mark| !contains(mark)) {
+            bail!(
+                "no disk holds {mark}, which {host} remembers, so the store is behind; stop the \
+                 services and put back the newest data folders, or treat this as a total loss"
+            );
+        }
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
+    use picket_log::{Epoch, HolderId, Sequence};
+
     use super::*;
 
     /// A digest's first letter stands for its head.
     fn disk(term: u64, index: u64, digest: &str) -> Holding {
         let (end, head) = (LogEnd { term, index }, Some(digest[..1].into()));
-        Holding { copy: Ok(Summary { end, head, digest: digest.into() }), marks: Vec::new() }
+        Holding { copy: Ok(Summary { end, head, digest: digest.into() }), ..damaged() }
     }
 
     fn damaged() -> Holding {
-        Holding { copy: Err("damaged".into()), marks: Vec::new() }
+        Holding { copy: Err("damaged".into()), expected: None, remembered: None }
     }
 
     fn chosen(holdings: [Holding; 3], accepts_data_loss: bool) -> Option<String> {
@@ -89,6 +109,20 @@ mod tests {
     fn a_copy_with_the_same_head_and_other_keys_is_outvoted() {
         let holdings = [disk(2, 7, "ax"), disk(2, 6, "a"), disk(2, 6, "a")];
         assert_eq!(chosen(holdings, false).unwrap(), "a");
+    }
+
+    #[test]
+    fn only_a_mark_file_that_both_others_contradict_may_be_ahead_of_the_copy() {
+        let mark = |batch| Mark { epoch: Epoch(1), holder: HolderId([0; 8]), sequence: Sequence(batch) };
+        let passes = |expected: u64, remembered: [Option<u64>; 3]| {
+            let expected = Some(mark(expected));
+            let hosts = remembered.map(|it| Holding { expected, remembered: it.map(mark), ..damaged() });
+            check_marks(hosts.each_ref(), |mark| mark.sequence.0 <= 5).is_ok()
+        };
+        assert!(passes(5, [Some(9), Some(5), Some(4)]));
+        assert!(!passes(5, [Some(9), Some(5), None]));
+        assert!(!passes(5, [Some(9), Some(9), Some(5)]));
+        assert!(!passes(6, [Some(5); 3]));
     }
 
     #[test]

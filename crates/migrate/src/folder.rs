@@ -15,7 +15,6 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use picket_config::Config;
 use picket_log::Mark;
-use picket_log::protocol::Remembered;
 
 use crate::choice::{Choice, Holding, Summary};
 use crate::copy::Copy;
@@ -24,6 +23,7 @@ use crate::{etcd, may_be_interrupted};
 const IDENTITY: &str = "identity";
 const MOVING: &str = "moving";
 const ETCD: &str = "etcd";
+const UNUSED: &str = "etcd.unused";
 const FOUNDING: &str = "founding";
 const OLD_NAMES: [&str; 6] = [ETCD, "replaced", FOUNDING, "evict", "sync-probe", "trusted.crt"];
 const OLD_FORMAT: &str = "format 1";
@@ -31,6 +31,11 @@ const OLD_FORMAT: &str = "format 1";
 const BAR: &str = "moved to Picket 0.4.0: no earlier release may run here again";
 /// Beyond the copy itself, for the new member's first log.
 const SLACK_BYTES: u64 = 64 << 20;
+
+#[derive(serde::Deserialize)]
+struct MarkFile {
+    mark: Option<Mark>,
+}
 
 #[derive(Clone)]
 pub struct Folder<'a>(pub &'a Config);
@@ -83,7 +88,7 @@ impl Folder<'_> {
 
     /// Reads and verifies the old store. It changes nothing, so etcd may still be running.
     pub fn read(&self) -> (Holding, Option<Copy>) {
-        let mut marks = Vec::from_iter(self.old_mark());
+        let (mut expected, remembered) = (None, self.old_mark());
         let mut read = || {
             let member = if self.path(ETCD).join("member").exists() {
                 etcd::read(&self.path(ETCD))?
@@ -91,24 +96,22 @@ impl Folder<'_> {
                 ensure!(self.path(FOUNDING).exists(), "its disk is empty");
                 etcd::Member::default()
             };
-            let source = self.path(ETCD).display().to_string();
-            marks.extend(member.newest_expected.map(|head| (Mark::from(&head), source)));
+            expected = member.newest_expected.as_ref().map(Mark::from);
             Ok((member.end, Copy::verify(self.0, member.pairs)?))
         };
         match read() {
             Ok((end, copy)) => {
                 let (head, digest) = (copy.log.head().map(|it| it.to_string()), copy.digest.clone());
-                (Holding { copy: Ok(Summary { end, head, digest }), marks }, Some(copy))
+                (Holding { copy: Ok(Summary { end, head, digest }), expected, remembered }, Some(copy))
             }
-            Err(error) => (Holding { copy: Err(format!("{error:#}")), marks }, None),
+            Err(error) => (Holding { copy: Err(format!("{error:#}")), expected, remembered }, None),
         }
     }
 
     /// A file that cannot be read is left to the instance, which names it.
-    fn old_mark(&self) -> Option<(Mark, String)> {
-        let path = self.0.node_dir().join("mark");
-        let remembered: Remembered = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
-        Some((remembered.mark?, path.display().to_string()))
+    fn old_mark(&self) -> Option<Mark> {
+        let bytes = fs::read(self.0.node_dir().join("mark")).ok()?;
+        serde_json::from_slice::<MarkFile>(&bytes).ok()?.mark
     }
 
     /// The point of no return: from here no old release starts on this folder.
@@ -133,6 +136,16 @@ impl Folder<'_> {
         picket_store::found(self.0, choice.end.index, copy.pairs.clone())?;
         may_be_interrupted("copied");
         self.write(MOVING, &serde_json::to_vec(choice)?)
+    }
+
+    /// Keeps an old member that came back after the move, under a name that no release uses.
+    pub fn set_old_member_aside(&self) -> Result<()> {
+        if self.path(ETCD).exists() {
+            tracing::warn!("the store has moved already, so etcd's files go to store/{UNUSED}");
+            self.remove(UNUSED)?;
+            fs::rename(self.path(ETCD), self.path(UNUSED))?;
+        }
+        Ok(())
     }
 
     /// Deletes the old store. The new member may run from here on.

@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use picket_config::HostId;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
-use crate::choice::{Choice, Holding, choose};
+use crate::choice::{Choice, Holding, check_marks, choose};
 use crate::copy::Copy;
 use crate::folder::Folder;
 use crate::mesh::{Hosts, PORTS, Shown, Stage, Status, Wish};
@@ -67,7 +67,7 @@ impl Steps<'_> {
         }
         block_in_place(|| old_services::stop_store(config, &self.folder.old_database()))?;
         if is_late {
-            return Ok(());
+            return self.folder.set_old_member_aside();
         }
         may_be_interrupted("store_stopped");
         let (holding, copy) = block_in_place(|| self.folder.read());
@@ -158,10 +158,10 @@ impl Steps<'_> {
             });
             // A disk can change between two hosts' choices, so one that was founded stands.
             if let Some(&choice) = founded.iter().max().filter(|&&it| Some(it) > own.as_ref()) {
-                self.found(choice, &[]).await?;
+                self.found(choice, None).await?;
             } else if let Ok(holdings) = <[_; 3]>::try_from(Vec::from_iter(holdings)) {
                 let accepts = statuses.iter().any(|it| it.wish == Some(Wish::AcceptsDataLoss));
-                self.found(&choose(holdings, accepts)?, &holdings).await?;
+                self.found(&choose(holdings, accepts)?, Some(holdings)).await?;
             } else {
                 self.show_problem(absence(&answers));
                 sleep(POLL).await;
@@ -169,15 +169,10 @@ impl Steps<'_> {
         }
     }
 
-    async fn found(&self, choice: &Choice, holdings: &[&Holding]) -> Result<()> {
+    async fn found(&self, choice: &Choice, holdings: Option<[&Holding; 3]>) -> Result<()> {
         let copy = self.fetch(&choice.digest).await?;
-        for (host, holding) in HostId::ALL.iter().zip(holdings) {
-            if let Some((mark, path)) = holding.marks.iter().find(|it| !copy.log.contains(it.0)) {
-                bail!(
-                    "no disk holds {mark}, which {path} on {host} remembers, so the store is \
-                     behind; put back the newest store folders, or treat this as a total loss"
-                );
-            }
+        if let Some(holdings) = holdings {
+            check_marks(holdings, |mark| copy.log.contains(mark))?;
         }
         block_in_place(|| self.folder.found(choice, &copy))?;
         let head = copy.log.head().map(|head| head.to_string());

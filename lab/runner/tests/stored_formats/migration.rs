@@ -125,14 +125,17 @@ fn two_bad_disks_change_nothing_until_the_operator_accepts_the_loss() {
 }
 
 #[test]
-fn disks_that_are_all_behind_one_hosts_mark_are_refused_and_kept() {
+fn disks_that_are_all_behind_the_hosts_marks_are_refused_and_kept() {
     isolated(|| {
         let cluster = Unpacked::new(FIXTURE);
-        let path = cluster.config(HOSTS[2]).node_dir().join("mark");
-        let mark = fs::read_to_string(&path).unwrap();
-        fs::write(&path, mark.replace("\"sequence\":", "\"sequence\":9")).unwrap();
+        let paths = HOSTS[0].others().map(|host| cluster.config(host).node_dir().join("mark"));
+        let marks = paths.map(|path| (fs::read_to_string(&path).unwrap(), path));
+        for (mark, path) in &marks {
+            fs::write(path, mark.replace("\"sequence\":", "\"sequence\":9")).unwrap();
+        }
         until_it_says(&cluster, &[], "the store is behind");
-        fs::write(&path, mark).unwrap();
+        // The other stays wrong, like a file with one flipped digit.
+        fs::write(&marks[0].1, &marks[0].0).unwrap();
         cluster.opens_whole();
     });
 }
