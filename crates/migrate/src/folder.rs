@@ -73,8 +73,9 @@ impl Folder<'_> {
     pub fn check_room(&self, copy_bytes: u64) -> Result<()> {
         let space = rustix::fs::statvfs(&self.0.data_dir)?;
         let needed = copy_bytes + SLACK_BYTES;
+        // A file system that does not count its space reports none at all.
         ensure!(
-            space.f_bavail.saturating_mul(space.f_frsize) >= needed,
+            space.f_blocks == 0 || space.f_bavail.saturating_mul(space.f_frsize) >= needed,
             "the new store needs {} MB free in {}",
             needed >> 20,
             self.0.data_dir.display()

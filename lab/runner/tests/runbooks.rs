@@ -108,27 +108,112 @@ fn every_host_is_replaced_in_turn_and_no_payment_fails() {
     });
 }
 
-#[test]
-fn a_lost_quorum_waits_for_the_operator_and_then_finishes_its_payments() {
-    isolated(|| {
-        let scenario = Scenario::with_peers(2);
-        let payment = scenario.hold(0, 1, 10_000);
-        let lost = scenario.testbed.active();
-        let [restarted, _] = lost.others();
-        let down = kill(&scenario, [lost, restarted].map(Target::Host));
-        bring_back(&scenario, down[1..].to_vec());
-        scenario.eventually("the reason", || {
-            let (healthy, table) = picket(&scenario, restarted, &["store", "status"]);
-            (!healthy && table.contains(&format!("bring {lost} back"))).then_some(())
-        });
+/// Waits until a host's row of `picket store status` has `text`.
+fn wait_for_status(scenario: &Scenario, host: Host, text: &str) {
+    scenario.eventually(text, || {
+        let table = picket(scenario, host, &["store", "status"]).1;
+        let mut rows = table.lines().filter(|row| row.starts_with(&host.to_string()));
+        rows.any(|row| row.contains(text)).then_some(())
+    });
+}
 
-        assert!(!picket(&scenario, restarted, &["store", "override"]).0);
-        assert!(picket(&scenario, restarted, &["store", "override", "--accept-data-loss"]).0);
-        scenario.swarm.release(payment);
-        assert_eq!(scenario.outcome(payment), Outcome::Settled);
-        bring_back(&scenario, down[..1].to_vec());
-        wait_for_three_members(&scenario);
-        scenario.assert_safe();
+/// Holds a payment through `procedure`, which leaves one host down. The payment must then settle,
+/// and that host must be able to return.
+fn with_a_payment_pending(procedure: impl FnOnce(&Scenario) -> Vec<usize>) {
+    let scenario = Scenario::with_peers(2);
+    let payment = scenario.hold(0, 1, 10_000);
+    let down = procedure(&scenario);
+    scenario.swarm.release(payment);
+    assert_eq!(scenario.outcome(payment), Outcome::Settled);
+    bring_back(&scenario, down);
+    wait_for_three_members(&scenario);
+    scenario.assert_safe();
+}
+
+#[test]
+fn a_second_host_restarts_while_one_is_down_and_needs_no_operator() {
+    isolated(|| {
+        with_a_payment_pending(|scenario| {
+            let lost = scenario.testbed.active();
+            let down = kill(scenario, [Target::Host(lost)]);
+            for service in [Service::Node, Service::Store] {
+                scenario.testbed.restart(lost.others()[0], service, None).unwrap();
+            }
+            down
+        });
+    });
+}
+
+#[test]
+fn two_hosts_lost_at_once_wait_until_the_operator_confirms_the_disk() {
+    isolated(|| {
+        with_a_payment_pending(|scenario| {
+            let lost = scenario.testbed.active();
+            let [restarted, _] = lost.others();
+            let mut down = kill(scenario, [lost, restarted].map(Target::Host));
+            bring_back(scenario, down.split_off(1));
+            wait_for_status(scenario, restarted, &format!("vouches for its disk while {lost}"));
+            assert!(!picket(scenario, restarted, &["store", "confirm", "witness-is-off"]).0);
+            assert!(picket(scenario, restarted, &["store", "confirm", "disk-not-restored"]).0);
+            down
+        });
+    });
+}
+
+#[test]
+fn a_member_whose_witness_is_lost_waits_until_the_operator_confirms_that() {
+    isolated(|| {
+        with_a_payment_pending(|scenario| {
+            let left = scenario.testbed.active();
+            let [witness, away] = left.others();
+            let freeze = Fault::new(Target::Member(away), Action::Freeze, 600.0);
+            let frozen = scenario.testbed.inject(&[freeze])[0].id;
+            wait_for_status(scenario, left, "vouch for each other");
+            let down = kill(scenario, [Target::Host(witness)]);
+            scenario.testbed.undo(frozen);
+            wait_for_status(scenario, left, &format!("its witness {witness} is missing"));
+            assert!(picket(scenario, left, &["store", "confirm", "witness-is-off"]).0);
+            down
+        });
+    });
+}
+
+#[test]
+fn an_empty_disk_beside_a_lost_host_needs_the_override() {
+    isolated(|| {
+        with_a_payment_pending(|scenario| {
+            let lost = scenario.testbed.active();
+            let [emptied, _] = lost.others();
+            let mut down = kill(scenario, [lost, emptied].map(Target::Host));
+            empty(&config(scenario, emptied).data_dir);
+            bring_back(scenario, down.split_off(1));
+            wait_for_status(scenario, emptied, &format!("{lost} back"));
+            assert!(!picket(scenario, emptied, &["store", "confirm", "disk-not-restored"]).0);
+            assert!(!picket(scenario, emptied, &["store", "override"]).0);
+            assert!(picket(scenario, emptied, &["store", "override", "--accept-data-loss"]).0);
+            down
+        });
+    });
+}
+
+#[test]
+fn a_damaged_disk_is_named_and_rebuilt_and_no_payment_fails() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(4);
+        let host = scenario.testbed.active();
+        let store = config(&scenario, host).store_dir();
+        under_load(&scenario, || {
+            let down = kill(&scenario, [Target::Member(host)]);
+            let mut image = fs::read(store.join("raft/image")).unwrap();
+            *image.last_mut().unwrap() ^= 1;
+            fs::write(store.join("raft/image"), image).unwrap();
+            bring_back(&scenario, down);
+            wait_for_status(&scenario, host, "set aside");
+            wait_for_three_members(&scenario);
+        });
+        fs::remove_dir_all(store.join("damaged")).unwrap();
+        let is_clear = || !picket(&scenario, host, &["store", "status"]).1.contains("set aside");
+        scenario.eventually("the alert to end", || is_clear().then_some(()));
     });
 }
 
