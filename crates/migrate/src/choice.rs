@@ -97,7 +97,10 @@ mod tests {
 
     #[test]
     fn the_most_advanced_log_wins_though_two_others_agree() {
-        assert_eq!(chosen([disk(2, 5, "a"), disk(2, 6, "b"), disk(2, 5, "a")], false).unwrap(), "b");
+        assert_eq!(
+            chosen([disk(2, 5, "a"), disk(2, 6, "b"), disk(2, 5, "a")], false).unwrap(),
+            "b"
+        );
     }
 
     #[test]
@@ -113,10 +116,12 @@ mod tests {
 
     #[test]
     fn only_a_mark_file_that_both_others_contradict_may_be_ahead_of_the_copy() {
-        let mark = |batch| Mark { epoch: Epoch(1), holder: HolderId([0; 8]), sequence: Sequence(batch) };
+        let mark =
+            |batch| Mark { epoch: Epoch(1), holder: HolderId([0; 8]), sequence: Sequence(batch) };
         let passes = |expected: u64, remembered: [Option<u64>; 3]| {
             let expected = Some(mark(expected));
-            let hosts = remembered.map(|it| Holding { expected, remembered: it.map(mark), ..damaged() });
+            let hosts =
+                remembered.map(|it| Holding { expected, remembered: it.map(mark), ..damaged() });
             check_marks(hosts.each_ref(), |mark| mark.sequence.0 <= 5).is_ok()
         };
         assert!(passes(5, [Some(9), Some(5), Some(4)]));

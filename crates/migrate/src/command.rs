@@ -112,7 +112,8 @@ fn take_part(config: &Config, wish: Option<Wish>) -> Result<()> {
         }
         let shown = Arc::default();
         for port in PORTS {
-            let server = picket_mesh::serve(config.listen(port), &tls, mesh::router(Arc::clone(&shown)));
+            let server =
+                picket_mesh::serve(config.listen(port), &tls, mesh::router(Arc::clone(&shown)));
             tokio::spawn(server.context("if `picket store` runs here on an empty disk, stop it")?);
         }
         Steps { hosts: &hosts, folder: folder.clone(), shown }.run().await;

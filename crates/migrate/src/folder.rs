@@ -102,8 +102,12 @@ impl Folder<'_> {
         };
         match read() {
             Ok((end, copy)) => {
-                let (head, digest) = (copy.log.head().map(|it| it.to_string()), copy.digest.clone());
-                (Holding { copy: Ok(Summary { end, head, digest }), expected, remembered }, Some(copy))
+                let (head, digest) =
+                    (copy.log.head().map(|it| it.to_string()), copy.digest.clone());
+                (
+                    Holding { copy: Ok(Summary { end, head, digest }), expected, remembered },
+                    Some(copy),
+                )
             }
             Err(error) => (Holding { copy: Err(format!("{error:#}")), expected, remembered }, None),
         }
@@ -179,9 +183,12 @@ impl Folder<'_> {
 
     fn remove(&self, name: &str) -> Result<()> {
         let path = self.path(name);
-        let removed = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+        let removed =
+            if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
         let synced = removed.and_then(|()| File::open(self.0.store_dir())?.sync_all());
-        unless_missing(synced).map(drop).with_context(|| format!("cannot remove {}", path.display()))
+        unless_missing(synced)
+            .map(drop)
+            .with_context(|| format!("cannot remove {}", path.display()))
     }
 }
 

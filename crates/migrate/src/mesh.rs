@@ -126,7 +126,8 @@ impl Hosts<'_> {
     }
 
     pub async fn copy(&self, host: HostId, digest: &str) -> Result<BTreeMap<String, Bytes>> {
-        let (address, path) = (self.config.address(host, PORTS[0]), format!("/migration/copy/{digest}"));
+        let (address, path) =
+            (self.config.address(host, PORTS[0]), format!("/migration/copy/{digest}"));
         Ok(postcard::from_bytes(&self.client.get(address, &path, COPY_PATIENCE).await?)?)
     }
 

@@ -43,7 +43,8 @@ pub fn stop_store(config: &Config, database: &Path) -> Result<()> {
         let owns = |process: &Process| {
             process.fd().is_ok_and(|files| files.flatten().any(|file| file.target == socket))
         };
-        if let Some(supervisor) = all_processes()?.flatten().find(|it| runs(it, "store") && owns(it))
+        if let Some(supervisor) =
+            all_processes()?.flatten().find(|it| runs(it, "store") && owns(it))
         {
             signal(&supervisor, Signal::KILL)?;
         }

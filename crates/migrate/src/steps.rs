@@ -88,7 +88,8 @@ impl Steps<'_> {
     async fn await_start(&self) -> Result<Found> {
         let mut rehearsal = None;
         loop {
-            let [answers, second_port] = [self.hosts.statuses(PORTS[0]).await, self.hosts.statuses(PORTS[1]).await];
+            let [answers, second_port] =
+                [self.hosts.statuses(PORTS[0]).await, self.hosts.statuses(PORTS[1]).await];
             let statuses = Vec::from_iter(answers.iter().flatten());
             if statuses.iter().any(|status| status.stage.has_begun()) {
                 return Ok(Found::Nothing);
@@ -140,12 +141,14 @@ impl Steps<'_> {
         loop {
             let answers = self.hosts.statuses(PORTS[0]).await;
             let statuses = Vec::from_iter(answers.iter().flatten());
-            let founded = Vec::from_iter(statuses.iter().filter_map(|status| match &status.stage {
-                Stage::Founded(choice) => Some(choice),
-                _ => None,
-            }));
+            let founded =
+                Vec::from_iter(statuses.iter().filter_map(|status| match &status.stage {
+                    Stage::Founded(choice) => Some(choice),
+                    _ => None,
+                }));
             let own = self.folder.founded();
-            let is_agreed = founded.len() == 3 && founded.iter().all(|&it| Some(it) == own.as_ref())
+            let is_agreed = founded.len() == 3
+                && founded.iter().all(|&it| Some(it) == own.as_ref())
                 || statuses.iter().any(|status| status.stage == Stage::Agreed);
             if is_agreed || statuses.len() < 3 && self.hosts.have_moved_on().await {
                 self.reach(Stage::Agreed, "agreed");

@@ -126,10 +126,11 @@ fn stop_on_signal(instance: &Instance, mut signals: Signals) {
 
 fn is_lasting(error: &anyhow::Error) -> bool {
     use picket_log::Error::{Options, OtherCluster, Unreadable, WrongSeed};
-    error.is::<picket_migrate::NotMigrated>() || matches!(
-        error.downcast_ref(),
-        Some(Options(_) | OtherCluster { .. } | WrongSeed | Unreadable(_))
-    )
+    error.is::<picket_migrate::NotMigrated>()
+        || matches!(
+            error.downcast_ref(),
+            Some(Options(_) | OtherCluster { .. } | WrongSeed | Unreadable(_))
+        )
 }
 
 fn finish(status: u8) -> ! {

@@ -15,7 +15,7 @@ use picket_peers::{
     Addressing, ChannelInfo, ChannelSpec, Content, Event, Observation, PeerSpec, Received, Swarm,
 };
 use picket_simchain::Client;
-use picket_testbed::{Attach, CHAIN_ADDRESS, CommittedChannel, Fault, Host, SentMessage, Testbed};
+use picket_testbed::{Attach, CHAIN_ADDRESS, CommittedChannel, Fault, SentMessage, Testbed};
 use tempfile::TempDir;
 
 use crate::load::ledger::FEERATE_PER_KW;

@@ -17,6 +17,7 @@ use tempfile::TempDir;
 const OLD: &str = "picket-0.3.0";
 const PEERS: usize = 8;
 const HOSTS: [Host; 3] = Host::ALL;
+const SERVICES: [Service; 2] = [Service::Store, Service::Node];
 
 /// Three hosts that run 0.3.0, and on which today's package has since been installed.
 struct Upgrading {
@@ -96,8 +97,9 @@ impl Upgrading {
     }
 
     fn await_todays_services(&self) {
-        for (host, service) in HOSTS.into_iter().flat_map(|it| Service::ALL.map(|s| (it, s))) {
-            let is_todays = |pid| fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| it == self.program);
+        for (host, service) in HOSTS.into_iter().flat_map(|it| SERVICES.map(|s| (it, s))) {
+            let is_todays =
+                |pid| fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| it == self.program);
             self.scenario.eventually("today's service and its child", || {
                 let worker = self.scenario.testbed.worker(host, service)?;
                 let stat = fs::read_to_string(format!("/proc/{worker}/stat")).ok()?;
@@ -138,7 +140,7 @@ fn one_command_moves_a_running_cluster_and_the_old_release_never_starts_again() 
 fn nothing_changes_while_a_host_is_not_ready_or_after_the_command_is_interrupted() {
     isolated(|| {
         let cluster = Upgrading::start();
-        let workers = || HOSTS.map(|it| Service::ALL.map(|s| cluster.scenario.testbed.worker(it, s)));
+        let workers = || HOSTS.map(|it| SERVICES.map(|s| cluster.scenario.testbed.worker(it, s)));
         let before = workers();
         let mut helpers = vec![cluster.helper(HOSTS[0]), cluster.helper(HOSTS[1])];
         let mut command = cluster.on(HOSTS[0], "picket", &["migrate"]);
@@ -186,7 +188,7 @@ fn a_rolling_upgrade_is_told_to_migrate_and_a_second_restart_does_it() {
         let Upgrading { scenario, .. } = &cluster;
         cluster.under_load(|| {
             let mut helper = cluster.helper(HOSTS[2]);
-            for service in Service::ALL {
+            for service in SERVICES {
                 scenario.testbed.restart(HOSTS[0], service, None).unwrap();
                 let log = || scenario.testbed.log(HOSTS[0], service);
                 scenario.eventually("the advice", || log().find("run `picket migrate`"));

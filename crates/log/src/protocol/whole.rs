@@ -36,7 +36,10 @@ impl WholeLog {
             }
             reader.read(value.as_ref(), &mut VecDeque::new())?;
         }
-        reader.ends_at(head).then_some(Self(log)).ok_or("the head does not match the batches".into())
+        reader
+            .ends_at(head)
+            .then_some(Self(log))
+            .ok_or("the head does not match the batches".into())
     }
 
     /// Its head, unless no instance ever took over.

@@ -81,9 +81,12 @@ impl Database {
         for at in (0..usize::from(count)).map(|index| HEADER_BYTES + index * ELEMENT_BYTES) {
             let mut element = part(at, ELEMENT_BYTES)?;
             match kind {
-                BRANCH => self.walk(self.page(element.slice(8..).get_u64_le())?, depth + 1, items)?,
+                BRANCH => {
+                    self.walk(self.page(element.slice(8..).get_u64_le())?, depth + 1, items)?
+                }
                 LEAF => {
-                    let [_flags, skip, key, value] = [(); 4].map(|()| element.get_u32_le() as usize);
+                    let [_flags, skip, key, value] =
+                        [(); 4].map(|()| element.get_u32_le() as usize);
                     items.push((part(at + skip, key)?, part(at + skip + key, value)?));
                 }
                 _ => bail!("a page is of the wrong kind"),
@@ -102,7 +105,9 @@ impl Meta {
         let mut words = &bytes[..];
         let [format, sizes, root, _, _, _, transaction, sum] = [(); 8].map(|()| words.get_u64_le());
         let page_bytes = sizes & u64::from(u32::MAX);
-        (format == MAGIC_AND_VERSION && sum == checksum.finish() && [0, page_bytes].contains(&offset))
-            .then_some(Meta { page_bytes, root, transaction })
+        (format == MAGIC_AND_VERSION
+            && sum == checksum.finish()
+            && [0, page_bytes].contains(&offset))
+        .then_some(Meta { page_bytes, root, transaction })
     }
 }

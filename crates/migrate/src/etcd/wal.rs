@@ -83,7 +83,8 @@ pub fn read(folder: &Path) -> Result<Log> {
                 // Each segment begins with the sum of the one before, so only the last can be torn.
                 let follows = checksum.is_none_or(|sum| sum == record.checksum);
                 ensure!(follows, "the segment before {} is damaged", segment.display());
-            } else if crc32c::crc32c_append(checksum.unwrap_or(0), &record.data) != record.checksum {
+            } else if crc32c::crc32c_append(checksum.unwrap_or(0), &record.data) != record.checksum
+            {
                 break;
             }
             checksum = Some(record.checksum);

@@ -22,7 +22,8 @@ impl Progress {
         }
         let Self { completed, failed, .. } = *self;
         let stage = if now < record.workload.duration_s { "load " } else { "drain" };
-        let active = cluster.testbed.epochs().last().map_or("unseen".into(), |it| it.host.to_string());
+        let active =
+            cluster.testbed.epochs().last().map_or("unseen".into(), |it| it.host.to_string());
         println!(
             "{now:5.0} s  {stage}  active {active}  completed {completed:5}  failed {failed:3}  \
              pending {pending:5}"

@@ -48,7 +48,16 @@ macro_rules! interruptions {
 }
 
 interruptions!(
-    rehearsed, begun, barred, node_stopped, store_stopped, read, copied, founded, agreed, deleted
+    rehearsed,
+    begun,
+    barred,
+    node_stopped,
+    store_stopped,
+    read,
+    copied,
+    founded,
+    agreed,
+    deleted
 );
 
 fn etcd(cluster: &Unpacked, host: Host) -> PathBuf {
