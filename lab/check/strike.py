@@ -98,7 +98,7 @@ class Striker:
         """The runbook's steps."""
         os.replace(shutil.copy(self.successor, self.folder / "draft"), self.folder / "picket")
         if (self.data / "store" / "etcd").exists():
-            # The schedule upgrades host 3 last. The others wait for it, as the package's service does.
+            # The schedule upgrades host 3 last. The others wait to be asked.
             if self.host == 3:
                 return self.error_of("migrate")
             self.pool.submit(self.error_of, "migrate", "--when-asked")

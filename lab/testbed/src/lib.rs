@@ -11,11 +11,8 @@ mod fault;
 mod findings;
 mod hosts;
 mod injector;
-<<<<<<< HEAD
-mod on_etcd;
-=======
 mod internet;
->>>>>>> 806e697017a18395f27b11f0d50ebd16d2aefa08
+mod on_etcd;
 mod options;
 mod outside;
 mod patience;
