@@ -248,7 +248,8 @@ impl Testbed {
 
     /// What the cluster has used so far.
     pub fn usage(&self) -> Usage {
-        let instances = self.hosts().map(|hosts| hosts.measure(Some(self.active())));
+        let instances =
+            self.hosts().map(|hosts| hosts.measure(self.epochs().last().map(|it| it.host)));
         let timeline = self.view.timeline();
         let Timeline { peak_store_bytes, log_bytes, framing_bytes, .. } = *timeline;
         Usage { peak_store_bytes, log_bytes, framing_bytes, ..instances.unwrap_or_default() }
