@@ -12,6 +12,7 @@ mod findings;
 mod hosts;
 mod injector;
 mod internet;
+mod on_etcd;
 mod options;
 mod outside;
 mod patience;
