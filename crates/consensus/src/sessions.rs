@@ -74,6 +74,14 @@ impl Sessions {
         self.sessions[peer.index()].is_greeted
     }
 
+    /// A process that has never reached `peer` takes another member's word for how long it is gone.
+    pub fn inherit_silence(&mut self, peer: MemberId, silence: Ticks) {
+        let session = &mut self.sessions[peer.index()];
+        if session.id == SessionId::default() {
+            session.silence = session.silence.max(silence);
+        }
+    }
+
     pub fn silence(&self, peer: MemberId) -> Ticks {
         self.sessions[peer.index()].silence
     }

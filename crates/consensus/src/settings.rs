@@ -25,7 +25,8 @@ pub struct Settings {
     pub incarnation: u64,
     /// How long the leader may be silent before the others elect another.
     pub failover: Duration,
-    /// How long a host must be missing before the other two make a pact.
+    /// How long a host must be missing before the other two make a pact. A pact helps if the next
+    /// fault is a power loss, and hurts if the missing host returns first: `journal/store-recovery.md`.
     pub pact_after: Duration,
     /// The most that the keys and values may come to.
     pub quota_bytes: u64,
@@ -46,7 +47,7 @@ impl Settings {
             id,
             incarnation,
             failover: Duration::from_millis(100),
-            pact_after: Duration::from_secs(2),
+            pact_after: Duration::from_secs(50),
             quota_bytes: 2 << 30,
             kept_log_bytes: 32 << 20,
             save_every_bytes: 64 << 20,

@@ -115,25 +115,26 @@ impl Member {
         }
     }
 
-    /// Makes a pact when both that are left have missed the third for long enough, and ends it as
-    /// soon as either hears from the third. A member that is leaving keeps its pact.
+    /// Keeps a pact while both that are left have missed the third for long enough. A member that is
+    /// leaving keeps its goodbye, and so does the next process until it is whole or hears the third.
     pub(super) fn tend_pact(&mut self) {
         if self.leaving.is_some() || self.phase() == Phase::Asking {
             return;
         }
         let before = self.pacts.clone();
         for witness in self.id().others() {
-            let ours = self.sessions.missing(self.id().third(witness));
-            let report = self.sessions.report(witness);
-            if self.pacts.own().is_some_and(|pact| pact.witness == witness) {
-                if ours.is_none() || report.is_some_and(|it| it.third_missing.is_none()) {
-                    self.pacts.release();
+            let Some(report) = self.sessions.report(witness) else { continue };
+            let missed = self.sessions.missing(self.id().third(witness)).zip(report.third_missing);
+            let is_due =
+                |(ours, theirs): (u32, _)| ours.max(theirs) >= ticks(self.settings.pact_after);
+            if missed.is_some_and(is_due) {
+                if report.phase == Phase::Whole {
+                    self.pacts.promise(witness, self.phase(), self.standing());
                 }
-            } else if let Some(report) = report.filter(|report| report.phase == Phase::Whole)
-                && let Some((ours, theirs)) = ours.zip(report.third_missing)
-                && ours.max(theirs) >= ticks(self.settings.pact_after)
+            } else if self.pacts.own().is_some_and(|pact| pact.witness == witness)
+                && (missed.is_none() || self.phase() == Phase::Whole)
             {
-                self.pacts.promise(witness, self.phase(), self.standing());
+                self.pacts.release();
             }
         }
         if self.pacts != before {
@@ -160,6 +161,7 @@ impl Member {
 
     fn handle_report(&mut self, peer: MemberId, report: Report) {
         self.sessions.set_report(peer, report);
+        self.sessions.inherit_silence(self.id().third(peer), report.third_missing.unwrap_or(0));
         let (before, ignored) = (self.pacts.clone(), self.pacts.ignored());
         self.pacts.handle_pledge(peer, self.phase(), report.pledge);
         if let Some(ignored) = ignored.filter(|_| self.pacts.own().is_none()) {

@@ -27,7 +27,11 @@ pub fn put(key: &str, value: &str) -> Txn {
 
 impl Store {
     pub fn new(seed: u64, tune: impl FnOnce(&mut Settings)) -> Self {
-        let mut store = Self { quorum: Quorum::new(seed, |settings, _| tune(settings)), calls: 0 };
+        let quorum = Quorum::new(seed, |settings, _| {
+            settings.pact_after = ms(2_000);
+            tune(settings);
+        });
+        let mut store = Self { quorum, calls: 0 };
         store.commits_within(MemberId::ALL[0], ms(300));
         store.wait(ms(100));
         store

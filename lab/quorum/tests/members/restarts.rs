@@ -1,6 +1,7 @@
 //! The restarts after which the store goes on by itself.
 
-use picket_quorum::{Disk, Stop, ms};
+use picket_kv::MemberId;
+use picket_quorum::{Disk, Quorum, Stop, ms};
 
 use crate::fixture::{A_WHILE, FOR_GOOD, in_every_order};
 
@@ -67,5 +68,26 @@ fn a_rolling_reboot_pauses_writes_only_for_a_moment() {
             }
             store.heals();
         }
+    });
+}
+
+#[test]
+fn by_default_a_pact_is_in_force_after_a_minute() {
+    let mut quorum = Quorum::new(1, |_, _| {});
+    let [gone, a, b] = MemberId::ALL;
+    quorum.run_until(ms(500)).unwrap();
+    quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+    quorum.run_until(ms(60_000)).unwrap();
+    assert_eq!([a, b].map(|id| quorum.status(id).unwrap().vouches_for), [[b], [a]]);
+}
+
+#[test]
+fn a_goodbye_binds_its_member_only_until_it_is_whole_again() {
+    in_every_order(|store, [cut_off, rebooted, witness]| {
+        store.quorum.cut_off(cut_off, ms(1_500));
+        store.quorum.stop(rebooted, Stop::Reboot, Disk::Sound, ms(300));
+        store.wait(ms(1_200));
+        store.quorum.stop(witness, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.commits_within(rebooted, ms(600));
     });
 }
