@@ -95,7 +95,7 @@ fn start(config: &Config, memory: &MemoryFile) -> Result<Child> {
     let mut command = Command::new("/proc/self/exe");
     command.arg0(env::args_os().next().context("the program has no name")?);
     command.args(["store", "member", "--config"]).arg(&config.path);
-    command.stdin(memory.0.try_clone()?).process_group(0).kill_on_drop(true);
+    command.stdin(memory.0.try_clone()?).kill_on_drop(true);
     // SAFETY: `prctl` is one system call, which is safe between `fork` and `exec`.
     unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
     Ok(command.spawn()?)

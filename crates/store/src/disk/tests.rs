@@ -1,1 +1,146 @@
+//! What a disk gives back after a crash or damage.
 
+use std::path::Path;
+use std::process::Command;
+
+use picket_consensus::{Entry, HardState, WriteNumber};
+use tempfile::TempDir;
+
+use super::*;
+
+/// An image of term 1 that ends at `index`.
+fn image(index: u64) -> Image {
+    Image::founded(index - 1, [("key".to_owned(), "value".into())])
+}
+
+fn write(term: u64, indexes: impl IntoIterator<Item = u64>) -> Write {
+    let entry = |index| Entry { id: LogId { term, index }, data: vec![index as u8; 9].into() };
+    let (entries, hard) = (indexes.into_iter().map(entry), HardState { term, ..<_>::default() });
+    Write { number: WriteNumber::default(), image: None, entries: entries.collect(), hard }
+}
+
+fn folder(root: &TempDir) -> Folder {
+    Folder { store: root.path().join("store"), owner: "test".into() }
+}
+
+/// A disk with an image that ends at 1, and entries 2 to 4, each from an append of its own.
+fn filled() -> (TempDir, Disk) {
+    let root = tempfile::tempdir().unwrap();
+    let (disk, _) = Disk::open(folder(&root)).unwrap();
+    disk.write(&[Write { image: Some(image(1)), ..write(1, []) }]).unwrap();
+    (2..=4).for_each(|index| disk.write(&[write(1, [index])]).unwrap());
+    (root, disk)
+}
+
+/// The image's end, and each entry's term and index.
+fn reopened(root: &TempDir) -> Result<(u64, Vec<(u64, u64)>), Trouble> {
+    let (_, Stored { image, entries, .. }) = Disk::open(folder(root))?;
+    assert!(entries.iter().all(|entry| entry.data[..] == [entry.id.index as u8; 9]));
+    Ok((image.at().index, entries.iter().map(|entry| (entry.id.term, entry.id.index)).collect()))
+}
+
+fn copy_with(root: &TempDir, file: &Path, bytes: &[u8]) -> TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    let status = Command::new("cp").arg("-r").arg(folder(root).store).arg(copy.path()).status();
+    assert!(status.unwrap().success());
+    fs::write(copy.path().join(file.strip_prefix(root.path()).unwrap()), bytes).unwrap();
+    copy
+}
+
+#[test]
+fn later_writes_replace_entries_also_within_one_sync() {
+    let (root, disk) = filled();
+    disk.write(&[write(1, 5..=7), write(2, 4..=5), write(3, [5])]).unwrap();
+    drop(disk);
+    assert_eq!(reopened(&root).unwrap(), (1, vec![(1, 2), (1, 3), (2, 4), (3, 5)]));
+}
+
+#[test]
+fn a_leaders_image_replaces_all_entries_and_no_older_image_replaces_it() {
+    let (root, disk) = filled();
+    disk.write(&[write(1, 5..=20), Write { image: Some(image(9)), ..write(2, [10]) }]).unwrap();
+    disk.save(&image(3)).unwrap();
+    drop(disk);
+    assert_eq!(reopened(&root).unwrap(), (9, vec![(2, 10)]));
+}
+
+#[test]
+fn a_crash_just_after_a_leaders_image_drops_the_log_that_does_not_lead_to_it() {
+    for end in [6, 9] {
+        let (root, disk) = filled();
+        disk.write(&[write(2, 5..=7)]).unwrap();
+        disk.replace_image(&mut disk.saved.lock(), &image(end)).unwrap();
+        drop(disk);
+        let (disk, stored) = Disk::open(folder(&root)).unwrap();
+        assert_eq!((stored.entries.len(), stored.hard.term), (0, 2));
+        disk.write(&[write(3, [end + 1])]).unwrap();
+        drop(disk);
+        assert_eq!(reopened(&root).unwrap(), (end, vec![(3, end + 1)]));
+    }
+}
+
+#[test]
+fn saved_images_free_the_log() {
+    let (root, disk) = filled();
+    for index in 5..20 {
+        disk.write(&[write(1, [index])]).unwrap();
+        disk.save(&image(index - 1)).unwrap();
+        disk.check().unwrap();
+    }
+    drop(disk);
+    assert!(fs::read_dir(folder(&root).log()).unwrap().count() <= 6);
+    assert_eq!(reopened(&root).unwrap(), (18, vec![(1, 19)]));
+}
+
+#[test]
+fn a_torn_append_costs_only_itself() {
+    let (root, disk) = filled();
+    disk.check().unwrap();
+    let file = disk.log.newest_file();
+    drop(disk);
+    let synced = fs::read(&file).unwrap().len();
+    Disk::open(folder(&root)).unwrap().0.write(&[write(1, [5])]).unwrap();
+    let whole = fs::read(&file).unwrap();
+    for cut in (synced..whole.len()).step_by(3) {
+        let mut holed = whole.clone();
+        holed[cut] ^= 0xff;
+        for torn in [&whole[..cut], &holed] {
+            let found = reopened(&copy_with(&root, &file, torn)).unwrap();
+            assert_eq!(found, (1, vec![(1, 2), (1, 3), (1, 4)]), "at byte {cut}");
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_anywhere_is_named_or_changes_nothing() {
+    let (root, disk) = filled();
+    let older = disk.log.newest_file();
+    disk.save(&image(2)).unwrap();
+    disk.write(&[write(1, [5])]).unwrap();
+    disk.check().unwrap();
+    let files = [folder(&root).image(), older, disk.log.newest_file()];
+    drop(disk);
+    let sound = reopened(&root).unwrap();
+    for file in files {
+        let bytes = fs::read(&file).unwrap();
+        for place in 0..bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[place] ^= 1 << (place % 8);
+            match reopened(&copy_with(&root, &file, &flipped)) {
+                Err(Trouble::Damaged(_)) => {}
+                found => assert_eq!(found.unwrap(), sound, "byte {place} of {file:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_log_file_that_a_full_disk_left_empty_is_no_damage() {
+    let (root, disk) = filled();
+    let (file, mut bytes) = (disk.log.newest_file(), fs::read(disk.log.newest_file()).unwrap());
+    drop(disk);
+    bytes.extend([0; 100]);
+    fs::write(&file, bytes).unwrap();
+    fs::write(file.with_file_name(format!("{:016}.raftlog", 2)), "").unwrap();
+    assert_eq!(reopened(&root).unwrap().1.len(), 3);
+}

@@ -1,1 +1,10 @@
-fn main() {}
+//! Three real `picket store` services. Build `picket` first: the tests find it beside themselves.
+
+mod damage;
+mod fixture;
+mod history;
+mod load;
+mod restarts;
+mod space;
+mod start_up;
+mod torture;

@@ -1,0 +1,125 @@
+//! Disks that are damaged, emptied or swapped, and rebuild themselves.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use picket_config::HostId;
+use picket_log::keys::HEAD;
+use picket_store::Waiting;
+use tokio::time::sleep;
+
+use crate::fixture::{ALL, Cluster, copy};
+
+const LOG: &str = "raft/log/0000000000000001.raftlog";
+
+/// Flips a bit of `text` where it is first stored in `file`.
+fn flip(file: PathBuf, text: &str) {
+    let mut bytes = fs::read(&file).unwrap();
+    let place = bytes.windows(text.len()).position(|window| window == text.as_bytes()).unwrap();
+    bytes[place] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+/// The host's own disk holds the head again: it survives a restart of all with another disk wiped,
+/// and that disk is given no damage.
+async fn assert_rebuilt(cluster: &mut Cluster, host: HostId, head: &str) {
+    cluster.all_hold(head).await;
+    for host in ALL {
+        cluster.kill_host(host).await;
+    }
+    cluster.wipe(host.others()[0]);
+    ALL.into_iter().for_each(|host| cluster.start(host));
+    cluster.all_hold(head).await;
+}
+
+async fn assert_set_aside(cluster: &Cluster, host: HostId, file: &str) {
+    let report = cluster.until(host, "the damage", |report| report.set_aside.is_some()).await;
+    assert!(report.to_string().contains(file), "{report}");
+    fs::remove_dir_all(cluster.config(host).store_dir().join("damaged")).unwrap();
+    cluster.until(host, "the notice to end", |report| report.set_aside.is_none()).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_a_stopped_members_log_is_named_and_repaired() {
+    // The value is in an entry, and the key in what raft-engine reads to find the entries.
+    for text in ["the head", "state"] {
+        let mut cluster = Cluster::running().await;
+        let [host, ..] = cluster.healthy().await;
+        cluster.write(host, "the head").await;
+        sleep(Duration::from_millis(500)).await;
+        cluster.stop(host).await;
+        flip(cluster.config(host).store_dir().join(LOG), text);
+        cluster.start(host);
+        assert_set_aside(&cluster, host, "raft/log").await;
+        assert_rebuilt(&mut cluster, host, "the head").await;
+    }
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_an_image_is_named_and_repaired() {
+    for text in ["the head", "cluster "] {
+        let mut cluster = Cluster::new();
+        for config in &cluster.configs {
+            picket_store::found(config, 1, [(HEAD.into(), "the head".into())]).unwrap();
+        }
+        flip(cluster.configs[0].store_dir().join("raft/image"), text);
+        ALL.into_iter().for_each(|host| cluster.start(host));
+        assert_set_aside(&cluster, ALL[0], "raft/image").await;
+        assert_rebuilt(&mut cluster, ALL[0], "the head").await;
+    }
+}
+
+/// Every checksum on that disk is right, so only a comparison can tell.
+#[tokio::test]
+async fn a_member_whose_state_differs_is_outvoted_and_rebuilt() {
+    let mut cluster = Cluster::new();
+    for (host, head) in ALL.into_iter().zip(["astray", "right", "right"]) {
+        picket_store::found(cluster.config(host), 1, [(HEAD.into(), head.into())]).unwrap();
+        cluster.start(host);
+    }
+    assert_set_aside(&cluster, ALL[0], "differs").await;
+    assert_rebuilt(&mut cluster, ALL[0], "right").await;
+}
+
+#[tokio::test]
+async fn a_folder_that_changes_under_a_running_member_is_noticed_and_rebuilt() {
+    let changes: [fn(&Cluster, HostId); 4] = [
+        Cluster::wipe,
+        |cluster, host| fs::remove_file(cluster.config(host).store_dir().join(LOG)).unwrap(),
+        |cluster, host| copy(&cluster.backup(host), &cluster.config(host).store_dir()),
+        |cluster, host| {
+            cluster.back_up(host);
+            cluster.restore(host);
+        },
+    ];
+    for change in changes {
+        let mut cluster = Cluster::running().await;
+        let [host, ..] = cluster.healthy().await;
+        cluster.back_up(host);
+        cluster.write(host, "new").await;
+        sleep(Duration::from_millis(500)).await;
+        let pid = cluster.report(host).await.unwrap().pid;
+        change(&cluster, host);
+        cluster.until(host, "a new member", |report| report.pid != pid).await;
+        assert_rebuilt(&mut cluster, host, "new").await;
+    }
+}
+
+#[tokio::test]
+async fn two_empty_disks_wait_for_an_operator() {
+    let mut cluster = Cluster::running().await;
+    for host in ALL {
+        cluster.kill_host(host).await;
+    }
+    ALL[1..].iter().for_each(|host| cluster.wipe(*host));
+    ALL.into_iter().for_each(|host| cluster.start(host));
+    for host in ALL {
+        cluster.waits(host, Waiting::DataMissing).await;
+    }
+    cluster.serves_nothing(ALL[0]).await;
+    for host in &ALL[..2] {
+        cluster.command(*host, "override --accept-data-loss").unwrap();
+    }
+    cluster.all_hold("old").await;
+}

@@ -1,0 +1,72 @@
+//! A store or a disk that fills up.
+
+use std::fs;
+use std::process::Command;
+
+use picket_kv::Response;
+
+use crate::fixture::{ALL, Cluster, ask, eventually, picket, put};
+
+/// The full-store runbook.
+#[tokio::test]
+async fn a_full_store_resumes_under_a_larger_quota() {
+    let mut cluster = Cluster::running().await;
+    let value = vec![0; 1 << 20];
+    for (from, to) in [("#quota_mb = 2048", "quota_mb = 16"), ("quota_mb = 16", "quota_mb = 32")] {
+        cluster.edit_settings(|text| text.replace(from, to));
+        for host in ALL {
+            cluster.stop(host).await;
+            cluster.start(host);
+            cluster.healthy().await;
+        }
+        cluster.commit(ALL[0], put(to, value.clone())).await;
+        let mut count = 0;
+        eventually("a full store", async || {
+            count += 1;
+            let write = put(&format!("{to} {count}"), value.clone());
+            (ask(cluster.client(ALL[0]), write).await == Response::Full).then_some(())
+        })
+        .await;
+        cluster.until(ALL[0], "the notice", |it| it.to_string().contains("store full")).await;
+    }
+}
+
+/// All three fill at once, as equal disks with equal contents do.
+#[tokio::test]
+async fn full_disks_are_named_and_lose_nothing() {
+    let mut cluster = Cluster::new();
+    let script = r#"mount -t tmpfs -o size=40m none "$1" && "$0" store init && exec "$0" store"#;
+    for host in ALL {
+        let data = cluster.config(host).data_dir.clone();
+        fs::create_dir_all(&data).unwrap();
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", script]).args([picket(), data]);
+        cluster.start_by(host, &mut command);
+    }
+    cluster.write(ALL[0], "old").await;
+    let fillers = ALL.map(|host| {
+        let (parent, data) = (cluster.parent(host).unwrap(), &cluster.config(host).data_dir);
+        format!("/proc/{parent}/root{}/filler", data.display())
+    });
+    fillers.iter().for_each(|filler| _ = fs::write(filler, vec![1; 40 << 20]).unwrap_err());
+
+    let mut committed = 0;
+    let value = |count: u8| vec![count; 300_000];
+    let write =
+        async |count: u8| ask(cluster.client(ALL[0]), put(&count.to_string(), value(count))).await;
+    while write(committed).await == Response::Committed {
+        committed += 1;
+    }
+    let is_named = async || cluster.command(ALL[0], "status").unwrap_err().contains("disk is full");
+    eventually("the cause", async || is_named().await.then_some(())).await;
+
+    fillers.iter().for_each(|filler| fs::remove_file(filler).unwrap());
+    cluster.all_hold("old").await;
+    assert!(committed > 0);
+    for host in ALL {
+        assert_eq!(cluster.report(host).await.unwrap().set_aside, None);
+        for count in 0..committed {
+            assert!(cluster.read(host, &count.to_string()).await.unwrap() == value(count));
+        }
+    }
+}
