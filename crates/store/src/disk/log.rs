@@ -50,9 +50,7 @@ impl From<Error> for Trouble {
     fn from(error: Error) -> Self {
         match error {
             Error::Io(error) => Self::Io(error),
-            Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_) => {
-                Self::Damaged(format!("raft/log is unreadable: {error}"))
-            }
+            Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_) => unreadable(&error),
             _ => Self::Io(io::Error::other(error.to_string())),
         }
     }
@@ -77,7 +75,11 @@ impl Log {
             ..Config::default()
         };
         let engine = catch_unwind(|| Engine::open(config))
-            .map_err(|_| Trouble::Damaged("raft/log has a gap".into()))??;
+            .map_err(|_| Trouble::Damaged("raft/log has a gap".into()))?
+            .map_err(|error| match error {
+                Error::Io(error) => Trouble::reading("raft/log", error),
+                error => error.into(),
+            })?;
         let appends = state(&engine)?.appends.into();
         Ok(Self { engine, appends, is_slow: false.into() })
     }
@@ -93,7 +95,11 @@ impl Log {
             return Err(Damage::Entry(image.index + 1).into());
         }
         let (from, mut stored) = (first.max(image.index).min(last), Vec::new());
-        self.engine.fetch_entries_to::<Indexed>(GROUP, from, last + 1, None, &mut stored)?;
+        match self.engine.fetch_entries_to::<Indexed>(GROUP, from, last + 1, None, &mut stored) {
+            Ok(_) => {}
+            Err(Error::Io(error)) => return Err(Trouble::reading("raft/log", error)),
+            Err(error) => return Err(unreadable(&error)),
+        }
         let mut entries = stored.iter().map(Entry::from).peekable();
         if first <= image.index && entries.next_if(|entry| entry.id == image).is_none() {
             // The last process saved a leader's image, and ended before it dropped this log.
@@ -150,6 +156,10 @@ impl Log {
         let (_, newest) = self.engine.file_span(LogQueue::Append);
         Path::new(self.engine.path()).join(format!("{newest:016}.raftlog"))
     }
+}
+
+fn unreadable(error: &Error) -> Trouble {
+    Trouble::Damaged(format!("raft/log is unreadable: {error}"))
 }
 
 fn state(engine: &Engine) -> Result<State, Trouble> {

@@ -120,6 +120,6 @@ async fn histories_are_linearizable_under_overlapping_faults_and_three_members_r
         history::check(&history.lock()).unwrap();
     }
     assert!(racers.try_join_next().is_none(), "a client has failed");
-    let (operations, commits) = (history.lock().len(), commits(&history));
+    let (commits, operations) = (commits(&history), history.lock().len());
     println!("{operations} operations, {commits} commits; the slowest return took {slowest:.2?}");
 }
