@@ -23,6 +23,7 @@ mod room;
 mod silence;
 mod standby;
 mod tail;
+mod whole;
 
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ pub use self::room::Room;
 pub use self::standby::Standby;
 pub use self::tail::Observed;
 pub(crate) use self::tail::Tail;
+pub use self::whole::WholeLog;
 use crate::{HolderId, Timings};
 
 /// The longest that a driver may leave a machine without calling `advance`.
