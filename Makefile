@@ -32,6 +32,9 @@ test: test-tools build-test-node build-test-lab build-test-sim
 	python3 -m unittest discover lab/check
 	cargo nextest run $(NODE) --no-tests=pass
 	cargo nextest run $(LAB)
+	if [[ -x $(BIN)/picket-0.3.0 ]]; then \
+		cargo nextest run $(LAB) --run-ignored only -E 'binary(migration)'; \
+	else echo "NOT RUN: the migration of a running 0.3.0, which needs this repository's history"; fi
 	$(if $(VECTORS),cargo nextest run $(LAB) --run-ignored only -E 'test(/^vectors::/) | binary(bolt8_vectors)')
 	cargo nextest run $(SIM)
 	$(BIN)/picket-lab scale
@@ -44,6 +47,7 @@ build-test-node: tools
 	cargo test $(NODE) --no-run
 	cargo build $(NODE)
 	install -D $(TARGET)/node/release/picket $(BIN)/picket
+	scripts/build-0.3.0 $(TARGET)/node $(BIN)/picket-0.3.0
 
 build-test-lab: tools
 	cargo test $(LAB) --no-run
@@ -58,9 +62,11 @@ check: build
 	python3 lab/check run $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
 		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %)
 
-# About three hours of one core, shared among all.
+# About sixteen hours of one core, shared among all.
 simulate: tools
 	cargo run --locked --release -p picket-sim -- counters --count 1000000
+	cargo run --locked --release -p picket-sim -- store --count 1000000
+	cargo run --locked --release -p picket-sim -- together --count 1000000
 	cargo run --locked --release -p picket-sim -- payments --count 20000
 	MODEL_WRITES=5 cargo test --locked --release -p picket-sim --test model
 
@@ -78,7 +84,7 @@ lint: tools
 	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check
 	$(TARGET)/tools/python/bin/ruff check --no-cache lab/check
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy lab/check
-	shellcheck .ci/run scripts/install-tools packaging/{build-deb,postinst,prerm,postrm}
+	shellcheck .ci/run scripts/* packaging/{build-deb,postinst,prerm,postrm}
 
 tools:
 	@scripts/install-tools $(TARGET)/tools run

@@ -60,17 +60,17 @@ impl fmt::Display for HostId {
 pub enum Service {
     /// Lightning peers.
     Peers,
-    /// etcd's clients.
-    EtcdClient,
-    /// etcd's other members.
-    EtcdPeer,
+    /// The store's clients.
+    StoreClient,
+    /// The store's other members.
+    StorePeer,
     /// The gRPC API.
     Api,
     /// Health, metrics and the status page.
     Health,
     /// Requests to the instance from the other hosts.
     NodeMesh,
-    /// Requests to the store supervisor from the other hosts.
+    /// Requests for the store member's report, and operators' orders to it.
     StoreMesh,
 }
 

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, thread};
 
-use serde::de::Error as _;
+use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 
@@ -91,6 +91,9 @@ fn address_or_waiver<'de, D: Deserializer<'de>>(
     }
 }
 
+/// A setting of etcd. A file from 0.3.0 may have it, and it means nothing now.
+type Retired = IgnoredAny;
+
 /// `[ports]`.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -100,8 +103,12 @@ pub struct Ports {
     health: u16,
     node_mesh: u16,
     store_mesh: u16,
-    etcd_client: u16,
-    etcd_peer: u16,
+    store_client: u16,
+    store_peer: u16,
+    #[serde(rename = "etcd_client")]
+    _etcd_client: Retired,
+    #[serde(rename = "etcd_peer")]
+    _etcd_peer: Retired,
 }
 
 impl Default for Ports {
@@ -112,8 +119,10 @@ impl Default for Ports {
             health: 9736,
             node_mesh: 9737,
             store_mesh: 9738,
-            etcd_client: 2379,
-            etcd_peer: 2380,
+            store_client: 9739,
+            store_peer: 9740,
+            _etcd_client: IgnoredAny,
+            _etcd_peer: IgnoredAny,
         }
     }
 }
@@ -127,8 +136,8 @@ impl Ports {
             Service::Health => self.health,
             Service::NodeMesh => self.node_mesh,
             Service::StoreMesh => self.store_mesh,
-            Service::EtcdClient => self.etcd_client,
-            Service::EtcdPeer => self.etcd_peer,
+            Service::StoreClient => self.store_client,
+            Service::StorePeer => self.store_peer,
         }
     }
 
@@ -139,8 +148,8 @@ impl Ports {
             ("health", self.health),
             ("node_mesh", self.node_mesh),
             ("store_mesh", self.store_mesh),
-            ("etcd_client", self.etcd_client),
-            ("etcd_peer", self.etcd_peer),
+            ("store_client", self.store_client),
+            ("store_peer", self.store_peer),
         ]
     }
 }
@@ -250,31 +259,31 @@ impl Lease {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Store {
-    /// The etcd program: a name on the `PATH`, or an absolute path.
-    pub etcd: PathBuf,
-    /// Time between the etcd leader's heartbeats.
-    pub heartbeat_ms: u64,
-    /// etcd's own election timeout, which must outlast a sync of the slowest disk.
-    pub election_ms: u64,
     pub(crate) failover_ms: u64,
-    /// The size at which etcd refuses writes.
+    /// The size at which the store refuses writes.
     pub quota_mb: u64,
+    #[serde(rename = "etcd")]
+    _etcd: Retired,
+    #[serde(rename = "heartbeat_ms")]
+    _heartbeat_ms: Retired,
+    #[serde(rename = "election_ms")]
+    _election_ms: Retired,
 }
 
 impl Default for Store {
     fn default() -> Self {
         Store {
-            etcd: "etcd".into(),
-            heartbeat_ms: 50,
-            election_ms: 1000,
             failover_ms: 100,
             quota_mb: 2048,
+            _etcd: IgnoredAny,
+            _heartbeat_ms: IgnoredAny,
+            _election_ms: IgnoredAny,
         }
     }
 }
 
 impl Store {
-    /// How long etcd's leader may go without answering before the supervisors call an election.
+    /// How long the store's leader may be silent before the others elect another.
     pub fn failover(&self) -> Duration {
         Duration::from_millis(self.failover_ms)
     }

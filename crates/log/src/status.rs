@@ -37,12 +37,26 @@ pub enum Offline {
          restored from an old copy, so bring back the newest store disks"
     )]
     StoreBehind(Mark),
+    /// One host's mark, which had no checksum, is not in the store, and too few others speak.
+    #[error(
+        "the store lacks {0}, which one host's mark file names; that file has no checksum, so it \
+         may be damaged, or the store may be an old copy; start the other hosts, or run `picket \
+         clear-halt` if you know that the store is current"
+    )]
+    MarkInDoubt(Mark),
     /// The log in the store fails verification.
     #[error("the log in the store is damaged: {0}; replace the damaged store member")]
     Damaged(String),
     /// A holder halted the cluster.
     #[error("the cluster is halted until an operator clears the halt: {0}")]
     Halted(String),
+}
+
+impl Offline {
+    /// The store holds `key`, which was committed after its head.
+    pub(crate) fn head_is_behind(key: &str) -> Self {
+        Self::Damaged(format!("it holds {key}, which is newer than its head"))
+    }
 }
 
 /// Why a holder stopped. Its memory holds uncommitted state, so the process must exit.
@@ -103,6 +117,9 @@ pub struct Report {
     pub host: String,
     /// The highest point of the log that the host has seen.
     pub mark: Option<Mark>,
+    /// A mark that the host read with no checksum, and has not yet seen in the store.
+    #[serde(default)]
+    pub unchecked_mark: Option<Mark>,
     /// A halt that the host knows and has not seen cleared.
     pub halt: Option<Halt>,
     /// Whether it is a hot, eligible standby.

@@ -20,6 +20,7 @@ mod prepared;
 pub mod reach;
 mod sender;
 mod socket;
+mod tcp_options;
 mod turns;
 
 pub use endpoint::Endpoint;

@@ -15,7 +15,7 @@ use picket_peers::{
     Addressing, ChannelInfo, ChannelSpec, Content, Event, Observation, PeerSpec, Received, Swarm,
 };
 use picket_simchain::Client;
-use picket_testbed::{Attach, CHAIN_ADDRESS, CommittedChannel, Fault, Host, SentMessage, Testbed};
+use picket_testbed::{Attach, CHAIN_ADDRESS, CommittedChannel, Fault, SentMessage, Testbed};
 use tempfile::TempDir;
 
 use crate::load::ledger::FEERATE_PER_KW;
@@ -156,7 +156,7 @@ impl Cluster {
 
     /// These metrics of the active instance, if it exports them all. No check may rest on them.
     pub fn metrics(&self, names: &[String]) -> Option<Vec<f64>> {
-        let host = self.testbed.active();
+        let host = self.testbed.epochs().last()?.host;
         let address =
             Config::load(&self.testbed.config_path(host)).ok()?.address(host, Service::Health);
         let config =
@@ -167,17 +167,6 @@ impl Cluster {
             text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
         };
         names.iter().map(value).collect()
-    }
-
-    /// `etcdctl ARGUMENTS` against one host's store member.
-    pub fn etcdctl(&self, host: Host, arguments: &[&str]) -> Command {
-        let mut command = Command::new("etcdctl");
-        command
-            .current_dir(self.testbed.config_path(host).with_file_name("."))
-            .args(["--cacert=ca.crt", "--cert=host.crt", "--key=host.key", "--command-timeout=60s"])
-            .arg(format!("--endpoints=https://{}:2379", picket_testbed::host_address(host)))
-            .args(arguments);
-        command
     }
 }
 
@@ -193,7 +182,7 @@ fn start_hosts(setup: &Setup, scratch: &TempDir, sharing: Sharing) -> Result<Tes
     }
     let folder = node.keep.unwrap_or_else(|| scratch.path().into());
     let picket = node.picket.map_or_else(|| executable("picket"), Ok)?;
-    // `make` unpacks etcd here on a machine that has none.
+    // `make test` unpacks etcd here, for hosts that start on 0.3.0.
     let mut path = env::var("PATH").unwrap_or_default();
     path += &format!(":{}", executable("picket-lab")?.with_file_name("../tools/bin").display());
     let sabotage = node.sabotage.map(|names| ("PICKET_SABOTAGE".into(), names));

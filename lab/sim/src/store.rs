@@ -1,4 +1,4 @@
-//! A store with etcd's promises and no more: one order of commits, and three members whose copies
+//! A store with the real one's promises and no more: one order of commits, and three members whose copies
 //! lag. Writes get lost, land late, land twice, and land although they are answered with an error.
 //! Watches drop and repeat events.
 
@@ -11,6 +11,8 @@ use picket_log::protocol::{Answer, Call, CallId, Pair, Request, Txn};
 use picket_log::{Head, keys};
 use rand::Rng;
 
+use crate::Violation;
+use crate::members::Members;
 use crate::schedule::{Event, ProcessId, Schedule, Stimulus, ms};
 
 pub const MEMBERS: usize = 3;
@@ -26,6 +28,8 @@ pub enum StoreEvent {
 
 #[derive(Default)]
 pub struct Store {
+    /// The production members, if they do the work. Only `latest` is then kept here.
+    pub real: Option<Members>,
     pub members: [Member; MEMBERS],
     /// Nothing commits before this.
     pub stalled_until: Duration,
@@ -34,6 +38,8 @@ pub struct Store {
     /// Until this time, each commit takes this much longer.
     pub slow: (Duration, Duration),
     pub full_until: Duration,
+    /// Until this time, only the reserve has room.
+    pub nearly_full_until: Duration,
     /// Whether single writes and watch events go astray.
     pub is_erratic: bool,
     latest: BTreeMap<String, Vec<u8>>,
@@ -104,8 +110,23 @@ impl Store {
         None
     }
 
+    /// Returns the transactions that the production members have committed.
+    pub fn run_members(&mut self, schedule: &mut Schedule) -> Result<Vec<Arc<Txn>>, Violation> {
+        let commits = self.real.as_mut().map_or(Ok(Vec::new()), |real| real.run(schedule))?;
+        for txn in &commits {
+            Change { delete: txn.delete.clone(), puts: txn.puts.clone() }.apply(&mut self.latest);
+        }
+        Ok(commits)
+    }
+
     fn arrive(&mut self, from: ProcessId, call: Call, schedule: &mut Schedule) {
         let (member, caller) = (&self.members[call.id.to], Some((from, call.id)));
+        if let Some(real) = &mut self.real
+            && !matches!(call.request, Request::Write(_))
+        {
+            let request = call.request.for_store().expect("reports are asked of hosts");
+            return real.ask(caller, request, None, schedule);
+        }
         if schedule.now < member.down_until {
             return answer(caller, Answer::Failed, schedule.now, schedule);
         }
@@ -116,7 +137,7 @@ impl Store {
             Request::Write(txn) => self.propose(caller, txn, schedule),
             Request::Read(range) => {
                 let pairs = member.copy.range(range).map(|(k, v)| (k.clone(), v.clone())).collect();
-                let read = Answer::Read { revision: member.revision as i64, pairs };
+                let read = Answer::Read { revision: member.revision as u64, pairs };
                 answer(caller, read, schedule.now, schedule);
             }
             Request::Watch { after_revision } => {
@@ -131,11 +152,19 @@ impl Store {
     }
 
     pub fn propose(&mut self, mut caller: Caller, txn: Arc<Txn>, schedule: &mut Schedule) {
+        if let Some(real) = &mut self.real {
+            let request = picket_kv::Request::Write(txn.for_store());
+            return real.ask(caller, request, Some(txn), schedule);
+        }
         let timeout = schedule.now + ms(6_000);
         if schedule.now < self.swallows_until || self.is_erratic && schedule.one_in(100) {
             return answer(caller, Answer::Failed, timeout, schedule);
         }
-        if schedule.now < self.full_until {
+        let is_nearly_full = schedule.now < self.nearly_full_until && !txn.may_use_reserve;
+        if is_nearly_full {
+            schedule.coverage.note("batches turned down while renewals had room");
+        }
+        if schedule.now < self.full_until || is_nearly_full {
             answer(caller.take(), Answer::Full, schedule.now, schedule);
             if !schedule.one_in(20) {
                 return;
@@ -162,9 +191,13 @@ impl Store {
         schedule: &mut Schedule,
     ) -> Option<Arc<Txn>> {
         let head = self.latest.get(keys::HEAD);
-        let commits = head == txn.expected_head.as_ref() || !txn.is_fenced();
-        let mut outcome =
-            if commits { Answer::Committed } else { Answer::Refused { head: head.cloned() } };
+        let mut outcome = match txn.absent.iter().find(|key| self.latest.contains_key(*key)) {
+            _ if !txn.is_fenced() => Answer::Committed,
+            _ if head != txn.expected_head.as_ref() => Answer::Refused { head: head.cloned() },
+            Some(key) => Answer::Occupied(key.clone()),
+            None => Answer::Committed,
+        };
+        let commits = matches!(outcome, Answer::Committed);
         if commits {
             self.write(Change { delete: txn.delete.clone(), puts: txn.puts.clone() }, schedule);
         } else {
@@ -233,6 +266,7 @@ impl Store {
 
     pub fn end_watch(&mut self, process: ProcessId) {
         self.watches.remove(&process);
+        self.real.iter_mut().for_each(|real| real.end_watch(process));
     }
 
     /// What the operator's command does.
@@ -245,7 +279,12 @@ impl Store {
         let puts: Vec<_> = cleared.collect();
         if !puts.is_empty() {
             schedule.coverage.note("halts cleared");
-            self.write(Change { delete: None, puts }, schedule);
+            let Some(real) = &mut self.real else {
+                return self.write(Change { delete: None, puts }, schedule);
+            };
+            let puts = puts.into_iter().map(|(key, value)| (key, value.into())).collect();
+            let txn = picket_kv::Txn { puts, ..picket_kv::Txn::default() };
+            real.ask(None, picket_kv::Request::Write(txn), None, schedule);
         }
     }
 

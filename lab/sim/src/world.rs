@@ -13,6 +13,7 @@ use crate::audit::{Audit, KEY};
 use crate::faults::{EXPECTED_HALT, Weather};
 use crate::kernel::Clock;
 use crate::links::Links;
+use crate::members::Members;
 use crate::process::{Outgoing, Process};
 use crate::schedule::{Event, ProcessId, Schedule, Stimulus, ms};
 use crate::store::{self, MEMBERS, Store, StoreEvent};
@@ -80,6 +81,12 @@ impl<A: App> World<A> {
         }
     }
 
+    /// Has the production members do the store's work.
+    pub fn on_members(mut self) -> Self {
+        self.store.real = Some(Members::new(&mut self.schedule));
+        self
+    }
+
     pub fn run(mut self) -> Result<Coverage, Failure> {
         tracing::info!(weather = ?self.weather);
         match self.run_phases() {
@@ -129,8 +136,7 @@ impl<A: App> World<A> {
         self.schedule.coverage.note("stores restored from an old copy");
         for host in &mut self.hosts {
             if let Some(process) = &host.process {
-                let report = process.report();
-                host.disk = Remembered { mark: report.mark, halt: report.halt };
+                host.disk = process.report().into();
             }
         }
         self.store.restore(revision, &mut self.schedule);
@@ -165,6 +171,10 @@ impl<A: App> World<A> {
                 if let Some(txn) = self.store.handle(event, &mut self.schedule) {
                     return self.audit_commit(&txn);
                 }
+            }
+            Event::Members => {
+                let commits = self.store.run_members(&mut self.schedule)?;
+                return commits.iter().try_for_each(|txn| self.audit_commit(txn));
             }
             Event::Asked { host, by, call } => self.answer_with_report(host, by, call),
             Event::AtPeer(link, input) => {
@@ -281,8 +291,7 @@ impl<A: App> World<A> {
         }
         let host = &mut self.hosts[index];
         if is_tick && self.schedule.one_in(50) {
-            let report = process.report();
-            host.disk = Remembered { mark: report.mark, halt: report.halt };
+            host.disk = process.report().into();
         }
         host.process = Some(process);
         if !is_tick && self.interrupt(index) || self.pass_gate(index)? {

@@ -35,7 +35,7 @@ pub enum Target {
 pub enum Service {
     /// `picket node` and its instance.
     Node,
-    /// `picket store` and its etcd member.
+    /// `picket store` and its member.
     Store,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A [`Standby`] becomes a [`Holder`]. Whoever drives one sends its [`Call`]s, hands it each
 //! [`Answer`], and calls `advance` after every answer, after every wake-up and at least once a
-//! [`TICK`]. The etcd driver does that, and so does the simulation. Calls may be lost, delayed
+//! [`TICK`]. The runtime's driver does that, and so does the simulation. Calls may be lost, delayed
 //! and reordered.
 
 mod batch_size;
@@ -10,6 +10,7 @@ mod batcher;
 mod calls;
 mod description;
 mod fence;
+mod health;
 mod hedge;
 mod holder;
 mod lease;
@@ -18,9 +19,11 @@ mod others;
 mod probes;
 pub(crate) mod queue;
 mod reader;
+mod room;
 mod silence;
 mod standby;
 mod tail;
+mod whole;
 
 use std::time::Duration;
 
@@ -31,16 +34,17 @@ pub use self::fence::Txn;
 pub use self::holder::Holder;
 pub use self::marks::{Mark, Remembered};
 pub use self::reader::Reader;
+pub use self::room::Room;
 pub use self::standby::Standby;
 pub use self::tail::Observed;
 pub(crate) use self::tail::Tail;
+pub use self::whole::WholeLog;
 use crate::{HolderId, Timings};
 
 /// The longest that a driver may leave a machine without calling `advance`.
 pub const TICK: Duration = Duration::from_millis(5);
 
-/// The usual size of a full batch. Behind a backlog or on a slow store it grows, within etcd's
-/// stock limit of 1.5 MiB.
+/// The usual size of a full batch. Behind a backlog or on a slow store it grows.
 pub const BATCH_BYTES: usize = 256 << 10;
 
 /// The settings of one instance.

@@ -1,31 +1,32 @@
-//! Three supervisors and their real etcd members, on loopback addresses of their own.
+//! Three parents and their members, on loopback addresses of their own.
 
-use std::fs;
-use std::future::pending;
+use std::fs::{self, File};
 use std::net::{IpAddr, TcpListener};
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
-use std::process::Command;
-use std::sync::mpsc;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
 use std::time::{Duration, Instant};
+use std::{env, thread};
 
-use etcd_client::{
-    Certificate, Client, Compare, CompareOp, ConnectOptions, Identity, TlsOptions, Txn, TxnOp,
-};
+use bytes::Bytes;
+use nix::sys::prctl::set_pdeathsig;
+use nix::sys::signal::{Signal, kill, killpg};
+use nix::unistd::Pid;
 use picket_config::{Config, HostId, Service, init};
+use picket_kv::{Client, Freshness, Request, Response, Status, Txn};
 use picket_log::keys::HEAD;
-use picket_store::{Phase, Report, Vitals, Waiting};
+use picket_store::{Report, Waiting};
 use tempfile::TempDir;
-use tokio::runtime::{Builder, Runtime};
-use tokio::sync::oneshot;
-use tokio::time::sleep;
-use tracing::{Instrument, info_span};
+use tokio::time::{sleep, timeout};
+
+pub const ALL: [HostId; 3] = HostId::ALL;
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Cluster {
     pub configs: [Config; 3],
-    /// A runtime for each, so that its connections end with it.
-    supervisors: [Option<Runtime>; 3],
-    pub mesh: picket_mesh::Client,
+    pub clients: [Client; 3],
+    parents: [Option<Child>; 3],
+    mesh: picket_mesh::Client,
     folder: TempDir,
 }
 
@@ -34,125 +35,150 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
     let began = Instant::now();
     loop {
         if let Some(value) = attempt().await {
-            if began.elapsed() > Duration::from_millis(200) {
-                println!("{what}: {:.2?}", began.elapsed());
-            }
             return value;
         }
         assert!(began.elapsed() < Duration::from_secs(60), "timed out waiting for {what}");
-        sleep(Duration::from_millis(25)).await;
+        sleep(Duration::from_millis(10)).await;
     }
 }
 
+pub fn picket() -> PathBuf {
+    let program = env::current_exe().unwrap().ancestors().nth(2).unwrap().join("picket");
+    assert!(program.exists(), "build {} first", program.display());
+    program
+}
+
+pub fn put(key: &str, value: impl Into<Bytes>) -> Request {
+    Request::Write(Txn { puts: vec![(key.into(), value.into())], ..Txn::default() })
+}
+
+pub fn get(key: &str, freshness: Freshness) -> Request {
+    Request::Read(key.into()..format!("{key}\0"), freshness)
+}
+
+pub async fn ask(client: &Client, request: Request) -> Response {
+    let response = timeout(ANSWER_WITHIN, client.call(request)).await;
+    response.ok().and_then(Result::ok).unwrap_or(Response::Failed)
+}
+
+pub fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
+}
+
 impl Cluster {
-    /// Configured, with nothing initialised or running.
+    /// Configured, with nothing founded or running.
     pub fn new() -> Cluster {
-        let _ = tracing_subscriber::fmt().with_test_writer().try_init();
-        let folder = tempfile::tempdir().unwrap();
+        let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let (x, y) = (rand::random_range(1..255), rand::random());
         let hosts = [1, 2, 3].map(|host| IpAddr::from([127, x, y, host]));
         let args = init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
         let configs = init::write(&args).unwrap();
-        let mesh = picket_mesh::Client::new(&configs[0].tls().unwrap());
-        Cluster { configs, supervisors: [None, None, None], mesh, folder }
+        let tls = configs[0].tls().unwrap();
+        let client =
+            |it: &Config| Client::new(it.listen(Service::StoreClient), tls.mutual_client.clone());
+        let (clients, mesh) = (configs.each_ref().map(client), picket_mesh::Client::new(&tls));
+        Cluster { configs, clients, parents: [None, None, None], mesh, folder }
     }
 
-    pub async fn found(mut self) -> Cluster {
-        for host in HostId::ALL {
-            picket_store::init(self.config(host)).unwrap();
-            self.start(host);
+    /// Founded, healthy, and with the head "old".
+    pub async fn running() -> Cluster {
+        let mut cluster = Cluster::new();
+        for host in ALL {
+            picket_store::init(cluster.config(host)).unwrap();
+            cluster.start(host);
         }
-        self.healthy().await;
-        self
+        cluster.write(ALL[0], "old").await;
+        cluster.all_hold("old").await;
+        cluster
     }
 
     pub fn config(&self, host: HostId) -> &Config {
         &self.configs[host.index()]
     }
 
+    pub fn client(&self, host: HostId) -> &Client {
+        &self.clients[host.index()]
+    }
+
+    pub fn edit_settings(&self, edit: impl Fn(String) -> String) {
+        for Config { path, .. } in &self.configs {
+            fs::write(path, edit(fs::read_to_string(path).unwrap())).unwrap();
+        }
+    }
+
     pub fn start(&mut self, host: HostId) {
-        let supervisor = picket_store::supervise(self.config(host).clone(), pending());
-        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        runtime.spawn(async { supervisor.await.unwrap() }.instrument(info_span!("store", %host)));
-        self.supervisors[host.index()] = Some(runtime);
+        self.start_by(host, Command::new(picket()).arg("store"));
     }
 
-    /// Kills the supervisor and its member.
+    /// `command` must become `picket store`.
+    pub fn start_by(&mut self, host: HostId, command: &mut Command) {
+        let log = File::options().create(true).append(true).open(self.log(host)).unwrap();
+        command.env("PICKET_CONFIG", &self.config(host).path).stderr(log).process_group(0);
+        // SAFETY: `prctl` is one system call, which is safe between `fork` and `exec`.
+        unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
+        assert!(self.parents[host.index()].replace(command.spawn().unwrap()).is_none());
+    }
+
+    /// Runs `picket store` with these words, and returns what it printed.
+    pub fn command(&self, host: HostId, words: &str) -> Result<String, String> {
+        let mut command = Command::new(picket());
+        command.arg("store").args(words.split_whitespace());
+        let output = command.env("PICKET_CONFIG", &self.config(host).path).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        if output.status.success() { Ok(text) } else { Err(text) }
+    }
+
+    pub fn parent(&self, host: HostId) -> Option<Pid> {
+        self.parents[host.index()].as_ref().map(|parent| Pid::from_raw(parent.id() as i32))
+    }
+
+    /// Signals the parent and its member.
+    pub fn signal(&self, host: HostId, signal: Signal) {
+        killpg(self.parent(host).unwrap(), signal).unwrap();
+    }
+
+    /// As a loss of power does, but for unsynced writes.
     pub async fn kill_host(&mut self, host: HostId) {
-        self.supervisors[host.index()].take().unwrap().shutdown_background();
-        let free = |service| TcpListener::bind(self.config(host).listen(service)).is_ok();
-        let services = [Service::EtcdPeer, Service::EtcdClient, Service::StoreMesh];
-        eventually("the host to die", async || services.into_iter().all(free).then_some(())).await;
+        self.signal(host, Signal::SIGKILL);
+        self.parents[host.index()].take().unwrap().wait().unwrap();
+        let is_free = |service| TcpListener::bind(self.config(host).listen(service)).is_ok();
+        let services = [Service::StorePeer, Service::StoreClient, Service::StoreMesh];
+        eventually("its end", async || services.into_iter().all(is_free).then_some(())).await;
     }
 
-    pub fn runs(&self, host: HostId) -> bool {
-        self.supervisors[host.index()].is_some()
+    /// As a clean shutdown does.
+    pub async fn stop(&mut self, host: HostId) {
+        kill(self.parent(host).unwrap(), Signal::SIGTERM).unwrap();
+        let mut parent = self.parents[host.index()].take().unwrap();
+        eventually("a clean stop", async || parent.try_wait().unwrap()).await;
     }
 
-    /// Stops the supervisor, but not its member, until the result is dropped.
-    pub async fn freeze_supervisor(&self, host: HostId) -> mpsc::Sender<()> {
-        let ((thaw, thawed), (froze, frozen)) = (mpsc::channel(), oneshot::channel());
-        let block = async move { (froze.send(()), thawed.recv()) };
-        self.supervisors[host.index()].as_ref().unwrap().spawn(block);
-        frozen.await.unwrap();
-        thaw
-    }
-
-    pub async fn signal_member(&self, host: HostId, signal: i32) -> u32 {
-        let pid = eventually("a member", async || self.report(host).await?.pid).await;
-        assert!(self::signal(pid, signal));
-        pid
-    }
-
-    /// Kills the member, and returns once its supervisor knows.
+    /// Kills the member but not its parent.
     pub async fn kill_member(&self, host: HostId) {
-        let pid = self.signal_member(host, libc::SIGKILL).await;
-        self.until(host, "the exit to be seen", |report| report.pid != Some(pid)).await;
+        let pid = self.until(host, "a member", |_| true).await.pid;
+        _ = kill(Pid::from_raw(pid as i32), Signal::SIGKILL);
+        self.until(host, "the next member", |report| report.pid != pid).await;
     }
 
-    pub async fn back_up(&self, host: HostId) {
-        // The supervisor removes this just after its member first votes, perhaps under the copy.
-        let founding = self.config(host).store_dir().join("founding");
-        self.until(host, "the founding to end", |_| !founding.exists()).await;
-        self.signal_member(host, libc::SIGSTOP).await;
-        self.copy_disk(host);
-        self.signal_member(host, libc::SIGCONT).await;
+    pub fn back_up(&self, host: HostId) {
+        _ = fs::remove_dir_all(self.backup(host));
+        self.signal(host, Signal::SIGSTOP);
+        copy(&self.config(host).store_dir(), &self.backup(host));
+        self.signal(host, Signal::SIGCONT);
     }
 
-    /// Replaces the host's backup. Its member must not be running.
-    pub fn copy_disk(&self, host: HostId) {
-        let backup = self.folder.path().join(format!("{host}.backup"));
-        copy(&self.config(host).store_dir(), &backup);
-    }
-
-    /// From its next start, this host runs `script` in etcd's place.
-    pub fn wrap_etcd(&mut self, host: HostId, script: &str) {
-        let path = self.folder.path().join(format!("{host}.etcd"));
-        fs::write(&path, format!("#!/bin/bash\n{script}\n")).unwrap();
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
-        self.configs[host.index()].store.etcd = path;
-    }
-
-    /// From its next start, this host's member takes clients on a port that nobody knows.
-    pub fn hide_from_clients(&mut self, host: HostId) {
-        let config = self.config(host);
-        let (url, ip) = (config.url(host, Service::EtcdClient), config.ip(host));
-        self.wrap_etcd(host, &format!(r#"exec etcd "${{@/'{url}'/https://{ip}:0}}""#));
+    pub fn backup(&self, host: HostId) -> PathBuf {
+        self.folder.path().join(format!("{host}.backup"))
     }
 
     pub fn wipe(&self, host: HostId) {
-        let store = self.config(host).store_dir();
-        let lost = self.folder.path().join(format!("{host}.lost"));
-        let _ = fs::remove_dir_all(&lost);
-        fs::rename(store, lost).unwrap();
+        let gone = tempfile::tempdir_in(self.folder.path()).unwrap();
+        fs::rename(self.config(host).store_dir(), gone.path().join("store")).unwrap();
     }
 
     pub fn restore(&self, host: HostId) {
-        let backup = self.folder.path().join(format!("{host}.backup"));
-        let restored = self.folder.path().join("restored");
-        copy(&backup, &restored);
         self.wipe(host);
-        fs::rename(restored, self.config(host).store_dir()).unwrap();
+        copy(&self.backup(host), &self.config(host).store_dir());
     }
 
     pub async fn report(&self, host: HostId) -> Option<Report> {
@@ -163,98 +189,87 @@ impl Cluster {
         eventually(what, async || self.report(host).await.filter(&holds)).await
     }
 
-    /// Requires `host` to come to wait for this reason, and to keep to it.
-    pub async fn waits(&self, host: HostId, reason: Waiting) {
-        self.until(host, "a wait", |report| report.phase == Phase::Waiting(reason)).await;
-        sleep(Duration::from_secs(2)).await;
-        assert_eq!(self.report(host).await.unwrap().pid, None);
+    pub async fn until_status(&self, host: HostId, what: &str, holds: impl Fn(&Status) -> bool) {
+        self.until(host, what, |report| report.status.as_ref().is_some_and(&holds)).await;
     }
 
-    /// Waits until three members vote under one leader.
-    pub async fn healthy(&self) -> [Vitals; 3] {
-        eventually("three voters", async || {
-            let reports = picket_store::reports(&self.configs[0], &self.mesh).await;
-            let [a, b, c] = reports.map(|report| report.ok().filter(Report::is_healthy)?.vitals);
-            Some([a?, b?, c?]).filter(|all| all.iter().filter(|v| v.is_leader).count() == 1)
+    pub async fn waits(&self, host: HostId, reason: Waiting) -> Report {
+        self.until(host, &format!("{reason:?}"), |report| report.waiting() == Some(reason)).await
+    }
+
+    /// Three healthy members with no pact. Returns the leader, and then the others.
+    pub async fn healthy(&self) -> [HostId; 3] {
+        let is_settled =
+            |it: &Status| it.is_healthy() && it.pact_with.is_none() && it.hears.len() == 2;
+        eventually("three healthy members", async || {
+            let mut leader = None;
+            for host in ALL {
+                let report = self.report(host).await?;
+                report.status.as_ref().filter(|status| is_settled(status))?;
+                leader = leader.or(report.is_leader().then_some(host));
+            }
+            leader.map(|leader| [leader, leader.others()[0], leader.others()[1]])
         })
         .await
     }
 
-    pub async fn member_ids(&self) -> [u64; 3] {
-        self.healthy().await.map(|vitals| vitals.member_id)
+    pub async fn commit(&self, host: HostId, request: Request) {
+        let attempt = async || ask(self.client(host), request.clone()).await;
+        eventually("a commit", async || (attempt().await == Response::Committed).then_some(()))
+            .await
     }
 
-    /// Waits until `host` has a new member among three voters.
-    pub async fn replaced(&self, host: HostId, old_ids: [u64; 3]) {
-        let is_new = |ids: &[u64; 3]| ids[host.index()] != old_ids[host.index()];
-        eventually("a new member", async || Some(self.member_ids().await).filter(is_new)).await;
-        let members = self.client(host).await.member_list().await.unwrap();
-        assert_eq!(members.members().len(), 3);
+    pub async fn write(&self, host: HostId, head: &'static str) {
+        self.commit(host, put(HEAD, head)).await;
     }
 
-    /// The leader, then the followers.
-    pub async fn roles(&self) -> [HostId; 3] {
-        let leader = HostId::ALL[self.healthy().await.iter().position(|v| v.is_leader).unwrap()];
-        [leader, leader.others()[0], leader.others()[1]]
+    pub async fn read(&self, host: HostId, key: &str) -> Option<Bytes> {
+        eventually("a read", async || {
+            match ask(self.client(host), get(key, Freshness::Latest)).await {
+                Response::Read { mut items, .. } => Some(items.pop().map(|item| item.value)),
+                _ => None,
+            }
+        })
+        .await
     }
 
-    pub async fn client(&self, host: HostId) -> Client {
-        let tls = self.config(host).tls().unwrap();
-        let tls = TlsOptions::new()
-            .ca_certificate(Certificate::from_pem(&tls.ca_pem))
-            .identity(Identity::from_pem(&tls.certificate_pem, tls.key_pem.expose()));
-        let options = ConnectOptions::new().with_tls(tls).with_timeout(Duration::from_secs(2));
-        let url = self.config(host).url(host, Service::EtcdClient);
-        Client::connect([url], Some(options.with_require_leader(true))).await.unwrap()
+    pub async fn holds(&self, host: HostId, head: &str) {
+        assert_eq!(self.read(host, HEAD).await.unwrap(), head, "on {host}");
     }
 
-    /// Commits `state` through one member.
-    pub async fn write(&self, host: HostId, state: &str) {
-        let put = async || self.client(host).await.put(HEAD, state, None).await.ok();
-        eventually("a write", put).await;
-    }
-
-    /// Replaces the state as the log replaces its head. `None` if the outcome is unknown.
-    pub async fn try_swap(&self, host: HostId, expected: &str, next: &str) -> Option<()> {
-        let fence = Compare::value(HEAD, CompareOp::Equal, expected);
-        let swap = Txn::new().when([fence]).and_then([TxnOp::put(HEAD, next, None)]);
-        self.client(host).await.txn(swap).await.ok().map(drop)
-    }
-
-    pub async fn swap(&self, host: HostId, expected: &str, next: &str) {
-        eventually("a swap", async || self.try_swap(host, expected, next).await).await;
-    }
-
-    pub async fn read(&self, host: HostId) -> String {
-        let get = async || self.client(host).await.get(HEAD, None).await.ok();
-        eventually("a read", get).await.kvs()[0].value_str().unwrap().to_owned()
-    }
-
-    pub async fn assert_all_read(&self, state: &str) {
-        for host in HostId::ALL {
-            assert_eq!(self.read(host).await, state, "on {host}");
+    pub async fn all_hold(&self, head: &str) {
+        for host in self.healthy().await {
+            self.holds(host, head).await;
         }
+    }
+
+    /// Neither a read nor a write succeeds, for much longer than an election takes.
+    pub async fn serves_nothing(&self, host: HostId) {
+        let requests = [get(HEAD, Freshness::Latest), put("probe", "")];
+        let [read, write] = requests.map(|request| ask(self.client(host), request));
+        assert_eq!(tokio::join!(read, write), (Response::Failed, Response::Failed));
+    }
+
+    fn log(&self, host: HostId) -> PathBuf {
+        self.folder.path().join(format!("{host}.log"))
     }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        let running: Vec<_> = self.supervisors.iter_mut().filter_map(Option::take).collect();
-        std::thread::spawn(|| drop(running)).join().unwrap();
+        for host in ALL {
+            self.parent(host).map(|parent| killpg(parent, Signal::SIGKILL));
+            self.parents[host.index()].take().map(|mut parent| parent.wait());
+            let log = fs::read_to_string(self.log(host)).unwrap_or_default();
+            let has_panicked = log.contains("panicked");
+            if thread::panicking() || has_panicked {
+                println!("{host}:\n{log}");
+            }
+            assert!(thread::panicking() || !has_panicked, "a member of {host} panicked");
+        }
     }
 }
 
-/// Whether there was such a process.
-pub fn signal(pid: impl Into<Option<u32>>, signal: i32) -> bool {
-    // SAFETY: `kill` takes no pointers.
-    pid.into().is_some_and(|pid| unsafe { libc::kill(pid as i32, signal) } == 0)
-}
-
-fn copy(from: &Path, to: &Path) {
-    let copies = || {
-        let _ = fs::remove_dir_all(to);
-        Command::new("cp").arg("-a").args([from, to]).status().unwrap().success()
-    };
-    // A supervisor that was just frozen may still finish renaming a file.
-    assert!(copies() || copies());
+pub fn member(host: HostId) -> picket_kv::MemberId {
+    picket_kv::MemberId::ALL[host.index()]
 }

@@ -1,11 +1,10 @@
-//! Supervisors against real etcd members.
+//! Three real `picket store` services. Build `picket` first: the tests find it beside themselves.
 
-mod catch_up;
+mod damage;
 mod fixture;
-mod leadership;
-mod lost_write;
+mod history;
+mod load;
 mod restarts;
 mod space;
 mod start_up;
 mod torture;
-mod two_voters;

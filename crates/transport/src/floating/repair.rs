@@ -1,17 +1,16 @@
 //! Reading a TCP connection's state from the kernel, and giving it to another (`TCP_REPAIR`).
 
 use std::io;
-use std::mem::MaybeUninit;
 use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
-use libc::{IPPROTO_TCP, c_int};
-use nix::errno::Errno;
+use libc::c_int;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, Socket};
 
 use crate::socket::Offsets;
+use crate::tcp_options::{get, set};
 
 // From <linux/tcp.h>.
 const REPAIR_ON: c_int = 1;
@@ -174,22 +173,4 @@ fn leave_repair_mode(socket: BorrowedFd) -> io::Result<()> {
     set(socket, libc::TCP_REPAIR, &REPAIR_OFF_WITHOUT_PROBE)?;
     // Leaving clears this, and a listener could then not bind the port.
     SockRef::from(&socket).set_reuse_address(true)
-}
-
-fn set<T: ?Sized>(socket: BorrowedFd, option: c_int, value: &T) -> io::Result<()> {
-    let (at, size) = (std::ptr::from_ref(value).cast(), size_of_val(value) as libc::socklen_t);
-    // SAFETY: the descriptor is open, and the kernel reads no more than `size` bytes of `value`.
-    Errno::result(unsafe { libc::setsockopt(socket.as_raw_fd(), IPPROTO_TCP, option, at, size) })?;
-    Ok(())
-}
-
-/// `T` must be an integer, or a struct of them.
-fn get<T: Copy>(socket: BorrowedFd, option: c_int) -> io::Result<T> {
-    let (mut value, mut size) = (MaybeUninit::<T>::zeroed(), size_of::<T>() as libc::socklen_t);
-    let (fd, at) = (socket.as_raw_fd(), value.as_mut_ptr().cast());
-    // SAFETY: the kernel writes no more than `size` bytes, and any bytes make a valid `T`.
-    unsafe {
-        Errno::result(libc::getsockopt(fd, IPPROTO_TCP, option, at, &mut size))?;
-        Ok(value.assume_init())
-    }
 }
