@@ -37,6 +37,7 @@ impl Worker {
     pub fn run(mut self) -> ! {
         let mut events = Vec::new();
         let mut replies = Vec::new();
+        let mut has_halted = false;
         self.endpoint.resume(&mut events);
         loop {
             self.advance_time();
@@ -66,8 +67,11 @@ impl Worker {
                     self.active.journal.log.hurry();
                 }
             });
+            // A halt drops its turn's messages, so their peers are never at rest again.
+            has_halted |= output.halt.is_some();
             self.carry_out(output);
-            self.endpoint.rest(|peer| self.shard.memo_if_at_rest((*peer).into()));
+            self.endpoint
+                .rest(|peer| self.shard.memo_if_at_rest((*peer).into()).filter(|_| !has_halted));
             replies.drain(..).for_each(|reply| reply());
 
             sleep(self.shard.shortest_turn().saturating_sub(self.last_turn.elapsed()));

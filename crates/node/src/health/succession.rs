@@ -52,7 +52,7 @@ pub(super) fn keep(instance: &Arc<Instance>, complaint: &Mutex<Option<Complaint>
         if let Some(other) = better {
             let to = instance.config.host.others()[other].to_string();
             tracing::warn!(to, ?complaint, "handing over to a host that can do better");
-            return instance.active.wait().journal.log.hand_over(Cause::Unreachable, Some(&to));
+            return instance.active.wait().hand_over(Cause::Unreachable, Some(to));
         } else if let Complaint::Starved(_) = complaint {
             sleep(TRIALS_APART);
         }

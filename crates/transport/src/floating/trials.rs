@@ -31,8 +31,8 @@ use crate::socket::Offsets;
 const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(550);
 /// What jitter may add to a round trip, during which older segments may still arrive.
 const STRAGGLERS: Duration = Duration::from_millis(50);
-/// With a few round trips, the time by which nearly every peer has retransmitted.
-const SLOW_AFTER: Duration = Duration::from_millis(700);
+/// With a few round trips, the time by which a peer that was hurried has retransmitted.
+const SLOW_AFTER: Duration = Duration::from_millis(300);
 const SLOW_AFTER_ROUND_TRIPS: u32 = 4;
 const LOST_AFTER: Duration = Duration::from_secs(6);
 /// A segment that acknowledges something further off than this is not of this connection.
