@@ -47,15 +47,11 @@ macro_rules! side_by_side {
 side_by_side! {
     #[ignore = "misses 10 s: an active whose uplink flaps keeps its lease"]
     flapping_uplink,
-    #[ignore = "misses 10 s: etcd waits for the missing host"]
     host_gone,
     odd_peers,
     one_way_links,
-    #[ignore = "misses 10 s on etcd"]
     overlapping_disks,
-    #[ignore = "misses 10 s on etcd"]
     rolling_trouble,
-    #[ignore = "misses 10 s on etcd"]
     slow_disks,
     #[ignore = "misses 10 s: connections wait out TCP's backoff"]
     uplink,

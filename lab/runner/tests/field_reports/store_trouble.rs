@@ -166,6 +166,13 @@ fn restore(target: fn(Host) -> Target, until_refused: fn(&Scenario)) {
 #[test]
 fn instances_refuse_a_store_restored_from_an_old_copy() {
     restore(Target::Member, |scenario| {
+        wait_for_log(scenario, Service::Store, "may lack committed writes");
+        // An operator overrides the store's own refusal.
+        for host in Host::ALL {
+            let mut command =
+                scenario.testbed.command(host, &["store", "override", "--accept-data-loss"]);
+            println!("{:?}", command.output());
+        }
         wait_for_log(scenario, Service::Node, "restored from an old copy");
     });
 }
