@@ -32,6 +32,36 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The store on {{ $labels.instance }} is near its quota, where work stops.
+      - alert: PicketStoreAwaitsDiskConfirmation
+        expr: picket_store_awaits_disk_confirmation == 1
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            The store waits for a missing host. Bring it back, or power it off and run
+            `picket store confirm disk-not-restored` on {{ $labels.instance }}.
+      - alert: PicketStoreAwaitsWitness
+        expr: picket_store_awaits_witness == 1
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            The store waits for a missing host. Bring it back, or power it off and run
+            `picket store confirm witness-is-off` on {{ $labels.instance }}.
+      - alert: PicketStoreDataMissing
+        expr: picket_store_data_missing == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The disks that answer may lack committed writes. Read `picket store status`.
+      - alert: PicketStoreMembersDiffer
+        expr: picket_store_differs == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Two store members hold different states. The third host must return to decide.
+      - alert: PicketStoreDiskDamaged
+        expr: picket_store_set_aside == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} set a damaged store aside. Check its disk, then delete store/damaged."
       - alert: PicketStandbyMissing
         expr: sum(picket_standby) < 2
         for: 5m

@@ -5,6 +5,9 @@ use std::fmt;
 use picket_kv::{Phase, Status, Waiting};
 use serde::{Deserialize, Serialize};
 
+/// A member whose disk takes this long to sync still follows, but helps to commit nothing.
+const STALLED_SYNC_MS: u64 = 5_000;
+
 /// One host's store member.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -13,6 +16,8 @@ pub struct Report {
     pub pid: u32,
     /// The member's state, once it has loaded its disk.
     pub status: Option<Status>,
+    /// Whether its state has lasted for a second. Every start passes through a shorter wait.
+    pub is_lasting: bool,
     /// Why it cannot load its disk.
     pub problem: Option<String>,
     /// What was wrong with the disk that it last set aside, until an operator deletes that.
@@ -22,7 +27,7 @@ pub struct Report {
 impl Report {
     /// Whether the member is a full part of a working quorum.
     pub fn is_healthy(&self) -> bool {
-        self.status.as_ref().is_some_and(Status::is_healthy)
+        self.status.as_ref().is_some_and(|it| it.is_healthy() && it.sync_ms < STALLED_SYNC_MS)
     }
 
     /// Whether it leads.
@@ -61,6 +66,7 @@ fn describe(status: &Status) -> String {
     let notes = [
         (status.leader.is_none(), "no quorum"),
         (status.is_lagging, "behind"),
+        (status.sync_ms >= STALLED_SYNC_MS, "disk stalled"),
         (status.is_full, "store full"),
     ];
     let notes = notes.into_iter().filter(|(applies, _)| *applies).map(|(_, note)| note.to_owned());

@@ -102,20 +102,21 @@ fn add_store(m: &mut Metrics, store: Option<&Report>) {
     m.0.register("store_sync_seconds", "How long its disk now takes to sync", sync);
     let differs = !status.differs_from.is_empty();
     m.gauge("store_differs", "Whether its state differs from another member's", differs);
+    let waiting = status.waiting.filter(|_| report.is_lasting);
     m.gauge(
         "store_awaits_disk_confirmation",
         "Whether it waits because nothing vouches for its disk",
-        matches!(status.waiting, Some(Waiting::Unvouched { .. })),
+        matches!(waiting, Some(Waiting::Unvouched { .. })),
     );
     m.gauge(
         "store_awaits_witness",
         "Whether it waits for the witness of its pact",
-        matches!(status.waiting, Some(Waiting::Pact { .. })),
+        matches!(waiting, Some(Waiting::Pact { .. })),
     );
     m.gauge(
         "store_data_missing",
         "Whether it waits because the disks that answer may lack a write",
-        status.waiting == Some(Waiting::DataMissing),
+        waiting == Some(Waiting::DataMissing),
     );
 }
 

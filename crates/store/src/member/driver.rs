@@ -19,8 +19,7 @@ use crate::disk::{Threads, Trouble};
 use crate::memory::MemoryFile;
 use crate::parent::Stop;
 
-/// A state is logged once it has lasted this long, since every start passes through a wait.
-const WORTH_LOGGING: Duration = Duration::from_millis(200);
+const LASTING: Duration = Duration::from_secs(1);
 
 pub enum Ending {
     Left,
@@ -35,7 +34,7 @@ pub struct Driver<'a> {
     clients: HashMap<ClientId, Outbox<Reply>>,
     report: Arc<Mutex<Report>>,
     state: String,
-    unlogged_since: Option<Instant>,
+    state_since: Instant,
 }
 
 impl<'a> Driver<'a> {
@@ -45,8 +44,8 @@ impl<'a> Driver<'a> {
         disk: Threads,
         report: Arc<Mutex<Report>>,
     ) -> Self {
-        let (sessions, clients, state, unlogged_since) = Default::default();
-        Self { member, memory, disk, sessions, clients, report, state, unlogged_since }
+        let ((sessions, clients, state), state_since) = (Default::default(), Instant::now());
+        Self { member, memory, disk, sessions, clients, report, state, state_since }
     }
 
     pub async fn run(mut self, mut inbox: Receiver<Event>, mut stop: Stop) -> Ending {
@@ -142,11 +141,12 @@ impl<'a> Driver<'a> {
         report.status = Some(self.member.status());
         let state = report.to_string();
         if state != self.state {
-            (self.state, self.unlogged_since) = (state, Some(Instant::now()));
-        } else if self.unlogged_since.take_if(|since| since.elapsed() > WORTH_LOGGING).is_some() {
-            match report.waiting() {
-                Some(_) => tracing::warn!("the member is {state}"),
-                None => tracing::info!("the member is {state}"),
+            tracing::info!("the member is {state}");
+            (self.state, self.state_since, report.is_lasting) = (state, Instant::now(), false);
+        } else if !report.is_lasting && self.state_since.elapsed() >= LASTING {
+            report.is_lasting = true;
+            if report.waiting().is_some() {
+                tracing::warn!("the member is still {state}");
             }
         }
     }
