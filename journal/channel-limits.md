@@ -53,6 +53,10 @@ reserve and the dust allowance.
 
 A cap on the rate remains, far above any market so far, with a warning and no close. It matters little by itself.
 
+Where we are the funder, the peer's HTLCs run up our own fee. A first version followed the mempool's minimum to
+100 sat/vB, at which 483 of them cost 2,100,000 sat. The rate now also stops where full slots would cost 500,000.
+An LDK peer may close a channel that stays below its own minimum, which is the smaller loss.
+
 The mark is an item of its own, since a channel's stored form could not gain a field. A burn within the
 peer's reserve is not logged, so most channels never have one. The past of an older channel is unknown.
 

@@ -1,7 +1,7 @@
 //! The fee rate of commitments: the one that we set as funder, and those that we take.
 
 use super::Channel;
-use crate::commitment::funder_cost;
+use crate::commitment::{funder_cost, weight};
 use crate::{Env, Feerate, Side};
 
 /// As in LND and Eclair. An anchor pays the rest, and only if the channel has to close.
@@ -13,10 +13,12 @@ const ALWAYS_TAKEN: Feerate = Feerate(125_000);
 const TAKEN_MULTIPLE: u32 = 10;
 
 impl Env<'_> {
-    /// The rate for commitments that we fund. Peers close a channel whose commitment their mempool
-    /// would not take.
-    pub(crate) fn commitment_feerate(&self) -> Feerate {
-        self.feerate.min(USUAL_CAP).max(self.least_feerate).clamp(Feerate::FLOOR, CAP)
+    /// The rate for a commitment that we fund, on which the peer may fill so many `slots` at our
+    /// cost. Some peers close a channel whose commitment their mempool would not take.
+    pub(crate) fn commitment_feerate(&self, slots: u16) -> Feerate {
+        let bearable = self.limits.max_dust_and_fee_sat * 1000 / weight(slots.into());
+        let most = Feerate(bearable.min(CAP.0.into()) as u32);
+        self.feerate.min(USUAL_CAP).max(self.least_feerate).min(most).max(Feerate::FLOOR)
     }
 
     /// Why a funder may not set `feerate`, if no market could explain it.
@@ -39,7 +41,8 @@ impl Channel {
         if self.terms.funder == Side::Remote {
             return self.local.feerate;
         }
-        let (current, target) = (self.remote.feerate, env.commitment_feerate());
+        let (current, target) =
+            (self.remote.feerate, env.commitment_feerate(self.terms.local.max_accepted_htlcs));
         let near_enough = (current.0 / 2..=current.0 + current.0 / 10).contains(&target.0)
             && current >= env.least_feerate.min(target);
         if near_enough || self.local.feerate != current || self.is_shutting_down() {

@@ -31,9 +31,13 @@ pub const ANCHOR: Amount = Amount::from_sat(330);
 const BASE_WEIGHT: u64 = 1124;
 const HTLC_WEIGHT: u64 = 172;
 
+pub(crate) fn weight(htlc_outputs: usize) -> u64 {
+    BASE_WEIGHT + HTLC_WEIGHT * htlc_outputs as u64
+}
+
 /// What a commitment with this many HTLC outputs costs its funder: the fee and both anchors.
 pub fn funder_cost(feerate: Feerate, htlc_outputs: usize) -> Amount {
-    feerate.fee(BASE_WEIGHT + HTLC_WEIGHT * htlc_outputs as u64) + ANCHOR * 2
+    feerate.fee(weight(htlc_outputs)) + ANCHOR * 2
 }
 
 /// An HTLC as a commitment sees it.

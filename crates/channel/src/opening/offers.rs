@@ -113,7 +113,7 @@ impl Opening {
         proposal: Proposal,
         effects: &mut Effects,
     ) -> Result<Opening, Violation> {
-        let feerate = env.commitment_feerate();
+        let feerate = env.commitment_feerate(env.limits.htlcs_for(proposal.capacity));
         let opening = Opening::new(env, (key, peer), Side::Local, proposal, feerate)?;
         effects.messages.push(encode(&msgs::OpenChannel {
             common_fields: our_fields!(CommonOpenChannelFields, opening, env, {

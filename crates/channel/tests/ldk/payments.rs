@@ -30,6 +30,20 @@ fn a_payment_settles_or_is_declined_in_each_direction() {
 }
 
 #[test]
+fn ldk_takes_the_default_terms_of_a_small_and_a_large_channel() {
+    for sat in [200_000, 25_000_000] {
+        let capacity = bitcoin::Amount::from_sat(sat);
+        let mut setup = Setup { capacity, push: (capacity / 2).into(), ..Setup::default() };
+        setup.settings.limits = Limits::default();
+        let mut network = Network::with(setup);
+        let hashes = LINKS.map(|from| network.pay(from, AMOUNT));
+        network.finish();
+        assert_eq!(hashes.map(|hash| network.status(hash)), [Status::Paid; 2]);
+        network.assert_settled();
+    }
+}
+
+#[test]
 fn the_payer_decodes_every_failure_that_the_node_reports() {
     use FailureCode::*;
     for code in [
@@ -179,7 +193,9 @@ fn each_funder_changes_the_fee_rate() {
 /// Eclair #2840: two channels closed over a rate of 25,174 sat/kw.
 #[test]
 fn a_fee_spike_raises_our_commitments_only_as_far_as_peers_bear() {
-    let mut network = Network::new();
+    let mut setup = Setup::default();
+    setup.settings.limits.max_htlcs = Some(30);
+    let mut network = Network::with(setup);
     network.hub.settings.feerate = Feerate(200_000);
     for (least, expected) in [(253, 2_500), (6_000, 6_000), (90_000, 25_000)] {
         network.hub.settings.least_feerate = Feerate(least);
@@ -187,6 +203,18 @@ fn a_fee_spike_raises_our_commitments_only_as_far_as_peers_bear() {
         assert_eq!(network.channel(OPENED).balances().feerate, Feerate(expected));
     }
     network.assert_settled();
+}
+
+#[test]
+fn a_peer_that_fills_its_slots_in_a_spike_runs_our_fee_up_only_to_the_limit() {
+    let mut setup = Setup::default();
+    setup.settings.limits.max_dust_and_fee_sat = Limits::default().max_dust_and_fee_sat;
+    let mut network = Network::with(setup);
+    network.hub.settings.feerate = Feerate(200_000);
+    network.hub.settings.least_feerate = Feerate(90_000);
+    network.deliver_all();
+    let full = commitment::funder_cost(network.channel(OPENED).balances().feerate, 483);
+    assert!((490_000..=500_660).contains(&full.to_sat()), "{full}");
 }
 
 #[test]

@@ -73,6 +73,7 @@ impl Peer {
             Arc::new(Monitor::new(None, h(), h(), h(), h(), k(), keys.get_peer_storage_key()));
         let mut config =
             UserConfig { manually_accept_inbound_channels: true, ..Default::default() };
+        config.channel_handshake_limits.max_funding_satoshis = 100_000_000;
         let handshake = &mut config.channel_handshake_config;
         handshake.negotiate_anchors_zero_fee_htlc_tx = true;
         handshake.max_inbound_htlc_value_in_flight_percent_of_channel = 100;
