@@ -130,6 +130,7 @@ impl Chain {
 
     fn extend(&mut self, entries: Vec<Entry>) {
         entries.iter().for_each(|entry| self.mempool.confirm(entry));
+        self.mempool.lower_floor();
         self.ledger.extend(entries.into_iter().map(|entry| (entry.tx, entry.fee)).collect());
     }
 
@@ -139,6 +140,7 @@ impl Chain {
         let depth = depth.min(self.ledger.tip().height);
         let retracted: Vec<_> = (0..depth).map(|_| self.ledger.retract()).collect();
         let waiting = take(&mut self.mempool);
+        self.mempool.room = waiting.room;
         let verdict = self.mine_with(with);
         (0..depth + u32::from(verdict.is_err())).for_each(|_| self.extend(Vec::new()));
         let waiting = waiting.in_order().into_iter().map(|entry| &entry.tx);
@@ -147,6 +149,7 @@ impl Chain {
                 self.mempool.insert(entry);
             }
         }
+        self.mempool.trim();
         verdict
     }
 }

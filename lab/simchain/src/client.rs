@@ -8,7 +8,9 @@ use bitcoin::{Block, BlockHash, OutPoint, Transaction, TxOut, Txid};
 use serde::de::DeserializeOwned;
 
 use crate::protocol::{Call, Uptime};
-use crate::{Broadcast, Fees, Found, Rejection, Request, Service, Tip, Update, faucet};
+use crate::{
+    Broadcast, Fees, Found, Rejection, Request, Room, Service, Tip, Traffic, Update, faucet,
+};
 
 /// A blocking client. Clones share connections, and any thread may call.
 #[derive(Clone, Debug)]
@@ -127,6 +129,16 @@ impl Client {
     /// Changes the fee market, and returns what it was.
     pub fn set_fees(&self, fees: Fees) -> Result<Fees> {
         self.call(Call::SetFees(fees))
+    }
+
+    /// Sets the space in blocks and in the mempool, evicts what no longer fits, and returns the old.
+    pub fn set_room(&self, room: Room) -> Result<Room> {
+        self.call(Call::SetRoom(room))
+    }
+
+    /// Counts of what it has been asked.
+    pub fn traffic(&self) -> Result<Traffic> {
+        self.call(Call::Traffic)
     }
 
     /// Stops or resumes the blocks that come by the clock.

@@ -51,6 +51,15 @@ pub enum Rejection {
     /// It would replace its own ancestor.
     #[error("bad-txns-spends-conflicting-tx")]
     SpendsConflict,
+    /// It replaces, and has an unconfirmed parent that nothing it replaces has.
+    #[error("replacement-adds-unconfirmed")]
+    AddsUnconfirmed,
+    /// It would replace over 100 transactions.
+    #[error("too many potential replacements")]
+    ReplacesTooMany,
+    /// It pays least of all in a mempool that is full.
+    #[error("mempool full")]
+    Full,
 }
 
 /// An output being spent, and the height of its block, which is the next one if it has none yet.

@@ -16,5 +16,5 @@ mod server;
 
 pub use client::Client;
 pub use consensus::Rejection;
-pub use protocol::{Broadcast, Fees, Found, Request, Sender, Service, Tip, Update};
+pub use protocol::{Broadcast, Fees, Found, Request, Room, Sender, Service, Tip, Traffic, Update};
 pub use server::{Args, CREDENTIALS, Server, rpc_url, serve};

@@ -6,15 +6,14 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::policy::MAX_STANDARD_TX_WEIGHT;
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid, Weight};
 
-use crate::{Rejection, faucet};
+use crate::{Rejection, Room, faucet};
 
-/// Both count the transaction itself.
-const MAX_ANCESTORS: usize = 25;
-const MAX_DESCENDANTS: usize = 25;
+/// The limits on a transaction with its ancestors, and on one with its descendants.
+const MAX_FAMILY: usize = 25;
+const MAX_FAMILY_WEIGHT: Weight = Weight::from_wu(404_000);
+const MAX_REPLACED: usize = 100;
 const MAX_CARVE_OUT: Weight = Weight::from_wu(40_000);
 const INCREMENTAL_RELAY_FEE: FeeRate = FeeRate::BROADCAST_MIN;
-/// A block, less its header and coinbase.
-const BLOCK_ROOM: Weight = Weight::from_wu(3_996_000);
 
 /// A transaction that has passed the consensus checks.
 #[derive(Clone)]
@@ -30,6 +29,10 @@ pub(crate) struct Mempool {
     entries: HashMap<Txid, (u64, Entry)>,
     spenders: HashMap<OutPoint, Txid>,
     arrivals: u64,
+    weight_wu: u64,
+    pub room: Room,
+    /// Just above the best that was evicted for want of room. It halves at each block.
+    raised_floor: Option<FeeRate>,
 }
 
 fn total<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> (Amount, Weight) {
@@ -90,8 +93,12 @@ impl Mempool {
         package.iter().flat_map(spends).filter_map(|outpoint| self.spender(&outpoint)).collect()
     }
 
-    /// Admits all of `package` or none, judged by what it pays as a whole. A small transaction that
-    /// was `sent_alone` and has one ancestor may pass that one's limit of descendants by one.
+    /// The least that it takes, when other people's transactions have raised that to `market`.
+    pub fn floor(&self, market: FeeRate) -> FeeRate {
+        market.max(self.raised_floor.unwrap_or(market))
+    }
+
+    /// Admits all of `package` or none, judged by what it pays as a whole.
     pub fn admit(
         &mut self,
         package: Vec<Entry>,
@@ -99,45 +106,100 @@ impl Mempool {
         sent_alone: bool,
     ) -> Result<(), Rejection> {
         package.iter().try_for_each(|entry| check_standard(&entry.tx))?;
-        if rate(&package) < floor {
+        let is_free = |entry| rate([entry]) < floor.min(FeeRate::BROADCAST_MIN);
+        if rate(&package) < self.floor(floor) || package.iter().any(is_free) {
             return Err(Rejection::BelowFloor);
         }
         let parents = package.iter().flat_map(spends).map(|outpoint| outpoint.txid).collect();
         let ancestors = self.with_ancestors(parents);
-        if ancestors.len() + package.len() > MAX_ANCESTORS {
-            return Err(Rejection::ChainTooLong);
-        }
         let conflicts = self.conflicts(&package);
         let replaced = self.with_descendants(conflicts.clone());
+        self.check_families(&package, &ancestors, &replaced, sent_alone)?;
+        if !conflicts.is_empty() {
+            self.check_replacement(&package, &ancestors, &conflicts, &replaced)?;
+        }
+        let txids: Vec<_> = package.iter().map(|entry| entry.txid).collect();
+        package.into_iter().for_each(|entry| self.insert(entry));
+        self.trim();
+        txids.iter().all(|txid| self.get(txid).is_some()).then_some(()).ok_or(Rejection::Full)
+    }
+
+    /// A small transaction that was `sent_alone` and has one ancestor may pass that one's limits.
+    fn check_families(
+        &self,
+        package: &[Entry],
+        ancestors: &HashSet<Txid>,
+        replaced: &HashSet<Txid>,
+        sent_alone: bool,
+    ) -> Result<(), Rejection> {
         let mut limited = self.sorted(ancestors.iter().copied());
         limited.retain(|entry| !faucet::is_faucet(&entry.tx));
-        let is_carved_out = sent_alone && limited.len() == 1 && total(&package).1 <= MAX_CARVE_OUT;
-        let is_full = |entry: &&Entry| {
-            let kept = self.with_descendants(vec![entry.txid]).difference(&replaced).count();
-            kept + package.len() > MAX_DESCENDANTS + usize::from(is_carved_out)
+        let is_carved_out = sent_alone && limited.len() == 1 && total(package).1 <= MAX_CARVE_OUT;
+        let fits = |family: Vec<&Entry>, extra: bool| {
+            let weight = total(family.iter().copied().chain(package)).1;
+            family.len() + package.len() <= MAX_FAMILY + usize::from(extra)
+                && weight <= MAX_FAMILY_WEIGHT + MAX_CARVE_OUT * u64::from(extra)
         };
-        if limited.iter().any(is_full) {
+        let has_room = |entry: &&Entry| {
+            let kept = &self.with_descendants(vec![entry.txid]) - replaced;
+            fits(self.sorted(kept), is_carved_out)
+        };
+        let is_exempt = package.iter().all(|entry| faucet::is_faucet(&entry.tx));
+        (is_exempt || limited.iter().all(has_room) && fits(limited.clone(), false))
+            .then_some(())
+            .ok_or(Rejection::ChainTooLong)
+    }
+
+    /// BIP 125 with full replacement, and Bitcoin Core 28's rules for a package that replaces.
+    fn check_replacement(
+        &self,
+        package: &[Entry],
+        ancestors: &HashSet<Txid>,
+        conflicts: &[Txid],
+        replaced: &HashSet<Txid>,
+    ) -> Result<(), Rejection> {
+        if !replaced.is_disjoint(ancestors) {
+            return Err(Rejection::SpendsConflict);
+        } else if replaced.len() > MAX_REPLACED {
+            return Err(Rejection::ReplacesTooMany);
+        }
+        // A package replaces a parent and one child at most, whatever it pays.
+        let is_too_large = |txid: &Txid| {
+            let ancestors = self.with_ancestors(vec![*txid]);
+            self.with_descendants(ancestors.into_iter().collect()).len() > 2
+        };
+        if package.len() > 1 && (!ancestors.is_empty() || conflicts.iter().any(is_too_large)) {
             return Err(Rejection::ChainTooLong);
         }
-        if !conflicts.is_empty() {
-            if !replaced.is_disjoint(&ancestors) {
-                return Err(Rejection::SpendsConflict);
-            }
-            // A package replaces a parent and one child at most, whatever it pays.
-            let is_too_large = |txid: &Txid| self.with_descendants(vec![*txid]).len() > 2;
-            if package.len() > 1 && conflicts.iter().any(is_too_large) {
-                return Err(Rejection::ChainTooLong);
-            }
-            let (fee, weight) = total(&package);
-            let pays_for_relay =
-                fee >= total(self.sorted(replaced)).0 + INCREMENTAL_RELAY_FEE * weight;
-            let outbids = conflicts.iter().all(|txid| rate(&package) > rate(self.get(txid)));
-            if !(pays_for_relay && outbids) {
-                return Err(Rejection::InsufficientFee);
-            }
+        let old = conflicts.iter().filter_map(|txid| self.get(txid)).flat_map(spends);
+        let old: HashSet<_> = old.map(|outpoint| outpoint.txid).collect();
+        let mut parents = package.iter().flat_map(spends).map(|outpoint| outpoint.txid);
+        if parents.any(|parent| self.get(&parent).is_some() && !old.contains(&parent)) {
+            return Err(Rejection::AddsUnconfirmed);
         }
-        package.into_iter().for_each(|entry| self.insert(entry));
-        Ok(())
+        let (fee, weight) = total(package);
+        let owed = total(self.sorted(replaced.iter().copied())).0 + INCREMENTAL_RELAY_FEE * weight;
+        let outbids = conflicts.iter().all(|txid| rate(package) > rate(self.get(txid)));
+        (fee >= owed && outbids).then_some(()).ok_or(Rejection::InsufficientFee)
+    }
+
+    /// Evicts what pays least, counted with its descendants, until the rest fits.
+    pub fn trim(&mut self) {
+        while self.weight_wu > self.room.mempool.to_wu() {
+            let score = |entry: &Entry| {
+                let family = self.sorted(self.with_descendants(vec![entry.txid]));
+                (rate([entry]).max(rate(family)), entry.txid)
+            };
+            let (worst, txid) =
+                self.in_order().into_iter().map(score).min().expect("it has weight");
+            let above = worst.to_sat_per_kwu().checked_add(INCREMENTAL_RELAY_FEE.to_sat_per_kwu());
+            self.raised_floor = self.raised_floor.max(above.map(FeeRate::from_sat_per_kwu));
+            self.with_descendants(vec![txid]).iter().for_each(|txid| self.remove(txid));
+        }
+    }
+
+    pub fn lower_floor(&mut self) {
+        self.raised_floor = self.raised_floor.and_then(|floor| floor.checked_div(2));
     }
 
     /// Adds `entry` whatever it pays, in place of all that conflicts with it.
@@ -145,6 +207,7 @@ impl Mempool {
         self.evict_conflicts(&entry);
         self.spenders.extend(spends(&entry).map(|outpoint| (outpoint, entry.txid)));
         self.arrivals += 1;
+        self.weight_wu += entry.tx.weight().to_wu();
         self.entries.insert(entry.txid, (self.arrivals, entry));
     }
 
@@ -162,6 +225,7 @@ impl Mempool {
 
     fn remove(&mut self, txid: &Txid) {
         if let Some((_, entry)) = self.entries.remove(txid) {
+            self.weight_wu -= entry.tx.weight().to_wu();
             for outpoint in spends(&entry) {
                 self.spenders.remove(&outpoint);
             }
@@ -173,7 +237,7 @@ impl Mempool {
         let family = |entry: &Entry| self.sorted(self.with_ancestors(vec![entry.txid]));
         let mut families: Vec<_> = self.in_order().into_iter().map(family).collect();
         families.sort_by_cached_key(|family| Reverse(rate(family.iter().copied())));
-        let (mut chosen, mut block, mut room) = (HashSet::new(), Vec::new(), BLOCK_ROOM);
+        let (mut chosen, mut block, mut room) = (HashSet::new(), Vec::new(), self.room.block);
         for mut family in families {
             family.retain(|entry| !chosen.contains(&entry.txid));
             let weight = total(family.iter().copied()).1;

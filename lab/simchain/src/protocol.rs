@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, Transaction, Txid};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, Transaction, Txid, Weight};
 use serde::{Deserialize, Serialize};
 
 use crate::Rejection;
@@ -27,6 +27,8 @@ pub(crate) enum Call {
     Requests,
     Broadcasts,
     SetNextTime(u32),
+    SetRoom(Room),
+    Traffic,
 }
 
 /// The newest block.
@@ -79,6 +81,31 @@ impl Default for Fees {
             estimate: Some(FeeRate::from_sat_per_kwu(253)),
         }
     }
+}
+
+/// The space that other people's transactions leave.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Room {
+    /// In each block.
+    pub block: Weight,
+    /// In the mempool. Beyond it, what pays least is evicted and the floor rises above that.
+    pub mempool: Weight,
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        // A block less its header and coinbase, and about what 300 MB of memory hold.
+        Room { block: Weight::from_wu(3_996_000), mempool: Weight::from_wu(400_000_000) }
+    }
+}
+
+/// How much the chain has been asked since its start.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Calls for the tip.
+    pub polls: usize,
+    /// Transactions handed to it, and calls for one in the mempool.
+    pub transactions: usize,
 }
 
 /// How one JSON-RPC endpoint behaves.

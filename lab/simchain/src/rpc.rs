@@ -64,6 +64,7 @@ impl Session<'_> {
             Service::WarmingUp => return Err(error(IN_WARMUP, "Loading block index…")),
         };
         let (ledger, fees) = (&self.chain.ledger, self.chain.fees);
+        let floor = self.chain.mempool.floor(fees.relay_floor);
         match method {
             "getblockchaininfo" => Ok(json!({
                 "chain": "regtest",
@@ -85,7 +86,7 @@ impl Session<'_> {
             "getblock" => Err(error(INVALID_PARAMETER, "only verbosity 0 is simulated")),
             "getmempoolinfo" => Ok(json!({
                 "loaded": true,
-                "mempoolminfee": btc_per_kvb(fees.relay_floor),
+                "mempoolminfee": btc_per_kvb(floor),
                 "minrelaytxfee": btc_per_kvb(FeeRate::BROADCAST_MIN),
             })),
             "gettxspendingprevout" if matches!(self.service, Service::HidesSpenders) => {
@@ -104,7 +105,7 @@ impl Session<'_> {
             }
             "estimatesmartfee" => Ok(match fees.estimate {
                 Some(rate) => json!({
-                    "feerate": btc_per_kvb(rate.max(fees.relay_floor)),
+                    "feerate": btc_per_kvb(rate.max(floor)),
                     "blocks": param::<u16>(params, 0)?.max(2),
                 }),
                 None => json!({ "errors": ["Insufficient data or no feerate found"], "blocks": 0 }),

@@ -180,6 +180,16 @@ fn answer_lab(chain: &mut Chain, call: Call, at: Uptime) -> Response {
         Call::MineWith(txs) => reply(chain.mine_with(&txs)),
         Call::Reorg { depth, with } => reply(chain.reorg(depth, &with)),
         Call::SetFees(fees) => reply(std::mem::replace(&mut chain.fees, fees)),
+        Call::SetRoom(room) => {
+            let old = std::mem::replace(&mut chain.mempool.room, room);
+            chain.mempool.trim();
+            reply(old)
+        }
+        Call::Traffic => {
+            let calls = |method| chain.requests.iter().filter(|call| call.method == method).count();
+            let transactions = chain.broadcasts.len() + calls("getrawtransaction");
+            reply(crate::Traffic { polls: calls("getblockchaininfo"), transactions })
+        }
         Call::SetMining(mining) => reply(std::mem::replace(&mut chain.mining, mining)),
         Call::SetService(endpoint, service) => reply(chain.services.insert(endpoint, service)),
         Call::SetNextTime(time) => reply(chain.ledger.next_time.replace(time)),

@@ -6,8 +6,10 @@ use bitcoin::absolute::LockTime;
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::script::Builder;
 use bitcoin::transaction::Version;
-use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness};
-use picket_simchain::{Args, Client, Fees, Rejection, Sender, Server, faucet};
+use bitcoin::{
+    Amount, FeeRate, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Weight, Witness,
+};
+use picket_simchain::{Args, Client, Fees, Rejection, Room, Sender, Server, faucet};
 
 fn anyone() -> ScriptBuf {
     Builder::new().push_opcode(OP_TRUE).into_script()
@@ -123,4 +125,34 @@ fn fifty_thousand_fundings_fill_a_few_blocks() {
     assert!(chain.broadcast(txs).unwrap().iter().all(Result::is_ok));
     chain.mine(5).unwrap();
     assert!(chain.mempool().unwrap().is_empty());
+}
+
+#[test]
+fn a_full_mempool_evicts_the_cheapest_and_a_full_block_takes_the_dearest() {
+    let (_server, chain, _) = start();
+    let coins = [(); 4].map(|()| chain.fund(vec![output(1_000_000)]).unwrap());
+    chain.mine(1).unwrap();
+    let [cheap, fair, dear, late] =
+        [(0, 500), (1, 1_000), (2, 2_000), (3, 550)].map(|(n, fee)| spend(&coins[n], fee));
+    chain
+        .set_room(Room { block: cheap.weight() + Weight::from_wu(4), mempool: cheap.weight() * 2 })
+        .unwrap();
+    assert!([&cheap, &fair, &dear].iter().all(|tx| offer(&chain, tx).is_ok()));
+    assert!(chain.transaction(cheap.compute_txid()).unwrap().is_none());
+    assert_eq!(offer(&chain, &late), Err(Rejection::BelowFloor));
+    chain.mine(1).unwrap();
+    assert_eq!([&fair, &dear].map(|tx| height(&chain, tx)), [None, Some(3)]);
+    assert_eq!(offer(&chain, &late), Ok(()));
+}
+
+#[test]
+fn a_replacement_may_not_add_an_unconfirmed_input() {
+    let (_server, chain, coin) = start();
+    let other = chain.fund(vec![output(1_000_000)]).unwrap();
+    chain.mine(1).unwrap();
+    let parent = spend(&other, 500);
+    assert_eq!([offer(&chain, &spend(&coin, 500)), offer(&chain, &parent)], [Ok(()), Ok(())]);
+    let mut both = spend(&coin, 5_000);
+    both.input.extend(spend(&parent, 0).input);
+    assert_eq!(offer(&chain, &both), Err(Rejection::AddsUnconfirmed));
 }
