@@ -13,7 +13,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: A deadline or the history waits on you. `picket status` says what to do.
+          summary: A deadline, the wallet or the history waits on you. `picket status` says what to do.
       - alert: PicketChainUnhealthy
         expr: picket_chain_healthy == 0
         for: 2m

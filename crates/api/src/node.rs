@@ -62,8 +62,8 @@ pub trait Node: Send + Sync {
     ) -> Result<Vec<Forward>, Failure>;
     /// The fees that forwards have earned since `unix_ms`.
     fn earned_msat(&self, unix_ms: u64) -> Result<u64, Failure>;
-    /// The on-chain balance.
-    fn wallet(&self) -> Result<Balance, Failure>;
+    /// The on-chain balance, and the reserve that it must cover.
+    fn wallet(&self) -> Result<(Balance, Amount), Failure>;
     /// The settings and tokens.
     fn choices(&self) -> Result<Arc<Choices>, Failure>;
 

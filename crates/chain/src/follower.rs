@@ -1,16 +1,17 @@
 //! Chooses among the chain sources, and judges whether the node's view of the chain can be trusted.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bitcoin::{Block, OutPoint, Transaction};
-use picket_channel::{Height, Preimage};
+use picket_channel::Height;
 use picket_log::{Held, Position};
 
 use crate::Pulse;
-use crate::source::{NEAR, Reading, Source};
+use crate::source::{Mempools, NEAR, News, Reading, Source};
 
 /// How long the view stays trusted after it was last known to be near the tip. It rides out a
 /// dropped connection, and is a small part of one block, let alone of an expiry gap.
@@ -89,13 +90,22 @@ impl Follower {
     }
 
     /// Has every source look in its mempool for spends of `outputs`.
-    pub fn watch_mempools(&self, outputs: &[OutPoint]) {
+    pub fn watch_mempools(&self, outputs: &HashSet<OutPoint>) {
         self.sources.iter().for_each(|source| source.mempool().watch(outputs));
     }
 
-    /// What those spends have shown since the last call.
-    pub fn take_preimages(&self) -> Vec<Preimage> {
-        self.sources.iter().flat_map(|source| source.mempool().take_preimages()).collect()
+    /// What has changed among those spends since the last call.
+    pub fn take_news(&self) -> News {
+        let mut news = News::default();
+        self.sources.iter().for_each(|source| source.mempool().take_news(&mut news));
+        news
+    }
+
+    /// Those spends, as the sources that answer last showed them.
+    pub fn mempools(&self) -> Mempools {
+        let mut mempools = Mempools::default();
+        self.ranked().iter().for_each(|(source, _)| source.mempool().add_to(&mut mempools));
+        mempools
     }
 
     /// Sends `package` to every source, once the log has committed up to `position`.

@@ -7,12 +7,13 @@ use picket_channel::{ChannelKey, Height, ShortChannelId};
 use picket_onchain::deadlines::{FUNDING, is_buried};
 use picket_onchain::{Finding, Watch};
 
-use crate::State;
+use crate::node::Journal;
+use crate::state::Record;
 
 struct Funding {
     /// Its `scid` is what the shard knows or has been told.
     watch: Watch,
-    /// The tip at which this instance began to wait for it to confirm.
+    /// The tip at which the node began to wait for it to confirm.
     missing_since: Option<Height>,
 }
 
@@ -45,8 +46,8 @@ impl Fundings {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
+    pub fn len(&self) -> usize {
+        self.all.len()
     }
 
     pub fn contains(&self, key: ChannelKey) -> bool {
@@ -75,7 +76,8 @@ impl Fundings {
     }
 
     /// What the shards have not been told yet.
-    pub fn review(&mut self, state: &State, height: Height) -> Vec<(ChannelKey, Finding)> {
+    pub fn review(&mut self, journal: &Journal, height: Height) -> Vec<(ChannelKey, Finding)> {
+        let (state, mut awaited) = (journal.state(), Vec::new());
         let ours = state.live_attempts().filter(|(_, attempt)| attempt.bid.is_none());
         let ours: BTreeSet<_> = ours.filter_map(|(_, attempt)| attempt.key).collect();
         let mut findings = Vec::new();
@@ -84,10 +86,16 @@ impl Fundings {
             let found = state.fundings.get(key).copied();
             // Our own funding transaction stays valid, and may yet confirm however late.
             let is_missing = found.is_none() && !ours.contains(key);
-            funding.missing_since = is_missing.then(|| funding.missing_since.unwrap_or(height));
+            let since = state.awaited.get(key).copied();
+            awaited.extend((is_missing && since.is_none()).then_some(*key));
+            funding.missing_since = since.filter(|_| is_missing);
             findings.extend(funding.review(found, height).map(|finding| (*key, finding)));
             found.is_none() || funding.watch.scid != found
         });
+        drop(state);
+        if !awaited.is_empty() {
+            journal.record(Record::Awaited(awaited));
+        }
         findings
     }
 }

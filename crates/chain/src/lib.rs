@@ -17,7 +17,7 @@ mod source;
 mod state;
 mod wallet;
 
-pub use node::{Breaches, Handle, Node, Retired};
+pub use node::{Breaches, Handle, Needs, Node, Retired};
 pub use pulse::Pulse;
 pub use service::{Options, Service};
 pub use source::{ChainInfo, Rpc, probe};

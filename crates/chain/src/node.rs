@@ -35,9 +35,21 @@ pub trait Node: Send + Sync {
     fn show(&self, view: View);
     /// Tells the shard that owns the channel, in the order of these calls.
     fn report(&self, key: ChannelKey, finding: Finding);
+    /// The sum of [`reserve::for_channel`](picket_onchain::reserve::for_channel) over all channels.
+    /// It may be the sum that the previous call asked for.
+    fn htlc_fees(&self, rate: FeeRate) -> Amount;
     /// The retired HTLCs that these commitments hold. It is called on a thread of its own,
     /// and again at the next block after an error.
     fn retired_htlcs(&self, breaches: &Breaches) -> Result<Retired>;
+}
+
+/// What the service needs from the operator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Needs {
+    /// What the wallet must hold so that every pending HTLC can be enforced in a fee spike.
+    pub reserve: Amount,
+    /// Claims that are worth making and have missed their deadline.
+    pub overdue_claims: u32,
 }
 
 pub(crate) enum Command {
@@ -49,6 +61,8 @@ pub(crate) enum Command {
         reply: Sender<Result<Txid>>,
     },
     History(Breaches, Result<Retired>),
+    /// To be dropped once all that came before it has been acted on.
+    Marker(Sender<()>),
     /// A source has a new tip.
     Wake,
     Stop,
@@ -84,6 +98,7 @@ pub struct Handle {
     pub(crate) journal: Journal,
     pub(crate) sources: Arc<[Source]>,
     pub(crate) started: Instant,
+    pub(crate) needs: Arc<Mutex<Needs>>,
     pub(crate) pulse: Arc<Mutex<Pulse>>,
 }
 
@@ -96,7 +111,7 @@ impl Handle {
     /// Appends an image of the state to the log, and returns its size in bytes.
     pub fn checkpoint(&self) -> u64 {
         let state = self.journal.state();
-        let image = Record::Image(Box::new(state.clone())).encode();
+        let image = Record::Checkpoint(Box::new(state.clone()), state.awaited.clone()).encode();
         self.journal.node.append(&image);
         image.len() as u64
     }
@@ -109,6 +124,11 @@ impl Handle {
     /// What the service's thread has lately achieved.
     pub fn pulse(&self) -> Pulse {
         self.pulse.lock().clone()
+    }
+
+    /// What the service needs, as of the last few seconds.
+    pub fn needs(&self) -> Needs {
+        *self.needs.lock()
     }
 
     /// Reads the state, which may be ahead of what the log has committed.
@@ -136,6 +156,13 @@ impl Handle {
             (mpsc::channel(), TxOut { value, script_pubkey: to.script_pubkey() });
         self.command(Command::Withdraw { output, feerate, reply });
         paid.recv().context("the node is stopping")?
+    }
+
+    /// Returns once the service has acted on all that it has been sent, and has logged the result.
+    pub fn wait_for_review(&self) {
+        let (marker, dropped) = mpsc::channel();
+        self.command(Command::Marker(marker));
+        dropped.recv().ok();
     }
 
     /// Ends [`Service::run`](crate::Service::run).

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::{Amount, Block, OutPoint, Txid};
+use bitcoin::{Amount, Block, OutPoint, Txid, Witness};
 use picket_channel::{ChannelKey, Height, ShortChannelId};
 use picket_onchain::{Spend, Trail};
 
@@ -88,7 +88,10 @@ impl Scanner {
             }
             if touches_wallet {
                 wallet_txids.insert(txid);
-                wallet_txs.push(tx.clone());
+                // Witnesses are most of a claim, and the wallet has no use for them.
+                let mut stripped = tx.clone();
+                stripped.input.iter_mut().for_each(|input| input.witness = Witness::new());
+                wallet_txs.push(stripped);
             }
         }
         let wallet =

@@ -8,7 +8,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
 use picket_channel::{ChannelKey, Height, NodeId, ShortChannelId, Side};
 use picket_onchain::deadlines::{FINAL, is_buried};
-use picket_onchain::{Bid, Feerates, Progress, Spend, Trail, View};
+use picket_onchain::{Bid, CloseKind, Feerates, Progress, Spend, Trail, View};
 use serde::{Deserialize, Serialize};
 
 use crate::fundings::Fundings;
@@ -39,6 +39,10 @@ pub struct State {
     pub(crate) market: Feerates,
     /// Kept so that a successor's shards can start before its wallet has loaded.
     pub(crate) payout: ScriptBuf,
+    /// The tip since which each funding output that is not ours to broadcast has been missing.
+    /// [`Record::Checkpoint`] holds it beside the rest, which is stored as 0.1.0 stored it.
+    #[serde(skip)]
+    pub(crate) awaited: BTreeMap<ChannelKey, Height>,
 }
 
 /// The wallet's money.
@@ -50,7 +54,7 @@ pub struct Balance {
     pub reserved: Amount,
     /// What our unconfirmed transactions pay the wallet. Deposits count only once they confirm.
     pub unconfirmed: Amount,
-    /// Claims that cannot be made or raised for want of a free coin. Anything above 0 is an alert.
+    /// Claims whose bids the wallet cannot pay. Anything above 0 is an alert.
     pub starved_claims: u32,
 }
 
@@ -82,7 +86,7 @@ pub struct Close {
 /// A signed transaction of ours, which is broadcast at every block until it ends.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
-    /// The channel that it funds, claims from or frees a coin for. None for a withdrawal.
+    /// The channel that it funds, or claims from. None for a withdrawal, its child or a split.
     pub key: Option<ChannelKey>,
     /// The transaction, after its unconfirmed parent if it has one.
     pub package: Vec<Transaction>,
@@ -102,6 +106,11 @@ impl Attempt {
     /// A funding transaction may go out only once its channel is watched, and so has a commitment.
     pub fn is_due(&self, fundings: &Fundings) -> bool {
         self.key.is_none_or(|key| fundings.contains(key))
+    }
+
+    /// Whether it only turns the wallet's coins into more coins.
+    pub fn is_split(&self) -> bool {
+        self.key.is_none() && self.bid.is_some() && self.package.len() == 1
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = OutPoint> {
@@ -144,6 +153,9 @@ pub(crate) enum Record {
     Balance(Balance),
     Market(Feerates),
     Payout(ScriptBuf),
+    Checkpoint(Box<State>, BTreeMap<ChannelKey, Height>),
+    /// These funding outputs are missing at the tip.
+    Awaited(Vec<ChannelKey>),
 }
 
 impl Record {
@@ -192,6 +204,7 @@ impl State {
     pub(crate) fn change(&mut self, record: Record) {
         match record {
             Record::Image(image) => *self = *image,
+            Record::Checkpoint(image, awaited) => *self = State { awaited, ..*image },
             // A load that starts at a checkpoint meets these before the image that includes them.
             _ if self.recent.is_empty() => {}
             Record::Connected(digest) => self.connect(digest),
@@ -203,6 +216,12 @@ impl State {
             Record::Progressed(key, close) => drop(self.closes.insert(key, close)),
             Record::Forgot(key) => {
                 self.fundings.remove(&key);
+                self.awaited.remove(&key);
+                // Anybody can open a channel and never fund it, so that leaves no trace.
+                let kind = self.closes.get(&key).and_then(|close| close.progress.kind);
+                if kind == Some(CloseKind::NeverFunded) {
+                    self.closes.remove(&key);
+                }
                 self.trails.remove(&key);
                 self.displaced.remove(&key);
                 self.attempts.retain(|_, attempt| attempt.key != Some(key));
@@ -211,6 +230,10 @@ impl State {
             Record::Balance(balance) => self.balance = balance,
             Record::Market(market) => self.market = market,
             Record::Payout(script) => self.payout = script,
+            Record::Awaited(keys) => {
+                let (height, _) = self.tip().expect("a state with no tip takes no record");
+                self.awaited.extend(keys.into_iter().map(|key| (key, height)));
+            }
         }
     }
 
@@ -222,7 +245,10 @@ impl State {
         self.recent.push_back((height, hash));
         for (key, sighting) in sightings {
             match sighting {
-                Sighting::Funded(scid) => drop(self.fundings.insert(key, scid)),
+                Sighting::Funded(scid) => {
+                    self.awaited.remove(&key);
+                    self.fundings.insert(key, scid);
+                }
                 Sighting::Closed(tx) => {
                     self.displaced.remove(&key);
                     self.trails.insert(key, Trail::new(tx, height));

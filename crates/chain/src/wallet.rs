@@ -3,28 +3,29 @@
 //! BDK is shown only confirmed transactions. Which coins our unconfirmed ones use is in
 //! [`State`], where replacing one frees its coins in the same record.
 
-use std::cmp::Reverse;
+use std::collections::HashMap;
 
 use anyhow::{Result, anyhow};
 use bdk_wallet::template::Bip84;
 use bdk_wallet::{KeychainKind, SignOptions};
+use bitcoin::absolute::LockTime;
 use bitcoin::bip32::{DerivationPath, Xpriv};
-use bitcoin::secp256k1::SecretKey;
+use bitcoin::secp256k1::{PublicKey, SecretKey};
 use bitcoin::{
     Address, Amount, Block, FeeRate, Network, OutPoint, Psbt, ScriptBuf, Transaction, TxOut,
 };
 use picket_channel::Height;
+use picket_onchain::Input;
 
 use crate::State;
-
-/// A confirmed, unspent output of the wallet.
-pub(crate) type Coin = bdk_wallet::LocalOutput;
 
 pub(crate) struct Wallet {
     master: Xpriv,
     bdk: bdk_wallet::Wallet,
-    /// Largest first.
-    coins: Vec<Coin>,
+    /// Its confirmed, unspent outputs.
+    coins: Vec<Input>,
+    /// The key pair of each address that holds one. Many coins share one.
+    keys: HashMap<(KeychainKind, u32), (SecretKey, PublicKey)>,
 }
 
 impl Wallet {
@@ -46,7 +47,7 @@ impl Wallet {
         );
         let bdk =
             bdk.network(network).create_wallet_no_persist().expect("BIP 84 descriptors are valid");
-        let mut wallet = Wallet { master, bdk, coins: Vec::new() };
+        let mut wallet = Wallet { master, bdk, coins: Vec::new(), keys: HashMap::new() };
         if let Some(index) = state.revealed {
             wallet.bdk.reveal_addresses_to(KeychainKind::External, index).for_each(drop);
         }
@@ -60,11 +61,17 @@ impl Wallet {
             self.bdk.apply_block_connected_to(block, height.0, last).expect("blocks come in order");
         }
         self.bdk.take_staged();
-        self.coins = self.bdk.list_unspent().collect();
-        self.coins.sort_by_key(|coin| Reverse(coin.txout.value));
+        let (mut keys, mut coins) = (HashMap::new(), Vec::new());
+        for coin in self.bdk.list_unspent() {
+            let place = (coin.keychain, coin.derivation_index);
+            let pair = || self.keys.get(&place).copied().unwrap_or_else(|| self.derive(place));
+            let (key, public) = *keys.entry(place).or_insert_with(pair);
+            coins.push(Input::coin(coin.outpoint, coin.txout.value, key, public));
+        }
+        (self.keys, self.coins) = (keys, coins);
     }
 
-    pub fn coins(&self) -> &[Coin] {
+    pub fn coins(&self) -> &[Input] {
         &self.coins
     }
 
@@ -74,16 +81,22 @@ impl Wallet {
         ours.map(|output| output.value).sum()
     }
 
-    /// The first output of `tx` that pays the wallet, and its key.
-    pub fn key_for(&self, tx: &Transaction) -> Option<(u32, SecretKey)> {
-        let derivation = |(vout, output): (u32, &TxOut)| {
-            Some((vout, self.bdk.derivation_of_spk(output.script_pubkey.clone())?))
-        };
-        let (vout, (keychain, index)) = (0..).zip(&tx.output).find_map(derivation)?;
+    /// The first output of `tx` that pays the wallet.
+    pub fn coin_in(&self, tx: &Transaction) -> Option<Input> {
+        (0..).zip(&tx.output).find_map(|(vout, output)| {
+            let (key, public) =
+                self.derive(self.bdk.derivation_of_spk(output.script_pubkey.clone())?);
+            Some(Input::coin(OutPoint::new(tx.compute_txid(), vout), output.value, key, public))
+        })
+    }
+
+    fn derive(&self, (keychain, index): (KeychainKind, u32)) -> (SecretKey, PublicKey) {
         let coin_type = u8::from(self.bdk.network() != Network::Bitcoin);
         let path = format!("m/84'/{coin_type}'/0'/{}/{index}", keychain as u8);
         let path: DerivationPath = path.parse().expect("it is a BIP 84 path");
-        Some((vout, self.master.derive_priv(self.bdk.secp_ctx(), &path).ok()?.private_key))
+        let context = self.bdk.secp_ctx();
+        let key = self.master.derive_priv(context, &path).expect("the path is short").private_key;
+        (key, key.public_key(context))
     }
 
     pub fn is_touched_by(&self, tx: &Transaction) -> bool {
@@ -102,40 +115,26 @@ impl Wallet {
         self.bdk.next_unused_address(KeychainKind::Internal).script_pubkey()
     }
 
-    /// A signed transaction that pays `output` without touching `reserved`, and its fee.
+    /// A signed transaction that pays `output` without touching `reserved`, and its fee. Its lock
+    /// time is `tip`, which later tells how long it has waited.
     pub fn pay(
         &mut self,
         output: TxOut,
         rate: FeeRate,
         reserved: Vec<OutPoint>,
+        tip: Height,
     ) -> Result<(Transaction, Amount)> {
         let change = self.payout_script();
         let mut builder = self.bdk.build_tx();
         builder.add_recipient(output.script_pubkey, output.value).drain_to(change);
-        builder.fee_rate(rate).unspendable(reserved);
+        builder.fee_rate(rate).unspendable(reserved).nlocktime(LockTime::from_consensus(tip.0));
         let psbt = builder.finish().map_err(|error| anyhow!("the wallet cannot pay: {error}"))?;
         let fee = psbt.fee()?;
         Ok((self.finish(psbt), fee))
     }
 
-    /// Signs `coins`, which are the last inputs of `tx`. The others are signed already.
-    pub fn sign(&self, mut tx: Transaction, coins: &[&Coin]) -> Transaction {
-        let witnesses: Vec<_> =
-            tx.input.iter_mut().map(|input| std::mem::take(&mut input.witness)).collect();
-        let mut psbt = Psbt::from_unsigned_tx(tx).expect("the witnesses were just taken");
-        let (signed, ours) = psbt.inputs.split_at_mut(witnesses.len() - coins.len());
-        for (input, witness) in signed.iter_mut().zip(witnesses) {
-            input.final_script_witness = Some(witness);
-        }
-        for (input, coin) in ours.iter_mut().zip(coins) {
-            *input = self.bdk.get_psbt_input((*coin).clone(), None, true).expect("it is our coin");
-        }
-        if coins.is_empty() { psbt.extract_tx_unchecked_fee_rate() } else { self.finish(psbt) }
-    }
-
     fn finish(&self, mut psbt: Psbt) -> Transaction {
-        // This complains about the inputs that are signed already. The check below is what counts.
-        psbt.sign(&self.master, self.bdk.secp_ctx()).ok();
+        psbt.sign(&self.master, self.bdk.secp_ctx()).expect("every input is the wallet's");
         let is_final = self.bdk.finalize_psbt(&mut psbt, SignOptions::default()).unwrap_or(false);
         assert!(is_final, "the wallet signs for every coin that it lists");
         psbt.extract_tx_unchecked_fee_rate()

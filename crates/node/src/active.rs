@@ -94,6 +94,7 @@ impl Standing {
             workers: workers.clone(),
             screen: screen.clone(),
             history,
+            htlc_fees: Arc::default(),
         };
         let ties = Arc::new(ties);
         let service = picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);

@@ -1,14 +1,17 @@
 //! Ties the chain service to the log, the shards and the history.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Result;
+use bitcoin::{Amount, FeeRate};
+use parking_lot::Mutex;
 use picket_chain::{Breaches, Retired};
 use picket_channel::{ChannelKey, RetiredHtlc};
 use picket_config::Config;
 use picket_log::Position;
-use picket_onchain::{Finding, View};
-use picket_router::Item;
+use picket_onchain::{Finding, View, reserve};
+use picket_router::{Item, ShardId};
 
 use crate::health::Screen;
 use crate::history::Historian;
@@ -45,6 +48,8 @@ pub struct Ties {
     pub workers: Workers,
     pub screen: Arc<Screen>,
     pub history: Arc<Historian>,
+    /// Each shard's last answer to [`picket_chain::Node::htlc_fees`].
+    pub htlc_fees: Arc<Mutex<HashMap<ShardId, Amount>>>,
 }
 
 impl picket_chain::Node for Ties {
@@ -66,6 +71,19 @@ impl picket_chain::Node for Ties {
         if let Some(shard) = self.workers.directory.shard_of_channel(key) {
             self.workers.tell(shard, move |shard| shard.handle_finding(key, finding));
         }
+    }
+
+    fn htlc_fees(&self, rate: FeeRate) -> Amount {
+        for id in self.workers.shards() {
+            let answers = self.htlc_fees.clone();
+            self.workers.tell(id, move |shard| {
+                let fees =
+                    shard.state().links().map(|link| reserve::for_channel(&link.channel, rate));
+                let fees = fees.sum();
+                answers.lock().insert(id, fees);
+            });
+        }
+        self.htlc_fees.lock().values().copied().sum()
     }
 
     fn retired_htlcs(&self, breaches: &Breaches) -> Result<Retired> {

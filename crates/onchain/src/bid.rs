@@ -4,7 +4,7 @@
 //! the estimate, and for each block that leaves it out, rises by the factor that would bring it to
 //! half its stake at the deadline. It overpays by one such step at most.
 
-use bitcoin::{FeeRate, Weight};
+use bitcoin::{Amount, FeeRate, Weight};
 use picket_channel::Height;
 use serde::{Deserialize, Serialize};
 
@@ -24,23 +24,37 @@ pub struct Bid {
     pub height: Height,
 }
 
+/// What it is worth paying to have `locked` now, when waiting for lower fees loses nothing.
+pub(crate) fn price_of_patience(locked: Amount) -> Amount {
+    (locked / 2).min((locked / 100).max(Amount::from_sat(50_000)))
+}
+
 impl Claim {
+    fn estimate(&self, height: Height, market: &Feerates) -> FeeRate {
+        let is_urgent = self.deadline.is_some_and(|by| by < height.plus(URGENT_WITHIN));
+        if is_urgent { market.urgent } else { market.normal }
+    }
+
+    /// The highest rate that this claim, which weighs `weight` with its parent, will offer.
+    pub fn ceiling(&self, weight: Weight, height: Height, market: &Feerates) -> FeeRate {
+        (self.stake / 2 / weight).max(self.estimate(height, market).min(self.budget / weight))
+    }
+
     /// What to offer at `height` for this claim, which weighs `weight` with its parent, and for
-    /// which `last` did not suffice. None if no rate that would relay is worth paying.
+    /// which `last` did not suffice. None if no rate that would relay is worth paying. If
+    /// others wait behind an urgent claim, it rises as if its time were up.
     pub fn bid(
         &self,
         weight: Weight,
         last: Option<Bid>,
         height: Height,
+        is_awaited: bool,
         market: &Feerates,
     ) -> Option<Bid> {
-        let mut ceiling = self.stake / 2 / weight;
-        if self.holds_up_a_forward {
-            ceiling = ceiling.max(scale(market.urgent, 2.0));
-        }
+        let (ceiling, estimate) =
+            (self.ceiling(weight, height, market), self.estimate(height, market));
         let left = self.deadline.map(|deadline| deadline.0.saturating_sub(height.0));
-        let is_urgent = left.is_some_and(|left| left < URGENT_WITHIN);
-        let estimate = if is_urgent { market.urgent } else { market.normal };
+        let left = left.map(|left| if is_awaited && left < URGENT_WITHIN { 0 } else { left });
         let raised = match (last, left) {
             (Some(last), Some(left)) if last.height < height => {
                 let gap =
@@ -60,29 +74,22 @@ fn scale(rate: FeeRate, factor: f64) -> FeeRate {
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::Amount;
-    use bitcoin::absolute::LockTime;
-
     use super::*;
 
     const WEIGHT: Weight = Weight::from_wu(1_000);
 
     fn claim(stake_sat: u64, deadline: Option<u32>) -> Claim {
-        Claim {
-            inputs: Vec::new(),
-            outputs: Vec::new(),
-            lock_time: LockTime::ZERO,
-            deadline: deadline.map(Height),
-            stake: Amount::from_sat(stake_sat),
-            holds_up_a_forward: false,
-            parent: None,
+        let stake = Amount::from_sat(stake_sat);
+        match deadline {
+            Some(by) => Claim::sweep(Vec::new(), Amount::ZERO).due_by(Height(by), stake),
+            None => Claim::sweep(Vec::new(), stake / 2),
         }
     }
 
     /// The rates offered, in sat/kw, if no block up to `blocks` takes the claim.
     fn rates(claim: &Claim, blocks: u32) -> Vec<u64> {
         let next = |last: &mut Option<Bid>, height| {
-            *last = claim.bid(WEIGHT, *last, Height(height), &Feerates::default());
+            *last = claim.bid(WEIGHT, *last, Height(height), false, &Feerates::default());
             last.map(|bid| bid.rate.to_sat_per_kwu())
         };
         (0..=blocks).scan(None, next).collect()
@@ -107,9 +114,8 @@ mod tests {
     }
 
     #[test]
-    fn a_claim_worth_less_than_its_fee_is_made_only_to_release_a_forward() {
-        let tiny = claim(400, Some(10));
-        assert!(rates(&tiny, 3).is_empty());
-        assert_eq!(rates(&Claim { holds_up_a_forward: true, ..tiny }, 0), [253]);
+    fn a_claim_follows_the_estimate_past_half_its_stake_but_never_pays_all_of_it() {
+        assert_eq!(rates(&claim(400, Some(10)), 3), [253; 4]);
+        assert!(rates(&claim(300, Some(10)), 3).is_empty());
     }
 }

@@ -2,14 +2,17 @@
 
 use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
-use bitcoin::secp256k1::SecretKey;
+use bitcoin::secp256k1::{PublicKey, SecretKey};
 use bitcoin::sighash::SighashCache;
 use bitcoin::transaction::{InputWeightPrediction, Version};
 use bitcoin::{
     Amount, EcdsaSighashType, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness,
     ecdsa,
 };
+use picket_channel::commitment::ANCHOR;
 use picket_channel::{Height, curve};
+
+use crate::bid::price_of_patience;
 
 /// The longest DER signature with a low S, and its sighash byte.
 const SIGNATURE_BYTES: usize = 72;
@@ -25,10 +28,10 @@ pub struct Claim {
     pub lock_time: LockTime,
     /// The height by which it must confirm, if waiting can lose money.
     pub deadline: Option<Height>,
-    /// What is lost if it never confirms.
+    /// What is lost if it misses that.
     pub stake: Amount,
-    /// Whether an incoming HTLC waits for it, so that a delay would close a second channel.
-    pub holds_up_a_forward: bool,
+    /// The most that it may pay in order to keep up with the estimate.
+    pub budget: Amount,
     /// The unconfirmed transaction, if this claim spends it in order to pay for it.
     pub parent: Option<Parent>,
 }
@@ -65,6 +68,27 @@ pub struct Input {
 }
 
 impl Input {
+    /// The P2WPKH output of the key pair `key` and `public`.
+    pub fn coin(outpoint: OutPoint, value: Amount, key: SecretKey, public: PublicKey) -> Input {
+        let public = bitcoin::PublicKey::new(public);
+        Input {
+            outpoint,
+            value,
+            sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
+            key,
+            before: Vec::new(),
+            after: Some(public.to_bytes()),
+            script: ScriptBuf::new_p2pkh(&public.pubkey_hash()),
+        }
+    }
+
+    /// Whether `tx` spends the output by a branch of its script other than ours.
+    pub fn is_rivalled_by(&self, tx: &Transaction) -> bool {
+        let mut spends = tx.input.iter().filter(|input| input.previous_output == self.outpoint);
+        self.after.is_some()
+            && spends.any(|input| input.witness.second_to_last() != self.after.as_deref())
+    }
+
     fn witness(&self, signature: &[u8]) -> Witness {
         let before = self.before.iter().map(Vec::as_slice);
         let items = before.chain([signature]).chain(self.after.as_deref());
@@ -80,28 +104,34 @@ impl Input {
 }
 
 impl Claim {
-    /// A child that pays for `parent` out of our own output `vout`. That must be the P2WPKH output
-    /// of `key`.
-    pub fn child_of(parent: Parent, vout: u32, key: SecretKey) -> Claim {
-        let public = bitcoin::PublicKey::new(curve::public_key(&key));
-        let input = Input {
-            outpoint: OutPoint::new(parent.tx.compute_txid(), vout),
-            value: parent.tx.output[vout as usize].value,
-            sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
-            key,
-            before: Vec::new(),
-            after: Some(public.to_bytes()),
-            script: ScriptBuf::new_p2pkh(&public.pubkey_hash()),
-        };
+    /// A plain spend of `inputs` that is in no hurry and may pay `budget`.
+    pub fn sweep(inputs: Vec<Input>, budget: Amount) -> Claim {
         Claim {
-            stake: input.value,
-            inputs: vec![input],
+            inputs,
             outputs: Vec::new(),
             lock_time: LockTime::ZERO,
             deadline: None,
-            holds_up_a_forward: false,
-            parent: Some(parent),
+            stake: Amount::ZERO,
+            budget,
+            parent: None,
         }
+    }
+
+    /// A child that spends `input` in order to pay for `parent`, which locks up `locked` of ours.
+    pub fn child_of(parent: Parent, input: Input, locked: Amount) -> Claim {
+        Claim { parent: Some(parent), ..Claim::sweep(vec![input], price_of_patience(locked)) }
+    }
+
+    /// The same, when missing `deadline` loses `stake`.
+    pub fn due_by(self, deadline: Height, stake: Amount) -> Claim {
+        // The quarter that is left pays for a later sweep.
+        Claim { deadline: Some(deadline), stake, budget: self.budget + stake * 3 / 4, ..self }
+    }
+
+    /// Whether its own inputs cannot pay its fee.
+    pub fn needs_coin(&self) -> bool {
+        let spare = self.inputs.iter().skip(self.outputs.len()).map(|input| input.value);
+        spare.sum::<Amount>() <= if self.parent.is_some() { ANCHOR } else { Amount::ZERO }
     }
 
     /// Whether it takes back HTLCs that the peer can still claim with their preimages.
@@ -109,21 +139,20 @@ impl Claim {
         self.lock_time != LockTime::ZERO
     }
 
-    /// The transaction with the wallet's `coins` and `change` added, and all but those coins signed.
-    pub fn transaction(&self, coins: &[OutPoint], change: Vec<TxOut>) -> Transaction {
-        let own = self.inputs.iter().map(|input| (input.outpoint, input.sequence));
-        let added = coins.iter().map(|coin| (*coin, Sequence::ENABLE_RBF_NO_LOCKTIME));
-        let input = (own.chain(added))
-            .map(|(previous_output, sequence)| TxIn {
-                previous_output,
-                sequence,
+    /// The transaction with the wallet's `coins` and `change` added, signed.
+    pub fn transaction(&self, coins: &[&Input], change: Vec<TxOut>) -> Transaction {
+        let inputs = || self.inputs.iter().chain(coins.iter().copied());
+        let input = inputs()
+            .map(|input| TxIn {
+                previous_output: input.outpoint,
+                sequence: input.sequence,
                 ..TxIn::default()
             })
             .collect();
         let output = [self.outputs.clone(), change].concat();
         let tx = Transaction { version: Version::TWO, lock_time: self.lock_time, input, output };
         let mut cache = SighashCache::new(tx);
-        for (index, input) in self.inputs.iter().enumerate() {
+        for (index, input) in inputs().enumerate() {
             let hash = cache.p2wsh_signature_hash(
                 index,
                 &input.script,

@@ -11,6 +11,7 @@
 //! | 24 | a timeout is final, and we fail the incoming HTLC |
 //! | gap − 16 | with the preimage, we close the incoming channel if its peer does not answer |
 
+use bitcoin::Amount;
 use picket_channel::{Channel, Height};
 
 /// Blocks past an outgoing HTLC's expiry in which the peer may still remove it by message.
@@ -21,7 +22,8 @@ pub const CONFIRM: u32 = 8;
 pub const FINAL: u32 = 6;
 /// Confirmations after which BOLT 5 calls an output irrevocably resolved.
 pub const FORGET: u32 = 100;
-/// Blocks for which a cooperative close may wait on its own fee, before we add to it.
+/// Blocks for which a cooperative close, a funding or a withdrawal waits on its own fee, before we
+/// add to it.
 pub const COOPERATIVE: u32 = 12;
 /// Blocks after which a channel whose funding has not confirmed is given up, as in BOLT 2.
 pub const FUNDING: u32 = 2016;
@@ -35,13 +37,15 @@ pub fn must_close(channel: &Channel, height: Height) -> bool {
             || unpaid.any(|htlc| htlc.expiry <= height.plus(2 * CONFIRM)))
 }
 
-/// When our commitment should have confirmed, if any HTLC waits for it.
-pub(crate) fn for_commitment(channel: &Channel) -> Option<Height> {
+/// When a commitment should have confirmed, and the value of the HTLCs that wait for that. They
+/// count whichever commitment holds them, because the peer chooses the one that confirms.
+pub(crate) fn for_commitment(channel: &Channel) -> Option<(Height, Amount)> {
     let unanswered = channel.outgoing().filter(|htlc| !htlc.is_resolved());
     let unpaid = channel.incoming().filter(|htlc| htlc.preimage().is_some());
-    (unanswered.map(|htlc| htlc.expiry.plus(GRACE + CONFIRM)))
-        .chain(unpaid.map(|htlc| Height(htlc.expiry.0.saturating_sub(CONFIRM))))
-        .min()
+    (unanswered.map(|htlc| (htlc.expiry.plus(GRACE + CONFIRM), htlc.amount)))
+        .chain(unpaid.map(|htlc| (Height(htlc.expiry.0.saturating_sub(CONFIRM)), htlc.amount)))
+        .reduce(|(first, sum), (by, amount)| (first.min(by), sum + amount))
+        .map(|(by, sum)| (by, sum.floor()))
 }
 
 /// When the timeout of an outgoing HTLC should have confirmed.

@@ -12,6 +12,7 @@ pub mod deadlines;
 mod enforcer;
 mod layout;
 mod link;
+pub mod reserve;
 mod trail;
 
 pub use bid::Bid;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::bip32::Xpriv;
-use bitcoin::{Address, BlockHash, Network, Script};
+use bitcoin::{Address, Amount, BlockHash, Network, Script};
 use picket_chain::Rpc;
 use picket_channel::{Height, Keys};
 use picket_config::{Config, ConfigArg, HostId, Service};
@@ -103,11 +103,11 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     asker::start(&list, &keys, network, listen, gate.clone())?;
     println!("Asking the peers of {} channels to close.", list.channels.len());
 
-    let mut scan = Scan::new(&list, &keys);
+    let mut scan = Scan::new(&list, &keys, &to);
     let mut shown = None;
     let mut source = 0;
     loop {
-        match scan.advance(&sources[source % sources.len()], network, &gate, &to) {
+        match scan.advance(&sources[source % sources.len()], network, &gate) {
             Ok(true) => break,
             Ok(false) => {}
             Err(error) => {
@@ -131,7 +131,15 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
         }
         sleep(POLL);
     }
-    println!("Done: {} sat swept, before fees.", scan.sweeper.progress().swept.to_sat());
+    let progress = scan.sweeper.progress();
+    println!("Done: {} sat swept to the address, after fees.", progress.swept.to_sat());
+    if progress.elsewhere > Amount::ZERO {
+        println!(
+            "Another {} sat had been swept before, to another address or to the node's wallet; \
+             see `picket recover wallet`.",
+            progress.elsewhere.to_sat()
+        );
+    }
     Ok(())
 }
 
@@ -139,18 +147,19 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
 struct Scan<'a> {
     list: &'a ChannelList,
     keys: &'a Keys,
+    to: &'a Script,
     sweeper: Sweeper<'a>,
     last: Option<(Height, BlockHash)>,
     swept_at: Option<BlockHash>,
 }
 
 impl<'a> Scan<'a> {
-    fn new(list: &'a ChannelList, keys: &'a Keys) -> Self {
-        Scan { list, keys, sweeper: Sweeper::new(list, keys), last: None, swept_at: None }
+    fn new(list: &'a ChannelList, keys: &'a Keys, to: &'a Script) -> Self {
+        Scan { list, keys, to, sweeper: Sweeper::new(list, keys, to), last: None, swept_at: None }
     }
 
     /// Reads up to the tip and broadcasts what can be swept there. True once nothing is left.
-    fn advance(&mut self, rpc: &Rpc, network: Network, gate: &Gate, to: &Script) -> Result<bool> {
+    fn advance(&mut self, rpc: &Rpc, network: Network, gate: &Gate) -> Result<bool> {
         let tip = Height(rpc.chain_info(network)?.blocks);
         let next = self.last.map_or(self.sweeper.first_height().0, |(height, _)| height.0 + 1);
         for height in (next..=tip.0).map(Height) {
@@ -158,7 +167,7 @@ impl<'a> Scan<'a> {
             let hash = block.block_hash();
             if self.last.is_some_and(|(_, last)| last != block.header.prev_blockhash) {
                 tracing::warn!("the chain has reorganised; reading it again");
-                *self = Scan::new(self.list, self.keys);
+                *self = Scan::new(self.list, self.keys, self.to);
                 return Ok(false);
             }
             self.sweeper.connect(height, &block);
@@ -169,7 +178,7 @@ impl<'a> Scan<'a> {
         };
         let floor = rpc.relay_floor()?.max(Feerates::LEAST);
         let rate = rpc.estimates(&[CONFIRM_WITHIN_BLOCKS])?[0].unwrap_or(floor).max(floor);
-        for sweep in self.sweeper.sweeps(tip, rate, to) {
+        for sweep in self.sweeper.sweeps(tip, rate) {
             let released = gate.release(Held::new(Position::default(), vec![sweep]));
             // A refusal is routine while an earlier sweep of the same outputs is in the mempool.
             if let Err(error) = rpc.broadcast(&released.expect("a detached gate is open")) {
@@ -177,6 +186,6 @@ impl<'a> Scan<'a> {
             }
         }
         self.swept_at = Some(hash);
-        Ok(self.sweeper.is_done(tip, rate, to))
+        Ok(self.sweeper.is_done(tip, rate))
     }
 }

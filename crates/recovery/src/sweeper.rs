@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use bitcoin::absolute::LockTime;
 use bitcoin::transaction::predict_weight;
 use bitcoin::{Amount, Block, FeeRate, OutPoint, Script, Transaction, TxOut};
 use picket_channel::{ChannelKey, Height, Keys};
@@ -24,7 +23,9 @@ pub struct Sweeper<'a> {
     open: HashMap<OutPoint, ChannelKey>,
     /// Our unspent balances, each with the height of its commitment.
     balances: BTreeMap<OutPoint, (Input, Height)>,
+    to: &'a Script,
     swept: Amount,
+    elsewhere: Amount,
     last_change: Height,
 }
 
@@ -33,14 +34,17 @@ pub struct Sweeper<'a> {
 pub struct Progress {
     pub open_channels: usize,
     pub unswept: Amount,
+    /// What the address has received, after fees.
     pub swept: Amount,
+    /// Balances that went to another address: the node's own wallet, or that of an earlier run.
+    pub elsewhere: Amount,
 }
 
 impl<'a> Sweeper<'a> {
-    pub fn new(list: &'a ChannelList, keys: &'a Keys) -> Self {
+    pub fn new(list: &'a ChannelList, keys: &'a Keys, to: &'a Script) -> Self {
         let open = list.channels.iter().map(|(key, listed)| (listed.terms.funding, *key)).collect();
-        let (swept, last_change) = (Amount::ZERO, Height(0));
-        Sweeper { list, keys, open, balances: BTreeMap::new(), swept, last_change }
+        let (swept, elsewhere, last_change) = (Amount::ZERO, Amount::ZERO, Height(0));
+        Sweeper { list, keys, open, balances: BTreeMap::new(), to, swept, elsewhere, last_change }
     }
 
     /// The first block to show it. A reorganisation may have moved a funding a little lower.
@@ -50,23 +54,31 @@ impl<'a> Sweeper<'a> {
     }
 
     pub fn connect(&mut self, height: Height, block: &Block) {
-        for (tx, input) in block.txdata.iter().flat_map(|tx| tx.input.iter().map(move |i| (tx, i)))
-        {
-            if let Some(key) = self.open.remove(&input.previous_output) {
-                let (terms, secrets) = (&self.list.channels[&key].terms, self.keys.channel(key));
-                let balance = Input::remote_balance(terms, &secrets, tx)
-                    .or_else(|| Input::local_balance(terms, &secrets, tx));
-                self.balances.extend(balance.map(|input| (input.outpoint, (input, height))));
-                self.last_change = height;
-            } else if let Some((input, _)) = self.balances.remove(&input.previous_output) {
-                self.swept += input.value;
-                self.last_change = height;
+        for tx in &block.txdata {
+            let mut taken = Amount::ZERO;
+            for spent in tx.input.iter().map(|input| input.previous_output) {
+                if let Some(key) = self.open.remove(&spent) {
+                    let (terms, secrets) =
+                        (&self.list.channels[&key].terms, self.keys.channel(key));
+                    let balance = Input::remote_balance(terms, &secrets, tx)
+                        .or_else(|| Input::local_balance(terms, &secrets, tx));
+                    self.balances.extend(balance.map(|input| (input.outpoint, (input, height))));
+                    self.last_change = height;
+                } else if let Some((input, _)) = self.balances.remove(&spent) {
+                    taken += input.value;
+                    self.last_change = height;
+                }
+            }
+            match tx.output.iter().find(|output| *output.script_pubkey == *self.to) {
+                Some(output) => self.swept += output.value.min(taken),
+                None => self.elsewhere += taken,
             }
         }
     }
 
-    /// Transactions that pay `to` every balance that the next block may spend and that is worth its fee.
-    pub fn sweeps(&self, tip: Height, rate: FeeRate, to: &Script) -> Vec<Transaction> {
+    /// Transactions that sweep every balance that the next block may spend and that is worth its fee.
+    pub fn sweeps(&self, tip: Height, rate: FeeRate) -> Vec<Transaction> {
+        let to = self.to;
         let ripe = self.balances.values().filter(|(input, at)| at.0 + input.delay() <= tip.0 + 1);
         let inputs: Vec<Input> = ripe
             .map(|(input, _)| input.clone())
@@ -74,23 +86,16 @@ impl<'a> Sweeper<'a> {
             .collect();
         let sweep = |inputs: &[Input]| {
             let value = payout(inputs, rate, to)?;
-            let claim = Claim {
-                inputs: inputs.to_vec(),
-                outputs: Vec::new(),
-                lock_time: LockTime::ZERO,
-                deadline: None,
-                stake: value,
-                holds_up_a_forward: false,
-                parent: None,
-            };
+            let claim = Claim::sweep(inputs.to_vec(), value);
             Some(claim.transaction(&[], vec![TxOut { value, script_pubkey: to.to_owned() }]))
         };
         inputs.chunks(INPUTS_PER_SWEEP).filter_map(sweep).collect()
     }
 
     /// Whether every channel is closed, and nothing that is worth sweeping is left.
-    pub fn is_done(&self, tip: Height, rate: FeeRate, to: &Script) -> bool {
-        let worthless = |input: &Input| payout(std::slice::from_ref(input), rate, to).is_none();
+    pub fn is_done(&self, tip: Height, rate: FeeRate) -> bool {
+        let worthless =
+            |input: &Input| payout(std::slice::from_ref(input), rate, self.to).is_none();
         self.open.is_empty()
             && self.balances.values().all(|(input, _)| worthless(input))
             && tip.0 + 1 >= self.last_change.0 + FINAL_DEPTH
@@ -102,7 +107,12 @@ impl<'a> Sweeper<'a> {
 
     pub fn progress(&self) -> Progress {
         let unswept = self.balances.values().map(|(input, _)| input.value).sum();
-        Progress { open_channels: self.open.len(), unswept, swept: self.swept }
+        Progress {
+            open_channels: self.open.len(),
+            unswept,
+            swept: self.swept,
+            elsewhere: self.elsewhere,
+        }
     }
 }
 

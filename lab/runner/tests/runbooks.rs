@@ -299,6 +299,15 @@ fn after_a_total_loss_the_seed_and_an_old_list_recover_every_balance() {
             paid.filter(|output| output.script_pubkey == to.script_pubkey()).map(|o| o.value).sum();
         // Three halves of 10,000,000 sat, and the forwarding fee, less the sweeps' fees.
         assert!((14_999_000..15_000_202).contains(&recovered.to_sat()), "{recovered}");
+        // A run reports what its own address has received, and no earlier sweep to another.
+        let other = Address::p2wsh(&ScriptBuf::new_op_return([]), Network::Regtest);
+        for (address, sat) in [(to, recovered.to_sat()), (other, 0)] {
+            let mut again = scenario.testbed.command(Host::ALL[0], &["recover", "close-all"]);
+            again.args(["--to", &address.to_string(), "--listen", &format!("{LAB_ADDRESS}:9735")]);
+            let said = again.arg("--channels").arg(&list).output().unwrap().stdout;
+            let said = String::from_utf8(said).unwrap();
+            assert!(said.contains(&format!("Done: {sat} sat swept")), "{said}");
+        }
         assert_eq!(scenario.swarm.audit().unwrap().revoked_broadcasts, []);
     });
 }

@@ -117,9 +117,25 @@ impl Wallet {
                 let wallet =
                     session.lnd.wallet_balance(WalletBalanceRequest {}).await?.into_inner();
                 let channels = session.lnd.channel_balance(ChannelBalanceRequest {}).await?;
-                let in_channels = channels.into_inner().balance;
-                let row = row![wallet.confirmed_balance, wallet.unconfirmed_balance, in_channels];
-                printer.print(["confirmed_sat", "unconfirmed_sat", "in_channels_sat"], [row])
+                let channels = channels.into_inner();
+                let pending = session.lnd.pending_channels(PendingChannelsRequest {}).await?;
+                let row = row![
+                    wallet.confirmed_balance,
+                    wallet.unconfirmed_balance,
+                    channels.balance,
+                    channels.pending_open_balance,
+                    pending.into_inner().total_limbo_balance,
+                    wallet.reserved_balance_anchor_chan
+                ];
+                let columns = [
+                    "confirmed_sat",
+                    "unconfirmed_sat",
+                    "in_channels_sat",
+                    "opening_sat",
+                    "closing_sat",
+                    "reserve_sat",
+                ];
+                printer.print(columns, [row])
             }
             Some(WalletAction::Address) => {
                 let answer = session.operator.new_address(Empty {}).await?.into_inner();

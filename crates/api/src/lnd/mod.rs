@@ -71,11 +71,12 @@ impl Lightning for Lnd {
         &self,
         _: Request<WalletBalanceRequest>,
     ) -> Answer<WalletBalanceResponse> {
-        let wallet = self.0.active()?.read(|node| node.wallet()).await?;
+        let (wallet, reserve) = self.0.active()?.read(|node| node.wallet()).await?;
         Ok(Response::new(WalletBalanceResponse {
             total_balance: sat(wallet.confirmed + wallet.unconfirmed),
             confirmed_balance: sat(wallet.confirmed),
             unconfirmed_balance: sat(wallet.unconfirmed),
+            reserved_balance_anchor_chan: sat(reserve),
         }))
     }
 

@@ -126,6 +126,7 @@ fn add_activity(m: &mut Metrics, activity: &Activity) {
     m.gauge("connected_peers", "Connected peers", activity.connected_peers);
     m.gauge("pending_htlcs", "HTLCs in flight, both ways", activity.pending_htlcs);
     m.gauge("waiting_forwards", "Forwards waiting for a channel", activity.waiting_forwards);
+    m.gauge("wallet_shortfall_sat", "What the fee reserve lacks", activity.wallet_shortfall_sat);
     m.gauge("block_height", "The chain's tip", activity.block_height);
     m.gauge("chain_healthy", "Whether the tip is recent enough to forward", activity.chain_healthy);
     m.gauge("alerts", "Matters that wait for an operator", activity.alerts.len() as u64);

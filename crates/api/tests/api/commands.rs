@@ -107,6 +107,16 @@ fn a_close_that_cannot_work_or_could_lose_the_channel_is_refused() {
 }
 
 #[test]
+fn the_wallet_shows_the_money_in_every_stage_and_its_reserve() {
+    let cluster = Cluster::start(&[Stage::Active, Stage::Opening, Stage::Closed]);
+    let wallet = &cluster.json("wallet")[0];
+    for column in ["in_channels_sat", "opening_sat", "closing_sat"] {
+        assert_eq!(wallet[column], 599_000, "{column}");
+    }
+    assert_eq!(wallet["reserve_sat"], 156_100);
+}
+
+#[test]
 fn coins_go_to_no_address_of_another_network() {
     let cluster = Cluster::start(&[]);
     let mainnet = bitcoin::Address::p2wsh(bitcoin::Script::new(), bitcoin::Network::Bitcoin);

@@ -368,8 +368,8 @@ impl Node for Scripted {
         Ok(self.forwards(unix_ms..u64::MAX, 0, usize::MAX)?.iter().map(|f| f.fee_msat).sum())
     }
 
-    fn wallet(&self) -> Result<Balance, Failure> {
-        self.call("wallet", |_| Balance::default())
+    fn wallet(&self) -> Result<(Balance, Amount), Failure> {
+        self.call("wallet", |_| (Balance::default(), Amount::from_sat(156_100)))
     }
 
     fn choices(&self) -> Result<Arc<Choices>, Failure> {

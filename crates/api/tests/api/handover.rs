@@ -72,7 +72,8 @@ fn a_command_of_several_calls_goes_on_at_another_host() {
     across_a_handover(&cluster, "wallet", Duration::from_millis(200)).unwrap();
     let mut calls = cluster.world.lock().calls.clone();
     calls.retain(|(name, _)| *name != "activity");
-    assert_eq!(calls, [("wallet", OLD), ("snapshot", HostId::ALL[2])]);
+    assert_eq!(calls[..2], [("wallet", OLD), ("snapshot", HostId::ALL[2])]);
+    assert!(calls[2..].iter().all(|call| call.0 != "wallet" && call.1 == HostId::ALL[2]));
 }
 
 #[test]

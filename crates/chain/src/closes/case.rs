@@ -11,6 +11,7 @@ use tracing::{error, info};
 use super::Review;
 use crate::Close;
 use crate::node::Journal;
+use crate::source::Mempools;
 use crate::state::Record;
 use crate::wallet::Wallet;
 
@@ -45,6 +46,7 @@ impl Case {
         journal: &Journal,
         is_abandoned: bool,
         wallet: &Wallet,
+        mempools: &Mempools,
         height: Height,
         review: &mut Review,
     ) -> Vec<Claim> {
@@ -53,15 +55,23 @@ impl Case {
         let (trail, before) = (state.trails.get(&key), state.closes.get(&key).cloned());
         let since = before.as_ref().map_or(height, |close| close.since);
         let mut plan = match trail {
-            Some(trail) => self.enforcer.plan(trail, height),
+            Some(trail) => self.enforcer.plan(trail, height, |outpoint| {
+                let mut spenders = mempools.spenders(outpoint);
+                spenders.find(|(txid, _)| !state.attempts.contains_key(txid)).map(|(_, tx)| tx)
+            }),
             None if is_abandoned => self.enforcer.abandon(),
             None => {
                 let (displaced, is_slow) =
                     (state.displaced.get(&key), since.plus(COOPERATIVE) <= height);
-                let (tx, child) = self.closing_transaction(displaced, wallet, is_slow);
+                let (tx, child) = self.closing_transaction(displaced, wallet, mempools, is_slow);
                 let is_funded = state.fundings.contains_key(&key);
-                if is_funded && self.sent_at.replace(height) != Some(height) {
-                    review.broadcasts.extend(tx.map(|tx| vec![tx]));
+                if is_funded {
+                    let funding = self.enforcer.channel().terms().funding;
+                    review.watched.insert(funding);
+                    let is_new_tip = self.sent_at.replace(height) != Some(height);
+                    if is_new_tip || review.vacated.contains(&funding) {
+                        review.broadcasts.extend(tx.map(|tx| vec![tx]));
+                    }
                 }
                 let limbo = self.enforcer.channel().balances().local.floor();
                 let (claims, outcomes) = (Vec::from_iter(child.filter(|_| is_funded)), Vec::new());
@@ -97,23 +107,27 @@ impl Case {
         &mut self,
         displaced: Option<&Transaction>,
         wallet: &Wallet,
+        mempools: &Mempools,
         is_slow: bool,
     ) -> (Option<Transaction>, Option<Claim>) {
-        match self.enforcer.channel().closure() {
-            Some(Closure::Forced) => {
-                let (commitment, anchor) = self.enforcer.force_close();
-                (Some(commitment.tx), anchor)
-            }
-            Some(Closure::Cooperative(tx)) => {
-                let capacity = self.enforcer.channel().terms().capacity;
-                let child = is_slow.then(|| wallet.key_for(tx)).flatten().map(|(vout, key)| {
-                    Claim::child_of(Parent::closing(tx.clone(), capacity), vout, key)
-                });
-                (Some(tx.clone()), child)
-            }
+        let own = match self.enforcer.channel().closure() {
+            Some(Closure::Forced) => Some(self.enforcer.commitment().clone()),
+            Some(Closure::Cooperative(tx)) => Some(tx.clone()),
             // Our commitment goes out only on a shard's decision, which knows if it is safe.
-            Some(Closure::OnChain) | None => (displaced.cloned(), None),
-        }
+            Some(Closure::OnChain) | None => displaced.cloned(),
+        };
+        // No package can replace a commitment that has two descendants, but any can be raised.
+        let (terms, txid) =
+            (self.enforcer.channel().terms(), own.as_ref().map(|tx| tx.compute_txid()));
+        let rivals = mempools.spenders(&terms.funding).filter(|(rival, _)| Some(*rival) != txid);
+        let mut candidates = rivals.map(|(_, tx)| tx).chain(&own);
+        let child = candidates.find_map(|tx| self.enforcer.raise(tx)).or_else(|| {
+            let tx = own.as_ref().filter(|_| is_slow)?;
+            let (parent, share) =
+                (Parent::closing(tx.clone(), terms.capacity), wallet.coin_in(tx)?);
+            Some(Claim::child_of(parent, share.clone(), share.value))
+        });
+        (own, child)
     }
 
     fn summary(&self, trail: Option<&Trail>, plan: &Plan, since: Height) -> Close {

@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use anyhow::Result;
 use bitcoin::{OutPoint, Transaction};
 use picket_channel::{Channel, ChannelKey, Height, Keys, Preimage};
-use picket_onchain::{Enforcer, Feerates, Finding};
+use picket_onchain::{Enforcer, Finding};
 use tracing::error;
 
 use self::case::Case;
-use crate::bidder::{Bidder, Outcome};
+use crate::bidder::Wanted;
 use crate::fundings::Fundings;
 use crate::node::{Breaches, Journal, Retired};
+use crate::source::Mempools;
 use crate::wallet::Wallet;
 
 pub(crate) struct Closes {
@@ -29,9 +30,11 @@ pub(crate) struct Closes {
 #[derive(Default)]
 pub(crate) struct Review {
     pub broadcasts: Vec<Vec<Transaction>>,
-    pub starved_claims: u32,
-    /// The expired HTLC outputs that we are trying to take back, the most urgent first.
-    pub contested: Vec<OutPoint>,
+    pub claims: Vec<Wanted>,
+    /// The outputs whose unconfirmed spenders matter.
+    pub watched: HashSet<OutPoint>,
+    /// The outputs that have lost their unconfirmed spender since the last review.
+    pub vacated: HashSet<OutPoint>,
 }
 
 impl Closes {
@@ -57,59 +60,27 @@ impl Closes {
     pub fn review(
         &mut self,
         fundings: &Fundings,
-        wallet: &mut Wallet,
+        wallet: &Wallet,
+        mempools: &Mempools,
         height: Height,
-        market: Feerates,
-    ) -> Review {
+        review: &mut Review,
+    ) {
         for &key in self.journal.state().trails.keys() {
             if !self.cases.contains_key(&key) && self.awaited.insert(key) {
                 self.journal.node.report(key, Finding::Spent);
             }
         }
-        let (mut review, mut claims) = (Review::default(), Vec::new());
         for (&key, case) in &mut self.cases {
-            let own = case.review(
-                &self.journal,
-                fundings.is_abandoned(key, height),
-                wallet,
-                height,
-                &mut review,
-            );
-            claims.extend(own.into_iter().map(|claim| (key, claim)));
-        }
-
-        claims.sort_by_key(|(_, claim)| claim.deadline.unwrap_or(Height(u32::MAX)));
-        let mut bidder = Bidder::new(&self.journal, wallet, height, market);
-        let package = |txid| self.journal.state().attempts[&txid].package.clone();
-        for (key, claim) in claims {
-            if claim.is_timeout() {
-                review.contested.extend(claim.inputs.iter().map(|input| input.outpoint));
-            }
+            let is_abandoned = fundings.is_abandoned(key, height);
+            let claims = case.review(&self.journal, is_abandoned, wallet, mempools, height, review);
             let since = self.journal.state().closes[&key].since;
-            match bidder.pursue(key, &claim, since) {
-                Outcome::Raised(txid) => {
-                    review.broadcasts.push(package(txid));
-                    // Ours may be kept out by the peer's commitment, which no package can replace
-                    // once it has two descendants. Raising that one serves the deadline as well.
-                    if claim.parent.is_some() && claim.deadline.is_some() && since < height {
-                        let anchors = self.cases[&key].enforcer.anchors_on_peers_commitments();
-                        let child = |anchor| vec![bidder.redirect(&claim, txid, anchor)];
-                        review.broadcasts.extend(anchors.into_iter().map(child));
-                    }
+            for claim in claims {
+                if claim.deadline.is_some() {
+                    review.watched.extend(claim.inputs.iter().map(|input| input.outpoint));
                 }
-                Outcome::Starved => {
-                    if review.starved_claims == 0
-                        && claim.deadline.is_some()
-                        && let Some(txid) = bidder.free_change(key, &claim, since, fundings)
-                    {
-                        review.broadcasts.push(package(txid));
-                    }
-                    review.starved_claims += 1;
-                }
-                Outcome::Unchanged => {}
+                review.claims.push(Wanted { key: Some(key), claim, since });
             }
         }
-        review
     }
 
     /// Settles the outgoing HTLCs that these unlock, whoever ends up with their outputs.

@@ -8,15 +8,15 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
-use bitcoin::{BlockHash, Network, Transaction};
+use bitcoin::{BlockHash, Network, OutPoint, Transaction};
 use parking_lot::Mutex;
 use picket_channel::{ChannelKey, Height, Keys};
 use picket_config::ChainEndpoint;
 use picket_log::Gate;
 use picket_onchain::{Feerates, Finding, ToChain, View};
-use tracing::error;
 
-use crate::closes::Closes;
+use crate::bidder::Bidder;
+use crate::closes::{Closes, Review};
 use crate::follower::Follower;
 use crate::fundings::Fundings;
 use crate::node::{Command, Journal};
@@ -24,7 +24,7 @@ use crate::scan::Scanner;
 use crate::source::Source;
 use crate::state::Record;
 use crate::wallet::Wallet;
-use crate::{Handle, Node, Pulse, State};
+use crate::{Handle, Needs, Node, Pulse, State};
 
 /// The longest sleep, so that fee rates and freshness are noticed without a new block.
 const TICK: Duration = Duration::from_millis(250);
@@ -64,6 +64,11 @@ struct Running {
     rebroadcast: Option<BlockHash>,
     /// The highest block that a reorganisation has taken out.
     highest: Height,
+    /// The watched outputs that have lost their unconfirmed spender since the last review.
+    vacated: HashSet<OutPoint>,
+    needs: Arc<Mutex<Needs>>,
+    markers: Vec<Sender<()>>,
+    sized_at: Option<Instant>,
     last_error: Option<String>,
     pulse: Arc<Mutex<Pulse>>,
     is_stopped: bool,
@@ -85,6 +90,7 @@ impl Service {
             journal: Journal::new(state, node),
             sources,
             started: Instant::now(),
+            needs: Arc::default(),
             pulse: Arc::new(Pulse::before_first_turn().into()),
         };
         Service { options, handle, inbox }
@@ -107,7 +113,7 @@ impl Service {
     /// called.** The service forgets the others, and would not notice a peer cheating on one.
     pub fn run(self) {
         let Service { options: Options { network, seed, .. }, handle, inbox } = self;
-        let Handle { commands, journal, sources, pulse, .. } = handle;
+        let Handle { needs, commands, journal, sources, pulse, .. } = handle;
         let state = journal.state();
         let (scanner, wallet) = (Scanner::new(&state), Wallet::load(&seed, network, &state));
         let market = state.market;
@@ -126,6 +132,10 @@ impl Service {
             reviewed: None,
             rebroadcast: None,
             highest: Height(0),
+            vacated: HashSet::new(),
+            needs,
+            markers: Vec::new(),
+            sized_at: None,
             last_error: None,
             pulse,
             is_stopped: false,
@@ -145,9 +155,11 @@ impl Running {
             self.show();
             let tip = self.tip().map(|(height, _)| height);
             *self.pulse.lock() = self.follower.pulse(tip, self.last_error.clone());
-            self.closes.learn_preimages(&self.follower.take_preimages());
+            self.read_mempools();
+            self.size_reserve();
             if !is_behind {
                 self.review();
+                self.markers.clear();
                 if let Ok(command) = self.inbox.recv_timeout(TICK) {
                     self.obey(command);
                 }
@@ -188,6 +200,7 @@ impl Running {
     fn obey(&mut self, command: Command) {
         match command {
             Command::Wake => {}
+            Command::Marker(marker) => self.markers.push(marker),
             Command::Stop => self.is_stopped = true,
             Command::NewAddress(reply) => {
                 if self.tip().is_some() {
@@ -243,34 +256,21 @@ impl Running {
         if height < self.highest || self.reviewed.replace(hash) == Some(hash) {
             return;
         }
-        let findings = self.fundings.review(&self.journal.state(), height);
-        for (key, finding) in findings {
+        for (key, finding) in self.fundings.review(&self.journal, height) {
             self.journal.node.report(key, finding);
         }
-        let mut review = self.closes.review(&self.fundings, &mut self.wallet, height, self.market);
-        if self.rebroadcast.replace(hash) != Some(hash) {
-            let state = self.journal.state();
-            let due = state.live_attempts().filter(|(_, attempt)| attempt.is_due(&self.fundings));
-            let fresh: HashSet<_> = review.broadcasts.iter().cloned().collect();
-            review.broadcasts.extend(
-                due.map(|(_, attempt)| &attempt.package)
-                    .filter(|package| !fresh.contains(*package))
-                    .cloned(),
-            );
-        }
-        self.follower.watch_mempools(&review.contested);
+        let mempools = self.follower.mempools();
+        let mut review = Review { vacated: std::mem::take(&mut self.vacated), ..Review::default() };
+        self.closes.review(&self.fundings, &self.wallet, &mempools, height, &mut review);
+        let bidder = Bidder::new(&self.journal, &mut self.wallet, &mempools, height, self.market);
+        let round = bidder.run(std::mem::take(&mut review.claims), &self.fundings);
+        review.broadcasts.extend(round.raised);
+        self.add_live_attempts(&mut review, hash);
+        self.follower.watch_mempools(&review.watched);
         self.broadcast(&review.broadcasts);
+        self.record_balance(round.starved);
+        self.needs.lock().overdue_claims = round.overdue;
 
-        let (balance, before) = (self.balance(review.starved_claims), self.journal.state().balance);
-        if balance != before {
-            if balance.starved_claims > before.starved_claims {
-                error!(
-                    claims = balance.starved_claims,
-                    "claims wait for a coin to pay their fees; deposit to the wallet"
-                );
-            }
-            self.journal.record(Record::Balance(balance));
-        }
         if let Some(breaches) = self.closes.ask_history() {
             // The whole history is read, and blocks must not wait for that.
             let (node, commands) = (self.journal.node.clone(), self.commands.clone());
@@ -279,6 +279,30 @@ impl Running {
                 commands.send(Command::History(breaches, answer)).ok();
             });
         }
+    }
+
+    /// Watches our unconfirmed transactions, and sends each again at a new tip or once it has gone.
+    fn add_live_attempts(&mut self, review: &mut Review, tip: BlockHash) {
+        let is_new_tip = self.rebroadcast.replace(tip) != Some(tip);
+        let sent = review.broadcasts.iter().filter_map(|package| package.last());
+        let sent: HashSet<_> = sent.map(Transaction::compute_txid).collect();
+        let state = self.journal.state();
+        for (txid, attempt) in state.live_attempts().filter(|(_, it)| it.is_due(&self.fundings)) {
+            review.watched.extend(attempt.inputs().next());
+            let has_gone = attempt.inputs().any(|outpoint| review.vacated.contains(&outpoint));
+            if (is_new_tip || has_gone) && !sent.contains(txid) {
+                review.broadcasts.push(attempt.package.clone());
+            }
+        }
+    }
+
+    fn read_mempools(&mut self) {
+        let news = self.follower.take_news();
+        self.closes.learn_preimages(&news.preimages);
+        if news.has_rivals || !news.vacated.is_empty() {
+            self.reviewed = None;
+        }
+        self.vacated.extend(news.vacated);
     }
 
     fn broadcast(&self, packages: &[Vec<Transaction>]) {

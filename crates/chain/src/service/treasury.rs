@@ -1,17 +1,20 @@
 //! Payments out of the wallet, and its balance.
 
 use std::collections::HashSet;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bitcoin::{Amount, FeeRate, OutPoint, TxOut};
 use picket_channel::ChannelKey;
+use picket_onchain::reserve;
+use tracing::error;
 
 use super::Running;
 use crate::Balance;
 use crate::state::{Attempt, Record};
 
-/// While there are channels, a payment leaves at least this in the wallet, to pay for claims.
-const FEE_RESERVE: Amount = Amount::from_sat(50_000);
+/// How often the shards are asked about their HTLCs.
+const SIZING_PERIOD: Duration = Duration::from_secs(1);
 /// Above this a rate is taken for a mistake, as by Bitcoin Core.
 const MAX_RATE: FeeRate = FeeRate::from_sat_per_kwu(10_000 * 250);
 
@@ -43,13 +46,13 @@ impl Running {
         );
 
         let reserved = self.reserved().into_iter().collect();
-        let (tx, fee) = self.wallet.pay(output.clone(), rate.max(floor), reserved)?;
-        let has_channels = key.is_some() || !self.fundings.is_empty();
+        let (tip, _) = self.tip().context("the node has not reached the chain yet")?;
+        let (tx, fee) = self.wallet.pay(output.clone(), rate.max(floor), reserved, tip)?;
+        let reserve = self.reserve(self.fundings.len() + usize::from(key.is_some()));
         ensure!(
-            !has_channels
-                || balance.confirmed + balance.unconfirmed >= output.value + fee + FEE_RESERVE,
+            balance.confirmed + balance.unconfirmed >= output.value + fee + reserve,
             "the wallet must keep {} sat to pay for claims; deposit more, or spend less than {sat} sat",
-            FEE_RESERVE.to_sat()
+            reserve.to_sat()
         );
         let vout = tx.output.iter().position(|paid| *paid == output).expect("the wallet paid it");
         let outpoint = OutPoint::new(tx.compute_txid(), vout as u32);
@@ -58,17 +61,42 @@ impl Running {
         Ok(outpoint)
     }
 
+    fn reserve(&self, channels: usize) -> Amount {
+        let rate = reserve::rate(&self.market);
+        reserve::least(channels, rate).max(self.journal.node.htlc_fees(rate))
+    }
+
+    pub(super) fn size_reserve(&mut self) {
+        if self.sized_at.is_none_or(|at| at.elapsed() >= SIZING_PERIOD) {
+            self.sized_at = Some(Instant::now());
+            let reserve = self.reserve(self.fundings.len());
+            self.needs.lock().reserve = reserve;
+        }
+    }
+
+    pub(super) fn record_balance(&self, starved_claims: u32) {
+        let (balance, before) = (self.balance(starved_claims), self.journal.state().balance);
+        if balance.starved_claims > before.starved_claims {
+            error!(
+                claims = starved_claims,
+                "claims wait for a coin to pay their fees; deposit to the wallet"
+            );
+        }
+        if balance != before {
+            self.journal.record(Record::Balance(balance));
+        }
+    }
+
     fn reserved(&self) -> HashSet<OutPoint> {
         self.journal.state().live_attempts().flat_map(|(_, attempt)| attempt.inputs()).collect()
     }
 
-    pub(super) fn balance(&self, starved_claims: u32) -> Balance {
+    fn balance(&self, starved_claims: u32) -> Balance {
         let (reserved, mut balance) =
             (self.reserved(), Balance { starved_claims, ..Balance::default() });
         for coin in self.wallet.coins() {
             let is_reserved = reserved.contains(&coin.outpoint);
-            *if is_reserved { &mut balance.reserved } else { &mut balance.confirmed } +=
-                coin.txout.value;
+            *if is_reserved { &mut balance.reserved } else { &mut balance.confirmed } += coin.value;
         }
         let state = self.journal.state();
         // A child that raises a payment takes the place of that payment's change.

@@ -1,51 +1,153 @@
-//! Looks in a source's mempool for the preimages of HTLCs that we are trying to time out.
+//! Looks in a source's mempool for whatever spends the outputs that we are claiming.
 //!
-//! A peer can keep our timeout out with a claim that never confirms, until the incoming HTLC has
-//! expired too. But that claim shows the preimage, which settles the incoming HTLC in time.
+//! That shows three things. A peer's commitment that keeps ours out can be raised in its place. A
+//! peer's claim that keeps our timeout out shows the preimage, which settles the incoming HTLC. And
+//! a transaction of ours that was evicted, or replaced by one that has since gone, is sent again.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use anyhow::Result;
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, Transaction, Txid};
 use parking_lot::Mutex;
 use picket_channel::Preimage;
 use picket_onchain::preimage_in;
 
 use super::Rpc;
+use super::rpc::Refused;
 
-/// Bounds on one look, which holds up the source's polls and broadcasts.
+/// Bounds on one look, which holds up the source's polls and broadcasts. The next goes on from there.
 const MAX_OUTPUTS: usize = 5_000;
 const MAX_FETCHES: usize = 50;
 
 /// What the service and a source's thread share.
 #[derive(Default)]
-pub(crate) struct Lookout {
-    outputs: Mutex<Vec<OutPoint>>,
-    found: Mutex<Vec<Preimage>>,
+pub(crate) struct Lookout(Mutex<Seen>);
+
+#[derive(Default)]
+struct Seen {
+    outputs: Vec<OutPoint>,
+    looks: usize,
+    spenders: HashMap<OutPoint, Txid>,
+    transactions: HashMap<Txid, Arc<Transaction>>,
+    news: News,
+}
+
+/// What has changed in the mempools.
+#[derive(Default)]
+pub(crate) struct News {
+    /// Whether somebody else's transaction has come.
+    pub has_rivals: bool,
+    /// What stood in those where a preimage goes. Nothing has been checked against a hash.
+    pub preimages: Vec<Preimage>,
+    /// The outputs whose spender has gone.
+    pub vacated: HashSet<OutPoint>,
+}
+
+/// The spenders of the watched outputs, in the mempools of all sources.
+#[derive(Default)]
+pub(crate) struct Mempools(HashMap<OutPoint, Vec<(Txid, Arc<Transaction>)>>);
+
+impl Mempools {
+    pub fn spenders(
+        &self,
+        outpoint: &OutPoint,
+    ) -> impl Iterator<Item = (Txid, &Transaction)> + use<'_> {
+        self.0.get(outpoint).into_iter().flatten().map(|(txid, tx)| (*txid, &**tx))
+    }
+
+    /// Whether every mempool that shows a spend of some input of `package` shows another's.
+    pub fn keep_out(&self, package: &[Transaction]) -> bool {
+        let is_rivalled = |tx: &Transaction| {
+            let spenders =
+                || tx.input.iter().flat_map(|input| self.spenders(&input.previous_output));
+            spenders().next().is_some() && spenders().all(|(_, spender)| spender != tx)
+        };
+        package.iter().any(is_rivalled)
+    }
 }
 
 impl Lookout {
-    /// Replaces the outputs that are watched. The most urgent come first.
-    pub fn watch(&self, outputs: &[OutPoint]) {
-        *self.outputs.lock() = outputs[..outputs.len().min(MAX_OUTPUTS)].to_vec();
+    /// Replaces the outputs that are watched.
+    pub fn watch(&self, outputs: &HashSet<OutPoint>) {
+        let seen = &mut *self.0.lock();
+        seen.outputs = outputs.iter().copied().collect();
+        seen.outputs.sort_unstable();
+        seen.spenders.retain(|outpoint, _| outputs.contains(outpoint));
+        seen.forget_unused();
     }
 
-    /// What has been seen since the last call. Nothing has been checked against a hash.
-    pub fn take_preimages(&self) -> Vec<Preimage> {
-        std::mem::take(&mut self.found.lock())
+    /// Adds what has changed since the last call to `all`.
+    pub fn take_news(&self, all: &mut News) {
+        let news = std::mem::take(&mut self.0.lock().news);
+        all.has_rivals |= news.has_rivals;
+        all.preimages.extend(news.preimages);
+        all.vacated.extend(news.vacated);
     }
 
-    /// Reads the spenders that are not among those `seen` at the last look.
-    pub(super) fn look(&self, rpc: &Rpc, seen: &mut HashSet<Txid>) -> Result<()> {
-        let outputs = self.outputs.lock().clone();
-        let spenders = if outputs.is_empty() { HashSet::new() } else { rpc.spenders(&outputs)? };
-        seen.retain(|txid| spenders.contains(txid));
-        let new: Vec<_> = spenders.difference(seen).copied().take(MAX_FETCHES).collect();
-        for txid in new {
-            let tx = rpc.unconfirmed(txid)?;
-            self.found.lock().extend(tx.input.iter().filter_map(preimage_in));
-            seen.insert(txid);
+    pub fn add_to(&self, mempools: &mut Mempools) {
+        let seen = self.0.lock();
+        for (outpoint, txid) in &seen.spenders {
+            let known = seen.transactions.get(txid).map(|tx| (*txid, tx.clone()));
+            mempools.0.entry(*outpoint).or_default().extend(known);
         }
-        Ok(())
+    }
+
+    /// Notes that the source has taken `package`, so that it is missed even if no look sees it.
+    pub(super) fn note_accepted(&self, package: &[Transaction]) {
+        let seen = &mut *self.0.lock();
+        for (txid, tx) in package.iter().map(|tx| (tx.compute_txid(), tx)) {
+            let spent = tx.input.iter().map(|input| input.previous_output);
+            let watched = spent.filter(|outpoint| seen.outputs.binary_search(outpoint).is_ok());
+            seen.spenders.extend(watched.map(|outpoint| (outpoint, txid)));
+            seen.transactions.insert(txid, Arc::new(tx.clone()));
+        }
+    }
+
+    /// Asks who spends the watched outputs, and reads the new ones. Returns whether there is news.
+    pub(super) fn look(&self, rpc: &Rpc) -> Result<bool> {
+        let outputs = self.0.lock().next_outputs();
+        if outputs.is_empty() {
+            return Ok(false);
+        }
+        let spenders = rpc.spenders(&outputs)?;
+        let unknown = self.0.lock().update(&outputs, spenders);
+        for txid in unknown.into_iter().take(MAX_FETCHES) {
+            let tx = match rpc.unconfirmed(txid) {
+                Err(gone) if gone.is::<Refused>() => continue,
+                tx => tx?,
+            };
+            let mut seen = self.0.lock();
+            seen.news.has_rivals = true;
+            seen.news.preimages.extend(tx.input.iter().filter_map(preimage_in));
+            seen.transactions.insert(txid, Arc::new(tx));
+        }
+        let seen = self.0.lock();
+        Ok(seen.news.has_rivals || !seen.news.vacated.is_empty())
+    }
+}
+
+impl Seen {
+    fn next_outputs(&mut self) -> Vec<OutPoint> {
+        self.looks += 1;
+        let mut parts = self.outputs.chunks(MAX_OUTPUTS);
+        parts.nth(self.looks % parts.len().max(1)).unwrap_or_default().to_vec()
+    }
+
+    /// Takes the answer for `outputs`. Returns the spenders that have not been read.
+    fn update(&mut self, outputs: &[OutPoint], now: HashMap<OutPoint, Txid>) -> HashSet<Txid> {
+        for outpoint in outputs {
+            if self.spenders.remove(outpoint).is_some() && !now.contains_key(outpoint) {
+                self.news.vacated.insert(*outpoint);
+            }
+        }
+        self.spenders.extend(&now);
+        self.forget_unused();
+        now.into_values().filter(|txid| !self.transactions.contains_key(txid)).collect()
+    }
+
+    fn forget_unused(&mut self) {
+        let used: HashSet<_> = self.spenders.values().collect();
+        self.transactions.retain(|txid, _| used.contains(txid));
     }
 }

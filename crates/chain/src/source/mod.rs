@@ -20,6 +20,7 @@ use picket_log::{Gate, Held};
 use picket_onchain::Feerates;
 
 use self::mempool::Lookout;
+pub(crate) use self::mempool::{Mempools, News};
 use self::poller::Poller;
 pub use self::rpc::{ChainInfo, Rpc};
 
@@ -28,7 +29,7 @@ pub(crate) const NEAR: u32 = 2;
 /// A source whose newest block is older than this has probably lost the network.
 const MAX_TIP_AGE: Duration = Duration::from_secs(3 * 3600);
 /// Packages that may wait for one source. Whatever is dropped is sent again at the next block.
-const MAX_QUEUED: usize = 10_000;
+const MAX_QUEUED: usize = 50_000;
 
 /// The height of a chain source that answers and is up to date. It makes one read-only call
 /// to each until one is, so a standby may use it. The error is the last source's.

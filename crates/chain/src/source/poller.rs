@@ -1,6 +1,5 @@
 //! One source's thread: ask for the tip and the fee rates, then broadcast until the next poll.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -28,7 +27,7 @@ impl Poller {
     pub fn run(self, changed: impl Fn()) {
         let this = thread::current();
         let subscription = self.gate.subscribe(Arc::new(move || this.unpark()));
-        let (mut fees, mut failing, mut seen) = (None, false, HashSet::new());
+        let (mut fees, mut failing) = (None, false);
         while Arc::strong_count(&self.shared) > 1 {
             if self.gate.state() == GateState::Open {
                 let reading = self.read(&mut fees);
@@ -40,8 +39,10 @@ impl Poller {
                 failing = reading.is_err();
                 *self.shared.error.lock() = reading.as_ref().err().map(|e| format!("{e:#}"));
                 self.publish(reading.ok(), &changed);
-                if !failing && let Err(error) = self.shared.mempool.look(&self.rpc, &mut seen) {
-                    debug!("cannot read the mempool: {error:#}");
+                match (!failing).then(|| self.shared.mempool.look(&self.rpc)) {
+                    Some(Ok(true)) => changed(),
+                    Some(Err(error)) => debug!("cannot read the mempool: {error:#}"),
+                    _ => {}
                 }
             }
             // Timed from here, so that a source that is slow to poll is still sent broadcasts.
@@ -67,7 +68,7 @@ impl Poller {
             }
         };
         match self.rpc.broadcast(&package) {
-            Ok(()) => {}
+            Ok(()) => self.shared.mempool.note_accepted(&package),
             // Refusals are routine: it may be mined already, or have lost a race.
             Err(error) if error.is::<Refused>() => info!("a broadcast was refused: {error:#}"),
             // Parking cuts calls short, and the next block may be an hour away.

@@ -1,6 +1,6 @@
 //! The calls that Picket makes to bitcoind. They need Bitcoin Core 28 or later, and no index.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ struct Reply {
 
 #[derive(Deserialize)]
 struct Prevout {
+    txid: Txid,
+    vout: u32,
     spendingtxid: Option<Txid>,
 }
 
@@ -164,12 +166,14 @@ impl Rpc {
         }
     }
 
-    /// The transactions in the mempool that spend any of `outputs`, which must not be empty.
-    pub fn spenders(&self, outputs: &[OutPoint]) -> Result<HashSet<Txid>> {
+    /// The transaction in the mempool that spends each of `outputs`, which must not be empty.
+    pub fn spenders(&self, outputs: &[OutPoint]) -> Result<HashMap<OutPoint, Txid>> {
         let named = |output: &OutPoint| json!({ "txid": output.txid, "vout": output.vout });
         let outputs = Value::from_iter(outputs.iter().map(named));
         let replies: Vec<Prevout> = self.call("gettxspendingprevout", json!([outputs]))?;
-        Ok(replies.into_iter().filter_map(|reply| reply.spendingtxid).collect())
+        let pair =
+            |reply: Prevout| Some((OutPoint::new(reply.txid, reply.vout), reply.spendingtxid?));
+        Ok(replies.into_iter().filter_map(pair).collect())
     }
 
     /// A transaction in the mempool.

@@ -1,4 +1,4 @@
-//! One node, cut down to one channel, a log in memory and the real chain service.
+//! One node, cut down to its channels, a log in memory and the real chain service.
 
 use std::collections::HashMap;
 use std::io::Write;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use bitcoin::constants::ChainHash;
-use bitcoin::{Amount, Network, OutPoint};
+use bitcoin::{Amount, FeeRate, Network, OutPoint};
 use parking_lot::Mutex;
 use picket_chain::{Breaches, Handle, Node, Options, Service, State};
 use picket_channel::{
@@ -15,7 +15,7 @@ use picket_channel::{
 };
 use picket_config::ChainEndpoint;
 use picket_log::{Gate, Gatekeeper, Position};
-use picket_onchain::{Finding, ToChain, View};
+use picket_onchain::{Finding, ToChain, View, reserve};
 use tempfile::NamedTempFile;
 
 pub const KEY: ChannelKey = ChannelKey(7);
@@ -26,7 +26,9 @@ pub struct Ties {
     pub log: Mutex<Vec<Vec<u8>>>,
     pub is_store_stalled: Mutex<bool>,
     pub view: Mutex<Option<View>>,
-    findings: Mutex<Vec<Finding>>,
+    findings: Mutex<Vec<(ChannelKey, Finding)>>,
+    /// What its HTLCs cost to enforce, for each channel.
+    htlc_fees: Mutex<HashMap<ChannelKey, Amount>>,
     retired: Mutex<Vec<RetiredHtlc>>,
 }
 
@@ -48,7 +50,11 @@ impl Node for Ties {
     }
 
     fn report(&self, key: ChannelKey, finding: Finding) {
-        self.findings.lock().extend((key == KEY).then_some(finding));
+        self.findings.lock().push((key, finding));
+    }
+
+    fn htlc_fees(&self, _: FeeRate) -> Amount {
+        self.htlc_fees.lock().values().copied().sum()
     }
 
     fn retired_htlcs(&self, breaches: &Breaches) -> anyhow::Result<picket_chain::Retired> {
@@ -61,11 +67,14 @@ impl Node for Ties {
 pub struct Host {
     pub keys: Keys,
     pub ties: Arc<Ties>,
+    /// The channel that the host's methods act on, its key, and all the others.
     pub channel: Option<Channel>,
+    pub key: ChannelKey,
+    others: HashMap<ChannelKey, Channel>,
     /// Messages for the peer.
     pub outbox: Vec<Vec<u8>>,
     /// What the chain decided about our HTLCs.
-    pub outcomes: HashMap<HtlcId, Outcome>,
+    pub outcomes: HashMap<(ChannelKey, HtlcId), Outcome>,
     pub funded: Option<Result<OutPoint, String>>,
     pub is_resolved: bool,
     pub options: Options,
@@ -92,9 +101,12 @@ impl Host {
                 is_store_stalled: Mutex::default(),
                 view: Mutex::default(),
                 findings: Mutex::default(),
+                htlc_fees: Mutex::default(),
                 retired: Mutex::default(),
             }),
             channel: None,
+            key: KEY,
+            others: HashMap::new(),
             outbox: Vec::new(),
             outcomes: HashMap::new(),
             funded: None,
@@ -138,9 +150,15 @@ impl Host {
         let service =
             Service::new(self.options.clone(), self.replay(), self.gate.clone(), self.ties.clone());
         let handle = service.handle();
-        self.channel.iter().flat_map(ToChain::introduce).for_each(|message| handle.send(message));
+        let channels = self.channel.iter().chain(self.others.values());
+        channels.flat_map(ToChain::introduce).for_each(|message| handle.send(message));
         handle.checkpoint();
         self.running = Some((handle, std::thread::spawn(|| service.run())));
+    }
+
+    pub fn select(&mut self, key: ChannelKey) {
+        self.others.extend(self.channel.take().map(|channel| (self.key, channel)));
+        (self.key, self.channel) = (key, self.others.remove(&key));
     }
 
     pub fn view(&self) -> Option<View> {
@@ -175,6 +193,9 @@ impl Host {
             }
         }
         if !effects.events.is_empty() {
+            let rate = reserve::rate(&Default::default());
+            let fees = self.channel.iter().map(|channel| reserve::for_channel(channel, rate));
+            self.ties.htlc_fees.lock().insert(self.key, fees.sum());
             self.channel
                 .iter()
                 .flat_map(ToChain::introduce)
@@ -194,8 +215,11 @@ impl Host {
     /// Does what a shard does with the service's findings.
     pub fn pump(&mut self) {
         let findings = std::mem::take(&mut *self.ties.findings.lock());
-        for finding in findings {
+        let selected = self.key;
+        for (key, finding) in findings {
+            self.select(key);
             match finding {
+                _ if self.channel.is_none() && key != KEY => {}
                 Finding::Funded(funded) => self.funded = Some(funded),
                 Finding::Confirmed(scid) => {
                     self.act(|channel, env, effects| channel.funding_confirmed(env, scid, effects))
@@ -203,15 +227,16 @@ impl Host {
                 Finding::FundingLost => self.force_close(),
                 Finding::Spent => self.act(|channel, _, effects| channel.closed_on_chain(effects)),
                 Finding::HtlcResolved(id, outcome) => {
-                    assert_eq!(*self.outcomes.entry(id).or_insert(outcome.clone()), outcome);
+                    assert_eq!(*self.outcomes.entry((key, id)).or_insert(outcome.clone()), outcome);
                     self.act(|channel, _, effects| channel.resolve_on_chain(id, outcome, effects));
                 }
                 Finding::Resolved => {
                     (self.channel, self.is_resolved) = (None, true);
-                    self.service().send(ToChain::Forget(KEY));
+                    self.service().send(ToChain::Forget(key));
                 }
             }
         }
+        self.select(selected);
     }
 }
 

@@ -1,12 +1,16 @@
 //! The chain service against the simulated chain, with both ends of a channel played by Picket.
 //! The lab's tests repeat the flows against LDK.
 
+mod adversary;
 mod closes;
 mod cost;
 mod fees;
+mod flood;
 mod following;
 mod host;
 mod penalties;
 mod pinning;
 mod random;
+mod tricks;
+mod wallet;
 mod world;

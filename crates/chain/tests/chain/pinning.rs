@@ -1,68 +1,23 @@
 //! A peer that tries to keep our transactions unconfirmed.
 
-use bitcoin::absolute::LockTime;
-use bitcoin::hashes::Hash;
-use bitcoin::opcodes::OP_TRUE;
-use bitcoin::script::Builder;
-use bitcoin::sighash::SighashCache;
-use bitcoin::transaction::Version;
-use bitcoin::{
-    Amount, EcdsaSighashType, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, ecdsa,
-};
-use picket_channel::commitment::{ANCHOR, anchor_script};
-use picket_channel::{Outcome, curve};
-use picket_onchain::deadlines::GRACE;
-use picket_simchain::Rejection;
+use bitcoin::{Amount, Transaction, Weight};
+use picket_channel::Outcome;
+use picket_onchain::deadlines::{CONFIRM, GRACE};
+use picket_simchain::{Rejection, Room};
 
-use crate::host::KEY;
-use crate::world::{PEER, US, World};
-
-fn anyone() -> ScriptBuf {
-    Builder::new().push_opcode(OP_TRUE).into_script()
-}
-
-fn output(value: Amount) -> TxOut {
-    TxOut { value, script_pubkey: anyone().to_p2wsh() }
-}
-
-/// Spends the first output of `parent` at a low rate.
-fn child(parent: &Transaction) -> Transaction {
-    let input = TxIn {
-        previous_output: OutPoint::new(parent.compute_txid(), 0),
-        witness: Witness::from_slice(&[anyone()]),
-        ..TxIn::default()
-    };
-    let output = vec![output(parent.output[0].value - Amount::from_sat(200))];
-    Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input: vec![input], output }
-}
-
-/// Spends `coin` together with the peer's anchor on `commitment`.
-fn spend_peers_anchor(world: &World, commitment: &Transaction, coin: &Transaction) -> Transaction {
-    let script = anchor_script(&world.channel(PEER).terms().local.keys.funding);
-    let vout = commitment.output.iter().position(|paid| paid.script_pubkey == script.to_p2wsh());
-    let previous_output = OutPoint::new(commitment.compute_txid(), vout.unwrap() as u32);
-    let mut tx = child(coin);
-    tx.input.push(TxIn { previous_output, ..TxIn::default() });
-    let hash =
-        SighashCache::new(&tx).p2wsh_signature_hash(1, &script, ANCHOR, EcdsaSighashType::All);
-    let key = world.hosts[PEER].keys.channel(KEY).funding;
-    let signature = ecdsa::Signature::sighash_all(curve::sign(hash.unwrap().to_byte_array(), &key));
-    tx.input[1].witness = Witness::from_slice(&[signature.to_vec(), script.into_bytes()]);
-    tx
-}
+use crate::tricks::child;
+use crate::world::{PEER, Payment, US, World};
 
 #[test]
 fn a_commitment_is_raised_although_the_peer_has_filled_its_limit_of_descendants() {
     let mut world = World::open(false);
-    let coin = world.chain.fund(vec![output(Amount::from_sat(100_000))]).unwrap();
-    world.mine(1);
+    let coin = world.peers_coin();
     world.hosts[PEER].crash();
     world.hosts[US].force_close();
     world.until("the commitment", |world| world.spender(world.funding).is_some());
     let commitment = world.spender(world.funding).unwrap().tx;
 
-    let first = spend_peers_anchor(&world, &commitment, &coin);
-    let junk = std::iter::successors(Some(first), |last| Some(child(last))).take(25).collect();
+    let junk = world.junk(&commitment, &coin, 25);
     let mut verdicts = world.chain.broadcast(junk).unwrap();
     assert_eq!(verdicts.pop(), Some(Err(Rejection::ChainTooLong)));
     assert!(verdicts.iter().all(Result::is_ok), "{verdicts:?}");
@@ -76,17 +31,12 @@ fn a_commitment_is_raised_although_the_peer_has_filled_its_limit_of_descendants(
 #[test]
 fn the_peers_commitment_is_raised_when_it_keeps_ours_out_of_the_mempool() {
     let mut world = World::open(false);
-    let coin = world.chain.fund(vec![output(Amount::from_sat(100_000))]).unwrap();
+    let coin = world.peers_coin();
     let payment = world.lock_in(US, 500_000, 20);
     world.mine_to(payment.expiry.plus(GRACE));
-    let mut theirs = world.channel(PEER).clone();
-    theirs.force_close(&mut Default::default());
-    let theirs = theirs.local_commitment(&world.hosts[PEER].keys).unwrap().signed;
+    let theirs = world.commitment_of(PEER);
     world.hosts[PEER].crash();
-    let first = spend_peers_anchor(&world, &theirs, &coin);
-    let junk = std::iter::successors(Some(first), |last| Some(child(last))).take(3);
-    let verdicts = world.chain.broadcast([theirs.clone()].into_iter().chain(junk).collect());
-    assert!(verdicts.unwrap().iter().all(Result::is_ok));
+    world.pin(&theirs, &coin, 3);
 
     world.set_fees(1, 30, 40);
     world.hosts[US].force_close();
@@ -115,4 +65,106 @@ fn a_preimage_counts_although_the_claim_that_shows_it_never_confirms() {
     world.until("the preimage", |world| world.outcome(&payment).is_some());
     assert_eq!(world.outcome(&payment), Some(&Outcome::Fulfilled(payment.preimage)));
     assert_eq!(world.spender(htlc).unwrap().height, None);
+}
+
+/// Closes at the deadline of `payment`, while blocks need 10 sat/vB. Some commitment must confirm.
+fn close_in_time(world: &mut World, payment: Payment) -> Transaction {
+    world.set_fees(1, 10, 10);
+    world.hosts[US].force_close();
+    world.confirm_by([world.funding], payment.expiry.plus(GRACE + CONFIRM));
+    world.spender(world.funding).unwrap().tx
+}
+
+#[test]
+fn htlcs_that_are_only_on_the_peers_commitment_count_in_the_bid() {
+    let mut world = World::open(false);
+    let htlcs: Vec<_> = [1_400_000].into_iter().chain([1_000; 450]).map(|sat| (sat, 20)).collect();
+    let payment = world.offer_all(US, &htlcs)[0];
+    // The peer revokes, and never signs our commitment.
+    [PEER, US].into_iter().for_each(|host| world.deliver_to(host));
+    let theirs = world.commitment_of(PEER);
+    world.hosts[PEER].crash();
+    world.mine_to(payment.expiry.plus(GRACE));
+    assert_eq!(world.chain.broadcast(vec![theirs]).unwrap(), [Ok(())]);
+    close_in_time(&mut world, payment);
+}
+
+#[test]
+fn a_revoked_commitment_that_keeps_ours_out_is_raised_and_punished() {
+    let mut world = World::open(false);
+    let coin = world.peers_coin();
+    world.pay(PEER, 1_000_000);
+    let revoked = world.commitment_of(PEER);
+    let payment = world.lock_in(US, 1_500_000, 20);
+    world.mine_to(payment.expiry.plus(GRACE));
+    world.hosts[PEER].crash();
+    world.pin(&revoked, &coin, 2);
+    assert_eq!(close_in_time(&mut world, payment), revoked);
+    world.confirm(World::output(&revoked, 1_000_000));
+}
+
+#[test]
+fn a_revoked_commitment_without_our_anchor_is_raised_by_its_penalty() {
+    let mut world = World::new(false);
+    let coin = world.peers_coin();
+    // Here the funder cheats, with the commitment from before the other side had anything.
+    world.push = Amount::ZERO;
+    let mut world = world.with_channel();
+    let revoked = world.commitment_of(US);
+    world.pay(US, 1_500_000);
+    let payment = world.lock_in(PEER, 1_000_000, 20);
+    world.mine_to(payment.expiry.plus(GRACE));
+    world.hosts[US].crash();
+    world.hosts.swap(US, PEER);
+    world.pin(&revoked, &coin, 24);
+    assert_eq!((close_in_time(&mut world, payment), revoked.output.len()), (revoked, 2));
+}
+
+#[test]
+fn the_peers_commitment_is_raised_after_a_reorganisation_takes_it_out() {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 1_500_000, 20);
+    let theirs = world.commitment_of(PEER);
+    world.hosts[PEER].crash();
+    world.chain.mine_with(vec![theirs]).unwrap();
+    world.until("the close", |world| world.channel(US).is_closed());
+    world.set_fees(5, 10, 10);
+    world.chain.reorg(1, Vec::new()).unwrap();
+    world.chain.set_room(Room { mempool: Weight::ZERO, ..Room::default() }).unwrap();
+    world.chain.set_room(Room::default()).unwrap();
+    close_in_time(&mut world, payment);
+}
+
+#[test]
+fn a_pin_on_one_htlc_does_not_hold_up_those_that_shared_its_timeout() {
+    let mut world = World::open(false);
+    let coin = world.peers_coin();
+    let payments = [100_000, 100_001, 100_002].map(|sat| world.lock_in(US, sat, 20));
+    world.hosts[PEER].crash();
+    world.hosts[US].force_close();
+    let commitment = world.confirm(world.funding);
+    let pin = world.preimage_claim(&payments[0], &coin, 200_000, 2_000);
+    assert_eq!(world.chain.broadcast(vec![pin]).unwrap(), [Ok(())]);
+    world.set_fees(1, 10, 10);
+    world.mine_to(payments[0].expiry);
+    let others = [100_001, 100_002].map(|sat| World::output(&commitment, sat));
+    world.confirm_by(others, payments[0].expiry.plus(2));
+}
+
+#[test]
+fn a_timeout_that_is_cycled_out_of_the_mempool_is_back_before_the_next_block() {
+    let mut world = World::open(false);
+    let coins = [(); 3].map(|()| world.peers_coin());
+    let payment = world.lock_in(US, 100_000, 20);
+    world.hosts[PEER].crash();
+    world.hosts[US].force_close();
+    let htlc = World::output(&world.confirm(world.funding), 100_000);
+    world.mine_to(payment.expiry);
+    for coin in &coins {
+        world.settle();
+        // The claim replaces our timeout and is itself replaced, faster than any look at the mempool.
+        let cycle = vec![world.preimage_claim(&payment, coin, 5_000, 0), child(coin, 10_000)];
+        assert_eq!(world.chain.broadcast(cycle).unwrap(), [Ok(()), Ok(())]);
+    }
+    world.confirm_by([htlc], payment.expiry.plus(1));
 }

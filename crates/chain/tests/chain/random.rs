@@ -76,9 +76,9 @@ fn run(seed: u64) {
     world.audit(kind, gain, 150_000);
 }
 
-#[test]
-fn every_satoshi_ends_up_with_its_owner() {
-    let seeds = std::env::var("PICKET_SEEDS").map_or(6, |count| count.parse().unwrap());
+/// Runs this many seeds, or `PICKET_SEEDS`.
+pub fn for_each_seed(count: u64, run: fn(u64)) {
+    let seeds = std::env::var("PICKET_SEEDS").map_or(count, |count| count.parse().unwrap());
     for first in (0..seeds).step_by(12) {
         std::thread::scope(|threads| {
             for seed in first..seeds.min(first + 12) {
@@ -87,4 +87,9 @@ fn every_satoshi_ends_up_with_its_owner() {
             }
         });
     }
+}
+
+#[test]
+fn every_satoshi_ends_up_with_its_owner() {
+    for_each_seed(6, run);
 }

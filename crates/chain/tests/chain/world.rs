@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut};
 use picket_channel::commitment::ANCHOR;
 use picket_channel::{
-    Channel, Height, HtlcId, Msat, NewHtlc, Onion, Opening, Outcome, Preimage, Progress, Proposal,
-    Source, decode,
+    Channel, ChannelKey, Height, HtlcId, Msat, NewHtlc, Onion, Opening, Outcome, Preimage,
+    Progress, Proposal, Source, decode,
 };
 use picket_onchain::{CloseKind, ToChain};
 use picket_simchain::{Args, Client, Fees, Found, Server};
@@ -46,8 +46,12 @@ pub struct World {
     pub hosts: [Host; 2],
     pub chain: Client,
     pub funding: OutPoint,
+    /// What a new channel gives the peer.
+    pub push: Amount,
     takeovers: bool,
-    payments: u8,
+    payments: u16,
+    /// The length of our log when it was last looked at.
+    logged: usize,
     _server: Server,
 }
 
@@ -62,8 +66,10 @@ impl World {
             hosts,
             chain,
             funding: OutPoint::null(),
+            push: Amount::from_sat(CAPACITY / 2),
             takeovers,
             payments: 0,
+            logged: 0,
             _server: server,
         };
         world.mine(10);
@@ -73,7 +79,11 @@ impl World {
     }
 
     pub fn open(takeovers: bool) -> World {
-        let mut world = World::new(takeovers);
+        World::new(takeovers).with_channel()
+    }
+
+    pub fn with_channel(self) -> World {
+        let mut world = self;
         world.fund();
         world.confirm(world.funding_input());
         world.mine(2);
@@ -105,22 +115,70 @@ impl World {
 
     /// Opens the channel as far as the first signatures.
     pub fn fund(&mut self) {
-        let capacity = Amount::from_sat(CAPACITY);
-        let proposal = Proposal { capacity, push: (capacity / 2).into(), public: false };
+        self.funding = self.fund_with(Amount::from_sat(CAPACITY), |world, output| {
+            world.ask_wallet(output).unwrap()
+        });
+    }
+
+    /// Opens more channels, which the faucet pays for, and selects the last.
+    pub fn open_others(&mut self, count: u64, capacity: Amount) -> Vec<ChannelKey> {
+        let keys: Vec<_> = (100..100 + count).map(ChannelKey).collect();
+        for key in &keys {
+            self.select(*key);
+            self.fund_with(capacity, |world, output| {
+                OutPoint::new(world.chain.fund(vec![output]).unwrap().compute_txid(), 0)
+            });
+        }
+        self.mine(6);
+        for key in &keys {
+            self.select(*key);
+            self.until("both sides to confirm", |world| {
+                [US, PEER].iter().all(|host| world.channel(*host).scid().is_some())
+            });
+        }
+        // Each side has said `channel_ready` for every channel, in some order.
+        for host in [US, PEER] {
+            for message in std::mem::take(&mut self.hosts[1 - host].outbox) {
+                let message = decode(&message).unwrap();
+                let picket_channel::Message::ChannelReady(ready) = &message else { continue };
+                let is_its = |key: &&ChannelKey| {
+                    self.select(**key);
+                    self.channel(host).id().0 == ready.channel_id.0
+                };
+                keys.iter().find(is_its).unwrap();
+                self.hosts[host]
+                    .act(|channel, env, effects| channel.handle(env, message, effects).unwrap());
+            }
+        }
+        self.select(keys[keys.len() - 1]);
+        keys
+    }
+
+    pub fn select(&mut self, key: ChannelKey) {
+        self.hosts.iter_mut().for_each(|host| host.select(key));
+    }
+
+    fn fund_with(
+        &mut self,
+        capacity: Amount,
+        pay: impl FnOnce(&mut World, TxOut) -> OutPoint,
+    ) -> OutPoint {
+        let key = self.hosts[US].key;
+        let proposal = Proposal { capacity, push: self.push.into(), public: false };
         let ids = [US, PEER].map(|host| self.hosts[host].keys.node_id());
         let mut ours = self.hosts[US]
-            .with_env(|_, env, effects| Opening::propose(env, KEY, ids[PEER], proposal, effects))
+            .with_env(|_, env, effects| Opening::propose(env, key, ids[PEER], proposal, effects))
             .unwrap();
         let picket_channel::Message::OpenChannel(open) = self.sent_by(US) else {
             panic!("no open_channel")
         };
         let mut theirs = self.hosts[PEER]
-            .with_env(|_, env, effects| Opening::accept(env, KEY, ids[US], &open, effects))
+            .with_env(|_, env, effects| Opening::accept(env, key, ids[US], &open, effects))
             .unwrap();
         let Progress::NeedsFunding(output) = self.advance(US, &mut ours) else {
             panic!("no output")
         };
-        let funding = self.ask_wallet(output).unwrap();
+        let funding = pay(self, output);
         self.hosts[US].with_env(|_, env, effects| ours.fund(env, funding, effects)).unwrap();
         for (host, opening) in [(PEER, &mut theirs), (US, &mut ours)] {
             let Progress::Funded(channel) = self.advance(host, opening) else {
@@ -130,7 +188,7 @@ impl World {
                 .for_each(|message| self.hosts[host].service().send(message));
             self.hosts[host].channel = Some(*channel);
         }
-        self.funding = funding;
+        funding
     }
 
     pub fn sent_by(&mut self, host: usize) -> picket_channel::Message {
@@ -171,25 +229,34 @@ impl World {
 
     /// Offers and signs an HTLC that expires in `blocks`, without delivering it.
     pub fn offer(&mut self, from: usize, sat: u64, blocks: u32) -> Payment {
-        self.payments += 1;
-        let (preimage, amount) = (Preimage([self.payments; 32]), Msat(sat * 1000));
-        let (id, expiry) =
-            (HtlcId(self.channel(from).counters().outgoing_htlcs), self.height().plus(blocks));
-        let (source, onion) =
-            (Source { channel: KEY, htlc: id }, Arc::new(Onion([0; Onion::LENGTH])));
+        self.offer_all(from, &[(sat, blocks)])[0]
+    }
+
+    /// The same for several, each an amount and a number of blocks, under one signature.
+    pub fn offer_all(&mut self, from: usize, htlcs: &[(u64, u32)]) -> Vec<Payment> {
+        let (key, height) = (self.hosts[from].key, self.height());
+        let first = self.channel(from).counters().outgoing_htlcs;
+        let payments = (first..).map(HtlcId).zip(htlcs).map(|(id, (_, blocks))| {
+            self.payments += 1;
+            let preimage = Preimage(std::array::from_fn(|at| self.payments.to_le_bytes()[at % 2]));
+            Payment { key, from, id, preimage, expiry: height.plus(*blocks) }
+        });
+        let payments: Vec<_> = payments.collect();
         self.hosts[from].act(|channel, env, effects| {
-            let htlc = NewHtlc {
-                source,
-                source_amount: amount,
-                amount,
-                hash: preimage.hash(),
-                expiry,
-                onion,
-            };
-            channel.offer(env, htlc).unwrap();
+            for (payment, (sat, _)) in payments.iter().zip(htlcs) {
+                let htlc = NewHtlc {
+                    source: Source { channel: key, htlc: payment.id },
+                    source_amount: Msat(sat * 1000),
+                    amount: Msat(sat * 1000),
+                    hash: payment.preimage.hash(),
+                    expiry: payment.expiry,
+                    onion: Arc::new(Onion([0; Onion::LENGTH])),
+                };
+                channel.offer(env, htlc).unwrap();
+            }
             channel.sign(env, effects);
         });
-        Payment { from, id, preimage, expiry }
+        payments
     }
 
     pub fn lock_in(&mut self, from: usize, sat: u64, blocks: u32) -> Payment {
@@ -213,7 +280,7 @@ impl World {
 
     /// What the chain has decided about the payment, as its sender knows it.
     pub fn outcome(&self, payment: &Payment) -> Option<&Outcome> {
-        self.hosts[payment.from].outcomes.get(&payment.id)
+        self.hosts[payment.from].outcomes.get(&(payment.key, payment.id))
     }
 
     pub fn height(&self) -> Height {
@@ -247,9 +314,52 @@ impl World {
             |host: &Host| !host.is_up() || host.view().is_some_and(|view| view.hash == tip);
         self.until("the hosts to see the tip", |world| world.hosts.iter().all(is_current));
         for host in self.hosts.iter_mut().filter(|host| host.is_up()) {
-            // The service reviews a tip before it takes the next command.
-            host.service().new_address().unwrap();
+            host.service().wait_for_review();
             host.pump();
+        }
+    }
+
+    /// Waits until the hosts have seen the mempool and have sent all that they mean to.
+    pub fn settle(&mut self) {
+        let mut quiet_since = self.chain.traffic().unwrap();
+        eventually("the hosts to fall quiet", || {
+            let now = self.chain.traffic().unwrap();
+            let mut polls = 0;
+            for host in self.hosts.iter_mut().filter(|host| host.is_up()) {
+                host.pump();
+                host.service().wait_for_review();
+                polls += 3 * host.options.endpoints.len();
+            }
+            let after = self.chain.traffic().unwrap();
+            let logged = self.hosts[US].ties.log.lock().len();
+            if std::mem::replace(&mut self.logged, logged) != logged
+                || after.transactions != quiet_since.transactions
+            {
+                quiet_since = after;
+            }
+            std::thread::sleep(Duration::from_millis(20));
+            (now.polls >= quiet_since.polls + polls).then_some(())
+        });
+    }
+
+    /// Mines one block, once the hosts have had their say.
+    pub fn block(&mut self) {
+        self.settle();
+        self.mine(1);
+    }
+
+    pub fn is_mined(&self, outpoint: OutPoint) -> bool {
+        self.spender(outpoint).is_some_and(|found| found.height.is_some())
+    }
+
+    /// Mines until all of `outpoints` are spent, which must be in the block `deadline` at the latest.
+    #[track_caller]
+    pub fn confirm_by(&mut self, outpoints: impl IntoIterator<Item = OutPoint>, deadline: Height) {
+        for outpoint in outpoints {
+            while !self.is_mined(outpoint) {
+                assert!(self.height() < deadline, "{outpoint} has missed its deadline");
+                self.block();
+            }
         }
     }
 
@@ -297,6 +407,7 @@ impl World {
     /// at most. Returns what we did pay.
     pub fn audit(mut self, kind: CloseKind, gain_sat: i64, max_fees_sat: u64) -> u64 {
         self.hosts.iter_mut().filter(|host| !host.is_up()).for_each(Host::take_over);
+        self.settle();
         eventually("the channel to be resolved", || {
             self.mine(if self.chain.mempool().unwrap().is_empty() { 30 } else { 1 });
             self.hosts.iter().all(|host| host.is_resolved).then_some(())
@@ -334,6 +445,7 @@ impl World {
 
 #[derive(Clone, Copy)]
 pub struct Payment {
+    pub key: ChannelKey,
     pub from: usize,
     pub id: HtlcId,
     pub preimage: Preimage,

@@ -21,11 +21,20 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     }
     let (mut activity, blocked) = totals;
 
-    let starved = active.chain.with_state(|chain| chain.balance().starved_claims) as usize;
+    let (wallet, needs) = (active.chain.with_state(|chain| chain.balance()), active.chain.needs());
+    let (starved, overdue) = (wallet.starved_claims as usize, needs.overdue_claims as usize);
+    activity.wallet_shortfall_sat =
+        needs.reserve.to_sat().saturating_sub((wallet.confirmed + wallet.unconfirmed).to_sat());
     let unsaved = instance.history.state.lock().as_ref().map_or(0, |all| all.unsaved_segments());
     let alerts = [
         (blocked, 1, "channels in doubt have an HTLC past its deadline; see `picket channels`"),
         (starved, 1, "on-chain claims need a coin for fees; pay one to `picket wallet address`"),
+        (
+            activity.wallet_shortfall_sat as usize,
+            1,
+            "sat are missing from the fee reserve; pay them to `picket wallet address`",
+        ),
+        (overdue, 1, "on-chain claims are past their deadline; the log has bitcoind's refusals"),
         (unsaved, MANY_UNSAVED_SEGMENTS, "history segments wait in the store for a missing host"),
     ];
     let raised = alerts.into_iter().filter(|(count, threshold, _)| count >= threshold);

@@ -93,8 +93,9 @@ impl Node for Ties {
         self.ledger(|archive, history| archive.earned_msat(history, unix_ms))
     }
 
-    fn wallet(&self) -> Result<Balance, Failure> {
-        self.committed(async { self.active().chain.with_state(|chain| chain.balance()) })
+    fn wallet(&self) -> Result<(Balance, Amount), Failure> {
+        let chain = &self.active().chain;
+        self.committed(async { (chain.with_state(|chain| chain.balance()), chain.needs().reserve) })
     }
 
     fn choices(&self) -> Result<Arc<Choices>, Failure> {

@@ -4,7 +4,6 @@ mod rights;
 
 use std::collections::HashMap;
 
-use bitcoin::absolute::LockTime;
 use bitcoin::{Amount, OutPoint, Script, Sequence, Transaction};
 use picket_channel::commitment::{ANCHOR, anchor_script};
 use picket_channel::{
@@ -73,52 +72,58 @@ impl Enforcer {
         (self.explained, self.retired, self.layout) = (Some(number), retired, None);
     }
 
-    /// Our anchor on each of the peer's unrevoked commitments. It is spent like the one on ours.
-    pub fn anchors_on_peers_commitments(&self) -> Vec<OutPoint> {
-        let script = anchor_script(&self.channel.terms().local.keys.funding);
-        let commitments = self.channel.remote_commitments(&self.keys).into_iter();
-        commitments
-            .filter_map(|its| Some(OutPoint::new(its.txid, position(&its.transaction, &script)?)))
-            .collect()
+    /// Our commitment. The channel must have been force-closed, and the log must commit that before
+    /// it is broadcast.
+    pub fn commitment(&mut self) -> &Transaction {
+        let sign = || self.channel.local_commitment(&self.keys).expect("the channel is closed");
+        &self.commitment.get_or_insert_with(sign).signed
     }
 
-    /// Our commitment, and the claim on its anchor that can pay for it. The channel must have been
-    /// force-closed, and the log must commit that before either is broadcast.
-    pub fn force_close(&mut self) -> (Parent, Option<Claim>) {
+    /// The child that can pay for the unconfirmed commitment `tx`, be it ours, the peer's or revoked.
+    /// Any of them lets the HTLCs be decided.
+    pub fn raise(&self, tx: &Transaction) -> Option<Claim> {
         let (channel, terms) = (&self.channel, self.channel.terms());
-        let ours = self.commitment.get_or_insert_with(|| {
-            channel.local_commitment(&self.keys).expect("the channel is closed")
-        });
-        let parent = Parent::closing(ours.signed.clone(), terms.capacity);
+        let (number, txid) = (terms.commitment_number(tx)?, tx.compute_txid());
+        let is_ours = self.commitment.as_ref().is_some_and(|ours| ours.commitment.txid == txid);
+        let may_be_revoked = !is_ours && channel.revocation_secret(number).is_some();
         let script = anchor_script(&terms.local.keys.funding);
-        let claim = position(&parent.tx, &script).map(|vout| {
-            let deadline = deadlines::for_commitment(channel);
-            let balances = channel.balances();
-            let anchor = Input {
-                outpoint: OutPoint::new(ours.commitment.txid, vout),
+        let input = match position(tx, &script) {
+            Some(vout) => Input {
+                outpoint: OutPoint::new(txid, vout),
                 value: ANCHOR,
                 sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
                 key: self.keys.channel(channel.key()).funding,
                 before: Vec::new(),
                 after: None,
                 script,
-            };
-            Claim {
-                inputs: vec![anchor],
-                outputs: Vec::new(),
-                lock_time: LockTime::ZERO,
-                deadline,
-                // A delay can lose the HTLCs, but only locks up the balance.
-                stake: if deadline.is_some() { balances.pending } else { balances.local }.floor(),
-                holds_up_a_forward: channel.outgoing().any(|htlc| !htlc.is_resolved()),
-                parent: Some(parent.clone()),
+            },
+            // One from before we had a balance has no anchor of ours, but the penalty has no delay.
+            None if may_be_revoked => {
+                let trail = Trail::new(tx.clone(), Height(0));
+                let layout = Layout::recognise(channel, &self.keys, &trail, &[]);
+                rights::on_delayed(channel, &layout, &trail).pop()?.input
             }
-        });
-        (parent, claim)
+            None => return None,
+        };
+        let parent = Parent::closing(tx.clone(), terms.capacity);
+        // A delay can lose the HTLCs, but only locks up the balance. A cheat forfeits everything, so
+        // it cannot make its commitment too heavy to be worth raising.
+        let forfeit = if may_be_revoked { terms.capacity - parent.fee } else { Amount::ZERO };
+        let child = Claim::child_of(parent, input, channel.balances().local.floor());
+        Some(match deadlines::for_commitment(channel) {
+            Some((deadline, stake)) => child.due_by(deadline, stake.max(forfeit)),
+            None => child,
+        })
     }
 
-    /// What to do, given all that the chain has confirmed up to `height`.
-    pub fn plan(&mut self, trail: &Trail, height: Height) -> Plan {
+    /// What to do, given all that the chain has confirmed up to `height`, and the unconfirmed
+    /// transaction that is known to spend an output.
+    pub fn plan<'a>(
+        &mut self,
+        trail: &Trail,
+        height: Height,
+        spender: impl Fn(&OutPoint) -> Option<&'a Transaction>,
+    ) -> Plan {
         self.layout.take_if(|layout| layout.txid != trail.txid);
         let retired = &self.retired;
         let layout = &*self
@@ -162,7 +167,10 @@ impl Enforcer {
             && !may_learn_preimage
             && is_explained
             && is_buried(last_event, FORGET, height);
-        Plan { claims: rights::batch(rights, trail, height), outcomes, progress, is_resolved }
+        let is_rivalled =
+            |input: &Input| spender(&input.outpoint).is_some_and(|tx| input.is_rivalled_by(tx));
+        let claims = rights::batch(rights, trail, height, is_rivalled);
+        Plan { claims, outcomes, progress, is_resolved }
     }
 
     /// The plan for a channel whose funding output is given up as never to confirm.

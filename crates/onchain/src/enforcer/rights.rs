@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::absolute::LockTime;
-use bitcoin::{EcdsaSighashType, Sequence, TxOut, ecdsa};
+use bitcoin::{Amount, EcdsaSighashType, Sequence, TxOut, ecdsa};
 use picket_channel::{Channel, Direction, Height, Keys, Preimage};
 
 use crate::layout::{HtlcOutput, Layout, Path};
 use crate::{Claim, CloseKind, Input, Trail, deadlines};
+
+/// From 2 to this power of satoshis on, an output is worth claiming at any fee rate yet seen.
+const LARGE_BITS: u32 = 20;
 
 /// Our right to spend one output.
 pub(super) struct Right {
@@ -18,7 +21,6 @@ pub(super) struct Right {
     pub from: Height,
     class: Class,
     deadline: Option<Height>,
-    holds_up_a_forward: bool,
 }
 
 /// Only outputs of one class are spent together. A peer who wins the race for one output voids the
@@ -69,14 +71,7 @@ pub(super) fn of(channel: &Channel, keys: &Keys, layout: &Layout, trail: &Trail)
 }
 
 fn sweep(input: Input, from: Height) -> Right {
-    Right {
-        input,
-        paired: None,
-        from,
-        class: Class::Sweep,
-        deadline: None,
-        holds_up_a_forward: false,
-    }
+    Right { input, paired: None, from, class: Class::Sweep, deadline: None }
 }
 
 fn on_balance(channel: &Channel, keys: &Keys, trail: &Trail) -> Option<Right> {
@@ -85,7 +80,7 @@ fn on_balance(channel: &Channel, keys: &Keys, trail: &Trail) -> Option<Right> {
 }
 
 /// The owner's balance and second-stage outputs: ours after the delay, or the cheat's before it.
-fn on_delayed(channel: &Channel, layout: &Layout, trail: &Trail) -> Vec<Right> {
+pub(super) fn on_delayed(channel: &Channel, layout: &Layout, trail: &Trail) -> Vec<Right> {
     let (Some(delayed), terms) = (&layout.delayed, channel.terms()) else { return Vec::new() };
     let outputs = trail.outputs().map(|(outpoint, output)| (outpoint, output, trail.height));
     (outputs.chain(trail.second_stage()))
@@ -155,44 +150,49 @@ fn on_htlc(
         after: Some(after),
         script: htlc.script.clone(),
     };
-    Some(Right {
-        input,
-        paired,
-        from,
-        class,
-        deadline: Some(deadline),
-        holds_up_a_forward: is_outgoing,
-    })
+    Some(Right { input, paired, from, class, deadline: Some(deadline) })
 }
 
 /// The claims that the next block could hold.
-pub(super) fn batch(rights: Vec<Right>, trail: &Trail, height: Height) -> Vec<Claim> {
-    let mut classes = BTreeMap::<_, Vec<_>>::new();
+pub(super) fn batch(
+    rights: Vec<Right>,
+    trail: &Trail,
+    height: Height,
+    is_rivalled: impl Fn(&Input) -> bool,
+) -> Vec<Claim> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
     for right in rights.iter().filter(|right| right.from <= height) {
         let is_late = right.class == Class::Success && right.deadline <= Some(height);
-        classes
-            .entry(if is_late { Class::LateSuccess } else { right.class })
-            .or_default()
-            .push(right);
+        let class = if is_late { Class::LateSuccess } else { right.class };
+        // Only outputs of a like size go together, or small ones would hold down a large one's bid.
+        let size = right.input.value.to_sat().max(1).ilog2().min(LARGE_BITS);
+        groups.entry((class, size)).or_default().push(right);
     }
     // Spent outputs keep their places, so that losing one does not reshuffle the other batches.
-    let batches = classes.iter().flat_map(|(class, rights)| rights.chunks(class.batch_size()));
-    let is_unspent = |right: &&Right| !trail.spends.contains_key(&right.input.outpoint);
-    batches.filter_map(|batch| claim(batch.iter().copied().filter(is_unspent).collect())).collect()
+    let batches = groups.iter().flat_map(|((class, _), rights)| rights.chunks(class.batch_size()));
+    let mut claims = Vec::new();
+    for batch in batches {
+        let unspent =
+            batch.iter().filter(|right| !trail.spends.contains_key(&right.input.outpoint));
+        // The peer's unconfirmed spend of one output would keep the whole batch out of the mempool.
+        let (alone, together): (Vec<&Right>, _) =
+            unspent.partition(|right| is_rivalled(&right.input));
+        claims.extend([&together[..]].into_iter().chain(alone.chunks(1)).filter_map(claim));
+    }
+    claims
 }
 
-fn claim(rights: Vec<&Right>) -> Option<Claim> {
+fn claim(rights: &[&Right]) -> Option<Claim> {
     let lock_time = match rights.first()?.class {
         Class::Timeout(expiry) => LockTime::from_consensus(expiry.0),
         _ => LockTime::ZERO,
     };
-    Some(Claim {
-        inputs: rights.iter().map(|right| right.input.clone()).collect(),
-        outputs: rights.iter().filter_map(|right| right.paired.clone()).collect(),
-        lock_time,
-        deadline: rights.iter().filter_map(|right| right.deadline).min(),
-        stake: rights.iter().map(|right| right.input.value).sum(),
-        holds_up_a_forward: rights.iter().any(|right| right.holds_up_a_forward),
-        parent: None,
-    })
+    let value: Amount = rights.iter().map(|right| right.input.value).sum();
+    let inputs = rights.iter().map(|right| right.input.clone()).collect();
+    let claim = match rights.iter().filter_map(|right| right.deadline).min() {
+        Some(deadline) => Claim::sweep(inputs, Amount::ZERO).due_by(deadline, value),
+        None => Claim::sweep(inputs, value / 2),
+    };
+    let outputs = rights.iter().filter_map(|right| right.paired.clone()).collect();
+    Some(Claim { outputs, lock_time, ..claim })
 }

@@ -5,6 +5,7 @@ mod books;
 mod closes;
 mod doubt;
 mod expiry;
+mod flood;
 mod mass_close;
 mod opening;
 mod penalties;

@@ -1,0 +1,204 @@
+//! Which of the wallet's coins each unconfirmed transaction of ours holds, during one pass.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use bitcoin::{Amount, FeeRate, OutPoint, Txid, Weight};
+use picket_onchain::{Bid, Claim, Input};
+
+use crate::State;
+use crate::source::Mempools;
+use crate::state::Attempt;
+
+/// A coin is of use if it holds this much, and can pay for about four claims.
+const SMALLEST_PIECE: Amount = Amount::from_sat(25_000);
+const PIECE_PAYS_FOR: Weight = Weight::from_wu(4_400);
+
+/// Largest first.
+type Coins<'a> = BTreeMap<(Reverse<Amount>, OutPoint), &'a Input>;
+
+/// What bidding needs to know about a live attempt.
+pub(super) struct Live {
+    pub fee: Amount,
+    pub weight: Weight,
+    /// Whether somebody else's transaction is known to keep it out of the mempool.
+    pub is_kept_out: bool,
+    bid: Option<Bid>,
+    inputs: Vec<OutPoint>,
+    /// The first input of its parent.
+    parent: Option<OutPoint>,
+    /// Its outputs that are coins of use.
+    change: usize,
+    is_protected: bool,
+}
+
+pub(super) struct Purse<'a> {
+    coins: HashMap<OutPoint, &'a Input>,
+    free: Coins<'a>,
+    /// Those of attempts that the pass has not come to yet, and that are therefore less urgent.
+    held: Coins<'a>,
+    live: HashMap<Txid, Live>,
+    spenders: HashMap<OutPoint, Txid>,
+    /// By the first input of their parent, or the null outpoint for a split.
+    children: HashMap<OutPoint, Txid>,
+    /// What was bid for outputs by attempts that a rival has ended.
+    earlier: HashMap<OutPoint, Bid>,
+    smallest: Amount,
+    total: Amount,
+    /// The coins of use once the attempts that the pass has come to have confirmed.
+    pub expected: usize,
+    /// Change is split until there are this many.
+    pub wanted: usize,
+}
+
+impl<'a> Purse<'a> {
+    pub fn new(state: &State, coins: &'a [Input], mempools: &Mempools, rate: FeeRate) -> Self {
+        let mut purse = Purse {
+            coins: coins.iter().map(|coin| (coin.outpoint, coin)).collect(),
+            free: coins.iter().map(|coin| (place(coin), coin)).collect(),
+            held: Coins::new(),
+            live: HashMap::new(),
+            spenders: HashMap::new(),
+            children: HashMap::new(),
+            earlier: HashMap::new(),
+            smallest: smallest_piece(rate),
+            total: Amount::ZERO,
+            expected: 0,
+            wanted: 0,
+        };
+        for (txid, attempt) in &state.attempts {
+            match (attempt.ended, attempt.bid) {
+                (None, _) => purse.insert(*txid, attempt, mempools.keep_out(&attempt.package)),
+                (_, Some(bid)) => purse.earlier.extend(attempt.inputs().map(|input| (input, bid))),
+                _ => {}
+            }
+        }
+        let values = purse.free().chain(purse.held()).map(|coin| coin.value);
+        let values: Vec<_> = values.filter(|value| *value >= purse.smallest).collect();
+        (purse.expected, purse.total) = (values.len(), values.into_iter().sum());
+        purse
+    }
+
+    pub fn insert(&mut self, txid: Txid, attempt: &Attempt, is_kept_out: bool) {
+        let (tx, inputs) = (attempt.tx(), Vec::from_iter(attempt.inputs()));
+        for coin in inputs.iter().filter_map(|outpoint| self.coins.get(outpoint)) {
+            self.free.remove(&place(coin));
+            // A payment is never replaced.
+            self.held.extend(attempt.bid.map(|_| (place(coin), *coin)));
+        }
+        self.spenders.extend(inputs.iter().map(|outpoint| (*outpoint, txid)));
+        let parent = match &attempt.package[..] {
+            [parent, _] => Some(parent.input[0].previous_output),
+            _ => attempt.is_split().then(OutPoint::null),
+        };
+        self.children.extend(parent.map(|outpoint| (outpoint, txid)));
+        let change = tx.output.iter().filter(|output| output.script_pubkey.is_p2wpkh());
+        let live = Live {
+            fee: attempt.fee,
+            weight: tx.weight(),
+            is_kept_out,
+            bid: attempt.bid,
+            inputs,
+            parent,
+            change: change.filter(|output| output.value >= self.smallest).count(),
+            is_protected: false,
+        };
+        self.live.insert(txid, live);
+    }
+
+    pub fn remove(&mut self, txid: &Txid) {
+        let live = self.live.remove(txid).expect("only a live attempt is replaced");
+        live.parent.map(|outpoint| self.children.remove(&outpoint));
+        for outpoint in &live.inputs {
+            self.spenders.remove(outpoint);
+            if let Some(coin) = self.coins.get(outpoint) {
+                self.held.remove(&place(coin));
+                self.free.insert(place(coin), coin);
+            }
+        }
+    }
+
+    /// Keeps the coins of these attempts from the claims that come later.
+    pub fn protect(&mut self, txids: &BTreeSet<Txid>) {
+        for txid in txids {
+            let live = self.live.get_mut(txid).expect("it is live");
+            if !std::mem::replace(&mut live.is_protected, true) {
+                self.expected += live.change;
+                for coin in live.inputs.iter().filter_map(|outpoint| self.coins.get(outpoint)) {
+                    self.held.remove(&place(coin));
+                    let was_counted = coin.value >= self.smallest;
+                    self.expected = self.expected.saturating_sub(was_counted.into());
+                }
+            }
+        }
+    }
+
+    /// The attempts that a new transaction for `claim` takes the place of. For a commitment that
+    /// includes the child of a rival commitment.
+    pub fn attempts_for(&self, claim: &Claim) -> BTreeSet<Txid> {
+        let parent = claim.parent.as_ref().map(|parent| parent.tx.input[0].previous_output);
+        let parent = parent.or(claim.inputs.is_empty().then(OutPoint::null));
+        let spenders = claim.inputs.iter().filter_map(|input| self.spender(&input.outpoint));
+        spenders.chain(parent.and_then(|outpoint| self.children.get(&outpoint).copied())).collect()
+    }
+
+    /// Whether `own` is one attempt, for the very outputs of `claim`.
+    pub fn covers(&self, claim: &Claim, own: &BTreeSet<Txid>) -> bool {
+        let claimed = own.iter().flat_map(|txid| &self.live[txid].inputs);
+        let claimed = claimed.filter(|outpoint| !self.coins.contains_key(outpoint));
+        own.len() == 1 && claimed.eq(claim.inputs.iter().map(|input| &input.outpoint))
+    }
+
+    /// The highest bid yet for `claim`. A peer that voids a batch does not send it back to the start.
+    pub fn last_bid(&self, claim: &Claim, own: &BTreeSet<Txid>) -> Option<Bid> {
+        let earlier = claim.inputs.iter().filter_map(|input| self.earlier.get(&input.outpoint));
+        let earlier = earlier.copied().max().filter(|_| claim.deadline.is_some());
+        own.iter().filter_map(|txid| self.live[txid].bid).max().or(earlier)
+    }
+
+    pub fn attempt(&self, txid: &Txid) -> &Live {
+        &self.live[txid]
+    }
+
+    pub fn spender(&self, outpoint: &OutPoint) -> Option<Txid> {
+        self.spenders.get(outpoint).copied()
+    }
+
+    pub fn coins_of(&self, txids: &BTreeSet<Txid>) -> impl Iterator<Item = &'a Input> {
+        let inputs = txids.iter().flat_map(|txid| &self.live[txid].inputs);
+        inputs.filter_map(|outpoint| self.coins.get(outpoint).copied())
+    }
+
+    /// The coins that nothing spends, largest first.
+    pub fn free(&self) -> impl Iterator<Item = &'a Input> {
+        self.free.values().copied()
+    }
+
+    pub fn held(&self) -> impl Iterator<Item = &'a Input> {
+        self.held.values().copied()
+    }
+
+    /// Whether most coins of use would still be free if one more were taken.
+    pub fn has_plenty(&self) -> bool {
+        let mut free = self.free.values();
+        free.nth(self.expected.div_ceil(2)).is_some_and(|coin| coin.value >= self.smallest)
+    }
+
+    /// How many ways to split `change`, which is left of this many `coins`.
+    pub fn pieces(&self, coins: usize, change: Amount, rate: FeeRate) -> usize {
+        let share = self.total.to_sat() / self.wanted.max(1) as u64;
+        let fair = change.to_sat().div_ceil(share.max(1));
+        let useful = change.to_sat() / smallest_piece(rate).max(self.smallest).to_sat();
+        let missing =
+            if coins == 0 { 0 } else { (self.wanted + coins).saturating_sub(self.expected) };
+        missing.min(fair.min(useful) as usize).max(1)
+    }
+}
+
+fn smallest_piece(rate: FeeRate) -> Amount {
+    SMALLEST_PIECE.max(rate * PIECE_PAYS_FOR)
+}
+
+fn place(coin: &Input) -> (Reverse<Amount>, OutPoint) {
+    (Reverse(coin.value), coin.outpoint)
+}

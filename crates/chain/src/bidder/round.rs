@@ -1,0 +1,160 @@
+//! Decides which claims come first when coins or block space are short, and keeps coins available.
+
+use std::cmp::Reverse;
+
+use bitcoin::{Amount, FeeRate, Transaction, Weight};
+use picket_channel::Height;
+use picket_onchain::deadlines::{CONFIRM, COOPERATIVE};
+use picket_onchain::{Claim, Parent};
+
+use super::build::FEW_PIECES;
+use super::{Bidder, Outcome, Wanted};
+use crate::fundings::Fundings;
+
+/// Our claims would bid against each other if more were out than a block can hold. It also bounds
+/// what one block adds to the log.
+const MAX_WEIGHT_OUT: Weight = Weight::from_wu(3_000_000);
+/// One coin serves one claim a block, and this many claims fill most of one.
+const MAX_COINS: usize = 2_048;
+/// In calm times the wallet keeps one coin for this many channels.
+const CHANNELS_PER_COIN: usize = 8;
+const MAX_STANDING_COINS: usize = 64;
+/// Above this, splitting waits for a claim that needs it.
+const CALM: FeeRate = FeeRate::from_sat_per_kwu(20 * 250);
+
+/// What a pass has done.
+#[derive(Default)]
+pub(crate) struct Round {
+    /// The packages that are logged and are to be broadcast.
+    pub raised: Vec<Vec<Transaction>>,
+    /// Claims that the wallet cannot pay for.
+    pub starved: u32,
+    /// Claims that are worth making and have missed their deadline.
+    pub overdue: u32,
+}
+
+/// The order in which claims get coins and room.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    /// It cannot pay the estimate, or has paid all that it may and was still left out. The peer can
+    /// make any number of these, so they must never stand before one that can confirm.
+    is_hopeless: bool,
+    /// The time left, in steps so coarse that worth decides among the claims that are all due soon.
+    steps_left: u32,
+    ceiling: Reverse<FeeRate>,
+}
+
+impl Bidder<'_> {
+    /// Makes or raises `claims`, and the payments that have waited long enough.
+    pub fn run(mut self, mut claims: Vec<Wanted>, fundings: &Fundings) -> Round {
+        let payments = self.payments(fundings);
+        let is_slow = |payment: &&Wanted| payment.since.plus(COOPERATIVE) <= self.height;
+        claims.extend(payments.iter().filter(is_slow).cloned());
+        let mut ranked: Vec<_> = claims.iter().map(|each| (self.rank(&each.claim), each)).collect();
+        ranked.sort_by(|(one, _), (other, _)| one.cmp(other));
+
+        let is_needy =
+            |(rank, each): &&(Rank, &Wanted)| !rank.is_hopeless && each.claim.needs_coin();
+        let needy = ranked.iter().filter(is_needy).count();
+        let standing = (fundings.len() / CHANNELS_PER_COIN).min(MAX_STANDING_COINS);
+        self.purse.wanted = if needy == 0 { standing } else { needy.clamp(FEW_PIECES, MAX_COINS) };
+        let hopeful = ranked.iter().filter(|(rank, _)| !rank.is_hopeless);
+        let weight: Weight = hopeful.map(|(_, each)| self.package_weight(&each.claim)).sum();
+        self.is_crowded = needy > self.purse.expected.max(1) || weight > MAX_WEIGHT_OUT;
+
+        let (mut round, mut weight_out) = (Round::default(), Weight::ZERO);
+        for (rank, wanted @ Wanted { claim, .. }) in ranked {
+            let is_worth_it = rank.ceiling.0 >= self.market.normal;
+            round.overdue +=
+                u32::from(is_worth_it && claim.deadline.is_some_and(|by| by < self.height));
+            let is_a_gamble = !is_worth_it && claim.needs_coin();
+            if weight_out >= MAX_WEIGHT_OUT || is_a_gamble && !self.purse.has_plenty() {
+                continue;
+            }
+            match self.pursue(wanted) {
+                Outcome::Out => weight_out += self.package_weight(claim),
+                Outcome::Starved if is_worth_it => {
+                    if round.starved == 0 && claim.deadline.is_some() && !rank.is_hopeless {
+                        self.free_a_coin(claim, &payments);
+                    }
+                    round.starved += 1;
+                }
+                Outcome::Starved | Outcome::Idle => {}
+            }
+        }
+        if needy == 0 && self.market.normal <= CALM {
+            self.keep_coins_split();
+        }
+        let state = self.journal.state();
+        let live = self.raised.iter().filter_map(|txid| state.attempts.get(txid));
+        Round { raised: live.map(|attempt| attempt.package.clone()).collect(), ..round }
+    }
+
+    fn rank(&self, claim: &Claim) -> Rank {
+        let ceiling = claim.ceiling(self.package_weight(claim), self.height, &self.market);
+        let last = self.purse.last_bid(claim, &self.purse.attempts_for(claim));
+        let has_stalled =
+            last.is_some_and(|last| last.height < self.height && last.rate >= ceiling);
+        // The incoming HTLC leaves a timeout some slack. A late success can lose at once.
+        let slack = if claim.is_timeout() { CONFIRM } else { 0 };
+        let steps = |by: Height| (by.plus(slack).0.saturating_sub(self.height.0) / CONFIRM).min(4);
+        Rank {
+            is_hopeless: ceiling < self.market.normal || has_stalled && claim.deadline.is_some(),
+            steps_left: claim.deadline.map_or(u32::MAX, steps),
+            ceiling: Reverse(ceiling),
+        }
+    }
+
+    /// For each unconfirmed funding or withdrawal, the child that can raise it out of its change.
+    fn payments(&self, fundings: &Fundings) -> Vec<Wanted> {
+        let state = self.journal.state();
+        let payments = state.live_attempts().map(|(_, attempt)| attempt);
+        let payments = payments.filter(|attempt| attempt.bid.is_none() && attempt.is_due(fundings));
+        payments
+            .filter_map(|payment| {
+                let (tx, change) = (payment.tx(), self.wallet.coin_in(payment.tx())?);
+                let (parent, locked) = (Parent { tx: tx.clone(), fee: payment.fee }, change.value);
+                let since = Height(tx.lock_time.to_consensus_u32());
+                Some(Wanted {
+                    key: payment.key,
+                    claim: Claim::child_of(parent, change, locked),
+                    since,
+                })
+            })
+            .collect()
+    }
+
+    /// Hurries back a coin for `starved`: one that a less urgent claim holds, which `starved` may
+    /// not replace itself, or the largest change of a payment.
+    fn free_a_coin(&mut self, starved: &Claim, payments: &[Wanted]) {
+        let split = self.split();
+        let has_split = !self.purse.attempts_for(&split.claim).is_empty();
+        let held = self.purse.held().next().map(|coin| (coin.value, &split));
+        let held = held.filter(|_| has_split || starved.parent.is_some());
+        let changes = payments.iter().map(|payment| (payment.claim.inputs[0].value, payment));
+        let Some((value, source)) = changes.chain(held).max_by_key(|(value, _)| *value) else {
+            return;
+        };
+        // The starved claim needs its own time after this one.
+        let claim = source.claim.clone().due_by(self.height, value.min(starved.stake));
+        self.pursue(&Wanted { claim, ..*source });
+    }
+
+    /// Splits the largest coin once half of those wanted are missing.
+    fn keep_coins_split(&mut self) {
+        let (mut split, rate) = (self.split(), self.market.normal);
+        let own = self.purse.attempts_for(&split.claim);
+        let largest = self.purse.coins_of(&own).chain(self.purse.free()).next();
+        let Some(value) = largest.map(|coin| coin.value) else { return };
+        let is_due = 2 * self.purse.expected <= self.purse.wanted;
+        if !own.is_empty() || is_due && self.purse.pieces(1, value / 10 * 9, rate) > 1 {
+            split.claim.budget = value / 10;
+            self.pursue(&split);
+        }
+    }
+
+    /// A claim of nothing, so a transaction that only turns coins into change.
+    fn split(&self) -> Wanted {
+        Wanted { key: None, claim: Claim::sweep(Vec::new(), Amount::ZERO), since: self.height }
+    }
+}

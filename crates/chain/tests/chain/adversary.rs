@@ -1,0 +1,192 @@
+//! A seeded peer that mixes every trick with fee spikes, a mempool that evicts, reorganisations and
+//! takeovers. `PICKET_SEEDS` sets how many are run.
+
+use bitcoin::{Transaction, Weight};
+use picket_channel::{Height, Outcome};
+use picket_onchain::deadlines::must_close;
+use picket_simchain::Room;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::host::KEY;
+use crate::random::for_each_seed;
+use crate::tricks::child;
+use crate::world::{CAPACITY, DEPOSIT, PEER, Payment, US, World};
+
+/// The least `fees.expiry_delta`: an incoming HTLC may expire this soon after its outgoing one.
+const DELTA: u32 = 40;
+const PEAK_SAT_VB: u64 = 40;
+
+struct Game {
+    world: World,
+    rng: ChaCha8Rng,
+    rate_sat_vb: u64,
+    /// The large HTLCs that we offered, and those whose preimages we have, with their amounts.
+    offered: Vec<(Payment, u64)>,
+    earned: Vec<(Payment, u64)>,
+    small_sat: u64,
+    /// What the peer may put in our mempool, and its coins.
+    commitment: Transaction,
+    is_revoked: bool,
+    coins: Vec<Transaction>,
+}
+
+impl Game {
+    fn new(seed: u64) -> Game {
+        let (mut world, mut rng) = (World::open(false), ChaCha8Rng::seed_from_u64(seed));
+        (0..rng.random_range(0..30)).for_each(|_| world.deposit(US, 294));
+        let coins = (0..8).map(|_| world.peers_coin()).collect();
+        let revoked = world.commitment_of(PEER);
+        let (mut small_sat, mut small) = (0, Vec::new());
+        for _ in 0..rng.random_range(0..40) {
+            let (from, sat) = (rng.random_range(US..=PEER), rng.random_range(600..3_000));
+            let payment = world.lock_in(from, sat, rng.random_range(18..24));
+            small_sat += sat;
+            small.extend((from == PEER).then_some(payment));
+        }
+        let mut large = |from, count| {
+            Vec::from_iter((0..count).map(|n| {
+                let sat = rng.random_range(150..300) * 1_000 + 10 * n + from as u64;
+                (world.lock_in(from, sat, rng.random_range(22..24)), sat)
+            }))
+        };
+        let (mut offered, earned) = (large(US, 1 + seed % 5), large(PEER, seed % 3));
+        if rng.random_bool(0.3) {
+            // The peer takes this one, and never signs our commitment.
+            offered.push((world.offer(US, 300_099, 22), 300_099));
+            [PEER, US].into_iter().for_each(|host| world.deliver_to(host));
+        }
+        let is_revoked = rng.random_bool(0.3);
+        let commitment = if is_revoked { revoked } else { world.commitment_of(PEER) };
+        world.hosts[PEER].crash();
+        let known = small.iter().chain(earned.iter().map(|(payment, _)| payment));
+        known.for_each(|payment| world.reveal(payment));
+        Game {
+            world,
+            rng,
+            rate_sat_vb: 1,
+            offered,
+            earned,
+            small_sat,
+            commitment,
+            is_revoked,
+            coins,
+        }
+    }
+
+    /// The peer's move before our commitment goes out.
+    fn open(&mut self) {
+        let (world, rng) = (&mut self.world, &mut self.rng);
+        match rng.random_range(0..4) {
+            0 => world.pin(&self.commitment, &self.coins.pop().unwrap(), rng.random_range(0..25)),
+            1 => {
+                world.chain.mine_with(vec![self.commitment.clone()]).unwrap();
+                world.until("the close", |world| world.channel(US).is_closed());
+                world.chain.reorg(1, Vec::new()).unwrap();
+            }
+            _ => {}
+        }
+    }
+
+    /// Spends an expired HTLC on our commitment with its preimage: as a pin, or for a moment only.
+    fn contest(&mut self) {
+        let (world, rng) = (&self.world, &mut self.rng);
+        let (payment, sat) = self.offered[rng.random_range(0..self.offered.len())];
+        let ours = world.commitment_of(US);
+        let is_there = world.chain.transaction(ours.compute_txid()).unwrap().is_some()
+            && ours.output.iter().any(|output| output.value.to_sat() == sat);
+        if let Some(coin) = self.coins.pop_if(|_| is_there) {
+            let txs = if rng.random_bool(0.5) {
+                vec![world.preimage_claim(&payment, &coin, 200_000, 2_000)]
+            } else {
+                vec![world.preimage_claim(&payment, &coin, 2_000_000, 0), child(&coin, 4_000_000)]
+            };
+            world.chain.broadcast(txs).unwrap();
+        }
+    }
+
+    fn turn(&mut self) {
+        let (world, rng) = (&mut self.world, &mut self.rng);
+        if rng.random_bool(0.3) {
+            self.rate_sat_vb = rng.random_range(3..=PEAK_SAT_VB);
+        }
+        let rate = self.rate_sat_vb;
+        world.set_fees(
+            rng.random_range(1..=rate.div_ceil(4)),
+            rate,
+            rng.random_range(rate.div_ceil(4)..=rate),
+        );
+        world.settle();
+        if rng.random_bool(0.1) {
+            let room =
+                world.chain.set_room(Room { mempool: Weight::from_wu(1_000), ..Room::default() });
+            world.chain.set_room(room.unwrap()).unwrap();
+        }
+        if rng.random_bool(0.2) {
+            world.hosts[US].take_over();
+        }
+        if rng.random_bool(0.3) {
+            self.contest();
+        }
+        self.world.block();
+        if self.rng.random_bool(0.08) {
+            self.world.chain.reorg(1, Vec::new()).unwrap();
+            self.world.mine(0);
+        }
+    }
+
+    /// Checks that nothing large has passed its last moment. Returns whether all of it is decided.
+    fn check(&self) -> bool {
+        let (world, height) = (&self.world, self.world.height());
+        let closing = world.spender(world.funding).filter(|found| found.height.is_some());
+        let is_claimed = |sat| {
+            closing.as_ref().is_some_and(|closing| {
+                self.is_revoked && closing.tx == self.commitment
+                    || world.is_mined(World::output(&closing.tx, sat))
+            })
+        };
+        let offered = self.offered.iter().filter(|(payment, _)| world.outcome(payment).is_none());
+        let earned = self.earned.iter().filter(|(_, sat)| !is_claimed(*sat));
+        let last: Option<Height> = (offered.map(|(payment, _)| payment.expiry.plus(DELTA)))
+            .chain(earned.map(|(payment, _)| payment.expiry))
+            .min();
+        assert!(last.is_none_or(|last| height < last), "an HTLC is lost at {height}");
+        last.is_none()
+    }
+}
+
+fn play(seed: u64) {
+    let mut game = Game::new(seed);
+    while !must_close(game.world.channel(US), game.world.height()) {
+        game.world.mine(1);
+    }
+    game.open();
+    game.world.hosts[US].force_close();
+    while !game.check() {
+        game.turn();
+    }
+
+    let Game { mut world, offered, earned, small_sat, .. } = game;
+    world.set_fees(1, 1, 1);
+    for _ in 0..5 {
+        (0..2).for_each(|_| world.block());
+        world.mine(150);
+    }
+    let is_paid = |payment| matches!(world.outcome(payment), Some(Outcome::Fulfilled(_)));
+    let paid: u64 =
+        offered.iter().filter(|(payment, _)| is_paid(payment)).map(|(_, sat)| sat).sum();
+    let due = DEPOSIT - CAPACITY / 2 - paid + earned.iter().map(|(_, sat)| sat).sum::<u64>();
+    let lost = due.saturating_sub(world.hosts[US].wallet().to_sat());
+    // Twice the peak rate for the commitment, its child and each large HTLC, and all the small ones.
+    let commitment = world.spender(world.funding).unwrap().tx;
+    let vsize = commitment.vsize() + 400 + 300 * (offered.len() + earned.len());
+    let bound = 2 * PEAK_SAT_VB * vsize as u64 + small_sat;
+    let kind = world.hosts[US].service().with_state(|state| state.closes()[&KEY].progress.kind);
+    println!("seed {seed}: {kind:?}, lost {lost} sat of at most {bound}");
+    assert!(lost <= bound);
+}
+
+#[test]
+fn no_mix_of_tricks_costs_more_than_fees() {
+    for_each_seed(12, play);
+}

@@ -1,0 +1,185 @@
+//! A wallet that is short, or that a peer tries to tie up.
+
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
+use picket_channel::ChannelKey;
+use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, GRACE};
+use picket_onchain::{ToChain, Watch};
+
+use crate::world::{PEER, US, World};
+
+/// The peer has us claim `small` HTLCs of 2,000 sat, while blocks need 10 sat/vB.
+fn timeout_behind_small_claims(coins: usize, small: u64, estimate_sat_vb: u64) {
+    let mut world = World::open(false);
+    (1..coins).for_each(|_| world.deposit(US, 5_000_000));
+    world.mine(1);
+    let smalls: Vec<_> = (0..small).map(|n| world.lock_in(PEER, 2_000 + n, 10)).collect();
+    let large = world.lock_in(US, 1_500_000, 20);
+    world.hosts[PEER].crash();
+    world.hosts[US].force_close();
+    let commitment = world.confirm(world.funding);
+    world.set_fees(1, 10, estimate_sat_vb);
+    world.mine(10);
+    smalls.iter().for_each(|payment| world.reveal(payment));
+    let htlc = World::output(&commitment, 1_500_000);
+    world.confirm_by([htlc], large.expiry.plus(GRACE + 2 * CONFIRM));
+}
+
+#[test]
+fn a_small_claim_that_cannot_confirm_leaves_the_only_coin_to_a_large_one() {
+    timeout_behind_small_claims(1, 1, 10);
+}
+
+#[test]
+fn small_claims_that_cannot_confirm_leave_a_coin_of_sixteen_to_a_large_one() {
+    timeout_behind_small_claims(16, 64, 10);
+}
+
+#[test]
+fn small_claims_that_a_wrong_estimate_let_out_give_their_coin_up() {
+    timeout_behind_small_claims(1, 64, 1);
+}
+
+#[test]
+fn a_commitment_in_the_mempool_gets_the_coin_that_another_channels_small_claim_holds() {
+    let mut world = World::open(false);
+    let small = world.lock_in(PEER, 2_000, 10);
+    world.hosts[US].force_close();
+    world.confirm(world.funding);
+    world.open_others(1, Amount::from_sat(4_000_000));
+    let large = world.lock_in(US, 1_500_000, 20);
+    let funding = world.channel(US).terms().funding;
+    world.hosts[PEER].crash();
+    world.set_fees(1, 10, 1);
+    world.mine(1);
+    world.select(crate::host::KEY);
+    world.reveal(&small);
+    (0..3).for_each(|_| world.block());
+    assert_eq!(world.hosts[US].wallet(), Amount::ZERO, "the small claim holds the coin");
+
+    world.set_fees(1, 10, 10);
+    world.mine_to(large.expiry.plus(GRACE));
+    world.select(large.key);
+    world.hosts[US].force_close();
+    world.confirm_by([funding], large.expiry.plus(GRACE + CONFIRM));
+}
+
+#[test]
+fn small_htlcs_do_not_hold_down_the_bid_for_a_large_one() {
+    let mut world = World::open(false);
+    let mut payments: Vec<_> = (0..150).map(|n| world.lock_in(PEER, 600 + n, 20)).collect();
+    payments.push(world.lock_in(PEER, 1_400_000, 20));
+    world.hosts[PEER].crash();
+    world.hosts[US].force_close();
+    let commitment = world.confirm(world.funding);
+    world.set_fees(1, 100, 100);
+    world.mine(1);
+    payments.iter().for_each(|payment| world.reveal(payment));
+    world.confirm_by([World::output(&commitment, 1_400_000)], payments[0].expiry);
+}
+
+#[test]
+fn an_htlc_that_is_worth_less_than_its_fee_is_not_claimed() {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 1_000, 20);
+    world.hosts[PEER].crash();
+    world.hosts[US].force_close();
+    let htlc = World::output(&world.confirm(world.funding), 1_000);
+    world.set_fees(1, 100, 100);
+    let before = world.hosts[US].wallet();
+    world.mine_to(payment.expiry);
+    (0..2).for_each(|_| world.block());
+    assert!(!world.is_mined(htlc));
+    world.set_fees(1, 1, 1);
+    world.confirm_by([htlc], world.height().plus(2));
+    assert!(before - world.hosts[US].wallet() < Amount::from_sat(1_000));
+}
+
+#[test]
+fn dust_sent_to_the_wallet_does_not_stop_it_splitting_change() {
+    let mut world = World::open(false);
+    (0..15).for_each(|_| world.deposit(US, 294));
+    world.mine(1);
+    let payments: Vec<_> = (0..480).map(|n| world.lock_in(US, 3_600 + n, 20)).collect();
+    let expiry = payments[0].expiry;
+    world.hosts[PEER].crash();
+    world.set_fees(1, 5, 5);
+    world.mine_to(expiry.plus(GRACE));
+    let commitment = world.commitment_of(US);
+    world.hosts[US].force_close();
+    let outputs = (0..480).map(|n| World::output(&commitment, 3_600 + n));
+    world.confirm_by(outputs, expiry.plus(GRACE + CONFIRM));
+}
+
+#[test]
+fn a_bid_that_the_wallet_cannot_afford_is_lowered() {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 1_500_000, 20);
+    world.hosts[PEER].crash();
+    // The estimate asks for 500,000 sat of the 400,000 that are left, and blocks take far less.
+    let to = bitcoin::Address::p2wsh(&ScriptBuf::new(), bitcoin::Network::Regtest);
+    let sent = world.hosts[US].wallet() - Amount::from_sat(400_000);
+    world.hosts[US].service().withdraw(&to, sent, None).unwrap();
+    world.block();
+    world.set_fees(1, 50, 1_000);
+    world.mine_to(payment.expiry.plus(GRACE));
+    world.hosts[US].force_close();
+    world.settle();
+    assert_eq!(world.hosts[US].service().with_state(|state| state.balance().starved_claims), 1);
+    world.confirm_by([world.funding], world.height().plus(1));
+}
+
+#[test]
+fn a_large_balance_beside_a_small_htlc_does_not_wait_out_a_spike() {
+    let mut world = World::open(false);
+    let payment = world.lock_in(PEER, 1_000, 20);
+    world.hosts[PEER].crash();
+    world.set_fees(1, 30, 30);
+    world.mine(1);
+    world.reveal(&payment);
+    world.hosts[US].force_close();
+    world.confirm_by([world.funding], world.height().plus(1));
+}
+
+#[test]
+fn a_withdrawal_that_pays_too_little_is_raised() {
+    let mut world = World::new(true);
+    let to = world.hosts[PEER].service().new_address().unwrap();
+    world.set_fees(1, 30, 1);
+    let txid = world.hosts[US].service().withdraw(&to, Amount::from_sat(100_000), None).unwrap();
+    world.set_fees(1, 30, 30);
+    world.mine(COOPERATIVE - 1);
+    world.block();
+    assert_eq!(world.chain.transaction(txid).unwrap().unwrap().height, None, "it has its time");
+    world.block();
+    assert!(world.chain.transaction(txid).unwrap().unwrap().height.is_some());
+}
+
+#[test]
+fn a_node_with_many_channels_splits_its_only_coin_once() {
+    let mut world = World::new(false);
+    for key in (100..420).map(ChannelKey) {
+        let watch =
+            Watch { key, outpoint: OutPoint::null(), output: TxOut::NULL, depth: 1, scid: None };
+        world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
+    }
+    (0..4).for_each(|_| world.block());
+    let sent = world.chain.broadcasts().unwrap().into_iter().map(|sent| sent.tx);
+    let sent = sent.filter(|tx| !picket_simchain::faucet::is_faucet(tx));
+    let coins: usize =
+        sent.collect::<std::collections::HashSet<_>>().iter().map(|tx| tx.output.len()).sum();
+    assert!((20..=40).contains(&coins), "it made {coins} coins for 320 channels");
+    assert!(world.hosts[US].wallet().to_sat() > crate::world::DEPOSIT - 2_000);
+}
+
+#[test]
+fn a_withdrawal_leaves_what_the_pending_htlcs_need() {
+    let mut world = World::open(false);
+    (0..20).for_each(|n| _ = world.lock_in(US, 80_000 + n, 100));
+    let to = world.hosts[PEER].service().new_address().unwrap();
+    let leaving = |sat| {
+        let sent = world.hosts[US].wallet() - Amount::from_sat(sat);
+        world.hosts[US].service().withdraw(&to, sent, None)
+    };
+    assert!(leaving(1_000_000).unwrap_err().to_string().contains("must keep 1370200 sat"));
+    leaving(1_400_000).unwrap();
+}

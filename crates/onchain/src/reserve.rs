@@ -1,0 +1,38 @@
+//! What the wallet must hold so that every channel with an HTLC can close at once in a fee spike.
+
+use bitcoin::{Amount, FeeRate, Weight};
+use picket_channel::Channel;
+
+use crate::Feerates;
+
+/// Allows for a spike to 100 sat/vB and for a bid that overshoots it by one doubling.
+const SPIKE: FeeRate = FeeRate::from_sat_per_kwu(200 * 250);
+/// A commitment without HTLCs, and the child that pays for it.
+const CLOSE: Weight = Weight::from_wu(1_124 + 720);
+/// An HTLC's output, and an HTLC transaction of its own with a coin and change.
+const HTLC: Weight = Weight::from_wu(172 + 706 + 400);
+/// HTLCs come and go faster than an operator can deposit, so one channel in this many counts as busy.
+const BUSY_ONE_IN: usize = 8;
+
+/// The fee rate to be ready for.
+pub fn rate(market: &Feerates) -> FeeRate {
+    SPIKE.max(FeeRate::from_sat_per_kwu(2 * market.urgent.to_sat_per_kwu()))
+}
+
+/// The fees of enforcing the pending HTLCs of `channel` at `rate`. No claim pays more than it is
+/// worth, so small HTLCs cannot inflate this.
+pub fn for_channel(channel: &Channel, rate: FeeRate) -> Amount {
+    let outgoing = channel.outgoing().filter(|htlc| !htlc.is_resolved()).map(|htlc| htlc.amount);
+    let amounts = outgoing.chain(channel.incoming().map(|htlc| htlc.amount));
+    let (mut value, mut fees) = (Amount::ZERO, Amount::ZERO);
+    for amount in amounts.map(|amount| amount.floor()) {
+        value += amount;
+        fees += amount.min(rate * HTLC);
+    }
+    fees + value.min(rate * CLOSE)
+}
+
+/// The least reserve of a node with this many channels.
+pub fn least(channels: usize, rate: FeeRate) -> Amount {
+    rate * (CLOSE + HTLC) * channels.div_ceil(BUSY_ONE_IN) as u64
+}
