@@ -4,7 +4,7 @@ use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, Transaction, TxIn, TxOut};
 use picket_channel::commitment::funding_digest;
-use picket_channel::{Message, Outcome, curve};
+use picket_channel::{Failure, FailureCode, Message, Outcome, curve};
 use picket_onchain::CloseKind;
 
 use crate::host::KEY;
@@ -174,4 +174,25 @@ fn a_timeout_that_a_reorganisation_replaces_with_the_preimage_is_never_failed_up
         assert_eq!(world.outcome(&payment), Some(&Outcome::Fulfilled(payment.preimage)));
         world.audit(CloseKind::LocalForce, -50_000, USUAL_FEES);
     });
+}
+
+#[test]
+fn a_preimage_is_found_for_an_htlc_that_only_the_peers_commitment_has() {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 50_000, 40);
+    let mut theirs = world.channel(PEER).clone();
+    // The peer fails it and signs, which takes it off our commitment, and then uses its own.
+    let failed = Outcome::Failed(Failure::Local(FailureCode::PermanentChannelFailure));
+    world.hosts[PEER].act(|channel, env, effects| {
+        channel.settle(payment.id, failed, effects);
+        channel.sign(env, effects);
+    });
+    world.deliver_to(US);
+    assert_eq!(world.channel(US).balances().pending.0, 0);
+    theirs.settle(payment.id, Outcome::Fulfilled(payment.preimage), &mut Default::default());
+    world.hosts[PEER].channel = Some(theirs);
+    world.hosts[PEER].force_close();
+    let commitment = world.confirm(world.funding);
+    world.confirm(World::output(&commitment, 50_000));
+    assert_eq!(world.outcome(&payment), Some(&Outcome::Fulfilled(payment.preimage)));
 }

@@ -168,3 +168,15 @@ fn a_broadcast_that_got_no_answer_is_sent_again_without_waiting_for_a_block() {
     set(&world, Service::Normal);
     world.confirm(world.funding);
 }
+
+#[test]
+fn a_block_with_a_huge_witness_is_followed() {
+    let mut world = World::new(false);
+    let script_pubkey = world.hosts[US].service().new_address().unwrap().script_pubkey();
+    let output = bitcoin::TxOut { value: Amount::from_sat(DEPOSIT), script_pubkey };
+    let mut tx = picket_simchain::faucet::transaction(vec![output]);
+    tx.input[0].witness = bitcoin::Witness::from_slice(&[[0; 0]; 500_001]);
+    world.chain.mine_with(vec![tx]).unwrap();
+    world.mine(0);
+    assert_eq!(world.hosts[US].wallet().to_sat(), 2 * DEPOSIT);
+}

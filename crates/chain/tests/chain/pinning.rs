@@ -168,3 +168,24 @@ fn a_timeout_that_is_cycled_out_of_the_mempool_is_back_before_the_next_block() {
     }
     world.confirm_by([htlc], payment.expiry.plus(1));
 }
+
+#[test]
+fn a_batch_that_the_peer_voids_keeps_its_bid() {
+    let mut world = World::open(false);
+    let coin = world.peers_coin();
+    let payments = [300_000, 300_001].map(|sat| world.lock_in(US, sat, 20));
+    world.hosts[PEER].crash();
+    world.hosts[US].force_close();
+    let htlc = World::output(&world.confirm(world.funding), 300_001);
+    world.set_fees(1, 1_000, 1);
+    world.mine_to(payments[0].expiry);
+    (0..8).for_each(|_| world.block());
+    let rate = |world: &mut World| {
+        world.settle();
+        world.spender(htlc).map(|found| found.fee / found.tx.weight()).unwrap()
+    };
+    let before = rate(&mut world);
+    world.chain.mine_with(vec![world.preimage_claim(&payments[0], &coin, 1_000, 0)]).unwrap();
+    world.mine(0);
+    assert!(before.to_sat_per_vb_floor() > 10 && rate(&mut world) > before);
+}
