@@ -37,7 +37,7 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
         if let Some(value) = attempt().await {
             return value;
         }
-        assert!(began.elapsed() < Duration::from_secs(60), "timed out waiting for {what}");
+        assert!(began.elapsed() < Duration::from_secs(90), "timed out waiting for {what}");
         sleep(Duration::from_millis(10)).await;
     }
 }

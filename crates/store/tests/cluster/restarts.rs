@@ -33,7 +33,6 @@ async fn a_frozen_leader_is_replaced_and_follows_when_it_wakes() {
     cluster.all_hold("new").await;
 }
 
-/// Both die at once, so that neither is left to witness a pact.
 #[tokio::test]
 async fn killed_members_restart_on_their_parents_word_with_a_host_missing() {
     let mut cluster = Cluster::running().await;
@@ -45,7 +44,6 @@ async fn killed_members_restart_on_their_parents_word_with_a_host_missing() {
     cluster.write(b, "newer").await;
 }
 
-/// The third host goes only after the goodbye, so there is no other pact.
 #[tokio::test]
 async fn a_host_that_said_goodbye_restarts_beside_its_witness_alone() {
     let mut cluster = Cluster::running().await;
@@ -74,12 +72,14 @@ async fn the_two_that_are_left_reboot_in_turn_at_once() {
     cluster.all_hold("third").await;
 }
 
+/// A pact takes most of a minute to make, so this one test has both its gain and its price.
 #[tokio::test]
-async fn under_a_pact_each_of_two_hosts_loses_power_and_its_disk_in_turn() {
+async fn a_pact_outlasts_each_hosts_power_and_disk_and_only_an_operator_ends_it_without_a_witness()
+{
     let mut cluster = Cluster::running().await;
-    let [gone, a, b] = cluster.healthy().await;
+    let [away, a, b] = cluster.healthy().await;
     cluster.back_up(b);
-    cluster.kill_host(gone).await;
+    cluster.signal(away, Signal::SIGSTOP);
     cluster.write(a, "new").await;
     let losses = [Cluster::wipe, Cluster::restore];
     for ((host, witness), lose_disk) in [(a, b), (b, a)].into_iter().zip(losses) {
@@ -90,6 +90,15 @@ async fn under_a_pact_each_of_two_hosts_loses_power_and_its_disk_in_turn() {
         cluster.start(host);
         cluster.holds(host, "new").await;
     }
+
+    until_vouched(&cluster, a, b).await;
+    cluster.kill_host(b).await;
+    cluster.signal(away, Signal::SIGCONT);
+    let report = cluster.waits(a, Waiting::Pact { witness: member(b) }).await;
+    assert!(report.to_string().contains("`picket store confirm witness-is-off`"));
+    cluster.serves_nothing(away).await;
+    cluster.command(a, "confirm witness-is-off").unwrap();
+    cluster.holds(away, "new").await;
 }
 
 #[tokio::test]
@@ -129,22 +138,6 @@ async fn an_operator_ends_the_wait_for_sound_disks_and_loses_nothing() {
     cluster.write(b, "newer").await;
     cluster.start(gone);
     cluster.all_hold("newer").await;
-}
-
-#[tokio::test]
-async fn an_operator_ends_the_wait_for_a_lost_witness() {
-    let mut cluster = Cluster::running().await;
-    let [bound, witness, away] = cluster.healthy().await;
-    cluster.signal(away, Signal::SIGSTOP);
-    until_vouched(&cluster, bound, witness).await;
-    cluster.write(bound, "new").await;
-    cluster.kill_host(witness).await;
-    cluster.signal(away, Signal::SIGCONT);
-    let report = cluster.waits(bound, Waiting::Pact { witness: member(witness) }).await;
-    assert!(report.to_string().contains("`picket store confirm witness-is-off`"));
-    cluster.serves_nothing(away).await;
-    cluster.command(bound, "confirm witness-is-off").unwrap();
-    cluster.holds(away, "new").await;
 }
 
 /// The lost-quorum runbook at its worst: one host is gone for good, and another's disk is empty.

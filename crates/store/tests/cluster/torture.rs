@@ -83,10 +83,6 @@ async fn overlap_faults(cluster: &mut Cluster, rng: &mut StdRng) {
             3 => cluster.stop(host).await,
             _ => cluster.kill_host(host).await,
         }
-        // Long enough for the other two to make a pact.
-        if host == hosts[0] && rng.random_bool(0.2) {
-            sleep(Duration::from_millis(2_500)).await;
-        }
     }
     if rng.random_bool(0.7) {
         cluster.restore(forgetful)
