@@ -102,20 +102,21 @@ fn add_store(m: &mut Metrics, store: Option<&Report>) {
     m.0.register("store_sync_seconds", "How long its disk now takes to sync", sync);
     let differs = !status.differs_from.is_empty();
     m.gauge("store_differs", "Whether its state differs from another member's", differs);
+    let waiting = status.waiting.filter(|_| report.is_lasting);
     m.gauge(
         "store_awaits_disk_confirmation",
         "Whether it waits because nothing vouches for its disk",
-        matches!(status.waiting, Some(Waiting::Unvouched { .. })),
+        matches!(waiting, Some(Waiting::Unvouched { .. })),
     );
     m.gauge(
         "store_awaits_witness",
         "Whether it waits for the witness of its pact",
-        matches!(status.waiting, Some(Waiting::Pact { .. })),
+        matches!(waiting, Some(Waiting::Pact { .. })),
     );
     m.gauge(
         "store_data_missing",
         "Whether it waits because the disks that answer may lack a write",
-        status.waiting == Some(Waiting::DataMissing),
+        waiting == Some(Waiting::DataMissing),
     );
 }
 
@@ -125,6 +126,7 @@ fn add_activity(m: &mut Metrics, activity: &Activity) {
     m.gauge("connected_peers", "Connected peers", activity.connected_peers);
     m.gauge("pending_htlcs", "HTLCs in flight, both ways", activity.pending_htlcs);
     m.gauge("waiting_forwards", "Forwards waiting for a channel", activity.waiting_forwards);
+    m.gauge("wallet_shortfall_sat", "What the fee reserve lacks", activity.wallet_shortfall_sat);
     m.gauge("block_height", "The chain's tip", activity.block_height);
     m.gauge("chain_healthy", "Whether the tip is recent enough to forward", activity.chain_healthy);
     m.gauge("alerts", "Matters that wait for an operator", activity.alerts.len() as u64);

@@ -60,8 +60,12 @@ fn a_channel_that_is_never_funded_is_dropped_without_a_broadcast() {
     world.fund();
     world.hosts[US].crash();
     world.mine(1);
-    world.mine(2016);
+    world.mine(1_000);
+    world.hosts[PEER].take_over();
+    world.mine(1_016);
     world.until("the peer to give up", |world| world.hosts[PEER].is_resolved);
+    world.hosts[PEER].service().wait_for_review();
+    assert!(world.hosts[PEER].service().with_state(|state| state.closes().is_empty()));
     assert!(world.chain.broadcasts().unwrap().iter().all(|sent| sent.from == Sender::Lab));
 }
 
@@ -163,4 +167,16 @@ fn a_broadcast_that_got_no_answer_is_sent_again_without_waiting_for_a_block() {
     std::thread::sleep(Duration::from_millis(500));
     set(&world, Service::Normal);
     world.confirm(world.funding);
+}
+
+#[test]
+fn a_block_with_a_huge_witness_is_followed() {
+    let mut world = World::new(false);
+    let script_pubkey = world.hosts[US].service().new_address().unwrap().script_pubkey();
+    let output = bitcoin::TxOut { value: Amount::from_sat(DEPOSIT), script_pubkey };
+    let mut tx = picket_simchain::faucet::transaction(vec![output]);
+    tx.input[0].witness = bitcoin::Witness::from_slice(&[[0; 0]; 500_001]);
+    world.chain.mine_with(vec![tx]).unwrap();
+    world.mine(0);
+    assert_eq!(world.hosts[US].wallet().to_sat(), 2 * DEPOSIT);
 }
