@@ -65,7 +65,7 @@ fn takeovers_at_random_moments_close_nothing_and_lose_nothing() {
         for number in 0..PAYMENTS {
             node.pay(Payment { amount: Msat(1_000_000), ..Payment::new(number) });
             node.turn(PAYER, |shard| {
-                shard.set_store(Store { is_slow: false, is_congested: rng.random_ratio(1, 3) });
+                shard.set_store(Store { is_congested: rng.random_ratio(1, 3), ..Store::default() });
             });
             for _ in 0..rng.random_range(0..80) {
                 node.step_at_random(rng);

@@ -12,7 +12,7 @@ use lightning::types::features::InitFeatures;
 
 use super::Endpoint;
 use crate::connection::{Connection, Ended, Phase};
-use crate::floating::{Floating, Heirloom, Stage, Trial, Verdict};
+use crate::floating::{Floating, Heirloom, Ruling, Stage, Trial, Verdict};
 use crate::{ConnId, Event};
 
 /// Present only if sessions are resumed.
@@ -20,7 +20,7 @@ pub(super) struct Resuming {
     floating: Floating,
     /// Sessions that may have come to rest.
     restless: HashSet<ConnId>,
-    verdicts: (Sender<(ConnId, Verdict)>, Receiver<(ConnId, Verdict)>),
+    verdicts: (Sender<Ruling>, Receiver<Ruling>),
     stage: Stage,
 }
 
@@ -63,7 +63,7 @@ impl Endpoint {
         &mut self,
         floating: &Floating,
         heirloom: Heirloom,
-        verdicts: &Sender<(ConnId, Verdict)>,
+        verdicts: &Sender<Ruling>,
     ) -> Result<Trial, String> {
         let restored = floating.restore(&heirloom, &self.shared.init, &self.gate);
         let restored = restored.map_err(|error| error.to_string())?;

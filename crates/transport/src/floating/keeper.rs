@@ -130,6 +130,7 @@ impl Keeper {
             self.send(Packet::Announcement, 0);
             self.shared.claimed.store(true, Ordering::Release);
             self.shared.wake_workers();
+            tracing::debug!("claimed the floating address");
         }
         if let Some(court) = court {
             let thread = std::thread::Builder::new().name("trials".into());

@@ -41,7 +41,7 @@ use self::packets::Packets;
 pub(crate) use self::routes::Saved;
 pub use self::routes::{BadRecord, Routes};
 use self::routes::{Record, Route, RouteId};
-pub(crate) use self::trials::{Trial, Verdict};
+pub(crate) use self::trials::{Ruling, Trial, Verdict};
 use crate::socket::{GatedSocket, Offsets};
 
 /// A checkpoint logs this many connections at a time, about 16 KB, and this often.

@@ -66,10 +66,13 @@ pub(crate) enum Verdict {
     Broken,
 }
 
+/// What a worker is told.
+pub(crate) type Ruling = (ConnId, Verdict);
+
 pub(crate) struct Trial {
     subject: Subject,
     conn: ConnId,
-    worker: (Sender<(ConnId, Verdict)>, Arc<Waker>),
+    worker: (Sender<Ruling>, Arc<Waker>),
     /// The first probe and the latest.
     probed: Option<(Instant, Instant)>,
     may_send: bool,
@@ -93,11 +96,7 @@ impl Subject {
 }
 
 impl Trial {
-    pub fn new(
-        subject: Subject,
-        conn: ConnId,
-        worker: (Sender<(ConnId, Verdict)>, Arc<Waker>),
-    ) -> Self {
+    pub fn new(subject: Subject, conn: ConnId, worker: (Sender<Ruling>, Arc<Waker>)) -> Self {
         let [may_send, is_input_whole, is_hurried, is_slow] = [false; 4];
         Self { subject, conn, worker, probed: None, may_send, is_input_whole, is_hurried, is_slow }
     }
