@@ -26,6 +26,8 @@ pub(super) type Ports = (u16, SocketAddrV4);
 
 /// What one instance's socket has sent on a connection.
 struct Socket {
+    /// Never the same for two sockets, even if a later connection has the same ports.
+    serial: usize,
     host: Host,
     /// Its TCP timestamp when the lab started.
     clock: Option<u32>,
@@ -36,6 +38,7 @@ struct Socket {
 /// Tells apart the sockets that have carried each connection, one after the other.
 pub(super) struct Streams {
     started: Instant,
+    packets: usize,
     sockets: HashMap<Ports, Vec<Socket>>,
     /// In words, each time that two sockets sent at the same place.
     pub(super) overlaps: Vec<String>,
@@ -43,11 +46,11 @@ pub(super) struct Streams {
 
 impl Streams {
     pub(super) fn new() -> Self {
-        Self { started: Instant::now(), sockets: HashMap::new(), overlaps: Vec::new() }
+        Self { started: Instant::now(), packets: 0, sockets: HashMap::new(), overlaps: Vec::new() }
     }
 
-    /// Takes a packet from the floating address, and says how many sockets carried its connection
-    /// before the one that sent it.
+    /// Takes a packet from the floating address, and names the socket that sent it. A socket that
+    /// began its connection itself is 0.
     pub(super) fn follow(&mut self, host: Host, packet: &Captured) -> usize {
         let timestamp = packet.tcp.options_iterator().find_map(|option| match option {
             Ok(TcpOptionElement::Timestamp(value, _)) => Some(value),
@@ -61,11 +64,20 @@ impl Streams {
             return 0;
         }
         let first = packet.tcp.sequence_number();
-        self.take(ports, Socket { host, clock, first, end: first.wrapping_add(packet.data_bytes) })
+        self.take(ports, (host, clock), first, first.wrapping_add(packet.data_bytes))
     }
 
-    fn take(&mut self, ports: Ports, sent: Socket) -> usize {
+    fn take(
+        &mut self,
+        ports: Ports,
+        (host, clock): (Host, Option<u32>),
+        first: u32,
+        end: u32,
+    ) -> usize {
+        self.packets += 1;
         let sockets = self.sockets.entry(ports).or_default();
+        let serial = if sockets.is_empty() { 0 } else { self.packets };
+        let sent = Socket { serial, host, clock, first, end };
         let is_sender = |known: &Socket| {
             let apart = |(a, b): (u32, u32)| (a.wrapping_sub(b) as i32).unsigned_abs();
             known.host == sent.host
@@ -86,7 +98,7 @@ impl Streams {
             Some(_) => {}
             None => sockets.push(sent),
         }
-        index
+        sockets[index].serial
     }
 }
 
@@ -130,7 +142,7 @@ mod tests {
         let (mut streams, ports) = (Streams::new(), (9735, "10.10.0.1:1".parse().unwrap()));
         let take = |&(host, clock, first, end): &(Host, u32, u32, u32)| {
             let [first, end] = [first, end].map(|at| at.wrapping_sub(150));
-            streams.take(ports, Socket { host, clock: Some(clock), first, end })
+            streams.take(ports, (host, Some(clock)), first, end)
         };
         (packets.iter().map(take).collect(), streams.overlaps.len())
     }
@@ -139,7 +151,7 @@ mod tests {
     fn each_successor_goes_on_where_the_last_stopped_and_may_repeat_only_itself() {
         let packets =
             [(A, 0, 0, 100), (B, LEAP, 100, 200), (B, LEAP + 3, 100, 200), (A, 2 * LEAP, 200, 300)];
-        assert_eq!(follow(&packets), (vec![0, 1, 1, 2], 0));
+        assert_eq!(follow(&packets), (vec![0, 2, 2, 4], 0));
     }
 
     #[test]
@@ -151,6 +163,6 @@ mod tests {
     #[test]
     fn a_dead_holders_socket_stays_its_own_when_its_host_resumes_the_connection() {
         let packets = [(A, 0, 0, 100), (A, LEAP, 100, 200), (A, 5, 100, 120)];
-        assert_eq!(follow(&packets), (vec![0, 1, 0], 1));
+        assert_eq!(follow(&packets), (vec![0, 2, 0], 1));
     }
 }
