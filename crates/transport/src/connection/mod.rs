@@ -36,6 +36,8 @@ pub struct Connection {
     pub route: Option<LoggedRoute>,
     /// What the peer offered in its `init`.
     pub features: InitFeatures,
+    /// The session was inherited and may have lost input, so it is not to be passed on.
+    pub is_suspect: bool,
     cipher: Cipher,
     /// For an inherited session, the first byte that this instance had to read from the socket.
     resumed_at: Option<u32>,
@@ -156,6 +158,7 @@ impl Connection {
             route: None,
             features: InitFeatures::empty(),
             resumed_at: None,
+            is_suspect: false,
             cipher: Cipher::Handshake(Box::new(Handshake { awaiting, received: Vec::new() })),
         }
     }

@@ -56,6 +56,7 @@ impl Connection {
     pub fn is_quiet(&self) -> bool {
         self.phase == Phase::Live
             && self.kept
+            && !self.is_suspect
             && self.outbox.is_empty()
             && self.route.as_ref().is_some_and(|route| route.tcp().can_be_restored())
             && matches!(&self.cipher, Cipher::Session(_, decryptor) if decryptor.state().is_some())

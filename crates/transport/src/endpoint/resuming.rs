@@ -87,34 +87,46 @@ impl Endpoint {
 
     pub(super) fn heed_verdicts(&mut self) {
         let Some(Resuming { floating, verdicts, .. }) = &self.resuming else { return };
+        if verdicts.1.is_empty() {
+            return;
+        }
         let (floating, verdicts) = (floating.clone(), Vec::from_iter(verdicts.1.try_iter()));
         for (conn, verdict) in verdicts {
-            let connection = self.connections.get(conn);
-            let peer = connection.and_then(|connection| connection.peer);
-            let can_dial = peer.is_some_and(|peer| self.plan.can_dial(&peer));
-            // The segment that showed it may have been missed.
-            let is_whole = connection.is_some_and(Connection::has_spoken_both_ways);
+            let is_resumed = self.heed(conn, verdict);
             match verdict {
-                Verdict::MaySend if connection.is_some() => {
-                    self.connections[conn].pass_trial();
-                    self.plan_flush(conn);
-                }
-                Verdict::Slow if can_dial && !is_whole => {
-                    tracing::debug!(?peer, "a resumed session is slower than a new one");
-                    self.end(conn, Ended::Unresumed);
-                }
                 Verdict::MaySend | Verdict::Slow => {}
-                Verdict::Whole | Verdict::Lost if is_whole => floating.count_resumed(),
-                Verdict::Whole if connection.is_some() => floating.count_resumed(),
-                Verdict::Whole | Verdict::Lost | Verdict::Broken => {
-                    floating.count_reset();
-                    if connection.is_some() {
-                        tracing::debug!(?peer, ?verdict, "a resumed session is not whole");
-                        self.end(conn, Ended::Unresumed);
-                    }
-                }
+                _ if is_resumed => floating.count_resumed(),
+                _ => floating.count_reset(),
             }
         }
+    }
+
+    /// Returns whether the connection goes on.
+    fn heed(&mut self, conn: ConnId, verdict: Verdict) -> bool {
+        let Some(connection) = self.connections.get_mut(conn) else { return false };
+        let peer = connection.peer.expect("a resumed session has a peer");
+        match verdict {
+            Verdict::MaySend => {
+                connection.pass_trial();
+                self.plan_flush(conn);
+            }
+            // The segment that showed it may have been missed.
+            Verdict::Slow | Verdict::Lost if connection.has_spoken_both_ways() => {
+                connection.is_suspect = false;
+            }
+            Verdict::Whole => connection.is_suspect = false,
+            // Each of several takeovers in a row would otherwise start the wait afresh.
+            Verdict::Slow if !self.plan.can_dial(&peer) => {
+                connection.is_suspect = true;
+                connection.stir();
+            }
+            Verdict::Slow | Verdict::Lost | Verdict::Broken => {
+                tracing::debug!(%peer, ?verdict, "giving up on a resumed session");
+                self.end(conn, Ended::Unresumed);
+                return false;
+            }
+        }
+        true
     }
 
     /// Ends the rest of each of these sessions. Call it before logging a change to one of a peer's

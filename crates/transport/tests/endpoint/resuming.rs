@@ -206,6 +206,8 @@ fn a_peer_whose_input_was_acknowledged_and_never_logged_is_reset() {
         let second = lead(Start::of(2), &committed);
         let conn = expect_resumed(&second, &peer);
         peer.send(&NOTE).unwrap();
+        wait_until("it is not to be passed on", || committed.replay().resting().count() == 0);
+        second.expect_nothing();
         second.expect_disconnected(&peer, conn, true);
         expect_reset(&peer);
         expect_counted(&second, 0, 1);
