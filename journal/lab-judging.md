@@ -141,7 +141,7 @@ follows from the faults alone (`testbed/src/vouching.rs`), and `docs/promises.md
 
 | Question | Choice | Why |
 |---|---|---|
-| "Long enough for the other two to make a pact" | 2 s, or a reboot | That is when the store makes one. The format's 60 s is when it must have. |
+| "Long enough for the other two to make a pact" | 50 s | That is when the store makes one. The format's 60 s is when it must have. |
 | When the second exception ends | When the member is recovered | The format gives no end, and a pact ends then. |
 | Time with a majority but no way to the peers | Delays a clock's start, but is not taken out later | The format takes out only time without a majority. |
 | A second with no settlement and nothing waiting | Served | At low rates, and in the drain, most seconds would be misses. |

@@ -32,11 +32,10 @@ fn keeps_the_promises(name: &str) {
 }
 
 macro_rules! side_by_side {
-    ($($(#[$attribute:meta])* $test:ident),* $(,)?) => {
+    ($($test:ident),* $(,)?) => {
         const SIDE_BY_SIDE: &[&str] = &[$(stringify!($test)),*];
         $(
             #[test]
-            $(#[$attribute])*
             fn $test() {
                 keeps_the_promises(&stringify!($test).replace('_', "-"));
             }
@@ -45,7 +44,6 @@ macro_rules! side_by_side {
 }
 
 side_by_side! {
-    #[ignore = "misses 10 s: an active whose uplink flaps keeps its lease"]
     flapping_uplink,
     host_gone,
     odd_peers,
@@ -53,7 +51,6 @@ side_by_side! {
     overlapping_disks,
     rolling_trouble,
     slow_disks,
-    #[ignore = "misses 10 s: connections wait out TCP's backoff"]
     uplink,
 }
 

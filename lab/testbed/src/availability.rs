@@ -119,9 +119,9 @@ mod tests {
     fn only_the_overlap_of_two_lost_members_lacks_a_majority() {
         let faults = [
             (Target::Member(A), Action::Freeze, 1, 6),
-            (Target::Host(B), cut(Side::Cluster), 2, 9),
+            (Target::Host(B), cut(Side::Cluster), 4, 9),
         ];
-        assert_eq!(spans(&faults), [(2, 6, Lack::Majority)]);
+        assert_eq!(spans(&faults), [(4, 6, Lack::Majority)]);
     }
 
     #[test]
@@ -183,12 +183,12 @@ mod tests {
         let away_until = |back, next| {
             spans(&[
                 (Target::Host(A), cut(Side::Cluster), 1, back),
-                (Target::Member(B), Action::Kill, next, 20),
+                (Target::Member(B), Action::Kill, next, 70),
             ])
         };
-        assert_eq!(away_until(2, 3), []);
-        assert_eq!(away_until(9, 10), [(10, 20, Lack::Vouching)]);
-        assert_eq!(away_until(9, 8), [(8, 9, Lack::Majority), (9, 20, Lack::Vouching)]);
-        assert_eq!(away_until(9, 11), []);
+        assert_eq!(away_until(50, 51), []);
+        assert_eq!(away_until(59, 60), [(60, 70, Lack::Vouching)]);
+        assert_eq!(away_until(59, 58), [(58, 59, Lack::Majority), (59, 70, Lack::Vouching)]);
+        assert_eq!(away_until(59, 61), []);
     }
 }

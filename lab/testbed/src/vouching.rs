@@ -7,8 +7,8 @@ use crate::Host;
 
 /// With all three members up and connected for this long, each counts as recovered.
 pub(crate) const RECOVERY: Duration = Duration::from_secs(2);
-/// Two members may have made a pact against a third that has been down for this long.
-const PACT_POSSIBLE: Duration = Duration::from_secs(2);
+/// Two members make a pact against a third that has been down for this long.
+const PACT_POSSIBLE: Duration = Duration::from_secs(50);
 /// They must have made one after this long.
 const PACT_DUE: Duration = Duration::from_secs(60);
 
@@ -76,7 +76,6 @@ impl Members {
             let stop = member.stop.get_or_insert(Stop { parent: !member.unvouched, partner });
             stop.parent &= !condition.lost_parent && !condition.disk_changed;
             stop.partner.take_if(|partner| conditions[partner.index()].down);
-            missing.inspect(|missing| self.members[missing.index()].left_out = true);
         }
     }
 
@@ -85,8 +84,8 @@ impl Members {
         if self.down().count() == 0 && calm >= RECOVERY {
             self.members = Default::default();
         }
-        if let Some((missing, _)) = self.missing_from_sound_pair() {
-            self.members[missing.index()].left_out |= calm >= PACT_POSSIBLE;
+        if let Some((missing, since)) = self.missing_from_sound_pair() {
+            self.members[missing.index()].left_out |= now - since >= PACT_POSSIBLE;
         }
     }
 
