@@ -146,4 +146,5 @@ follows from the faults alone (`testbed/src/vouching.rs`), and `docs/promises.md
 | Time with a majority but no way to the peers | Delays a clock's start, but is not taken out later | The format takes out only time without a majority. |
 | A second with no settlement and nothing waiting | Served | At low rates, and in the drain, most seconds would be misses. |
 | What a sampled payment "took before any fault" | A rehearsal before the load, 400 a second | A file's first fault may come at once. An idle node is quicker than a loaded one, so this excuses less. Rehearsing all 300 at once would excuse the queue that they make. |
+| A class that scaling shrinks | Keeps four peers | At a tenth, `odd-peers.toml` had two whales. When one cheated, the other's sample had to pair with a phone that took 10 s to notice the silence: 9.7 to 11.6 s, all charged to the node. |
 | A sample with no rehearsal | Excused nothing | A doubt must not flatter. |

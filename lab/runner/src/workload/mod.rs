@@ -53,6 +53,9 @@ fn sampled_channels() -> usize {
 
 /// A scaled run samples no fewer, however small it is.
 const FEWEST_SAMPLED: usize = 30;
+/// Nor has a class fewer peers. A sampled channel of the nearest class needs a partner in it, also
+/// after a cheat, or a far peer's return would be charged to the node.
+const FEWEST_PEERS: usize = 4;
 
 #[derive(Clone, Copy, Debug, Deserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -198,7 +201,8 @@ impl Workload {
     pub fn scaled(mut self, share: f64) -> Self {
         let scale = |count: usize| (count as f64 * share).ceil() as usize;
         for class in &mut self.peers {
-            (class.count, class.channels) = (scale(class.count), scale(class.channels));
+            class.count = scale(class.count).max(class.count.min(FEWEST_PEERS));
+            class.channels = scale(class.channels).max(class.count);
         }
         for phase in &mut self.phases {
             phase.rate_per_s *= share;
