@@ -3,6 +3,7 @@
 //! Several processes on a host may wait for the migration. Whichever holds the lock on the data
 //! folder takes the host's steps, and another carries on if it dies.
 
+use std::collections::HashSet;
 use std::fs::{self, File, TryLockError};
 use std::future::pending;
 use std::sync::Arc;
@@ -140,14 +141,13 @@ fn take_part(config: &Config, wish: Option<Wish>) -> Result<()> {
 async fn keep_wishing(config: Config, client: Client, wish: Option<Wish>) {
     let Some(wish) = wish else { return pending().await };
     let hosts = Hosts { config: &config, client };
-    let mut problems = [None, None, None];
+    let mut problems = HashSet::new();
     loop {
         _ = hosts.wish(wish).await;
         for (host, status) in HostId::ALL.into_iter().zip(hosts.statuses(PORTS[0]).await) {
             let Some(problem) = status.ok().and_then(|status| status.problem) else { continue };
-            if !problems.contains(&Some(problem.clone())) {
+            if problems.insert(problem.clone()) {
                 tracing::warn!("{host}: {problem}");
-                problems[host.index()] = Some(problem);
             }
         }
         sleep(WISH_EVERY).await;

@@ -2,7 +2,7 @@
 //! program in their place.
 
 use std::fs::{self, File};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -39,7 +39,9 @@ pub fn stop_node(config: &Config) -> Result<()> {
 /// Kills `picket store`, and waits for its etcd to die with it.
 pub fn stop_store(config: &Config, database: &Path) -> Result<()> {
     let address = config.listen(Service::StoreMesh);
-    if let Some(socket) = listener(address).map(FDTarget::Socket) {
+    if !is_free(address)
+        && let Some(socket) = listener(address).map(FDTarget::Socket)
+    {
         let owns = |process: &Process| {
             process.fd().is_ok_and(|files| files.flatten().any(|file| file.target == socket))
         };
@@ -66,16 +68,22 @@ fn signal(process: &Process, signal: Signal) -> Result<()> {
     }
 }
 
-/// The inode of the socket that listens on `address`.
+/// The inode of the socket that listens on `address`. It walks all the machine's sockets, so it is slow.
 fn listener(address: SocketAddr) -> Option<u64> {
     let sockets = if address.is_ipv4() { procfs::net::tcp() } else { procfs::net::tcp6() };
     let mut listeners = sockets.ok()?.into_iter().filter(|it| it.state == TcpState::Listen);
     Some(listeners.find(|it| it.local_address == address)?.inode)
 }
 
+fn is_free(address: SocketAddr) -> bool {
+    TcpListener::bind(address).is_ok()
+}
+
 fn await_free(address: SocketAddr, service: &str) -> Result<()> {
-    let is_free = within(DEATH_PATIENCE, || listener(address).is_none());
-    ensure!(is_free, "stop the old `picket {service}`, which still listens on {address}");
+    ensure!(
+        within(DEATH_PATIENCE, || is_free(address)),
+        "stop the old `picket {service}`, which still listens on {address}"
+    );
     Ok(())
 }
 
