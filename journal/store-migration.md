@@ -72,3 +72,23 @@ no quorum, and so the migration then starts by itself: waiting could only prolon
 - The old release, put back together with backups of all three data folders, runs until a peer proves it stale. That is the
   total loss which the runbook forbids. Only a change to `picket.toml` could stop it, and the services cannot write that file.
 - No instance's memory survives, so each channel is in doubt until its peer reconnects.
+
+## Measured
+
+All on one machine whose load average was 100 to 200 on 32 cores, so these are upper indications.
+
+| Run | Longest time with no settlement | Failed payments |
+|---|---|---|
+| 8 channels, 50 payments a second, one command | 3.7 s on etcd 3.4.23; 1.8 s on 3.5.16, after the fix below | 0 |
+| The same, with each host's process killed at another step, 22 runs before the fix | 1.8 to 8.5 s | 0 |
+| `lab/check --upgrade-from`, 4,000 channels, 424 a second | 2.9 s | 0 of 25,203 between healthy peers |
+
+In the last, 99% of channels were back after 9.5 s, and 99% of new payments passed after 11.1 s, which breaks that check's 10 s. The
+lab called the run invalid, because its own peers ran late. An ordinary power loss in the same run took 13.8 s for 99% of channels.
+
+- About 1 s of the pause is the units' `RestartSec`. The copy happens meanwhile.
+- Reading a live member of 12 MB, with its logs, took 0.35 to 0.55 s. All 60 reads of running members under
+  `crash.toml` verified at the first try.
+- **One interrupted run paused for 11.6 s**, and failed its test; its timeline was not kept. In the slowest run that was traced, 5.5 s,
+  each stop of a service took up to 1.5 s. The wait for a port polled `/proc/net/tcp`, which walks every socket of the machine. It now
+  tries to bind the port.

@@ -168,6 +168,8 @@ fn a_member_whose_witness_is_lost_waits_until_the_operator_confirms_that() {
             let [witness, away] = left.others();
             let freeze = Fault::new(Target::Member(away), Action::Freeze, 600.0);
             let frozen = scenario.testbed.inject(&[freeze])[0].id;
+            // The two make their pacts once the third has been away this long.
+            sleep(Duration::from_secs(50));
             wait_for_status(scenario, left, "vouch for each other");
             let down = kill(scenario, [Target::Host(witness)]);
             scenario.testbed.undo(frozen);
