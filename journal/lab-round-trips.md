@@ -55,3 +55,7 @@ The set-up connected every peer, and hung at the limit on open files. With peers
 their channels were open, it still stopped, at 17,883 channels, and this time the node was at fault:
 it kept a socket in reserve for each peer with a channel, online or not, so no new peer got one.
 Strangers now always have a sixteenth of the sockets.
+
+44,400 channels then opened in 98 s, and a host loss passed every safety check. The lab held 3.5 GB.
+That run was invalid all the same, with 12% of payments started late at a load of 100, and it has not
+been repeated on a quiet machine.
