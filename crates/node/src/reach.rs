@@ -68,6 +68,7 @@ pub struct Record {
     is_unfit: bool,
     contrary_tests: u32,
     tests_without_peers: u32,
+    peer_answered: Option<Instant>,
 }
 
 impl Record {
@@ -83,6 +84,11 @@ impl Record {
         let is_broken_up = last - first >= failed.len();
         (failed.len() >= FLAPPING.0 && is_broken_up)
             .then(|| (self.tests[first].0, self.tests[last].0))
+    }
+
+    /// Whether a peer answered within so short a time.
+    pub fn peer_answered_within(&self, time: Duration) -> bool {
+        self.peer_answered.is_some_and(|at| at.elapsed() <= time)
     }
 
     /// Returns whether the host is fit, if this test changes that.
@@ -103,6 +109,7 @@ impl Record {
 
     /// Returns whether this ends an outage. `None` is a test with no peer to try.
     fn note_peers(&mut self, answered: Option<bool>) -> bool {
+        self.peer_answered = (answered == Some(true)).then(Instant::now).or(self.peer_answered);
         self.tests_without_peers += u32::from(answered == Some(false));
         answered == Some(true) && std::mem::take(&mut self.tests_without_peers) >= OUTAGE_TESTS
     }

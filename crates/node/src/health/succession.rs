@@ -10,7 +10,10 @@ use picket_log::{Cause, Takeover};
 use super::Condition;
 use crate::instance::Instance;
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// An uplink that flaps is taken to be up for this long after a peer has answered.
+const UP_FOR: Duration = Duration::from_millis(200);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A standby must have been well for this long before the active's trouble began to show.
 const WELL_BEFORE: Duration = Duration::from_secs(5);
 /// A standby's latest good test began at most this long ago, if it is well.
@@ -25,7 +28,7 @@ const LEAST_CPU_SHARE: f64 = 0.1;
 const FIRST_HOLD: Duration = Duration::from_secs(60);
 const TURNS_REMEMBERED: Duration = Duration::from_secs(3_600);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub(super) enum Complaint {
     /// The chain thread or a worker gets nothing done.
     Stalled,
@@ -42,6 +45,11 @@ pub(super) fn keep(instance: &Arc<Instance>, complaint: &Mutex<Option<Complaint>
     loop {
         sleep(LOOK_EVERY);
         let Some(complaint) = *complaint.lock() else { continue };
+        // Our resets free the peers at once, but only if they get out.
+        let is_up = instance.health.reach.lock().peer_answered_within(UP_FOR);
+        if matches!(complaint, Complaint::Flapping(..)) && !is_up {
+            continue;
+        }
         let better = instance.runtime.block_on(async {
             tokio::select! {
                 true = is_better(instance, 0, complaint) => Some(0),
@@ -51,11 +59,12 @@ pub(super) fn keep(instance: &Arc<Instance>, complaint: &Mutex<Option<Complaint>
         });
         if let Some(other) = better {
             let to = instance.config.host.others()[other].to_string();
-            tracing::warn!(to, ?complaint, "handing over to a host that can do better");
+            let reason = instance.health.trouble.lock().clone().map(|(reason, _)| reason);
+            tracing::warn!(to, reason, "handing over to a host that can do better");
             return instance.active.wait().journal.log.hand_over(Cause::Unreachable, Some(&to));
-        } else if let Complaint::Starved(_) = complaint {
-            sleep(TRIALS_APART);
         }
+        let is_starved = matches!(complaint, Complaint::Starved(_));
+        sleep(if is_starved { TRIALS_APART } else { ASK_AGAIN_AFTER });
     }
 }
 

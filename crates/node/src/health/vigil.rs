@@ -47,7 +47,7 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
 
         let (stuck, starved) = (watch.stuck_for(), watch.starved_share());
         let flapping = health.reach.lock().flapping();
-        *complaint.lock() = (verdict.should_yield || stuck.is_some())
+        let worst = (verdict.should_yield || stuck.is_some())
             .then_some(Complaint::Stalled)
             .or(flapping.map(|(first, last)| Complaint::Flapping(first, last)))
             .or(starved.map(Complaint::Starved));
@@ -57,6 +57,7 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
             format!("it is starved of CPU: its workers get {:.0}% of a core each", share * 100.0)
         });
         health.set_trouble(verdict.trouble.or(stuck).or(flapping).or(starved));
+        *complaint.lock() = worst;
 
         let trouble = health.trouble();
         match (&trouble, std::mem::replace(&mut was_troubled, trouble.is_some())) {

@@ -13,6 +13,8 @@ use crate::workers::Workers;
 const WINDOW: Duration = Duration::from_secs(4);
 /// A payment takes about six turns, so this is a second on each.
 const LATE: Duration = Duration::from_millis(150);
+/// So that one pause of the whole process is not taken for starvation.
+const LONGEST_COUNTED: Duration = Duration::from_secs(1);
 /// With this share of a core, a late worker has too much to do, and would have on any host.
 const FAIR_SHARE: f64 = 0.25;
 /// A turn is a bounded amount of work, which takes well under a second.
@@ -55,7 +57,8 @@ impl Watch {
             let timings = self.timings.clone();
             workers.tell(shard, move |_| {
                 let (cpu, timing) = (thread_cpu_time(), &mut timings.lock()[shard]);
-                timing.waited += timing.asked.take().map_or(Duration::ZERO, |at| at.elapsed());
+                let waited = timing.asked.take().map_or(Duration::ZERO, |at| at.elapsed());
+                timing.waited += waited.min(LONGEST_COUNTED);
                 (timing.cpu, timing.answers) = (cpu, timing.answers + 1);
             });
         }
@@ -74,7 +77,6 @@ impl Watch {
 }
 
 fn starved_share(timings: &[Timing]) -> Option<f64> {
-    // One pause of the whole process makes one late answer among many.
     let is_late = |timing: &&Timing| timing.waited > LATE * timing.answers.max(1);
     let late: Vec<_> = timings.iter().filter(is_late).collect();
     let cpu: Duration = late.iter().map(|timing| timing.cpu - timing.cpu_before).sum();

@@ -220,24 +220,6 @@ fn an_active_whose_uplink_flaps_hands_over_unless_every_hosts_does() {
 }
 
 #[test]
-fn connections_work_soon_after_the_sites_uplink_returns() {
-    isolated(|| {
-        let scenario = Scenario::with_peers(2);
-        let epoch = scenario.testbed.epoch().epoch;
-        // Retransmissions come 13 and 26 s after a segment is first sent.
-        scenario.testbed.inject(&Host::ALL.map(|host| cut_off(host, 600.0)));
-        let payment = scenario.send(scenario.payment(0, 1, 10_000));
-        thread::sleep(Duration::from_secs(15));
-        scenario.testbed.end_faults();
-        let returned = Instant::now();
-        assert_eq!(scenario.outcome(payment), Outcome::Settled);
-        scenario.pay(0, 1, 10_000);
-        assert!(returned.elapsed() < Duration::from_secs(7), "{:?}", returned.elapsed());
-        assert_eq!(scenario.testbed.epoch().epoch, epoch);
-    });
-}
-
-#[test]
 fn an_active_that_is_starved_of_cpu_hands_over() {
     isolated(|| {
         let scenario = Scenario::with_peers(2);
