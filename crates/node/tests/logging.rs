@@ -15,7 +15,7 @@ use picket_config::init;
 
 const PICKET: &str = env!("CARGO_BIN_EXE_picket");
 
-/// Requires an epoch, and another after the first active is killed, with each `node.log` spoilt.
+/// Requires an epoch, and another after the first active is killed, with every log spoilt.
 fn takes_over_despite<T>(spoil: impl Fn(&Path) -> T) {
     let folder = tempfile::tempdir().unwrap();
     let silent_chain = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -24,7 +24,9 @@ fn takes_over_despite<T>(spoil: impl Fn(&Path) -> T) {
     let hosts = [1, 2, 3].map(|host| IpAddr::from([127, x, y, host]));
     let configs = init::write(&init::Args::regtest(folder.path(), hosts, &chain)).unwrap();
     configs.iter().try_for_each(picket_store::init).unwrap();
-    let _spoilt = configs.each_ref().map(|config| spoil(&config.path.with_file_name("node.log")));
+    let spoil_all =
+        |name| configs.each_ref().map(|config| spoil(&config.path.with_file_name(name)));
+    let _spoilt = ["store.log", "node.log"].map(spoil_all);
 
     let mut local = Command::new(PICKET);
     local.args(["local", "--dir"]).arg(folder.path()).stdout(Stdio::null());

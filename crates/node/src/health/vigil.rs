@@ -56,7 +56,9 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         let starved = starved.map(|share| {
             format!("it is starved of CPU: its workers get {:.0}% of a core each", share * 100.0)
         });
-        health.set_trouble(verdict.trouble.or(stuck).or(flapping).or(starved));
+        let cramped = active.journal.log.is_short_of_room();
+        let cramped = cramped.then(|| "the store is nearly full, so new forwards fail".into());
+        health.set_trouble(verdict.trouble.or(cramped).or(stuck).or(flapping).or(starved));
         *complaint.lock() = worst;
 
         let trouble = health.trouble();
