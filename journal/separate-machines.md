@@ -213,3 +213,24 @@ comparable with `capacity.toml`'s either.
 commitment. It grew by about 2.2 KB an attempt in the rehearsal, so ten million need some 25 GB. At
 `f26fb79`, with peers that lagged by seconds, it grew by about 7.5 KB, and by 4 KB when their monitors
 dropped all updates. We left the peers stock.
+
+## The rate on the embedded store
+
+Three hosts and four machines for the peers, each of 8 virtual cores, joined by tunnels with a round trip of 2 ms or more. Each of
+four labs took a quarter of `capacity.toml`'s peers and rate, for 10 s of ramp and 30 s of load. The active was whichever host won,
+and the waits are the worst lab's. One run each.
+
+| Build | Offered | Active | p50 / p99 ms | Completed | Mean commit | Active's cores: busy; stolen | Held |
+|---|---|---|---|---|---|---|---|
+| `8553eed` | 3,200 | 3 | 141 / 956 | 3,176 | 20 ms | 86%; 3% | **no** |
+| `b78d8df` | 3,200 | 3 | 66 / 213 | 3,202 | 10 ms | 74%; 3% | yes |
+| `b78d8df` | 4,000 | 3 | 92 / 314 | 3,986 | 10 ms | 91%; 4% | **no** |
+| `b78d8df` | 4,800 | 1 | 590 / 4,112 | 3,146 | 21 ms | 51%; 15% | **no** |
+| `b78d8df` | 4,800 | 1 | 2,235 / 10,067 | 1,469 | 28 ms | 40%; 13% | **no** |
+
+**The roofline is now the active's cores.** At 4,000 a second its host spent 1.8 ms an attempt, tunnels included, so eight such cores
+carry about 4,400 and no store could make them carry 4,800. A bare program that sends a block to two hosts and waits for the first to sync it took 3.8 ms for
+up to 64 KB, 5.7 ms for 256 KB and 13.7 ms for 1 MB. The store's 10 ms for 110 KB is on a host with no idle core.
+
+Both runs at 4,800 landed on a host that lost 13 to 15% of its time to other tenants. Commits then took so long that batches did not grow, the log became the limit, and
+the node went on taking payments in: 129,000 HTLCs were pending in the worse run, and 226 payments were unresolved after its 20 s drain.
