@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use picket_log::{Position, Time};
 use picket_testbed::isolated;
+use picket_transport::Event;
 use picket_transport::floating::FloatingAddress;
 use picket_transport::noise::{Initiator, KeyPair};
 
@@ -58,7 +59,8 @@ fn the_reset_passes_a_stateful_firewall() {
             first.send_bulk(peer, *conn, 20);
             (0..20).for_each(|_| drop(peer.receive().unwrap()));
             (0..20).for_each(|_| peer.send(&[0x81; 60_000]).unwrap());
-            (0..20).for_each(|_| drop(first.next()));
+            let events = std::iter::repeat_with(|| first.next());
+            events.filter(|event| matches!(event, Event::Message { .. })).nth(19);
         }
 
         unplug(1);

@@ -95,9 +95,9 @@ fn pass_round_the_hosts(connect: fn(&Node) -> (Peer, ConnId)) {
             conn = expect_resumed(&node, &peer);
             expect_counted(&node, 1, 0);
         }
+        talk(&node, &mut peer, conn);
         node.send_bulk(&peer, conn, 20);
         (0..20).for_each(|_| assert_eq!(peer.receive().unwrap().len(), 60_000));
-        talk(&node, &mut peer, conn);
         assert_eq!(dropped_by_firewall(), 0);
     });
 }
