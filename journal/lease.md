@@ -24,7 +24,7 @@ No variant flapped, because the probes prevent that and the length does not. A f
 opens the gate on a slow store: each commit comes too late. A fixed 1,500 ms misses the 1 s target.
 We chose the adaptive one. It pays a pause of under three commit times when a disk turns slow.
 
-It grows only after a *second* slow commit. Following the slowest would turn a 3 s stall into a 5 s
+At first it grew only after a *second* slow commit. Following the slowest would turn a 3 s stall into a 5 s
 lease, just when a host may be about to fail.
 
 One trap: each head must cover what is left of the deadline, in whole milliseconds. If the deadline
@@ -98,3 +98,28 @@ The lab's slow disk adds a delay to each sync, however many there are. The indep
 operations a second instead, where a sync takes 8 to 10, and the node made only 2.5 commits a second. By count, the mark
 (two syncs every 250 ms) and the supervisor's timing of the disk (one every 100 ms) were asking for more than etcd. Each
 now rests nine times as long as it took. The supervisor waits for two slow syncs first, or one hiccup would move the lead.
+
+## One measure, from the first slow commit
+
+Four thresholds judged the store: a commit too slow for the lease, a second one within 5 s, the lease's length for
+compaction, and a rule of its own for a successor. They are now one number, the slowest recent commit, halved for each second since.
+Our fear of following the first slow commit was a 5 s lease after every stall. A cap answers it: one commit raises the
+number to 500 ms or fourfold at most, so a stall of any length gives a lease of 1.65 s, which is back at 500 ms within 2.3 s.
+
+`slow-disks.toml` at a tenth of its size, on our own store, with a load average of 100 to 200 on 32 cores, three runs:
+the longest gap was 1.2 to 1.3 s, the first forward came after 3.4 to 3.5 s, and 99% of channels after 6.6, 8.7 and 8.7 s, where the
+target is 7. We did not run the old rule on the new store, so these figures do not separate the two changes.
+
+A trace of each commit shows what is left. With 400 ms syncs the holder settles at one commit in 508 ms, and a sampled payment
+needs ten or more in turn. The first four commits took 407, 810, 602 and 686 ms: copies of a late write and the standbys'
+probes start a sync just before the next write arrives, which then waits for two. That costs about 0.9 s once. A longer first
+lease would win back only 0.3 s of it. The rest needs a store that does not log a copy of a write that it already has.
+
+**Several writes in flight were not built.** A member's disk syncs one group at a time, so a second write that is sent during a sync
+waits for the same moment at which it is sent today, less one round trip. With 5 ms syncs at 400 payments a second, the median commit
+went from 2.7 to 8.2 ms and the median payment from 18.2 to 25.5 ms, on that same overloaded machine. So a payment waits for about 1.3
+syncs, between the 1 of an idle disk and the 1.5 of a busy one. Pipelining could hide only the part of a commit that is not the sync.
+It would pay between distant hosts, which we have not measured.
+
+**A parked holder keeps its peers** for 12 s in place of 3 while another host answers and knows of no later epoch. It is not longer
+because the floating address is given up meanwhile, and TCP's next retransmission after 12.6 s comes at 25.4 s.

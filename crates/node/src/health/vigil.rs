@@ -34,9 +34,11 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         *health.fresh_until.lock() = verdict.fresh_until;
         watch.tick(&active.workers);
 
-        if gate.state() != GateState::Open {
-            let (_, is_full) = parking.get_or_insert((Instant::now(), false));
-            *is_full |= instance.member.status().offline == Some(Offline::StoreFull);
+        // A full store leaves the gate open, with nothing new to let through.
+        let is_full = instance.member.status().offline == Some(Offline::StoreFull);
+        if gate.state() != GateState::Open || is_full {
+            let (_, was_full) = parking.get_or_insert((Instant::now(), false));
+            *was_full |= is_full;
             following.excuse();
             health.set_trouble(None);
             *complaint.lock() = None;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use picket_kv::{Request, Response, Txn};
 use picket_lab::{Scenario, Setup};
-use picket_peers::{Content, Event, Outcome};
+use picket_peers::{ChannelIndex, Cheat, Content, Event, Outcome};
 use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 
 use crate::assert_no_error_sent;
@@ -50,7 +50,7 @@ fn a_failed_write_at_every_step_of_a_payment_sends_no_error() {
 
 /// A cluster with a quota of 16 MB.
 fn with_small_store() -> Scenario {
-    let scenario = Scenario::with_peers(2);
+    let scenario = Scenario::with_peers(3);
     for host in Host::ALL {
         let path = scenario.testbed.config_path(host);
         let config = fs::read_to_string(&path).unwrap();
@@ -87,23 +87,34 @@ fn delete_junk(scenario: &Scenario) {
 }
 
 #[test]
-fn a_nearly_full_store_takes_no_new_payment_but_settles() {
+fn a_nearly_full_store_takes_no_new_payment_but_settles_and_punishes() {
     isolated(|| {
         let scenario = with_small_store();
+        (0..2).for_each(|_| scenario.pay(0, 2, 10_000));
         let held = scenario.hold(0, 1, 10_000);
         fill_to(&scenario, 15 << 10);
         wait_for_log(&scenario, Service::Node, "store is nearly full");
         let refused = scenario.send(scenario.payment(1, 0, 10_000));
         assert_ne!(scenario.outcome(refused), Outcome::Settled);
+        let status = scenario.testbed.command(scenario.testbed.active(), &["status"]).output();
+        assert!(String::from_utf8_lossy(&status.unwrap().stdout).contains("nearly full"));
         scenario.take_over();
         scenario.swarm.release(held);
         assert_eq!(scenario.outcome(held), Outcome::Settled);
+
+        let channel = ChannelIndex(2);
+        let cheat = Cheat { channel, states_back: 1, with_htlcs: false, second_stage: false };
+        scenario.swarm.cheat(cheat).unwrap();
+        scenario.eventually("the penalty", || {
+            scenario.chain.mine(1).unwrap();
+            sleep(Duration::from_millis(500));
+            scenario.swarm.channels()[2].cheat.as_ref()?.is_punished().then_some(())
+        });
 
         delete_junk(&scenario);
         wait_for_log(&scenario, Service::Node, "store has room again");
         scenario.pay(1, 0, 10_000);
         scenario.assert_safe();
-        assert_no_error_sent(&scenario);
     });
 }
 
