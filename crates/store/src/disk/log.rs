@@ -2,8 +2,8 @@
 
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -18,9 +18,10 @@ use crate::sealed;
 
 const GROUP: u64 = 1;
 const STATE: &[u8] = b"state";
-/// A new file holds up appends for three syncs. So one is begun after each image if a sync takes
-/// less than this, and on a slower disk only when the last has reached its largest size.
+/// A new file holds up appends for three syncs. So one is begun after each image if a recent sync
+/// took less than this. On a slower disk the files grow to their largest size.
 const QUICK_SYNC: Duration = Duration::from_millis(20);
+const RECENT_APPENDS: u64 = 4;
 const LARGEST_FILE: ReadableSize = ReadableSize::mb(512);
 
 /// It goes with every append, so the newest file always has it.
@@ -43,7 +44,7 @@ impl MessageExt for Indexed {
 pub(super) struct Log {
     engine: Engine,
     appends: AtomicU64,
-    is_slow: AtomicBool,
+    last_quick_append: AtomicU64,
 }
 
 impl From<Error> for Trouble {
@@ -80,8 +81,8 @@ impl Log {
                 Error::Io(error) => Trouble::reading("raft/log", error),
                 error => error.into(),
             })?;
-        let appends = state(&engine)?.appends.into();
-        Ok(Self { engine, appends, is_slow: false.into() })
+        let appends = state(&engine)?.appends;
+        Ok(Self { engine, appends: appends.into(), last_quick_append: appends.into() })
     }
 
     /// The hard state, and the entries that follow the image.
@@ -131,7 +132,9 @@ impl Log {
         batch.put(GROUP, STATE.to_vec(), sealed::encode(&State { hard, appends }))?;
         self.engine.write(&mut batch, true)?;
         self.appends.store(appends, Relaxed);
-        self.is_slow.store(began.elapsed() > QUICK_SYNC, Relaxed);
+        if began.elapsed() < QUICK_SYNC {
+            self.last_quick_append.store(appends, Relaxed);
+        }
         Ok(())
     }
 
@@ -141,7 +144,8 @@ impl Log {
         batch.add_command(GROUP, Command::Compact { index: image.index });
         self.engine.write(&mut batch, false)?;
         let (oldest, newest) = self.engine.file_span(LogQueue::Append);
-        if !self.is_slow.load(Relaxed) || newest - oldest >= 2 {
+        let is_quick = self.last_quick_append.load(Relaxed) + RECENT_APPENDS > self.appends();
+        if is_quick || newest - oldest >= 2 {
             self.engine.purge_manager().must_purge_all_stale();
         }
         Ok(())

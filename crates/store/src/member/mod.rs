@@ -29,6 +29,8 @@ use crate::{Report, mesh};
 
 const QUEUED_EVENTS: usize = 256;
 const LOAD_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// The next process would be sent the same image at once, so a lack of room is shown for a while.
+const FULL_PAUSE: Duration = Duration::from_secs(2);
 /// For the last answers to reach their sockets.
 const LINGER: Duration = Duration::from_millis(10);
 
@@ -81,11 +83,17 @@ pub async fn run(config: &Config) -> Result<()> {
     let threads = Threads::start(disk, &events)?;
     peers::start(config, &tls, &events).await?;
     clients::start(config, &tls, &events).await?;
-    match Driver::new(member, &memory_file, threads, report).run(inbox, stop).await {
+    match Driver::new(member, &memory_file, threads, report.clone()).run(inbox, stop).await {
         Ending::Left => sleep(LINGER).await,
         Ending::Trouble(Trouble::Damaged(reason)) => folder.set_aside(&reason)?,
         // The disk was empty because it was new, not because it had forgotten.
         Ending::Trouble(Trouble::Founded) => memory_file.write(Memory::default())?,
+        Ending::Trouble(full @ Trouble::Full(_)) => {
+            let (pid, problem) = (std::process::id(), Some(full.to_string()));
+            *report.lock() = Report { pid, problem, ..Report::default() };
+            sleep(FULL_PAUSE).await;
+            return Err(full.into());
+        }
         Ending::Trouble(trouble) => return Err(trouble.into()),
     }
     Ok(())

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::net::{IpAddr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
@@ -113,7 +113,11 @@ impl Cluster {
     /// `command` must become `picket store`.
     pub fn start_by(&mut self, host: HostId, command: &mut Command) {
         let log = File::options().create(true).append(true).open(self.log(host)).unwrap();
-        command.env("PICKET_CONFIG", &self.config(host).path).stderr(log).process_group(0);
+        command
+            .env("PICKET_CONFIG", &self.config(host).path)
+            .stdout(Stdio::null())
+            .stderr(log)
+            .process_group(0);
         // SAFETY: `prctl` is one system call, which is safe between `fork` and `exec`.
         unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
         assert!(self.parents[host.index()].replace(command.spawn().unwrap()).is_none());

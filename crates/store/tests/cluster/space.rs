@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use picket_config::HostId;
 use picket_kv::Response;
 
 use crate::fixture::{ALL, Cluster, ask, eventually, picket, put};
@@ -31,23 +32,36 @@ async fn a_full_store_resumes_under_a_larger_quota() {
     }
 }
 
+/// Starts a host on a file system of 40 MB that only it sees. Returns a path to a file on it.
+fn start_on_small_disk(cluster: &mut Cluster, host: HostId) -> String {
+    let script = r#"mount -t tmpfs -o size=40m none "$1" && "$0" store init && exec "$0" store"#;
+    let data = cluster.config(host).data_dir.clone();
+    fs::create_dir_all(&data).unwrap();
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).args([&picket(), &data]);
+    cluster.start_by(host, &mut command);
+    format!("/proc/{}/root{}/filler", cluster.parent(host).unwrap(), data.display())
+}
+
+#[tokio::test]
+async fn a_disk_that_is_too_small_for_the_store_is_named_and_the_others_go_on() {
+    let mut cluster = Cluster::new();
+    for host in ALL[0].others() {
+        let pairs = (0..30).map(|key| (key.to_string(), vec![0; 1 << 20].into()));
+        picket_store::found(cluster.config(host), 1, pairs).unwrap();
+        cluster.start(host);
+    }
+    start_on_small_disk(&mut cluster, ALL[0]);
+    cluster.until(ALL[0], "the cause", |it| it.to_string().contains("disk is full")).await;
+    cluster.write(ALL[1], "new").await;
+}
+
 /// All three fill at once, as equal disks with equal contents do.
 #[tokio::test]
 async fn full_disks_are_named_and_lose_nothing() {
     let mut cluster = Cluster::new();
-    let script = r#"mount -t tmpfs -o size=40m none "$1" && "$0" store init && exec "$0" store"#;
-    for host in ALL {
-        let data = cluster.config(host).data_dir.clone();
-        fs::create_dir_all(&data).unwrap();
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--mount", "sh", "-c", script]).args([picket(), data]);
-        cluster.start_by(host, &mut command);
-    }
+    let fillers = ALL.map(|host| start_on_small_disk(&mut cluster, host));
     cluster.write(ALL[0], "old").await;
-    let fillers = ALL.map(|host| {
-        let (parent, data) = (cluster.parent(host).unwrap(), &cluster.config(host).data_dir);
-        format!("/proc/{parent}/root{}/filler", data.display())
-    });
     fillers.iter().for_each(|filler| _ = fs::write(filler, vec![1; 40 << 20]).unwrap_err());
 
     let mut committed = 0;
