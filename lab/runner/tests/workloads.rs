@@ -44,6 +44,7 @@ macro_rules! side_by_side {
 }
 
 side_by_side! {
+    clock_1970,
     flapping_uplink,
     host_gone,
     odd_peers,

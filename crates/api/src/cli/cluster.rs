@@ -29,7 +29,9 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
         let known = Some(host).filter(|host| !host.version.is_empty());
         let alerts = host.activity.iter().flat_map(|activity| activity.alerts.clone());
         let notes = [host.reason.clone()].into_iter().chain(alerts).chain(host.warnings.clone());
-        let notes = notes.filter(|note| !note.is_empty());
+        let (store, detail) = host.store.split_once([':', ';']).unwrap_or((&host.store, ""));
+        let detail = (!detail.is_empty()).then(|| format!("its store member:{detail}"));
+        let notes = notes.chain(detail).filter(|note| !note.is_empty());
         row![
             host.name,
             host.address,
@@ -38,7 +40,7 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
             known.map(|host| host.lag_batches),
             known.filter(|host| !is_joining(host)).map(|host| host.quorum),
             known.map(|host| host.eligible),
-            host.store,
+            store,
             known.map(|host| &host.version),
             notes.collect::<Vec<_>>().join("; "),
         ]
