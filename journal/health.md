@@ -82,8 +82,10 @@ a core for the standby kept a starved active in place on the busy machine; it is
 |---|---|---|
 | 0.3.0, at a tenth of the size | | 39 s |
 | Now, at a tenth of the size | 1.4 s | 4.5 s |
-| Now, at full size | 2.9 s | 13.7 s |
+| Now, at full size, on etcd | 2.9 s | 13.7 s |
+| Now, at full size, on the new store | 2.4 s | 17.1 s |
 
 The ping was meant to save the quiet connections. After 30 s it saves few: 3,147 of 3,250 ended, probably
-because our own keep-alive ping had put them into backoff. The node acts within 0.25 s of the return.
-What remains is every peer reconnecting while the payments of 30 s arrive at once.
+because our own keep-alive ping had put them into backoff. The lab judged both full-size runs invalid,
+because it started payments late. They miss the 5 s target by far. The likely cause, not confirmed, is
+every peer reconnecting while the payments of 30 s arrive at once, on a machine with no core to spare.
