@@ -39,10 +39,6 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     ];
     let raised = alerts.into_iter().filter(|(count, threshold, _)| count >= threshold);
     activity.alerts = raised.map(|(count, _, text)| format!("{count} {text}")).collect();
-    if active.journal.log.is_short_of_room() {
-        let alert = "the store is nearly full, so new payments fail; raise `store.quota_mb`";
-        activity.alerts.push(alert.into());
-    }
     activity
 }
 

@@ -63,7 +63,7 @@ impl Cluster {
         let hosts = [1, 2, 3].map(|host| [127, x, y, host].into());
         let args = init::Args::regtest(&folder.path().join("store"), hosts, "http://127.0.0.1:1");
         let configs = init::write(&args).unwrap();
-        configs.iter().for_each(|config| _ = picket_store::init(config).unwrap());
+        configs.iter().for_each(|config| picket_store::init(config).unwrap());
         let mut cluster = Self { folder, configs, members: Vec::new(), handles: Arc::default() };
         cluster.start_members();
         cluster

@@ -96,8 +96,10 @@ fn a_nearly_full_store_takes_no_new_payment_but_settles_and_punishes() {
         wait_for_log(&scenario, Service::Node, "store is nearly full");
         let refused = scenario.send(scenario.payment(1, 0, 10_000));
         assert_ne!(scenario.outcome(refused), Outcome::Settled);
-        let status = scenario.testbed.command(scenario.testbed.active(), &["status"]).output();
-        assert!(String::from_utf8_lossy(&status.unwrap().stdout).contains("nearly full"));
+        scenario.eventually("`picket status` to say why", || {
+            let status = scenario.testbed.command(scenario.testbed.active(), &["status"]).output();
+            String::from_utf8_lossy(&status.unwrap().stdout).contains("nearly full").then_some(())
+        });
         scenario.take_over();
         scenario.swarm.release(held);
         assert_eq!(scenario.outcome(held), Outcome::Settled);
