@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use picket_kv::{Pair, Response, Revision, Txn};
+use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
 use crate::Effect;
@@ -130,8 +131,13 @@ impl Clients {
     }
 
     /// What to ask the leader with again. The answer for one read serves all that came before it.
-    pub fn unanswered_read(&self) -> Option<Bytes> {
-        let (&serial, _) = self.reads.iter().rfind(|(_, read)| read.what.index.is_none())?;
+    ///
+    /// No tag is used twice. Raft would take a late answer to the first heartbeat with that tag as
+    /// proof that it still leads, for every read that came in between.
+    pub fn unanswered_read(&mut self) -> Option<Bytes> {
+        let (&last, _) = self.reads.iter().rfind(|(_, read)| read.what.index.is_none())?;
+        self.serial += 1;
+        let serial = if sabotaged("read_tag_reused") { last } else { self.serial };
         Some(encode(&Tag { incarnation: self.incarnation, serial }))
     }
 

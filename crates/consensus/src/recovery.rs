@@ -34,6 +34,16 @@ impl Standing {
     }
 }
 
+/// The vote that a starting member counts as cast, whatever its disk says. A disk can come back
+/// with a vote that an earlier process had forgotten, and has since given to another.
+pub fn spent_vote(id: MemberId, stored: Option<MemberId>) -> Option<MemberId> {
+    match stored {
+        _ if sabotaged("no_spending_vote") => stored,
+        Some(_) if sabotaged("disk_keeps_vote") => stored,
+        _ => Some(id),
+    }
+}
+
 /// What a member's parent keeps for the next process. It must never be put on a disk, which could
 /// bring an old one back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -185,9 +195,11 @@ impl Recovery {
         self.floor = Some(floor);
     }
 
-    /// The disk has everything up to `durable`.
-    pub fn handle_durable(&mut self, durable: LogId) {
-        self.is_whole = self.admits(durable);
+    /// The disk has everything up to `durable`. Another disk may forget once this member is whole,
+    /// so it must have the floor's term too.
+    pub fn handle_durable(&mut self, durable: Standing) {
+        let has_term = self.floor.is_some_and(|floor| durable.term >= floor.term);
+        self.is_whole |= self.admits(durable.last) && (has_term || sabotaged("whole_before_term"));
         self.has_forgotten &= !self.is_whole;
     }
 

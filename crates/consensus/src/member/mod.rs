@@ -17,12 +17,12 @@ use self::orders::Leaving;
 use self::syncing::Syncing;
 use crate::clients::Clients;
 use crate::comparison::Comparison;
-use crate::disk::raft_id;
+use crate::disk::{member_id, raft_id};
 use crate::election::Election;
 use crate::frame::Body;
 use crate::log::Log;
 use crate::pact::Pacts;
-use crate::recovery::{Recovery, Standing};
+use crate::recovery::{Recovery, Standing, spent_vote};
 use crate::sessions::Sessions;
 use crate::settings::{REPORT, SECOND, Ticks};
 use crate::transfer::Receiving;
@@ -54,8 +54,10 @@ pub struct Member {
 impl Member {
     /// Starts from a disk, all of which must have been synced, and from what the parent kept of the
     /// process before. A parent that has just started gives the default.
-    pub fn new(settings: Settings, stored: Stored, memory: Memory) -> Result<Self, Damage> {
+    pub fn new(settings: Settings, mut stored: Stored, memory: Memory) -> Result<Self, Damage> {
         let id = settings.id;
+        // Spent here, it costs no sync when the floor's term is the disk's.
+        stored.hard.vote = spent_vote(id, stored.hard.vote);
         let config = raft::Config {
             id: raft_id(id),
             applied: stored.image.at().index,
@@ -161,9 +163,7 @@ impl Member {
         if floor.term > raft.term && !sabotaged("no_raising_term") {
             raft.become_follower(floor.term, INVALID_ID);
         }
-        if raft.vote == INVALID_ID && !sabotaged("no_spending_vote") {
-            raft.vote = raft.id;
-        }
+        raft.vote = spent_vote(self.settings.id, member_id(raft.vote)).map_or(INVALID_ID, raft_id);
     }
 
     fn send(&mut self, to: MemberId, body: Body) {

@@ -171,7 +171,7 @@ impl Member {
             self.syncing.durable.last = LogId { term, index: log.persisted };
         }
         let phase = self.phase();
-        self.recovery.handle_durable(self.syncing.durable.last);
+        self.recovery.handle_durable(self.syncing.durable);
         if phase != self.phase() {
             self.report();
         }

@@ -80,3 +80,25 @@ fn an_empty_disk_does_not_pass_for_an_empty_store() {
         }
     });
 }
+
+/// A follower asks again for a read while the answers to the leader's heartbeats are held up.
+#[test]
+fn late_heartbeat_answers_do_not_let_a_deposed_leader_serve_a_read() {
+    in_every_order(|store, _| {
+        let leader = store.leader();
+        let [asker, other] = leader.others();
+        let read = || Request::Read("key".into().."key\0".into(), Freshness::Latest);
+        store.send(asker, read());
+        store.wait(ms(1) / 8);
+        store.quorum.stall(asker, leader, ms(280));
+        store.quorum.stall(other, leader, ms(280));
+        store.wait(ms(80));
+        store.quorum.stall(leader, asker, ms(1_000));
+        store.quorum.stall(leader, other, ms(1_000));
+        store.wait(ms(160));
+        assert_eq!(store.write(asker, put("key", "new")), Response::Committed);
+        if let Response::Read { items, .. } = store.ask(leader, read()) {
+            assert_eq!(items.len(), 1, "the read is stale");
+        }
+    });
+}
