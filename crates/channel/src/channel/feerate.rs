@@ -1,5 +1,7 @@
 //! The fee rate of commitments: the one that we set as funder, and those that we take.
 
+use bitcoin::Amount;
+
 use super::Channel;
 use crate::commitment::{funder_cost, weight};
 use crate::{Env, Feerate, Side};
@@ -11,14 +13,27 @@ const CAP: Feerate = Feerate(25_000);
 /// A peer may set this much whatever our estimate is, which may be stale or missing.
 const ALWAYS_TAKEN: Feerate = Feerate(125_000);
 const TAKEN_MULTIPLE: u32 = 10;
+/// A first commitment is raised to half the estimate only with a tenth of our balance.
+const OPENING_FEE_DIVISOR: u64 = 10;
 
 impl Env<'_> {
     /// The rate for a commitment that we fund, on which the peer may fill so many `slots` at our
     /// cost. Some peers close a channel whose commitment their mempool would not take.
     pub(crate) fn commitment_feerate(&self, slots: u16) -> Feerate {
+        self.bearable(self.feerate.min(USUAL_CAP).max(self.least_feerate), slots)
+    }
+
+    /// The rate for the first commitment. Core Lightning refuses a channel that starts under half
+    /// its lowest estimate, though it takes a lower rate afterwards.
+    pub(crate) fn opening_feerate(&self, slots: u16, balance: Amount) -> Feerate {
+        let affordable = balance.to_sat() / OPENING_FEE_DIVISOR * 1000 / weight(0);
+        let half = Feerate(affordable.min(self.feerate.0.div_ceil(2).into()) as u32);
+        self.bearable(half, slots).max(self.commitment_feerate(slots))
+    }
+
+    fn bearable(&self, wanted: Feerate, slots: u16) -> Feerate {
         let bearable = self.limits.max_dust_and_fee_sat * 1000 / weight(slots.into());
-        let most = Feerate(bearable.min(CAP.0.into()) as u32);
-        self.feerate.min(USUAL_CAP).max(self.least_feerate).min(most).max(Feerate::FLOOR)
+        wanted.min(Feerate(bearable.min(CAP.0.into()) as u32)).max(Feerate::FLOOR)
     }
 
     /// Why a funder may not set `feerate`, if no market could explain it.

@@ -113,7 +113,9 @@ impl Opening {
         proposal: Proposal,
         effects: &mut Effects,
     ) -> Result<Opening, Violation> {
-        let feerate = env.commitment_feerate(env.limits.htlcs_for(proposal.capacity));
+        let balance = proposal.capacity.to_sat().saturating_sub(proposal.push.0 / 1000);
+        let slots = env.limits.htlcs_for(proposal.capacity);
+        let feerate = env.opening_feerate(slots, Amount::from_sat(balance));
         let opening = Opening::new(env, (key, peer), Side::Local, proposal, feerate)?;
         effects.messages.push(encode(&msgs::OpenChannel {
             common_fields: our_fields!(CommonOpenChannelFields, opening, env, {

@@ -205,6 +205,20 @@ fn a_fee_spike_raises_our_commitments_only_as_far_as_peers_bear() {
     network.assert_settled();
 }
 
+/// Core Lightning: "feerate_per_kw 5076 below minimum 6250".
+#[test]
+fn a_channel_opened_in_a_spike_starts_at_half_the_estimate_and_comes_down() {
+    let mut setup = Setup::default();
+    setup.settings.limits.max_htlcs = Some(30);
+    setup.settings.feerate = Feerate(12_501);
+    let mut network = Network::unconfirmed(setup);
+    assert_eq!(network.channel(OPENED).balances().feerate, Feerate(6_251));
+    network.confirm();
+    network.deliver_all();
+    assert_eq!(network.channel(OPENED).balances().feerate, Feerate(2_500));
+    network.assert_settled();
+}
+
 #[test]
 fn a_peer_that_fills_its_slots_in_a_spike_runs_our_fee_up_only_to_the_limit() {
     let mut setup = Setup::default();
