@@ -54,6 +54,18 @@ impl GatedSocket {
             setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
             socket.bind(&SocketAddr::new(from, 0).into())?;
         }
+        Self::connect(socket, to, gate)
+    }
+
+    /// Holds back the handshake's last ACK. Dropped at once, it resets a connection that the
+    /// listening program never saw, and so has not logged.
+    pub fn knock(to: SocketAddr, gate: &Gate) -> io::Result<Self> {
+        let socket = configured(to)?;
+        socket.set_tcp_quickack(false)?;
+        Self::connect(socket, to, gate)
+    }
+
+    fn connect(socket: Socket, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
         let stream = gate.register(TcpStream::from_std(socket.into()))?;
         let pass = gate.enter().ok_or_else(|| io::Error::other("the gate is shut"))?;
         let started = SockRef::from(&*stream).connect(&to.into());
