@@ -1,0 +1,72 @@
+"""Runs a Picket cluster with other Lightning programs and a real bitcoind. See docs/interop.md."""
+
+import argparse
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import machines
+from trials import KINDS, RACES, TAKEOVERS, TRIALS, Setup
+
+PROGRAMS = ("picket", "bitcoind", "etcd", *KINDS)
+NAMESPACES = ("--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc")
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="lab/interop", description=__doc__)
+    parser.add_argument("out", type=Path, help="a new folder for the data and the logs")
+    for name in PROGRAMS:
+        parser.add_argument(f"--{name}", type=program, metavar="PATH")
+    parser.add_argument("--trials", nargs="+", choices=TRIALS | RACES, default=list(TRIALS))
+    parser.add_argument(
+        "--only", default="", metavar="TEXT", help="the flows with this in the name"
+    )
+    parser.add_argument("--takeovers", type=int, default=34, help="for each trial of takeovers")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--lease-s", type=int, default=90, help="of LND's cluster")
+    parser.add_argument("--inside", help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def program(text: str) -> Path:
+    if not (Path(text).is_file() and os.access(text, os.X_OK)):
+        raise argparse.ArgumentTypeError(f"{text} is no program")
+    return Path(text).absolute()
+
+
+def lacking(trial: str, programs: dict[str, Path]) -> list[str]:
+    peers = [trial] if trial in KINDS else [] if programs.keys() & KINDS else ["any peer"]
+    hub = ["lnd", "etcd"] if trial == "race-lnd" else ["picket"]
+    return [name for name in (*hub, "bitcoind", *peers) if name not in programs]
+
+
+def main() -> int:
+    args = arguments()
+    programs = {name: getattr(args, name) for name in PROGRAMS if getattr(args, name)}
+    # Only the first process of new namespaces may change mounts and links.
+    if (trial := args.inside) and os.getpid() == 1:
+        machines.make_bridge()
+        out = args.out.absolute() / trial
+        setup = Setup(programs, out, args.takeovers, args.seed, args.only, args.lease_s)
+        # A failure leaves the network in an unknown state, so it ends the trial.
+        is_good = all((TRIALS | RACES)[trial](setup, trial))
+        # Payers may still wait for an answer. The kernel ends every program with this process.
+        os._exit(not is_good)
+    outcomes = {}
+    for trial in args.trials:
+        if missing := lacking(trial, programs):
+            outcomes[trial] = f"NOT RUN: no path for {', '.join(missing)}"
+            continue
+        print(f"== {trial}", flush=True)
+        command = ["unshare", *NAMESPACES, sys.executable, "-u", *sys.argv, "--inside", trial]
+        outcomes[trial] = "FAILED" if subprocess.run(command, check=False).returncode else "passed"
+        if trial in TAKEOVERS and (absent := sorted(KINDS.keys() - programs)):
+            outcomes[trial] += f", NOT RUN with {', '.join(absent)}"
+    for trial, outcome in outcomes.items():
+        print(f"{trial}: {outcome}")
+    ran = [outcome for outcome in outcomes.values() if not outcome.startswith("NOT RUN")]
+    return int(not ran or any(outcome.startswith("FAILED") for outcome in ran))
+
+
+sys.exit(main())

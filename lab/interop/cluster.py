@@ -1,0 +1,89 @@
+"""A Picket cluster, set up by the install guide and run through its command line."""
+
+import json
+import re
+from pathlib import Path
+
+import bitcoind
+from hub import Hub
+from machines import FLOATING, Machine, run, until
+from peer import PORT, Peer
+from web import Json
+
+SERVICES = ("store", "node")
+
+
+class Cluster(Hub):
+    def __init__(self, program: Path, folder: Path, floats: bool, resumes: bool) -> None:
+        self.program = program
+        self.version = run(program, "--version").strip()
+        run(
+            *(program, "init", "--out", folder, "--network", "regtest", "--data-dir", "data"),
+            *("--hosts", "10.9.0.1,10.9.0.2,10.9.0.3", "--chain"),
+            f"http://{bitcoind.USER}:{bitcoind.PASSWORD}@{bitcoind.ADDRESS}:{bitcoind.PORT}",
+            f"--floating-address={FLOATING}/24" if floats else "--no-floating-address",
+        )
+        self.hosts = [Machine(f"host-{n}", n, folder / f"host-{n}") for n in (1, 2, 3)]
+        for host in self.hosts:
+            config = host.folder / "picket.toml"
+            setting = f"resume_sessions = {json.dumps(resumes)}"
+            config.write_text(re.sub(r"(?m)^#? ?resume_sessions = .*", setting, config.read_text()))
+            run(*host.inside(program, "store", "init", "--config", config))
+            self.boot(host)
+        self.wait_until_whole()
+        self.id = self.ask("id")[0]["node_id"]
+        until("the settings", lambda: self.ask("settings", "set", "fees.rate_ppm=0"))
+
+    def boot(self, host: Machine) -> None:
+        for service in SERVICES:
+            host.start(service, self.program, service, "--config", host.folder / "picket.toml")
+
+    def ask(self, *words: str | int) -> list[Json]:
+        config = self.hosts[0].folder / "picket.toml"
+        return list(json.loads(run(self.program, *map(str, words), "--json", "--config", config)))
+
+    def active(self) -> Machine:
+        def look() -> Machine | None:
+            roles = [row["role"] for row in self.ask("status")]
+            return self.hosts[roles.index("active")] if "active" in roles else None
+
+        return until("an active instance", look)
+
+    def address(self) -> str:
+        uris = [row["uri"].split("@")[1].split(":")[0] for row in self.ask("id")]
+        return FLOATING if FLOATING in uris else self.active().address
+
+    def wait_until_whole(self) -> None:
+        def is_whole() -> bool:
+            run(self.program, "store", "status", "--config", self.hosts[0].folder / "picket.toml")
+            roles = sorted(row["role"] for row in self.ask("status"))
+            return roles == ["active", "standby", "standby"]
+
+        until("an active and two standbys", is_whole)
+
+    def channel(self, short_id: str) -> Json | None:
+        return next((row for row in self.ask("channels") if row["channel"] == short_id), None)
+
+    def has_channel(self, short_id: str) -> bool:
+        return self.channel(short_id) is not None
+
+    def new_address(self) -> str:
+        return str(self.ask("wallet", "address")[0]["address"])
+
+    def is_funded(self) -> bool:
+        return bool(self.ask("wallet")[0]["confirmed_sat"])
+
+    def open(self, peer: Peer, capacity_sat: int, push_sat: int) -> None:
+        uri = f"{peer.id}@{peer.machine.address}:{PORT}"
+        self.ask("open", uri, capacity_sat, "--push-sat", push_sat)
+
+    def instance(self, host: Machine) -> list[int]:
+        """Not its supervisor."""
+        return host.family("node")[1:]
+
+    def logged(self, text: str) -> list[str]:
+        logs = [(host.folder / "node.log").read_text() for host in self.hosts]
+        return [line for log in logs for line in log.splitlines() if text in line]
+
+    def knows(self, peer: Peer) -> bool:
+        return any(row["peer"] == peer.id and row["alias"] for row in self.ask("peers"))

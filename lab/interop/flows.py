@@ -1,0 +1,242 @@
+"""The life of a channel with one program. `a` dials us and funds, and we do so for `b`."""
+
+import os
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+
+import mempool
+from cluster import Cluster
+from machines import SUBNET, expect, run, send, until
+from network import CAPACITY_SAT, Network, wait_for_routes
+from peer import Channel, Hop, Peer
+
+HTLC_SAT = 60_000
+# What a close may cost us in fees: less than one HTLC, so that the loss of one shows.
+FEES_SAT = 30_000
+MASS = 5
+
+
+@dataclass
+class Held:
+    payee: Peer
+    preimage: bytes
+    is_paid: Future[bool]
+
+
+class Flows:
+    """Each flow returns a remark for the table, or raises."""
+
+    def __init__(self, network: Network[Cluster]) -> None:
+        self.network, self.picket, self.chain = network, network.hub, network.chain
+        self.peers = network.peers
+        self.a, self.b = self.peers
+        self.payers = ThreadPoolExecutor(16)
+
+    def all(self) -> dict[str, Callable[[], str]]:
+        return {
+            "opening both ways, and routes from our gossip": self.opening,
+            "our failures decoded": self.failures,
+            "its close by agreement": lambda: self.agreed_close(by_us=False),
+            "our close by agreement": lambda: self.agreed_close(by_us=True),
+            "its forced close": lambda: self.forced_close(self.a, by_us=False),
+            "our forced close": lambda: self.forced_close(self.b, by_us=True),
+            "its revoked commitment punished": self.penalty,
+            "a fee spike": self.spike,
+            "a mass close into a full mempool": self.mass_close,
+        }
+
+    def ready(self) -> list[Channel]:
+        """Gives each a channel if it has none."""
+        if lacking := [peer for peer in self.peers if not peer.channels()]:
+            self.network.open(lacking)
+        wait_for_routes(self.peers)
+        return [peer.channels()[0] for peer in self.peers]
+
+    def opening(self) -> str:
+        self.ready()
+        return ""
+
+    def failures(self) -> str:
+        first, second = (channel.short_id for channel in self.ready())
+        msat = 5_000_000
+
+        def across(
+            fee: int = 1000, delta: int = 80, expiry: int = 100, to: str = second, msat: int = msat
+        ) -> list[Hop]:
+            ours = Hop(self.picket.id, first, msat + fee, expiry + delta)
+            return [ours, Hop(self.b.id, to, msat, expiry)]
+
+        def check(route: list[Hop], due: str) -> None:
+            read = self.a.send_along(route)
+            expect(read == due, f"it read {read}, not {due}")
+
+        check(across(), "incorrect_or_unknown_payment_details from hop 2")
+        check(across()[:1], "incorrect_or_unknown_payment_details from hop 1")
+        check(across(to="1x1x1"), "unknown_next_peer from hop 1")
+        check(across(fee=999), "fee_insufficient from hop 1")
+        check(across(delta=79), "incorrect_cltv_expiry from hop 1")
+        check(across(expiry=1), "expiry_too_soon from hop 1")
+        self.picket.ask("settings", "set", "fees.max_expiry=500")
+        check(across(expiry=600), "expiry_too_far from hop 1")
+        self.picket.ask("settings", "reset", "fees.max_expiry")
+        check(across(msat=CAPACITY_SAT * 600), "temporary_channel_failure from hop 1")
+        return "8 kinds"
+
+    def hold(self, ways: list[tuple[Peer, Peer]]) -> list[Held]:
+        """Returns none if the program cannot hold an HTLC."""
+        held = []
+        for payer, payee in ways:
+            preimage = os.urandom(32)
+            try:
+                invoice = payee.hold(HTLC_SAT * 1000, preimage)
+            except NotImplementedError:
+                return []
+            held.append(Held(payee, preimage, self.payers.submit(payer.pay, invoice)))
+            for peer in self.peers:
+                until("the HTLC", lambda p=peer: p.channels()[0].htlcs == len(held))  # type: ignore[misc]
+        # No program says when both of its commitments have the last one.
+        time.sleep(3)
+        return held
+
+    def close(self, peer: Peer, channel: Channel, by_us: bool, force: bool) -> None:
+        if by_us:
+            self.picket.ask("close", channel.short_id, *["--force"] * force)
+        else:
+            peer.close(channel, force)
+
+    def wealth(self) -> int:
+        wallet = self.picket.ask("wallet")[0]
+        return int(wallet["confirmed_sat"] + wallet["unconfirmed_sat"] + wallet["in_channels_sat"])
+
+    def mine_until(self, what: str, holds: Callable[[], object], step: int, most: int) -> None:
+        for _ in range(0, most, step):
+            if holds():
+                return
+            self.network.mine(step)
+            time.sleep(0.5)
+        expect(holds(), f"mined {most} blocks and waited for {what}")
+
+    def settle_on_chain(self, channels: list[Channel], kind: str, least_sat: int) -> None:
+        def kinds() -> list[str]:
+            rows = self.picket.ask("channels", "--closed")
+            return [r["kind"] for r in rows if r["channel"] in {c.short_id for c in channels}]
+
+        self.mine_until("our sweeps", lambda: len(kinds()) == len(channels), 25, 1500)
+        expect(set(kinds()) == {kind}, f"we took them for {kinds()}")
+        expect(self.wealth() >= least_sat, f"we hold {self.wealth()} sat, not {least_sat}")
+
+    def wait_for_spends(self, channels: list[Channel]) -> None:
+        until("the close", lambda: not any(self.chain.is_unspent(c.point) for c in channels))
+
+    def agreed_close(self, by_us: bool) -> str:
+        channels, before = self.ready(), self.wealth()
+        held = self.hold([(self.a, self.b), (self.b, self.a)])
+        for peer, channel in zip(self.peers, channels, strict=True):
+            self.close(peer, channel, by_us, force=False)
+        time.sleep(3)
+        # As payer, LND loses track of a failure that empties a closing channel. So it goes first.
+        for htlc, settle in zip(held, (False, True), strict=False):
+            htlc.payee.release(htlc.preimage, settle)
+            expect(htlc.is_paid.result() == settle, "a payment ended the wrong way")
+        self.wait_for_spends(channels)
+        self.settle_on_chain(channels, "cooperative_close", before - FEES_SAT)
+        return f"{len(held)} HTLCs"
+
+    def forced_close(self, peer: Peer, by_us: bool) -> str:
+        """In each direction one HTLC is claimed on chain, and one times out."""
+        channels, before = self.ready(), self.wealth()
+        closing, other = channels if peer is self.a else channels[::-1]
+        held = self.hold([(self.a, self.b), (self.b, self.a)] * 2)
+        self.close(peer, closing, by_us, force=True)
+        self.wait_for_spends([closing])
+        self.network.mine(1)
+        time.sleep(3)
+        outcomes = [number < 2 for number in range(len(held))]
+        for htlc, settle in zip(held, outcomes, strict=True):
+            htlc.payee.release(htlc.preimage, settle)
+        self.mine_until("the claims", lambda: all(h.is_paid.done() for h in held[:2]), 1, 100)
+        self.mine_until("the timeouts", lambda: all(h.is_paid.done() for h in held), 4, 600)
+        expect([h.is_paid.result() for h in held] == outcomes, "a payment ended the wrong way")
+        kind = "local_force_close" if by_us else "remote_force_close"
+        self.settle_on_chain([closing], kind, before - FEES_SAT)
+        expect(self.chain.is_unspent(other.point), "the other channel closed too")
+        return f"{len(held)} HTLCs"
+
+    def penalty(self) -> str:
+        """`a` is started from an old copy of its folder, out of our reach, and closes by force."""
+        a, old = self.a, self.a.folder.with_suffix(".old")
+        channel = self.ready()[0]
+        held = self.hold([(self.a, self.b), (self.b, self.a)])
+        pids = a.machine.family("peer")
+        send(pids, signal.SIGSTOP)
+        run("cp", "-a", a.folder, old)
+        send(pids, signal.SIGCONT)
+        for htlc in held:
+            htlc.payee.release(htlc.preimage, True)
+            expect(htlc.is_paid.result(), "a payment failed")
+        wait_for_routes(self.peers)
+        until("the HTLCs to end", lambda: a.channels()[0].htlcs == 0)
+        due = self.wealth() + a.channels()[0].balance_sat
+        a.stop()
+        run(*a.machine.inside("nft", f"add rule ip f i ip saddr {SUBNET}.100 drop"))
+        a.folder.rename(a.folder.with_suffix(".honest"))
+        old.rename(a.folder)
+        try:
+            a.start()
+            a.close(channel, force=True)
+            self.wait_for_spends([channel])
+            self.settle_on_chain([channel], "breach_close", due - FEES_SAT)
+        finally:
+            self.replace_cheat()
+        return f"{len(held)} HTLCs"
+
+    def replace_cheat(self) -> None:
+        a = self.a
+        a.stop()
+        shutil.move(a.folder, a.folder.with_suffix(".cheat"))
+        a.folder.mkdir()
+        run(*a.machine.inside("nft", "flush ruleset"))
+        a.machine.raise_firewall()
+        a.start()
+        self.network.mine(1)
+        self.chain.pay([a.new_address() for _ in range(2 * MASS)], 0.5)
+        self.network.mine(6)
+
+    def spike(self) -> str:
+        channels = self.ready()
+
+        def fees() -> list[int]:
+            rows = [self.picket.channel(channel.short_id) for channel in channels]
+            expect(all(rows), "a channel closed")
+            return [r["capacity_sat"] - r["local_sat"] - r["remote_sat"] for r in rows if r]
+
+        until("the HTLCs to end", lambda: all(p.channels()[0].htlcs == 0 for p in self.peers))
+        before = fees()
+        mempool.raise_estimates(self.chain, 50)
+        mempool.fill(self.chain, 20)
+        self.network.mine(1)
+        until("our update_fee", lambda: fees()[1] > before[1])
+        wait_for_routes(self.peers)
+        until("the HTLCs to end", lambda: all(p.channels()[0].htlcs == 0 for p in self.peers))
+        after = fees()
+        return f"its fee {before[0]} to {after[0]} sat, ours {before[1]} to {after[1]}"
+
+    def mass_close(self) -> str:
+        channels = self.ready()
+        for _ in range(MASS - 1):
+            channels += self.network.open(self.peers)
+        before = self.wealth()
+        mempool.fill(self.chain, 40)
+        for channel in channels:
+            self.picket.ask("close", channel.short_id, "--force")
+
+        def are_confirmed() -> bool:
+            return not any(self.chain.is_unspent(c.point, counting_mempool=False) for c in channels)
+
+        self.mine_until("the commitments", are_confirmed, 1, 30)
+        self.settle_on_chain(channels, "local_force_close", before - len(channels) * FEES_SAT)
+        return f"{len(channels)} channels"

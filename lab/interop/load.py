@@ -1,0 +1,95 @@
+"""Sustained payments between peers, and the audit of what became of them."""
+
+import random
+import threading
+import time
+from dataclasses import dataclass
+
+from machines import Failure, expect, until
+from network import together
+from peer import Invoice, Peer
+
+FEE_SAT = 1
+
+
+@dataclass
+class Payment:
+    payer: Peer
+    payee: Peer
+    amount_sat: int
+    invoice: Invoice
+    start: float
+    end: float = 0
+    # None while the payer has not said.
+    is_paid: bool | None = None
+
+
+def balance(peer: Peer) -> int:
+    def look() -> list[int] | None:
+        channels = peer.channels()
+        is_quiet = all(channel.htlcs == 0 for channel in channels)
+        return [sum(channel.balance_sat for channel in channels)] if is_quiet else None
+
+    return until(f"{peer.name}'s HTLCs to end", look, 200)[0]
+
+
+class Load:
+    """Each peer pays random others in `lanes` loops, with pauses that leave some sessions idle."""
+
+    def __init__(self, peers: list[Peer], lanes: int, pause_s: float) -> None:
+        self.peers, self.pause_s = peers, pause_s
+        self.before = together(balance, peers)
+        self.payments: list[Payment] = []
+        self.errors: list[str] = []
+        self.is_over = threading.Event()
+        self.threads = [
+            threading.Thread(target=self.keep_paying, args=(peer,), daemon=True)
+            for peer in peers * lanes
+        ]
+        for thread in self.threads:
+            thread.start()
+
+    def keep_paying(self, payer: Peer) -> None:
+        while not self.is_over.wait(random.uniform(0, 2 * self.pause_s)):
+            payee = random.choice([peer for peer in self.peers if peer is not payer])
+            amount_sat = random.choice((random.randint(2, 300), random.randint(1000, 9000)))
+            try:
+                invoice = payee.invoice(amount_sat * 1000)
+                payment = Payment(payer, payee, amount_sat, invoice, time.monotonic())
+                self.payments.append(payment)
+                is_paid = payer.pay(invoice)
+                payment.end, payment.is_paid = time.monotonic(), is_paid
+            except Failure as failure:
+                self.errors.append(str(failure))
+            if not self.payments or not self.payments[-1].is_paid:
+                self.is_over.wait(0.05)
+
+    def served(self, since: float) -> dict[str, float]:
+        """For each peer, when it first paid or was paid by a payment that began after `since`."""
+        first: dict[str, float] = {}
+        for payment in self.payments[:]:
+            if payment.is_paid and payment.start > since:
+                for name in (payment.payer.name, payment.payee.name):
+                    first[name] = min(first.get(name, payment.end), payment.end)
+        return first
+
+    def stop(self) -> None:
+        self.is_over.set()
+        for thread in self.threads:
+            thread.join()
+
+    def audit(self) -> list[int]:
+        """Returns what each peer gained, once payers, payees and balances all agree."""
+        after = together(balance, self.peers)
+        expect(not self.errors, f"{len(self.errors)} calls had no outcome: {self.errors[:3]}")
+        received = together(lambda p: p.payee.was_paid(p.invoice), self.payments)
+        due = dict.fromkeys(self.peers, 0)
+        for payment, was_paid in zip(self.payments, received, strict=True):
+            said = f"{payment.payer.name} and {payment.payee.name} differ on {payment.invoice.hash}"
+            expect(payment.is_paid == was_paid, said)
+            if was_paid:
+                due[payment.payer] -= payment.amount_sat + FEE_SAT
+                due[payment.payee] += payment.amount_sat
+        gains = [now - then for now, then in zip(after, self.before, strict=True)]
+        expect(gains == list(due.values()), f"the peers gained {gains}, not {list(due.values())}")
+        return gains

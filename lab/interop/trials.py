@@ -1,0 +1,105 @@
+"""The trials. Each has a network of its own, and yields a verdict on each thing that it tries."""
+
+import traceback
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from bitcoind import Bitcoind
+from cln import CoreLightning
+from cluster import Cluster
+from eclair import Eclair
+from flows import Flows
+from hub import Hub
+from ldk import LdkNode
+from lnd import Lnd
+from machines import Failure, until
+from network import Network, start_peers, wait_for_routes
+from peer import Peer
+from race import outage, rate
+from rival import LndCluster
+from takeovers import take_over
+
+KINDS: dict[str, type[Peer]] = {"lnd": Lnd, "cln": CoreLightning, "eclair": Eclair, "ldk": LdkNode}
+# Whether the cluster has a floating address, and whether it resumes sessions.
+TAKEOVERS = {"resumed": (True, True), "reset": (True, False), "no-floating": (False, False)}
+REPEATS = 3
+
+H = TypeVar("H", bound=Hub)
+
+
+@dataclass
+class Setup:
+    programs: dict[str, Path]
+    out: Path
+    takeovers: int
+    seed: int
+    only: str
+    lease_s: int
+
+    def chain(self) -> Bitcoind:
+        return Bitcoind(self.programs["bitcoind"], self.out / "bitcoind")
+
+    def picket(self, floats: bool = True, resumes: bool = True) -> Cluster:
+        return Cluster(self.programs["picket"], self.out / "picket", floats, resumes)
+
+    def network(self, chain: Bitcoind, hub: H, names: Iterable[str]) -> Network[H]:
+        kinds = {
+            name: (KINDS[name], self.programs[name]) for name in names if name in self.programs
+        }
+        peers = start_peers(kinds, chain, self.out)
+        print(", ".join([hub.version, chain.version, *(peer.version for peer in peers[::2])]))
+        return Network(chain, hub, peers)
+
+
+def judge(what: str, attempt: Callable[[], str]) -> bool:
+    """Prints the verdict, and returns whether it is other than a failure."""
+    try:
+        print(f"passed: {what}. {attempt()}")
+    except NotImplementedError as reason:
+        print(f"NOT RUN: {what}: {reason}")
+    except Failure as failure:
+        traceback.print_exc()
+        print(f"FAILED: {what}: {failure}")
+        return False
+    return True
+
+
+def pairs(network: Network[Hub]) -> str:
+    network.open(network.peers)
+    wait_for_routes(network.peers)
+    until("every peer's announcement", lambda: all(map(network.hub.knows, network.peers)))
+    return f"{len(network.peers)} peers"
+
+
+def flows(setup: Setup, kind: str) -> Iterator[bool]:
+    for what, flow in Flows(setup.network(setup.chain(), setup.picket(), [kind])).all().items():
+        if setup.only in what:
+            yield judge(what, flow)
+
+
+def takeovers(setup: Setup, way: str) -> Iterator[bool]:
+    network = setup.network(setup.chain(), setup.picket(*TAKEOVERS[way]), KINDS)
+    yield judge("payments between every pair", partial(pairs, network))
+    yield judge("takeovers", lambda: "\n  ".join(take_over(network, setup.takeovers, setup.seed)))
+
+
+def race(setup: Setup, name: str) -> Iterator[bool]:
+    chain = setup.chain()
+    if name == "race-picket":
+        hub: Hub = setup.picket()
+    else:
+        lnd, etcd = setup.programs["lnd"], setup.programs["etcd"]
+        hub = LndCluster(lnd, etcd, setup.out / "hub", chain, setup.lease_s)
+    network = setup.network(chain, hub, KINDS)
+    yield judge("payments between every pair", partial(pairs, network))
+    for what in ("rate", "crash", "host loss", "freeze"):
+        measure = partial(rate, network) if what == "rate" else partial(outage, network, what)
+        for _ in range(REPEATS * (setup.only in what)):
+            yield judge(what, measure)
+
+
+TRIALS = dict.fromkeys(KINDS, flows) | dict.fromkeys(TAKEOVERS, takeovers)
+RACES = dict.fromkeys(("race-picket", "race-lnd"), race)
