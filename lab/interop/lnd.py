@@ -87,6 +87,9 @@ class Lnd(Peer):
         limits = {"fee_limit_sat": 100, "timeout_seconds": 60, "no_inflight_updates": True}
         status = self.call("/v2/router/send", {"payment_request": invoice.text} | limits)["status"]
         expect(status in ("SUCCEEDED", "FAILED"), f"{self.name}'s payment is {status}")
+        if status == "FAILED":
+            # It would shun the pair of nodes that failed it, and there is no other route.
+            self.call("/v2/router/mc/reset", {})
         return bool(status == "SUCCEEDED")
 
     def was_paid(self, invoice: Invoice) -> bool:
