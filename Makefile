@@ -3,8 +3,8 @@
 SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
-.PHONY: build deb demo test check simulate bench lint tools test-tools
-.PHONY: build-test-node build-test-lab build-test-sim
+.PHONY: build deb demo test check interop simulate bench lint tools test-tools
+.PHONY: build-test-node build-test-lab build-test-sim build-ldk-peer
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
@@ -62,6 +62,22 @@ check: build
 	python3 lab/check run $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
 		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %)
 
+# Other Lightning programs as peers. One whose path is not given is reported as not run.
+BITCOIND := $(TARGET)/tools/bin/bitcoind
+LDK := --manifest-path lab/interop/ldk/Cargo.toml
+interop: tools build-ldk-peer $(BITCOIND)
+	cargo build $(NODE)
+	python3 lab/interop $(TARGET)/interop/$(shell date +%FT%H%M%S) --seed $(SEED) \
+		--picket $(TARGET)/node/release/picket --ldk $(TARGET)/ldk/debug/ldk-peer \
+		--bitcoind $(BITCOIND) $(LND:%=--lnd %) $(CLN:%=--cln %) $(ECLAIR:%=--eclair %) \
+		$(ETCD:%=--etcd %) $(OPTIONS)
+
+build-ldk-peer:
+	cargo build --locked $(LDK) --target-dir $(TARGET)/ldk
+
+$(TARGET)/tools/bin/bitcoind:
+	scripts/install-tools $(TARGET)/tools bitcoind
+
 # About sixteen hours of one core, shared among all.
 simulate: tools
 	cargo run --locked --release -p picket-sim -- counters --count 1000000
@@ -78,12 +94,14 @@ bench: build
 lint: tools
 	scripts/install-tools $(TARGET)/tools lint
 	cargo fmt --all --check
+	cargo fmt $(LDK) --check
 	cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
 	$(TARGET)/tools/bin/tsc --noEmit --allowJs --checkJs --noUnusedLocals --target es2022 \
 		crates/api/src/watch/page.js
-	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check
-	$(TARGET)/tools/python/bin/ruff check --no-cache lab/check
+	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check lab/interop
+	$(TARGET)/tools/python/bin/ruff check --no-cache lab/check lab/interop
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy lab/check
+	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy-interop lab/interop
 	shellcheck .ci/run scripts/* packaging/{build-deb,postinst,prerm,postrm}
 
 tools:

@@ -67,9 +67,10 @@ fn configure(args: &Args) -> Result<[Config; 3]> {
         }
         return Ok([Config::load(&a)?, Config::load(&b)?, Config::load(&c)?]);
     }
-    let chain = args.chain.as_ref().context(
-        "a new cluster needs --chain: the URL of a regtest bitcoind, or of `picket-lab chain`",
-    )?;
+    let chain = args
+        .chain
+        .as_ref()
+        .context("a new cluster needs --chain: the URL of a regtest bitcoind")?;
     // A network of its own lets several clusters share the machine and the standard ports.
     let (x, y) = (rand::random_range(1..255), rand::random());
     let hosts = [1, 2, 3].map(|host| IpAddr::from([127, x, y, host]));
