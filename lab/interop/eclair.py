@@ -13,6 +13,9 @@ FORM = "application/x-www-form-urlencoded"
 
 
 class Eclair(Peer):
+    # It cannot hold an HTLC, but it can forward one to a node that does.
+    holder: Peer | None = None
+
     def command(self) -> list[str | Path]:
         if self.name not in self.chain.call("listwallets"):
             self.chain.call("createwallet", self.name)
@@ -51,9 +54,12 @@ class Eclair(Peer):
 
     def open(self, node: str, address: str, capacity_sat: int, push_sat: int) -> None:
         self.call("connect", uri=f"{node}@{address}:{PORT}")
+        is_public = "false" if self.holder and node == self.holder.id else "true"
         amounts = {"fundingSatoshis": capacity_sat, "pushMsat": push_sat * 1000}
         kind = "anchor_outputs_zero_fee_htlc_tx"
-        said = self.call("open", nodeId=node, channelType=kind, **amounts)
+        said = self.call(
+            "open", nodeId=node, channelType=kind, announceChannel=is_public, **amounts
+        )
         expect(said.startswith("created channel"), f"{self.name}: {said}")
 
     def channels(self) -> list[Channel]:
@@ -61,6 +67,8 @@ class Eclair(Peer):
         for row in self.call("channels"):
             data = row["data"]
             if data["type"] != "DATA_NORMAL" or data.get("localShutdown"):
+                continue
+            if self.holder and row["nodeId"] == self.holder.id:
                 continue
             commitment = data["commitments"]["active"][0]
             if "shortChannelId" in commitment["localFunding"]:
@@ -99,3 +107,9 @@ class Eclair(Peer):
     def was_paid(self, invoice: Invoice) -> bool:
         status = self.call("getreceivedinfo", paymentHash=invoice.hash)["status"]
         return bool(status["type"] == "received")
+
+    def hold(self, amount_msat: int, preimage: bytes) -> Invoice:
+        return (self.holder or super()).hold(amount_msat, preimage)
+
+    def release(self, preimage: bytes, settle: bool) -> None:
+        (self.holder or super()).release(preimage, settle)

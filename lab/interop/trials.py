@@ -1,5 +1,6 @@
 """The trials. Each has a network of its own, and yields a verdict on each thing that it tries."""
 
+import time
 import traceback
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -15,8 +16,8 @@ from flows import Flows
 from hub import Hub
 from ldk import LdkNode
 from lnd import Lnd
-from machines import Failure, until
-from network import Network, start_peers, wait_for_routes
+from machines import Failure, Machine, until
+from network import CAPACITY_SAT, CONFIRMATIONS, Network, mine, start_peers, wait_for_routes
 from peer import Peer
 from race import outage, rate
 from rival import LndCluster
@@ -74,8 +75,27 @@ def pairs(network: Network[Hub]) -> str:
     return f"{len(network.peers)} peers"
 
 
+def put_holder_behind(peer: Eclair, setup: Setup, network: Network[Hub]) -> None:
+    name = f"{peer.name}-h"
+    machine = Machine(name, peer.machine.number + 100, setup.out / name)
+    peer.holder = holder = LdkNode(setup.programs["ldk"], machine, network.chain)
+    holder.start()
+    network.chain.pay([holder.new_address()], 0.5)
+    mine(network.chain, [peer, holder], 1)
+    # It refuses the channel until its wallet has seen those coins.
+    time.sleep(3)
+    peer.open(holder.id, machine.address, CAPACITY_SAT, 0)
+    until("the funding", lambda: network.chain.call("getrawmempool"))
+    network.mine(CONFIRMATIONS)
+    until(f"{name}'s channel", lambda: any(channel.is_active for channel in holder.channels()))
+
+
 def flows(setup: Setup, kind: str) -> Iterator[bool]:
-    for what, flow in Flows(setup.network(setup.chain(), setup.picket(), [kind])).all().items():
+    network = setup.network(setup.chain(), setup.picket(), [kind])
+    for peer in network.peers:
+        if isinstance(peer, Eclair) and "ldk" in setup.programs:
+            put_holder_behind(peer, setup, network)
+    for what, flow in Flows(network).all().items():
         if setup.only in what:
             yield judge(what, flow)
 
