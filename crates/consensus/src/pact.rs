@@ -1,9 +1,13 @@
 //! One witness may answer for a missing host.
 //!
 //! A whole member promises one *witness* to ignore the third member until the witness lets go. All
-//! that it helps to commit from then on is on the witness's disk too. So once the witness's log has
-//! also reached the standing at which the promise was made, the member can restart from any disk
-//! and take its floor from the witness alone. The new process inherits the promise.
+//! that it helps to commit from then on is in the witness's log too. So once that log has also
+//! reached the standing that the member had when the witness took the promise, the member can
+//! restart from any disk and take its floor from the witness alone. The new process inherits the
+//! promise.
+//!
+//! That is the log of the witness's *process*: a leader commits without its own disk. So the next
+//! process of the witness takes the promise afresh, at the standing that the member has by then.
 //!
 //! A goodbye is the same promise, made at a shutdown. A member has one witness at a time, and all
 //! of this lives in memory only.
@@ -20,8 +24,6 @@ use crate::recovery::Standing;
 pub struct Pact {
     /// The member that must let go.
     pub witness: MemberId,
-    /// The promiser's standing when it began to ignore the third.
-    pub standing: Standing,
 }
 
 /// What one member tells another of the pacts between them. It can be repeated at any time.
@@ -32,15 +34,16 @@ pub struct Pledge {
     releases: u32,
     /// The receiver's last `releases` in this session.
     releases_seen: u32,
-    /// The receiver's promise, if the sender would now answer for it alone.
-    vouches: Option<Standing>,
+    /// Whether the sender would now answer for the receiver alone.
+    vouches: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Promise {
-    /// The sender has just started, and cannot tell what it promised before.
+    /// The sender cannot yet tell what it promised before, or what it has helped to commit.
     Unknown,
     None,
+    /// With the sender's present standing.
     Made(Standing),
 }
 
@@ -90,15 +93,15 @@ impl Pacts {
         self.held[peer.index()]
     }
 
-    /// That promise, if a log that ends at `last` has all that `peer` had when it made it.
+    /// That promise, if a log that ends at `last` has all that `peer` had when it was taken.
     pub fn vouches(&self, peer: MemberId, last: LogId) -> Option<Standing> {
         self.held(peer).filter(|promise| last >= promise.last)
     }
 
     /// Makes a pact, if this member is whole and has none.
-    pub fn promise(&mut self, witness: MemberId, phase: Phase, standing: Standing) {
-        if phase == Phase::Whole || sabotaged("pact_before_whole") {
-            self.own.get_or_insert(Pact { witness, standing });
+    pub fn promise(&mut self, witness: MemberId, phase: Phase) {
+        if phase == Phase::Whole {
+            self.own.get_or_insert(Pact { witness });
         }
     }
 
@@ -121,7 +124,7 @@ impl Pacts {
     /// A starting member learns from `peer`'s answer what an earlier process promised it.
     pub fn inherit(&mut self, peer: MemberId, phase: Phase, promise: Option<Standing>) {
         if phase == Phase::Asking && self.own.is_none() && !sabotaged("no_inherited_pact") {
-            self.own = promise.map(|standing| Pact { witness: peer, standing });
+            self.own = promise.map(|_| Pact { witness: peer });
         }
     }
 
@@ -131,12 +134,17 @@ impl Pacts {
         self.is_vouched &= self.own.is_some_and(|pact| pact.witness != peer);
     }
 
-    /// What a member in this phase, whose log ends at `last`, tells `peer`.
-    pub fn pledge(&self, peer: MemberId, phase: Phase, last: LogId) -> Pledge {
+    /// What a member in this phase and with this standing tells `peer`.
+    pub fn pledge(&self, peer: MemberId, phase: Phase, standing: Standing) -> Pledge {
+        let may_promise = phase == Phase::Whole || sabotaged("pact_before_whole");
         let promise = match self.own {
             _ if phase == Phase::Asking => Promise::Unknown,
             Some(pact) if pact.witness == peer && !self.is_releasing => {
-                Promise::Made(pact.standing)
+                if may_promise {
+                    Promise::Made(standing)
+                } else {
+                    Promise::Unknown
+                }
             }
             _ => Promise::None,
         };
@@ -144,7 +152,7 @@ impl Pacts {
             promise,
             releases: self.releases,
             releases_seen: self.releases_seen[peer.index()],
-            vouches: self.vouches(peer, last),
+            vouches: self.vouches(peer, standing.last).is_some(),
         }
     }
 
@@ -153,7 +161,9 @@ impl Pacts {
         let may_witness = phase == Phase::Whole || sabotaged("witness_before_whole");
         match pledge.promise {
             Promise::Unknown => {}
-            Promise::Made(standing) if may_witness => self.held[peer.index()] = Some(standing),
+            Promise::Made(standing) if may_witness => {
+                self.held[peer.index()].get_or_insert(standing);
+            }
             Promise::Made(_) | Promise::None => self.held[peer.index()] = None,
         }
         if pledge.promise != Promise::Unknown {
@@ -161,9 +171,7 @@ impl Pacts {
         }
         match self.own.filter(|pact| pact.witness == peer) {
             Some(_) if self.is_releasing && pledge.releases_seen == self.releases => self.abandon(),
-            Some(pact) => {
-                self.is_vouched = !self.is_releasing && pledge.vouches == Some(pact.standing);
-            }
+            Some(_) => self.is_vouched = !self.is_releasing && pledge.vouches,
             None => {}
         }
     }

@@ -83,7 +83,7 @@ pub struct Answer {
 }
 
 impl Answer {
-    /// The standing with which the asker made a pact that the answerer still holds.
+    /// The asker's standing when the answerer took a promise that it still holds.
     pub fn promise(&self) -> Option<Standing> {
         self.promise
     }

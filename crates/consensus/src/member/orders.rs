@@ -63,7 +63,7 @@ impl Member {
     pub(super) fn say_goodbye_to(&mut self, peer: MemberId, report: Report) {
         let is_fit = report.phase == Phase::Whole && !report.is_leaving;
         if self.leaving.is_some() && is_fit && self.pacts.own().is_none() {
-            self.pacts.promise(peer, self.phase(), self.standing());
+            self.pacts.promise(peer, self.phase());
             if self.pacts.own().is_some() {
                 self.report();
             }

@@ -107,7 +107,7 @@ impl Member {
                 is_leaving: self.leaving.is_some(),
                 sync_ticks: self.syncing.sync_ticks(),
                 third_missing: self.sessions.missing(third),
-                pledge: self.pacts.pledge(peer, phase, standing.last),
+                pledge: self.pacts.pledge(peer, phase, standing),
                 sample: Sample::of(self.image()),
                 agrees_with_third: self.comparison.agrees_with(third),
             };
@@ -129,7 +129,7 @@ impl Member {
                 |(ours, theirs): (u32, _)| ours.max(theirs) >= ticks(self.settings.pact_after);
             if missed.is_some_and(is_due) {
                 if report.phase == Phase::Whole {
-                    self.pacts.promise(witness, self.phase(), self.standing());
+                    self.pacts.promise(witness, self.phase());
                 }
             } else if self.pacts.own().is_some_and(|pact| pact.witness == witness)
                 && (missed.is_none() || self.phase() == Phase::Whole)

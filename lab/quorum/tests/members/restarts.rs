@@ -1,9 +1,9 @@
 //! The restarts after which the store goes on by itself.
 
-use picket_kv::MemberId;
+use picket_kv::{MemberId, Response};
 use picket_quorum::{Disk, Quorum, Stop, ms};
 
-use crate::fixture::{A_WHILE, FOR_GOOD, in_every_order};
+use crate::fixture::{A_WHILE, FOR_GOOD, in_every_order, put};
 
 const DISKS: [Disk; 3] = [Disk::Sound, Disk::Old, Disk::Wiped];
 
@@ -89,5 +89,27 @@ fn a_goodbye_binds_its_member_only_until_it_is_whole_again() {
         store.wait(ms(1_200));
         store.quorum.stop(witness, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
         store.commits_within(rebooted, ms(600));
+    });
+}
+
+/// The write commits on the followers' disks, so the leader's parent knows nothing of it.
+#[test]
+fn a_witness_that_crashed_as_leader_vouches_only_once_it_has_what_it_committed() {
+    in_every_order(|store, _| {
+        let witness = store.leader();
+        let [leaving, third] = witness.others();
+        store.quorum.slow_disk(witness, ms(400), ms(100));
+        store.quorum.stall(third, leaving, ms(100));
+        store.wait(ms(1));
+        store.quorum.stop(leaving, Stop::Reboot, Disk::Wiped, ms(0));
+        while store.quorum.status(leaving).unwrap().pact_with.is_none() {
+            store.wait(ms(1) / 20);
+        }
+        assert_eq!(store.write(witness, put("key", "kept")), Response::Committed);
+        store.quorum.cut_off(third, A_WHILE);
+        store.quorum.stop(witness, Stop::Crash, Disk::Sound, ms(0));
+        store.wait(A_WHILE);
+        store.heals();
+        assert_eq!(store.value(witness, "key").unwrap(), "kept");
     });
 }
