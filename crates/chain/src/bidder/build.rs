@@ -41,7 +41,9 @@ impl Bidder<'_> {
             self.fee(claim, rate, self.weight(claim, coins, pieces), own, replaces)
         };
         let (dust, limit) = (self.payout.minimal_non_dust(), claim.budget.max(claim.stake / 2));
-        let others = self.purse.held().take(if self.may_evict(claim) { MAX_COINS } else { 0 });
+        // A child takes no other claim's coin. Alone it may not replace anything, as it adds an
+        // unconfirmed input (BIP 125, rule 2), and with its parent only under narrow rules.
+        let others = self.purse.held().take(if claim.parent.is_none() { MAX_COINS } else { 0 });
         let mut candidates =
             self.purse.coins_of(own).chain(self.purse.free().take(MAX_COINS)).chain(others);
         while spare < fee_for(rate, coins.len(), 1, &replaces) + dust && coins.len() < MAX_COINS {
@@ -63,6 +65,9 @@ impl Bidder<'_> {
                 / (rate * CHANGE_WEIGHT).to_sat().max(1);
             let wanted = self.purse.pieces(coins.len(), spare - least, rate);
             let pieces = wanted.min((1 + affordable as usize).clamp(FEW_PIECES, MAX_PIECES));
+            // Outbidding another claim's rate can make each piece far dearer than `rate` does.
+            let is_dear = fee_for(rate, coins.len(), pieces, &replaces) > limit.min(most / 2);
+            let pieces = if is_dear { pieces.min(FEW_PIECES) } else { pieces };
             (rate, pieces, fee_for(rate, coins.len(), pieces, &replaces))
         } else if fee_for(self.market.floor, coins.len(), 1, &replaces) <= most {
             let paid = most + claim.parent.as_ref().map_or(Amount::ZERO, |parent| parent.fee);
@@ -80,13 +85,6 @@ impl Bidder<'_> {
             rate,
             replaces,
         })
-    }
-
-    /// A replacement may not add an unconfirmed input (BIP 125, rule 2), so the child of a parent
-    /// that is in the mempool cannot take another claim's coin. Trying would strand both.
-    fn may_evict(&self, claim: &Claim) -> bool {
-        let rate = claim.parent.as_ref().map(|parent| parent.fee / parent_weight(claim));
-        rate.is_none_or(|rate| Feerates::padded(rate) < self.market.floor)
     }
 
     /// The least that brings a transaction of `weight`, with its parent, to `rate`, and lets it

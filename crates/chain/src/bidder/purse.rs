@@ -29,19 +29,22 @@ pub(super) struct Live {
     parent: Option<OutPoint>,
     /// Its outputs that are coins of use.
     change: usize,
+    /// Its claim's place in the pass. One that serves no claim comes last.
+    turn: usize,
     is_protected: bool,
 }
 
 pub(super) struct Purse<'a> {
     coins: HashMap<OutPoint, &'a Input>,
     free: Coins<'a>,
-    /// Those of attempts that the pass has not come to yet, and that are therefore less urgent.
-    held: Coins<'a>,
+    /// Those of attempts that the pass has not come to yet, the least urgent first. Taking any other
+    /// would send its claim to take the next one's, and so on down the line.
+    held: BTreeMap<(Reverse<usize>, OutPoint), &'a Input>,
     live: HashMap<Txid, Live>,
     spenders: HashMap<OutPoint, Txid>,
     /// By the first input of their parent, or the null outpoint for a split.
     children: HashMap<OutPoint, Txid>,
-    /// What was bid for outputs by attempts that a rival has ended.
+    /// What was bid for outputs by attempts that a rival has ended, or that have lost their coins.
     earlier: HashMap<OutPoint, Bid>,
     smallest: Amount,
     total: Amount,
@@ -56,7 +59,7 @@ impl<'a> Purse<'a> {
         let mut purse = Purse {
             coins: coins.iter().map(|coin| (coin.outpoint, coin)).collect(),
             free: coins.iter().map(|coin| (place(coin), coin)).collect(),
-            held: Coins::new(),
+            held: BTreeMap::new(),
             live: HashMap::new(),
             spenders: HashMap::new(),
             children: HashMap::new(),
@@ -84,7 +87,7 @@ impl<'a> Purse<'a> {
         for coin in inputs.iter().filter_map(|outpoint| self.coins.get(outpoint)) {
             self.free.remove(&place(coin));
             // A payment is never replaced.
-            self.held.extend(attempt.bid.map(|_| (place(coin), *coin)));
+            self.held.extend(attempt.bid.map(|_| ((Reverse(usize::MAX), coin.outpoint), *coin)));
         }
         self.spenders.extend(inputs.iter().map(|outpoint| (*outpoint, txid)));
         let parent = match &attempt.package[..] {
@@ -101,6 +104,7 @@ impl<'a> Purse<'a> {
             inputs,
             parent,
             change: change.filter(|output| output.value >= self.smallest).count(),
+            turn: usize::MAX,
             is_protected: false,
         };
         self.live.insert(txid, live);
@@ -111,9 +115,23 @@ impl<'a> Purse<'a> {
         live.parent.map(|outpoint| self.children.remove(&outpoint));
         for outpoint in &live.inputs {
             self.spenders.remove(outpoint);
+            self.earlier.extend(live.bid.map(|bid| (*outpoint, bid)));
             if let Some(coin) = self.coins.get(outpoint) {
-                self.held.remove(&place(coin));
+                self.held.remove(&(Reverse(live.turn), coin.outpoint));
                 self.free.insert(place(coin), coin);
+            }
+        }
+    }
+
+    /// Notes that the pass comes to `claim` at this `turn`.
+    pub fn schedule(&mut self, claim: &Claim, turn: usize) {
+        for txid in self.attempts_for(claim) {
+            let live = self.live.get_mut(&txid).expect("it is live");
+            let before = live.turn;
+            live.turn = before.min(turn);
+            for outpoint in &live.inputs {
+                let coin = self.held.remove(&(Reverse(before), *outpoint));
+                self.held.extend(coin.map(|coin| ((Reverse(live.turn), *outpoint), coin)));
             }
         }
     }
@@ -125,7 +143,7 @@ impl<'a> Purse<'a> {
             if !std::mem::replace(&mut live.is_protected, true) {
                 self.expected += live.change;
                 for coin in live.inputs.iter().filter_map(|outpoint| self.coins.get(outpoint)) {
-                    self.held.remove(&place(coin));
+                    self.held.remove(&(Reverse(live.turn), coin.outpoint));
                     let was_counted = coin.value >= self.smallest;
                     self.expected = self.expected.saturating_sub(was_counted.into());
                 }

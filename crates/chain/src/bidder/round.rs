@@ -52,6 +52,9 @@ impl Bidder<'_> {
         claims.extend(payments.iter().filter(is_slow).cloned());
         let mut ranked: Vec<_> = claims.iter().map(|each| (self.rank(&each.claim), each)).collect();
         ranked.sort_by(|(one, _), (other, _)| one.cmp(other));
+        for (turn, (_, each)) in ranked.iter().enumerate() {
+            self.purse.schedule(&each.claim, turn);
+        }
 
         let is_needy =
             |(rank, each): &&(Rank, &Wanted)| !rank.is_hopeless && each.claim.needs_coin();

@@ -14,14 +14,7 @@ fn bid_until_confirmed(world: &mut World, outpoint: bitcoin::OutPoint) -> bitcoi
         if let Some(found) = world.spender(outpoint).filter(|found| found.height.is_some()) {
             return found.tx;
         }
-        world.until("an offer for this block", |world| {
-            let (sent, height) = (world.chain.broadcasts().unwrap(), world.height().0);
-            let is_new = |at: usize| {
-                sent[at].height == height && sent[..at].iter().all(|old| old.tx != sent[at].tx)
-            };
-            (0..sent.len()).any(is_new)
-        });
-        world.mine(1);
+        world.block();
     }
 }
 
@@ -132,8 +125,10 @@ fn a_withdrawal_enters_a_full_mempool_whatever_its_weight_rounds_to() {
     world.mine(1);
     let to = world.hosts[PEER].service().new_address().unwrap();
     let txid = world.hosts[US].service().withdraw(&to, Amount::from_sat(100_000), None).unwrap();
-    let sent = eventually("the payment", || world.chain.broadcasts().unwrap().pop());
-    assert!(sent.tx.compute_txid() == txid && sent.tx.weight().to_wu() % 4 != 0);
+    let sent = eventually("the payment", || {
+        world.chain.broadcasts().unwrap().into_iter().find(|sent| sent.tx.compute_txid() == txid)
+    });
+    assert!(sent.tx.weight().to_wu() % 4 != 0);
     assert_eq!(sent.rejection, None);
 }
 

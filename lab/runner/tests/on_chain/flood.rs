@@ -36,7 +36,8 @@ fn block(stage: &Stage) -> Vec<OutPoint> {
         let mut metrics = TcpStream::connect((host_address(stage.testbed.active()), 9736)).ok()?;
         write!(metrics, "GET /metrics HTTP/1.0\r\n\r\n").ok()?;
         let metrics = std::io::read_to_string(metrics).ok()?;
-        metrics.contains(&format!("picket_block_height {}\n", tip.height)).then_some(())
+        let height = metrics.lines().find_map(|line| line.strip_prefix("picket_block_height "))?;
+        (height.parse() == Ok(f64::from(tip.height))).then_some(())
     });
     loop {
         let now = stage.chain.traffic().unwrap().transactions;
