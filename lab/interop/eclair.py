@@ -109,7 +109,10 @@ class Eclair(Peer):
         return bool(status["type"] == "received")
 
     def hold(self, amount_msat: int, preimage: bytes) -> Invoice:
-        return (self.holder or super()).hold(amount_msat, preimage)
+        if self.holder is None:
+            raise NotImplementedError("it needs ldk-node behind it")
+        return self.holder.hold(amount_msat, preimage)
 
     def release(self, preimage: bytes, settle: bool) -> None:
-        (self.holder or super()).release(preimage, settle)
+        assert self.holder
+        self.holder.release(preimage, settle)

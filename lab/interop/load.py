@@ -80,6 +80,8 @@ class Load:
 
     def audit(self) -> list[int]:
         """Returns what each peer gained, once payers, payees and balances all agree."""
+        # A payer knows its outcome before the last commitments are signed.
+        time.sleep(3)
         after = together(balance, self.peers)
         expect(not self.errors, f"{len(self.errors)} calls had no outcome: {self.errors[:3]}")
         received = together(lambda p: p.payee.was_paid(p.invoice), self.payments)

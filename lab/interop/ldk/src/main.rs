@@ -106,9 +106,14 @@ fn describe(node: &Node, channel: &ChannelDetails) -> Option<Value> {
                 channel_id,
                 amount_satoshis,
                 transaction_fee_satoshis,
+                outbound_payment_htlc_rounded_msat: sent,
+                inbound_claiming_htlc_rounded_msat: claimed,
+                inbound_htlc_rounded_msat: received,
                 ..
             } if channel_id == channel.channel_id => {
                 balance_sat = amount_satoshis + transaction_fee_satoshis;
+                // Dust shows only as a sum.
+                htlcs += u32::from(sent + claimed + received > 0);
             }
             MaybeTimeoutClaimableHTLC { channel_id, .. }
             | MaybePreimageClaimableHTLC { channel_id, .. } => {
