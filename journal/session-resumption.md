@@ -1,0 +1,95 @@
+# Resuming peers' sessions
+
+**Every time here comes from a machine of 32 cores with a load average of 100 to 260**, where the lab
+calls its own runs invalid for starting payments late. Counts of connections can be trusted. Times
+compare designs roughly, and are not results.
+
+## The problem
+
+With the peers of `internet.toml`, 0.3.0 added 1.4 s to the median channel and 58.6 s at p99. A fifth of
+those peers cannot be dialled and redial once a minute, so any takeover that drops them has that tail,
+however fast it is. A peer 450 ms away needs about 2 s to reconnect, which alone misses a target of 2 s.
+
+A C prototype with no cipher and no channels had shown that `TCP_REPAIR` keeps over 99% of connections.
+The risk was what it left out: a slip that `channel_reestablish` would heal becomes a force close, and a
+send that the log does not know reuses a nonce.
+
+## Each change by itself
+
+MEASURED
+
+## The log: a rest, and the end of one
+
+| Option | Verdict |
+|---|---|
+| Exact counts in each turn's own record | The record is appended before the turn signs, so sizes must be predicted. Not built |
+| Counts in a second record, which output waits for | A second commit on every forward. Not built |
+| **Output waits only for "no longer at rest"; counts follow when it has left** | Built. The first record rides in the turn's own commit, and nothing waits for the second |
+| Logging ciphertext, to send it again | The prototype put it at double the log. Not built |
+
+The chosen way gives up connections that were sent something within about two commits. They are 0.3 to
+2% of 3,250 at 400 payments a second, and mostly busy, near and dialable. It also makes "committed and
+never sent" known from the log, with no round trip to find it out.
+
+It costs about 230 bytes an attempt (2,921 against 3,133 to 3,160, so 8%). CPU an attempt did not move
+(5.71 ms against 5.62 to 5.68, at a tenth of full size). Letting busy near peers skip their rests would
+halve the bytes, and was not tried.
+
+## Waiting for the peer's answer
+
+Nonces are safe without it if the log is the latest. Sending at once would save one round trip, about
+0.13 s for the median channel. We wait, because the answer is the only check left when a store is old and
+nobody knows: `an_old_log_that_is_wrongly_trusted_sends_nothing`. The router signs and commits meanwhile.
+
+The probe is an empty segment 4 KiB behind our stream. The prototype's had one byte, which escapes
+Linux's limit of two answers a second, but puts a second content at a place in the stream. Its D-SACK
+proved unnecessary: acknowledgements only grow, so any segment that acknowledges exactly our end will do.
+
+TCP timestamps use no host's clock. Each rest logs the upper 16 bits, and each successor adds 17 minutes.
+
+## What the kernel acknowledges and nobody logs
+
+This is the one loss that cannot be seen at once, and it decided each kind of takeover.
+
+- **A handover** stops reading, lets output leave, drops the address, and logs what the kernel holds.
+- **A crash.** We expected the address on the highest descriptor to be enough, since no reset then leaves.
+  But the kernel frees the memory first, and goes on acknowledging meanwhile. Payments offered at the
+  kill fell into that window: 34 of 810 sessions, 9 of them undialable, and p99 was 58.9 s. `waitpid` and
+  pidfds report too late. The parent now waits on a priority-inheriting futex that names the instance as
+  its owner, which the kernel releases before it frees anything, and then removes the address.
+- **A freeze** has that window for the whole lease. Every peer that speaks in it is lost, and finding
+  that out takes longer than a reset would. So the lab's sample, half of which speaks at the fault, is no
+  better than without resuming, and its median is probably 0.3 s worse. Over all peers it is far better:
+  62 connections of 390 ended, with 10 undialable ones, against all. It stays on, also because a successor
+  cannot tell a freeze from a host loss. A parent that drops the address when a heartbeat stops would
+  shorten the window, but at the 40 ms needed it would fire on any busy host. Not tried.
+
+The prototype watched for data beyond the gap, and wrongly reset 2 to 6 peers a takeover. A wrong reset
+costs an undialable peer 30 s, so we use only time: four round trips and 0.3 s if the peer can be dialled,
+and 6 s if not.
+
+## Faults found on the way
+
+- A listener could not bind while another worker's restored socket was leaving repair mode, which clears
+  `SO_REUSEADDR`. The successor exited. All listeners now open first.
+- With takeovers 3 s apart, a session with a gap was passed on before its 6 s ran out, and stayed dead
+  until the peer's own timeout. It now stops resting once it is overdue.
+- A halt drops its turn's messages, which could have been logged as sent. Found by reading.
+- The lab took a later connection between the same ports for an old instance's, once in 1,050 takeovers,
+  and reported 51 superseded messages. Each socket now has a serial number.
+
+## Takeovers in a row
+
+`takeovers_in_a_row_under_load_close_no_channel`, six clusters side by side: 60 channels, 40 payments a
+second, and a host loss, crash, handover or freeze every 3 s.
+
+| | Takeovers | Connections at rest | Closed channels | Hang-ups for a broken rule | Other safety checks |
+|---|---|---|---|---|---|
+| First round | 1,050 | 42,503 of 45,232 | 0 | 0 | The lab's false report above |
+| After those fixes | 1,048 | 39,120 of 45,022 | 0 | 0 | All 0 |
+
+No payment was failed by the node. The slowest channel of each cluster waited 17 to 50 s in the second
+round. We did not trace those waits: the machine was overloaded, and each spanned several takeovers.
+
+`resumed_boundaries` stops 40 payments, one at each message boundary, across a takeover. Exactly the four
+peers with an unsigned update are reset. With `always_at_rest` they are resumed, and a channel closes.
