@@ -58,10 +58,11 @@ transactions. Keeping that many coins ready would make each too small. Chaining 
 | Test | Estimate | HTLCs worth claiming | Last one confirmed after | Reserve | Spent of it |
 |---|---|---|---|---|---|
 | The cluster against LDK peers | Right | 25,000 | 14 blocks | 32.9 BTC | 8.4 BTC |
-| The service alone, from two coins | Half of what blocks need | 22,500 | 28 blocks | 14.9 BTC | 7.1 BTC |
+| The service alone, from two coins | Half of what blocks need | 22,500 | 23 blocks | 14.9 BTC | 6.6 BTC |
 
-Both rows are from before the changes to taking coins above. The second is also from before bids doubled while other claims wait, which
-brought the first HTLC from block 10 to block 8. It logged 45 MB and left 11 MB of state.
+Each row is one run. The first is from before the changes to taking coins above. The second logged 36 MB and left 11 MB of state.
+The first design took 28 blocks and 7.1 BTC there. Doubling each bid while other claims wait brought its first HTLC from block 10
+to block 8, but by itself it ran into the chain of victims described above.
 
 ## The reserve
 
