@@ -1,7 +1,7 @@
 # Resuming peers' sessions
 
-**Every time here comes from a machine of 32 cores with a load average of 100 to 260**, where the lab
-calls its own runs invalid for starting payments late. Counts of connections can be trusted. Times
+**Every time here comes from a machine of 32 cores with a load average of 60 to 260**, where the lab
+often calls its own runs invalid for starting payments late. Counts of connections can be trusted. Times
 compare designs roughly, and are not results.
 
 ## The problem
@@ -16,7 +16,22 @@ send that the log does not know reuses a nonce.
 
 ## Each change by itself
 
-MEASURED
+`internet.toml` at 12% (390 peers, 36 channels sampled), with a freeze added and its faults 10 s apart.
+All builds ran side by side, once each, at a load of 60. Cells are the added wait in seconds, median / worst,
+and then the connections that ended. A second set at a load of 140 was slower, and showed the same gaps in the
+counts and in the tails.
+
+| Build | Host loss | Crash | Handover | Freeze |
+|---|---|---|---|---|
+| Resets with random numbers, as in 0.3.0 | 1.29 / 57; all | 0.77 / 30; all | 0.60 / 43; all | 1.03 / 28; all |
+| Resets with real numbers | 1.09 / 57; all | 0.73 / 53; all | 0.56 / 34; all | 1.05 / 49; all |
+| **Resumed** | 0.75 / 1.9; 3 | 0.40 / 2.0; 1 | 0.14 / 0.5; 0 | 1.84 / 42; 58 |
+| The same, but the parent does not drop the address | 0.77 / 1.9; 3 | **0.69 / 11; 5** | 0.12 / 0.7; 0 | 1.26 / 26; 57 |
+| The same, with no ICMP to undo the peers' backoff | **0.93** / 2.0; 2 | 0.34 / 0.6; 2 | 0.08 / 0.6; 0 | 1.26 / 49; 57 |
+| The same, with no wind-down before a handover | 0.72 / 2.0; 3 | 0.28 / 1.9; 2 | 0.06 / 0.5; **24** | 1.29 / 49; 59 |
+
+Real numbers matter only when a host goes silent, and cannot shorten an undialable peer's wait to redial.
+After a host loss the median is bounded by the lease, and then by the peer's own retransmission timer.
 
 ## The log: a rest, and the end of one
 
@@ -59,8 +74,8 @@ This is the one loss that cannot be seen at once, and it decided each kind of ta
   its owner, which the kernel releases before it frees anything, and then removes the address.
 - **A freeze** has that window for the whole lease. Every peer that speaks in it is lost, and finding
   that out takes longer than a reset would. So the lab's sample, half of which speaks at the fault, is no
-  better than without resuming, and its median is probably 0.3 s worse. Over all peers it is far better:
-  62 connections of 390 ended, with 10 undialable ones, against all. It stays on, also because a successor
+  better than without resuming, and its median is 0.2 to 0.8 s worse. Over all peers it is far better:
+  about 60 connections of 390 ended, with 10 undialable ones, against all. It stays on, also because a successor
   cannot tell a freeze from a host loss. A parent that drops the address when a heartbeat stops would
   shorten the window, but at the 40 ms needed it would fire on any busy host. Not tried.
 
@@ -93,3 +108,9 @@ round. We did not trace those waits: the machine was overloaded, and each spanne
 
 `resumed_boundaries` stops 40 payments, one at each message boundary, across a takeover. Exactly the four
 peers with an unsigned update are reset. With `always_at_rest` they are resumed, and a channel closes.
+
+## Real software
+
+LND 0.21.2, Core Lightning 26.06.6 and ldk-node 0.7.1, two of each, went through 100 random takeovers and
+6,024 payments with no close, no lost payment and no hang-up (`make interop`). Outside freezes they kept
+117, 131 and 139 of 146 connections. With that and the takeovers above, resuming is on by default.
