@@ -2,6 +2,7 @@
 
 use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
+use bitcoin::secp256k1::ecdsa::Signature;
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 use bitcoin::sighash::SighashCache;
 use bitcoin::transaction::{InputWeightPrediction, Version};
@@ -89,6 +90,28 @@ impl Input {
             && spends.any(|input| input.witness.second_to_last() != self.after.as_deref())
     }
 
+    /// Gives `tx`, whose first input this is, another witness id and the same txid. Bitcoin Core
+    /// announces each witness id once, so a transaction that was replaced and is sent again as it
+    /// was would reach no miner.
+    pub fn sign_afresh(&self, tx: &mut Transaction, entropy: &[u8; 32]) {
+        self.sign(&mut SighashCache::new(tx), 0, |digest, key| {
+            curve::sign_afresh(digest, key, entropy)
+        });
+    }
+
+    fn sign(
+        &self,
+        cache: &mut SighashCache<&mut Transaction>,
+        index: usize,
+        sign: impl FnOnce([u8; 32], &SecretKey) -> Signature,
+    ) {
+        let hash =
+            cache.p2wsh_signature_hash(index, &self.script, self.value, EcdsaSighashType::All);
+        let signature = sign(hash.expect("the input exists").to_byte_array(), &self.key);
+        let signature = ecdsa::Signature::sighash_all(signature).serialize();
+        *cache.witness_mut(index).expect("the input exists") = self.witness(&signature);
+    }
+
     fn witness(&self, signature: &[u8]) -> Witness {
         let before = self.before.iter().map(Vec::as_slice);
         let items = before.chain([signature]).chain(self.after.as_deref());
@@ -150,20 +173,10 @@ impl Claim {
             })
             .collect();
         let output = [self.outputs.clone(), change].concat();
-        let tx = Transaction { version: Version::TWO, lock_time: self.lock_time, input, output };
-        let mut cache = SighashCache::new(tx);
-        for (index, input) in inputs().enumerate() {
-            let hash = cache.p2wsh_signature_hash(
-                index,
-                &input.script,
-                input.value,
-                EcdsaSighashType::All,
-            );
-            let signature =
-                curve::sign(hash.expect("the input exists").to_byte_array(), &input.key);
-            let signature = ecdsa::Signature::sighash_all(signature).serialize();
-            *cache.witness_mut(index).expect("the input exists") = input.witness(&signature);
-        }
-        cache.into_transaction()
+        let mut tx =
+            Transaction { version: Version::TWO, lock_time: self.lock_time, input, output };
+        let mut cache = SighashCache::new(&mut tx);
+        inputs().enumerate().for_each(|(index, input)| input.sign(&mut cache, index, curve::sign));
+        tx
     }
 }

@@ -44,7 +44,7 @@ pub(super) struct Purse<'a> {
     spenders: HashMap<OutPoint, Txid>,
     /// By the first input of their parent, or the null outpoint for a split.
     children: HashMap<OutPoint, Txid>,
-    /// What was bid for outputs by attempts that a rival has ended, or that have lost their coins.
+    /// The most that was bid for outputs by attempts that have ended or been replaced.
     earlier: HashMap<OutPoint, Bid>,
     smallest: Amount,
     total: Amount,
@@ -72,7 +72,7 @@ impl<'a> Purse<'a> {
         for (txid, attempt) in &state.attempts {
             match (attempt.ended, attempt.bid) {
                 (None, _) => purse.insert(*txid, attempt, mempools.keep_out(&attempt.package)),
-                (_, Some(bid)) => purse.earlier.extend(attempt.inputs().map(|input| (input, bid))),
+                (_, Some(bid)) => attempt.inputs().for_each(|input| purse.note_bid(input, bid)),
                 _ => {}
             }
         }
@@ -115,12 +115,16 @@ impl<'a> Purse<'a> {
         live.parent.map(|outpoint| self.children.remove(&outpoint));
         for outpoint in &live.inputs {
             self.spenders.remove(outpoint);
-            self.earlier.extend(live.bid.map(|bid| (*outpoint, bid)));
+            live.bid.inspect(|bid| self.note_bid(*outpoint, *bid));
             if let Some(coin) = self.coins.get(outpoint) {
                 self.held.remove(&(Reverse(live.turn), coin.outpoint));
                 self.free.insert(place(coin), coin);
             }
         }
+    }
+
+    fn note_bid(&mut self, outpoint: OutPoint, bid: Bid) {
+        self.earlier.entry(outpoint).and_modify(|known| *known = bid.max(*known)).or_insert(bid);
     }
 
     /// Notes that the pass comes to `claim` at this `turn`.

@@ -3,7 +3,7 @@
 mod following;
 mod treasury;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -263,7 +263,7 @@ impl Running {
         let mut review = Review { vacated: std::mem::take(&mut self.vacated), ..Review::default() };
         self.closes.review(&self.fundings, &self.wallet, &mempools, height, &mut review);
         let bidder = Bidder::new(&self.journal, &mut self.wallet, &mempools, height, self.market);
-        let round = bidder.run(std::mem::take(&mut review.claims), &self.fundings);
+        let round = bidder.run(review.claims.clone(), &self.fundings);
         review.broadcasts.extend(round.raised);
         self.add_live_attempts(&mut review, hash);
         self.follower.watch_mempools(&review.watched);
@@ -286,12 +286,20 @@ impl Running {
         let is_new_tip = self.rebroadcast.replace(tip) != Some(tip);
         let sent = review.broadcasts.iter().filter_map(|package| package.last());
         let sent: HashSet<_> = sent.map(Transaction::compute_txid).collect();
+        let urgent = review.claims.iter().filter(|wanted| wanted.claim.deadline.is_some());
+        let urgent = urgent.flat_map(|wanted| &wanted.claim.inputs);
+        let urgent: HashMap<_, _> = urgent.map(|input| (input.outpoint, input)).collect();
         let state = self.journal.state();
         for (txid, attempt) in state.live_attempts().filter(|(_, it)| it.is_due(&self.fundings)) {
             review.watched.extend(attempt.inputs().next());
             let has_gone = attempt.inputs().any(|outpoint| review.vacated.contains(&outpoint));
             if (is_new_tip || has_gone) && !sent.contains(txid) {
-                review.broadcasts.push(attempt.package.clone());
+                let mut package = attempt.package.clone();
+                let tx = package.last_mut().expect("a package is never empty");
+                if let Some(input) = urgent.get(&tx.input[0].previous_output) {
+                    input.sign_afresh(tx, &rand::random());
+                }
+                review.broadcasts.push(package);
             }
         }
     }

@@ -48,7 +48,7 @@ impl Running {
         let reserved = self.reserved().into_iter().collect();
         let (tip, _) = self.tip().context("the node has not reached the chain yet")?;
         let (tx, fee) = self.wallet.pay(output.clone(), rate.max(floor), reserved, tip)?;
-        let reserve = self.reserve(self.fundings.len() + usize::from(key.is_some()));
+        let reserve = self.reserve(key.is_some().into());
         ensure!(
             balance.confirmed + balance.unconfirmed >= output.value + fee + reserve,
             "the wallet must keep {} sat to pay for claims; deposit more, or spend less than {sat} sat",
@@ -61,7 +61,13 @@ impl Running {
         Ok(outpoint)
     }
 
-    fn reserve(&self, channels: usize) -> Amount {
+    /// The reserve with `more` channels. Anybody can open one and never fund it, so only those
+    /// count that have confirmed or that the wallet pays for.
+    fn reserve(&self, more: usize) -> Amount {
+        let state = self.journal.state();
+        let ours = state.live_attempts().filter(|(_, it)| it.key.is_some() && it.bid.is_none());
+        let channels = state.fundings.len() + ours.count() + more;
+        drop(state);
         let rate = reserve::rate(&self.market);
         reserve::least(channels, rate).max(self.journal.node.htlc_fees(rate))
     }
@@ -69,7 +75,7 @@ impl Running {
     pub(super) fn size_reserve(&mut self) {
         if self.sized_at.is_none_or(|at| at.elapsed() >= SIZING_PERIOD) {
             self.sized_at = Some(Instant::now());
-            let reserve = self.reserve(self.fundings.len());
+            let reserve = self.reserve(0);
             self.needs.lock().reserve = reserve;
         }
     }

@@ -61,7 +61,8 @@ impl Mempools {
         let is_rivalled = |tx: &Transaction| {
             let spenders =
                 || tx.input.iter().flat_map(|input| self.spenders(&input.previous_output));
-            spenders().next().is_some() && spenders().all(|(_, spender)| spender != tx)
+            let own = tx.compute_txid();
+            spenders().next().is_some() && spenders().all(|(txid, _)| txid != own)
         };
         package.iter().any(is_rivalled)
     }

@@ -1,6 +1,8 @@
 //! A peer that tries to keep our transactions unconfirmed.
 
-use bitcoin::{Amount, Transaction, Weight};
+use std::collections::HashSet;
+
+use bitcoin::{Amount, OutPoint, Transaction, Weight};
 use picket_channel::Outcome;
 use picket_onchain::deadlines::{CONFIRM, GRACE};
 use picket_simchain::{Rejection, Room};
@@ -160,8 +162,11 @@ fn a_timeout_that_is_cycled_out_of_the_mempool_is_back_before_the_next_block() {
     world.hosts[US].force_close();
     let htlc = World::output(&world.confirm(world.funding), 100_000);
     world.mine_to(payment.expiry);
+    let mut announced = HashSet::new();
     for coin in &coins {
         world.settle();
+        // Bitcoin Core tells a peer of each witness id once, so the same bytes would reach no miner.
+        assert!(announced.insert(world.spender(htlc).unwrap().tx.compute_wtxid()));
         // The claim replaces our timeout and is itself replaced, faster than any look at the mempool.
         let cycle = vec![world.preimage_claim(&payment, coin, 5_000, 0), child(coin, 10_000)];
         assert_eq!(world.chain.broadcast(cycle).unwrap(), [Ok(()), Ok(())]);
@@ -169,23 +174,48 @@ fn a_timeout_that_is_cycled_out_of_the_mempool_is_back_before_the_next_block() {
     world.confirm_by([htlc], payment.expiry.plus(1));
 }
 
+/// In sat/vB, once our service has had its say.
+fn rate_paid_for(world: &mut World, outpoint: OutPoint) -> u64 {
+    world.settle();
+    world.spender(outpoint).map(|found| found.fee.to_sat() / found.tx.vsize() as u64).unwrap()
+}
+
 #[test]
-fn a_batch_that_the_peer_voids_keeps_its_bid() {
+fn a_batch_that_a_pin_splits_keeps_its_bid_in_both_parts() {
     let mut world = World::open(false);
     let coin = world.peers_coin();
-    let payments = [300_000, 300_001].map(|sat| world.lock_in(US, sat, 20));
+    world.deposit(US, 5_000_000);
+    let payments = [500_000, 300_000].map(|sat| world.lock_in(US, sat, 20));
     world.hosts[PEER].crash();
     world.hosts[US].force_close();
-    let htlc = World::output(&world.confirm(world.funding), 300_001);
+    let htlc = World::output(&world.confirm(world.funding), 300_000);
     world.set_fees(1, 1_000, 1);
     world.mine_to(payments[0].expiry);
     (0..8).for_each(|_| world.block());
-    let rate = |world: &mut World| {
-        world.settle();
-        world.spender(htlc).map(|found| found.fee / found.tx.weight()).unwrap()
-    };
-    let before = rate(&mut world);
-    world.chain.mine_with(vec![world.preimage_claim(&payments[0], &coin, 1_000, 0)]).unwrap();
-    world.mine(0);
-    assert!(before.to_sat_per_vb_floor() > 10 && rate(&mut world) > before);
+    let before = rate_paid_for(&mut world, htlc);
+    // The pinned HTLC is the larger, so it is bid for first.
+    let pin = world.preimage_claim(&payments[0], &coin, 100_000, 0);
+    assert_eq!(world.chain.broadcast(vec![pin]).unwrap(), [Ok(())]);
+    let after = rate_paid_for(&mut world, htlc);
+    assert!(before > 10 && after >= before, "the bid went from {before} to {after} sat/vB");
+}
+
+#[test]
+fn a_batch_that_the_peer_voids_keeps_its_bid() {
+    let mut world = World::open(false);
+    let coins = [(); 3].map(|()| world.peers_coin());
+    let payments = [0, 1, 2, 3].map(|n| world.lock_in(US, 300_000 + n, 20));
+    world.hosts[PEER].crash();
+    world.hosts[US].force_close();
+    let htlc = World::output(&world.confirm(world.funding), 300_003);
+    world.set_fees(1, 1_000, 1);
+    world.mine_to(payments[0].expiry);
+    (0..8).for_each(|_| world.block());
+    for (payment, coin) in payments.iter().zip(&coins) {
+        let before = rate_paid_for(&mut world, htlc);
+        world.chain.mine_with(vec![world.preimage_claim(payment, coin, 1_000, 0)]).unwrap();
+        world.mine(0);
+        let after = rate_paid_for(&mut world, htlc);
+        assert!(before > 10 && after > before * 5 / 4, "the bid went from {before} to {after}");
+    }
 }

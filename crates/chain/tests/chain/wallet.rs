@@ -183,3 +183,21 @@ fn a_withdrawal_leaves_what_the_pending_htlcs_need() {
     assert!(leaving(1_000_000).unwrap_err().to_string().contains("must keep 1370200 sat"));
     leaving(1_400_000).unwrap();
 }
+
+#[test]
+fn channels_that_strangers_never_fund_do_not_lock_the_wallet() {
+    let mut world = World::open(false);
+    for key in (100..1_100).map(ChannelKey) {
+        let watch =
+            Watch { key, outpoint: OutPoint::null(), output: TxOut::NULL, depth: 1, scid: None };
+        world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
+    }
+    (0..2).for_each(|_| world.block());
+    let to = world.hosts[PEER].service().new_address().unwrap();
+    let leaving = |sat| {
+        let sent = world.hosts[US].wallet() - Amount::from_sat(sat);
+        world.hosts[US].service().withdraw(&to, sent, None)
+    };
+    assert!(leaving(100_000).unwrap_err().to_string().contains("must keep 156100 sat"));
+    leaving(200_000).unwrap();
+}

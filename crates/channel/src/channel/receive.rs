@@ -223,7 +223,10 @@ impl Channel {
 
         let adds = mem::take(&mut self.session.adds);
         let older = &contents.htlcs[..contents.htlcs.len() - adds.len()];
-        let mut dust = self.dust_exposure(older);
+        // Our newest offers are not in this commitment, but will share the next with these HTLCs.
+        let crossed = self.outgoing.iter().filter(|htlc| htlc.stage == OutgoingStage::Signed);
+        let crossed = crossed.map(|htlc| htlc.amount).filter(|&amount| self.is_dust(amount));
+        let mut dust = self.dust_exposure(older) + crossed.sum();
         (self.session.feerate, self.session.peer_signed) = (None, true);
         let event = Event::Accepted {
             number: contents.number,

@@ -54,16 +54,17 @@ static CONTEXT: LazyLock<Context> = LazyLock::new(|| {
     }
 });
 
-pub(super) fn sign(digest: [u8; 32], secret: &SecretKey) -> Signature {
+pub(super) fn sign(digest: [u8; 32], secret: &SecretKey, entropy: Option<&[u8; 32]>) -> Signature {
     let (context, mut compact) = (CONTEXT.0.as_ptr(), [0; 64]);
-    // SAFETY: digest and secret have 32 bytes and the output 64, and the signature is read only
-    // after the first call has written it.
+    let entropy = entropy.map_or(ptr::null(), |bytes| bytes.as_ptr().cast());
+    // SAFETY: digest, secret and any entropy have 32 bytes and the output 64, and the signature is
+    // read only after the first call has written it.
     unsafe {
         // With no function named, the nonce is RFC 6979's.
         let (mut signature, nonce) = (ffi::Signature::new(), None);
         let (digest, secret) = (digest.as_ptr(), secret.as_ref().as_ptr());
         let signed =
-            ffi::secp256k1_ecdsa_sign(context, &mut signature, digest, secret, nonce, ptr::null());
+            ffi::secp256k1_ecdsa_sign(context, &mut signature, digest, secret, nonce, entropy);
         assert_eq!(signed, 1);
         ffi::secp256k1_ecdsa_signature_serialize_compact(context, compact.as_mut_ptr(), &signature);
     }
@@ -179,7 +180,10 @@ mod tests {
             let (key, other, digest) = (key(b"key", index), key(b"other", index), [index; 32]);
             let point = other.public_key(&older);
             assert_eq!(PublicKey::from(Summand::of_secret(&key)), key.public_key(&older));
-            assert_eq!(sign(digest, &key), older.sign_ecdsa(&Message::from_digest(digest), &key));
+            assert_eq!(
+                sign(digest, &key, None),
+                older.sign_ecdsa(&Message::from_digest(digest), &key)
+            );
             assert_eq!(
                 shared_secret(&point, &key),
                 ecdh::SharedSecret::new(&point, &key).secret_bytes()

@@ -31,7 +31,13 @@ impl From<Signature> for ecdsa::Signature {
 /// Signs `digest` with an RFC 6979 nonce, so that signing again gives the same bytes.
 pub fn sign(digest: [u8; 32], secret: &SecretKey) -> ecdsa::Signature {
     Operation::Sign.note();
-    library::sign(digest, secret)
+    library::sign(digest, secret, None)
+}
+
+/// As [`sign`], with `entropy` mixed into the nonce, so that the bytes differ.
+pub fn sign_afresh(digest: [u8; 32], secret: &SecretKey, entropy: &[u8; 32]) -> ecdsa::Signature {
+    Operation::Sign.note();
+    library::sign(digest, secret, Some(entropy))
 }
 
 /// Whether `signature` is `key`'s on `digest`, in the low-S form that Bitcoin relays.

@@ -197,3 +197,19 @@ fn a_peer_is_asked_for_the_terms_that_suit_its_channel() {
     let asked = &terms.remote;
     assert_eq!((asked.max_accepted_htlcs, asked.max_in_flight), (30, Msat(400_000_000)));
 }
+
+#[test]
+fn dust_that_crosses_ours_counts_against_the_same_limit() {
+    let limits = Limits { max_dust_sat: Some(1_200), ..Limits::default() };
+    let mut node = Fixture::configured(|settings| settings.limits = limits);
+    node.peers.iter_mut().for_each(|peer| peer.holds = true);
+    node.pay(Payment { scid: scid(PAYER), ..small(0, Msat(500_000)) });
+    while node.channel(PAYER).outgoing().len() == 0 {
+        assert!(node.step());
+    }
+    // The payer signs for this one before it acknowledges ours.
+    node.pay(small(1, Msat(500_000)));
+    node.wait(2);
+    assert_eq!(node.refusals(), [FailureCode::TemporaryChannelFailure]);
+    assert_eq!(node.channel(PAYER).balances().pending.floor().to_sat(), 1_001);
+}
