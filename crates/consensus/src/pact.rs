@@ -156,15 +156,12 @@ impl Pacts {
         }
     }
 
-    /// Takes what `peer` tells a member in this phase.
-    pub fn handle_pledge(&mut self, peer: MemberId, phase: Phase, pledge: Pledge) {
-        let may_witness = phase == Phase::Whole || sabotaged("witness_before_whole");
+    /// Takes what `peer` tells this member, which need not be whole: it vouches only for its own log.
+    pub fn handle_pledge(&mut self, peer: MemberId, pledge: Pledge) {
         match pledge.promise {
             Promise::Unknown => {}
-            Promise::Made(standing) if may_witness => {
-                self.held[peer.index()].get_or_insert(standing);
-            }
-            Promise::Made(_) | Promise::None => self.held[peer.index()] = None,
+            Promise::Made(standing) => _ = self.held[peer.index()].get_or_insert(standing),
+            Promise::None => self.held[peer.index()] = None,
         }
         if pledge.promise != Promise::Unknown {
             self.releases_seen[peer.index()] = pledge.releases;

@@ -124,9 +124,9 @@ impl Recovery {
         }
     }
 
-    /// The floor. Once it has one, the member must adopt its term and count its vote as cast.
-    pub fn floor(&self) -> Option<Standing> {
-        self.floor
+    /// Once it has a floor, the member must go on in no lower term, with its vote [spent](spent_vote).
+    pub fn term_to_adopt(&self) -> Option<u64> {
+        self.floor.map(|floor| if sabotaged("no_raising_term") { 0 } else { floor.term })
     }
 
     /// Whether a member with this log may get its vote, or with its own log may stand.

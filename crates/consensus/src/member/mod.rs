@@ -9,7 +9,6 @@ mod status;
 mod syncing;
 
 use picket_kv::{MemberId, Phase};
-use picket_sabotage::sabotaged;
 use raft::{INVALID_ID, RawNode, StateRole};
 
 use self::leading::Leading;
@@ -158,10 +157,10 @@ impl Member {
 
     /// An earlier process may have voted in any term up to the floor's.
     fn adopt_floor(&mut self) {
-        let Some(floor) = self.recovery.floor() else { return };
+        let Some(term) = self.recovery.term_to_adopt() else { return };
         let raft = &mut self.node.raft;
-        if floor.term > raft.term && !sabotaged("no_raising_term") {
-            raft.become_follower(floor.term, INVALID_ID);
+        if term > raft.term {
+            raft.become_follower(term, INVALID_ID);
         }
         raft.vote = spent_vote(self.settings.id, member_id(raft.vote)).map_or(INVALID_ID, raft_id);
     }

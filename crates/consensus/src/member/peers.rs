@@ -163,7 +163,7 @@ impl Member {
         self.sessions.set_report(peer, report);
         self.sessions.inherit_silence(self.id().third(peer), report.third_missing.unwrap_or(0));
         let (before, ignored) = (self.pacts.clone(), self.pacts.ignored());
-        self.pacts.handle_pledge(peer, self.phase(), report.pledge);
+        self.pacts.handle_pledge(peer, report.pledge);
         if let Some(ignored) = ignored.filter(|_| self.pacts.own().is_none()) {
             self.void_acknowledgements(ignored);
         }

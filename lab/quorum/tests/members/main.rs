@@ -3,6 +3,10 @@
 mod damage;
 mod fixture;
 mod leadership;
+mod model;
 mod requests;
 mod restarts;
+#[cfg(feature = "sabotage")]
+mod sabotage;
+mod sessions;
 mod waits;

@@ -1,0 +1,155 @@
+//! One member of a small Raft, behind the production [`Recovery`] and [`Pacts`].
+
+use picket_consensus::pact::Pacts;
+use picket_consensus::recovery::{Answer, Recovery, Standing, spent_vote};
+use picket_consensus::{LogId, Memory};
+use picket_kv::{MemberId, Phase};
+
+/// The term of each entry. That names it, since no term may be led twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Log {
+    terms: [u8; 7],
+    pub len: u8,
+}
+
+impl Log {
+    fn terms(&self) -> &[u8] {
+        &self.terms[..self.len.into()]
+    }
+
+    pub fn term(&self) -> u8 {
+        self.terms().last().copied().unwrap_or(0)
+    }
+
+    pub fn id(&self) -> LogId {
+        LogId { term: self.term().into(), index: self.len.into() }
+    }
+
+    pub fn prefix(mut self, len: u8) -> Self {
+        self.terms[len.into()..].fill(0);
+        Self { len, ..self }
+    }
+
+    pub fn and(mut self, term: u8) -> Self {
+        self.terms[usize::from(self.len)] = term;
+        Self { len: self.len + 1, ..self }
+    }
+
+    pub fn starts_with(&self, other: Self) -> bool {
+        self.terms().starts_with(other.terms())
+    }
+
+    fn shared_with(self, other: Self) -> Self {
+        let shared = self.terms().iter().zip(other.terms()).take_while(|(a, b)| a == b);
+        self.prefix(shared.count() as u8)
+    }
+}
+
+/// What Raft keeps on a disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Disk {
+    pub term: u8,
+    pub vote: Option<MemberId>,
+    pub log: Log,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    Follower,
+    Candidate,
+    /// With how many entries each member has acknowledged.
+    Leader([u8; 3]),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Host {
+    pub id: MemberId,
+    /// What the disk will hold after the next sync.
+    pub now: Disk,
+    pub disk: Disk,
+    pub role: Role,
+    pub recovery: Recovery,
+    pub pacts: Pacts,
+    /// Whether its disk has forgotten something, and the member has not been whole since.
+    pub has_forgotten: bool,
+}
+
+impl Host {
+    pub fn start(id: MemberId, disk: Disk, memory: Memory, has_forgotten: bool) -> Self {
+        let disk = Disk { vote: spent_vote(id, disk.vote), ..disk };
+        let recovery = Recovery::new(id, disk.log.id(), memory);
+        let (role, pacts) = (Role::Follower, Pacts::new(id, memory.pact()));
+        let mut host = Self { id, now: disk, disk, role, recovery, pacts, has_forgotten };
+        host.adopt_floor();
+        host
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.recovery.phase()
+    }
+
+    pub fn standing(&self) -> Standing {
+        Standing { term: self.now.term.into(), last: self.now.log.id() }
+    }
+
+    /// What its parent holds.
+    pub fn memory(&self) -> Memory {
+        self.recovery.memory(self.durable(), self.pacts.own())
+    }
+
+    pub fn may_stand(&self) -> bool {
+        self.recovery.admits(self.now.log.id())
+    }
+
+    pub fn works_with(&self, peer: MemberId) -> bool {
+        self.phase() != Phase::Asking && !self.pacts.ignores(peer)
+    }
+
+    pub fn raise_term(&mut self, term: u8) {
+        if term > self.now.term {
+            (self.now.term, self.now.vote, self.role) = (term, None, Role::Follower);
+        }
+    }
+
+    pub fn stand(&mut self, term: u8) {
+        (self.now.term, self.now.vote, self.role) = (term, Some(self.id), Role::Candidate);
+    }
+
+    pub fn trust_disk(&mut self) {
+        self.recovery.assume(self.standing());
+        self.adopt_floor();
+    }
+
+    pub fn handle_answer(&mut self, peer: MemberId, answer: Answer) {
+        let phase = self.phase();
+        self.pacts.inherit(peer, phase, answer.promise());
+        self.recovery.handle_answer(peer, answer, self.pacts.own());
+        if phase == Phase::Asking {
+            self.adopt_floor();
+        }
+    }
+
+    /// Follows every step. A whole member's answers and floor no longer matter, so they are dropped.
+    pub fn check_disk(&mut self) {
+        let (before, durable) = (self.phase(), self.durable());
+        self.recovery.handle_durable(durable);
+        if before != Phase::Whole && self.phase() == Phase::Whole {
+            let term = self.recovery.term_to_adopt().filter(|term| *term > durable.term);
+            self.recovery = Recovery::new(self.id, durable.last, Memory::default());
+            self.recovery.assume(Standing { term: term.unwrap_or(0), ..Standing::default() });
+            self.recovery.handle_durable(durable);
+            self.has_forgotten = false;
+        }
+    }
+
+    fn durable(&self) -> Standing {
+        Standing { term: self.disk.term.into(), last: self.disk.log.shared_with(self.now.log).id() }
+    }
+
+    fn adopt_floor(&mut self) {
+        if let Some(term) = self.recovery.term_to_adopt() {
+            self.raise_term(term as u8);
+            self.now.vote = spent_vote(self.id, self.now.vote);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The production rules for recovery and pacts, over a small Raft, in every order of steps.
+//!
+//! In each state no write is lost, no term is led twice, and the store resumes once the faults end.
+//! All restarts and pacts at once are too many to search, so each test takes a few, often after an
+//! opening. What the model leaves out is in `journal/store-model.md`.
+
+mod cluster;
+mod host;
+mod search;
+
+use picket_kv::MemberId;
+
+use self::cluster::Action::{self, BackUp, Crash, PowerLoss, Promise, Send, Stand, Write};
+use self::cluster::Request::{Ask, Pledge, Vote};
+use self::cluster::Timing::{LateReply, Prompt};
+use self::host::{Disk, Log};
+use self::search::Bounds;
+
+/// It leads at first.
+const A: MemberId = MemberId::ALL[0];
+const B: MemberId = MemberId::ALL[1];
+const C: MemberId = MemberId::ALL[2];
+
+const NONE: Bounds = Bounds {
+    elections: 0,
+    writes: 0,
+    crashes: 0,
+    power_losses: 0,
+    pacts: 0,
+    delayed: 0,
+    unsynced: 0,
+    reconnections: 0,
+    backups: 0,
+    orders: 0,
+};
+/// A restart of each kind, around a write or an election.
+const WRITE: Bounds = Bounds { writes: 1, crashes: 1, power_losses: 1, ..NONE };
+const ELECTION: Bounds = Bounds { writes: 0, elections: 1, ..WRITE };
+
+/// Each pair's first member has made a pact with the second, which holds it.
+fn pacts(pairs: &[(MemberId, MemberId)]) -> Vec<Action> {
+    let pact = |&(id, witness)| [Promise(id, witness), Send(id, witness, Pledge, Prompt)];
+    pairs.iter().flat_map(pact).collect()
+}
+
+fn first_disk() -> Option<Disk> {
+    Some(Disk { term: 1, vote: None, log: Log::default().and(1) })
+}
+
+#[test]
+fn a_pact_at_any_moment() {
+    Bounds { pacts: 1, ..WRITE }.check_after(&[]);
+}
+
+#[test]
+fn a_pact_and_two_power_losses() {
+    Bounds { writes: 1, power_losses: 2, ..NONE }.check_after(&pacts(&[(B, C)]));
+}
+
+#[test]
+fn a_pact_and_an_election() {
+    ELECTION.check_after(&pacts(&[(C, A)]));
+}
+
+#[test]
+fn a_pact_and_a_late_message() {
+    let bounds = Bounds { crashes: 0, delayed: 1, reconnections: 1, ..WRITE };
+    bounds.check_after(&pacts(&[(C, A)]));
+}
+
+#[test]
+fn a_pact_and_an_operator() {
+    Bounds { orders: 1, ..WRITE }.check_after(&pacts(&[(C, A)]));
+}
+
+#[test]
+fn two_that_witness_each_other() {
+    WRITE.check_after(&pacts(&[(A, B), (B, A)]));
+}
+
+#[test]
+fn an_election() {
+    ELECTION.check_after(&[]);
+}
+
+#[test]
+fn a_follower_that_has_not_synced() {
+    Bounds { unsynced: 1, ..WRITE }.check_after(&[]);
+}
+
+#[test]
+fn a_floor_that_names_an_entry_that_is_gone() {
+    let opening = [Write(A), PowerLoss(B, None), Action::Connect(A, B), Action::Connect(B, C)];
+    let opening = [&opening[..], &[Send(B, A, Ask, Prompt), Send(B, C, Ask, Prompt)]].concat();
+    Bounds { power_losses: 3, ..NONE }.check_after(&opening);
+}
+
+#[test]
+fn a_term_that_only_two_disks_know() {
+    let opening = [Stand(B), Send(B, C, Vote, Prompt), Crash(B, None), PowerLoss(C, first_disk())];
+    Bounds { power_losses: 2, ..NONE }.check_after(&opening);
+}
+
+#[test]
+fn a_backup_with_a_vote_that_was_since_forgotten() {
+    let vote = [Stand(B), Send(B, C, Vote, LateReply), BackUp(C)];
+    let opening = [&vote[..], &[PowerLoss(B, None), PowerLoss(C, first_disk())]].concat();
+    Bounds { elections: 1, crashes: 1, ..NONE }.check_after(&opening);
+}
+
+/// These are for `make simulate`.
+mod large {
+    use super::*;
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn two_pacts_at_any_moment() {
+        Bounds { pacts: 2, ..WRITE }.check_after(&[]);
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_pact_and_three_restarts() {
+        Bounds { pacts: 1, power_losses: 2, ..WRITE }.check_after(&[]);
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn two_witnesses_and_three_restarts() {
+        Bounds { power_losses: 2, ..WRITE }.check_after(&pacts(&[(A, B), (B, A)]));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_pact_at_any_moment_and_an_election() {
+        Bounds { pacts: 1, ..ELECTION }.check_after(&[]);
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_pact_at_any_moment_and_a_late_message() {
+        Bounds { pacts: 1, delayed: 1, ..WRITE }.check_after(&[]);
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_write_and_an_election() {
+        Bounds { elections: 1, ..WRITE }.check_after(&[]);
+    }
+}

@@ -1,0 +1,193 @@
+//! Every order of steps, within bounds.
+
+use picket_consensus::pact::Pacts;
+use picket_kv::{MemberId, Phase};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use super::cluster::{Action, Cluster, Request, Timing, pairs};
+use super::host::{Disk, Role};
+
+/// How often each thing may happen in one run. Every other step may come at any time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Bounds {
+    /// Candidacies. Each new leader also makes an entry.
+    pub elections: u8,
+    pub writes: u8,
+    /// Restarts whose parent lives, with any disk.
+    pub crashes: u8,
+    /// Restarts whose parent is new, with any disk.
+    pub power_losses: u8,
+    /// Pacts and goodbyes.
+    pub pacts: u8,
+    /// Messages that are held up at one time.
+    pub delayed: u8,
+    /// Requests that a follower takes, and syncs only later or never.
+    pub unsynced: u8,
+    /// Sessions that are replaced while both processes live.
+    pub reconnections: u8,
+    /// Copies of a disk, which can come back after the disk has gone another way.
+    pub backups: u8,
+    /// True statements of an operator's.
+    pub orders: u8,
+}
+
+type State = (Cluster, Bounds);
+
+struct Search(State);
+
+impl Bounds {
+    /// Searches from the end of `opening`, whose steps do not count against the bounds.
+    #[track_caller]
+    pub fn check_after(self, opening: &[Action]) {
+        let mut cluster = Cluster::new();
+        for action in opening {
+            assert!(steps(&cluster).contains(action), "{action:?} is not possible");
+            cluster.take(*action);
+        }
+        let threads = std::env::var("MODEL_THREADS").map_or(1, |it| it.parse().expect("a number"));
+        let checker =
+            Search((cluster, self)).checker().threads(threads).finish_when(HasDiscoveries::Any);
+        let checker = checker.spawn_bfs().join();
+        println!("{} states", checker.unique_state_count());
+        if let Some((promise, path)) = checker.discoveries().into_iter().next() {
+            let steps: Vec<_> = path.into_actions().iter().map(|it| format!("{it:?}")).collect();
+            panic!("it is not true that {promise}:\n{}", steps.join("\n"));
+        }
+    }
+}
+
+/// What a member's disk may turn into, unless another has forgotten: any shorter log with any
+/// lower term, down to an empty disk, or a backup.
+fn old_disks(cluster: &Cluster, id: MemberId) -> Vec<Disk> {
+    if id.others().iter().any(|other| cluster.host(*other).has_forgotten) {
+        return Vec::new();
+    }
+    let disk = cluster.host(id).disk;
+    let logs = (0..=disk.log.len).map(|len| disk.log.prefix(len));
+    let earlier = logs
+        .flat_map(|log| (log.term()..=disk.term).map(move |term| Disk { term, vote: None, log }));
+    earlier.chain(cluster.backup.filter(|(of, _)| *of == id).map(|(_, disk)| disk)).collect()
+}
+
+fn steps(cluster: &Cluster) -> Vec<Action> {
+    let mut actions = Vec::new();
+    MemberId::ALL.into_iter().for_each(|id| own_steps(cluster, id, &mut actions));
+    pairs().for_each(|(from, to)| shared_steps(cluster, from, to, &mut actions));
+    actions
+}
+
+fn own_steps(cluster: &Cluster, id: MemberId, actions: &mut Vec<Action>) {
+    let host = cluster.host(id);
+    let leads = matches!(host.role, Role::Leader(_));
+    let may_confirm = host.phase() == Phase::Asking
+        && !host.has_forgotten
+        && id.others().into_iter().any(|missing| cluster.is_off(missing));
+    let witness = host.pacts.own().map(|pact| pact.witness);
+    let steps = [
+        (!leads && host.may_stand(), Action::Stand(id)),
+        (leads, Action::Write(id)),
+        (host.disk != host.now, Action::Sync(id)),
+        (true, Action::BackUp(id)),
+        (witness.is_some(), Action::Release(id)),
+        (may_confirm, Action::DiskNotRestored(id)),
+        (witness.is_some_and(|it| cluster.is_off(it)), Action::WitnessIsOff(id)),
+    ];
+    actions.extend(steps.into_iter().filter_map(|(is_possible, step)| is_possible.then_some(step)));
+    for disk in old_disks(cluster, id).into_iter().map(Some).chain([None]) {
+        actions.extend([Action::Crash(id, disk), Action::PowerLoss(id, disk)]);
+    }
+}
+
+fn is_releasing(pacts: &Pacts) -> bool {
+    let mut released = pacts.clone();
+    released.release();
+    released == *pacts
+}
+
+fn shared_steps(cluster: &Cluster, from: MemberId, to: MemberId, actions: &mut Vec<Action>) {
+    use Timing::{LateReply, LateRequest, Prompt, Unsynced};
+    let host = cluster.host(from);
+    actions.extend((from < to).then_some(Action::Connect(from, to)));
+    actions.extend(host.pacts.own().is_none().then_some(Action::Promise(from, to)));
+    if cluster.delayed.iter().any(|message| (message.from, message.to) == (from, to)) {
+        actions.extend([Prompt, LateReply, Unsynced].map(|it| Action::Arrive(from, to, it)));
+    }
+    if !cluster.is_connected(from, to) {
+        return;
+    }
+    let mut send = |request, timings: &[Timing]| {
+        actions.extend(timings.iter().map(|timing| Action::Send(from, to, request, *timing)));
+    };
+    // Any other pledge changes nothing that bears on safety.
+    let is_bound = |pacts: &Pacts, to| pacts.own().is_some_and(|pact| pact.witness == to);
+    let theirs = &cluster.host(to).pacts;
+    let is_awaited = is_bound(theirs, from) && is_releasing(theirs);
+    if is_bound(&host.pacts, to) || theirs.held(from).is_some() || is_awaited {
+        send(Request::Pledge, &[Prompt, LateRequest]);
+    }
+    // A question that is held up is no different from one asked later, except that it may be unfenced.
+    if host.phase() != Phase::Whole {
+        send(Request::Ask, &[Prompt, LateReply]);
+    }
+    let all = [Prompt, LateRequest, LateReply, Unsynced];
+    match host.role {
+        Role::Follower => {}
+        Role::Candidate => send(Request::Vote, &all),
+        Role::Leader(_) => (1..=host.now.log.len).for_each(|len| send(Request::Append(len), &all)),
+    }
+}
+
+/// What is left of the bounds after `action`, if they allow it.
+fn spend(mut left: Bounds, cluster: &Cluster, action: Action) -> Option<Bounds> {
+    let count = match action {
+        Action::Stand(_) => &mut left.elections,
+        Action::Write(_) => &mut left.writes,
+        Action::Crash(..) => &mut left.crashes,
+        Action::PowerLoss(..) => &mut left.power_losses,
+        Action::Promise(..) => &mut left.pacts,
+        Action::Send(.., Timing::Unsynced) | Action::Arrive(.., Timing::Unsynced) => {
+            &mut left.unsynced
+        }
+        Action::Send(.., Timing::LateRequest | Timing::LateReply) if left.delayed == 0 => {
+            return None;
+        }
+        Action::Connect(a, b) if cluster.is_connected(a, b) => &mut left.reconnections,
+        Action::BackUp(_) => &mut left.backups,
+        Action::DiskNotRestored(_) | Action::WitnessIsOff(_) => &mut left.orders,
+        _ => return Some(left),
+    };
+    *count = count.checked_sub(1)?;
+    Some(left)
+}
+
+impl Model for Search {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![self.0.clone()]
+    }
+
+    fn actions(&self, (cluster, _): &State, actions: &mut Vec<Action>) {
+        *actions = steps(cluster);
+    }
+
+    fn next_state(&self, (before, left): &State, action: Action) -> Option<State> {
+        let left = spend(*left, before, action)?;
+        let mut cluster = before.clone();
+        cluster.take(action);
+        if left.pacts == 0 {
+            cluster.forget_ended_pacts();
+        }
+        let is_within = cluster.delayed.len() <= left.delayed.into();
+        (is_within && cluster != *before).then_some((cluster, left))
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always("no write is lost", |_, (it, _)| !it.loses_a_write()),
+            Property::<Self>::always("no term is led twice", |_, (it, _)| !it.leads_twice()),
+            Property::<Self>::always("the store resumes", |_, (it, _)| it.clone().settles()),
+        ]
+    }
+}

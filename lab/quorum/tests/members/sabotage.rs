@@ -1,0 +1,81 @@
+//! Each rule of the members', removed, fails a test. Run with `--features sabotage`.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
+
+const LOST: &str = "not true that no write is lost";
+const LED_TWICE: &str = "not true that no term is led twice";
+const STORM: &str = "sabotage::storm";
+
+/// Each fault, a test that it must fail, and what that test must then say.
+macro_rules! caught {
+    ($($fault:ident: $test:expr, $violation:expr;)*) => {
+        const FAULTS: &[&str] = &[$(stringify!($fault)),*];
+        $(#[test]
+        fn $fault() {
+            assert_caught(stringify!($fault), $test, $violation);
+        })*
+    };
+}
+
+caught! {
+    disk_keeps_vote: "model::a_backup_with_a_vote_that_was_since_forgotten", LED_TWICE;
+    no_asking_again: "model::a_floor_that_names_an_entry_that_is_gone", "that the store resumes";
+    no_asking_both: "model::a_follower_that_has_not_synced", LOST;
+    no_count_of_losses: "waits::two_empty_disks_wait_and_three_are_no_store", "right: None";
+    no_ending_sessions: "sessions::a_frame_of_a_replaced_session_does_not_count", "is heard";
+    no_fence_first: "model::a_follower_that_has_not_synced", LOST;
+    no_floor_for_standing: STORM, "commit";
+    no_floor_for_votes: STORM, "commit";
+    no_fork_check: "waits::a_host_that_returns_with_writes_that_were_given_up_is_rebuilt", "panicked";
+    no_ignoring: "model::a_pact_and_two_power_losses", LOST;
+    no_inherited_pact: "model::a_pact_and_two_power_losses", LOST;
+    no_letting_go: "model::a_pact_and_two_power_losses", LOST;
+    no_raising_term: "model::an_election", LED_TWICE;
+    no_record_checksum: STORM, "panicked";
+    no_spending_vote: "model::an_election", LED_TWICE;
+    no_voiding_acks: STORM, "panicked";
+    no_waiting_for_sync: STORM, "a quorum could";
+    pact_before_whole: "model::a_pact_at_any_moment", LOST;
+    parent_forgets_pact: "model::a_pact_at_any_moment", LOST;
+    parent_trusts_disk: "model::a_follower_that_has_not_synced", LOST;
+    read_tag_reused:
+        "requests::late_heartbeat_answers_do_not_let_a_deposed_leader_serve_a_read", "is stale";
+    unripe_pact: "model::a_pact_at_any_moment", LOST;
+    whole_before_term: "model::a_term_that_only_two_disks_know", LED_TWICE;
+}
+
+/// Each fault needs a process of its own, because the switch is read once.
+#[track_caller]
+fn assert_caught(fault: &str, test: &str, violation: &str) {
+    let mut tests = Command::new(env::current_exe().unwrap());
+    tests.env("PICKET_SABOTAGE", fault).args([test, "--exact", "--include-ignored"]);
+    let output = tests.output().unwrap();
+    let verdict = String::from_utf8_lossy(&output.stdout);
+    assert!(!output.status.success() && verdict.contains(violation), "{fault}: {verdict}");
+}
+
+/// The rarest fault that is left to this shows in about one seed of 150.
+#[test]
+#[ignore = "the other tests run it with a fault, which ends it early"]
+fn storm() {
+    (0..5_000).for_each(|seed| _ = picket_quorum::storm::run(seed).unwrap());
+}
+
+#[test]
+fn every_switch_is_listed() {
+    let mut paths = vec![Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates/consensus/src")];
+    let mut switches = BTreeSet::new();
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+        } else {
+            let source = fs::read_to_string(path).unwrap();
+            let uses = source.split("sabotaged(\"").skip(1);
+            switches.extend(uses.map(|rest| rest.split('"').next().unwrap().to_owned()));
+        }
+    }
+    assert_eq!(Vec::from_iter(switches), FAULTS);
+}
