@@ -11,7 +11,8 @@ BIN := $(TARGET)/release
 # The tests' three builds differ in their features. With a folder each, they can run side by side.
 NODE := --locked --release -p picket --target-dir $(TARGET)/node
 LAB := --locked --release --workspace --exclude picket
-SIM := --locked --release -p picket-sim --features sabotage --test sabotage --target-dir $(TARGET)/sim
+SIM := --locked --release -p picket-sim -p picket-quorum --features sabotage \
+	--test sabotage --test members --target-dir $(TARGET)/sim
 # The BOLTs' test vectors are beside the repository. Without them their tests show as skipped.
 VECTORS ?= $(wildcard ../shared/bolt-vectors)
 export PATH := $(PATH):$(TARGET)/tools/bin:/usr/sbin:/sbin
@@ -36,7 +37,7 @@ test: test-tools build-test-node build-test-lab build-test-sim
 		cargo nextest run $(LAB) --run-ignored only -E 'binary(migration)'; \
 	else echo "NOT RUN: the migration of a running 0.3.0, which needs this repository's history"; fi
 	$(if $(VECTORS),cargo nextest run $(LAB) --run-ignored only -E 'test(/^vectors::/) | binary(bolt8_vectors)')
-	cargo nextest run $(SIM)
+	cargo nextest run $(SIM) -E 'binary(sabotage) | test(/^sabotage::/)'
 	$(BIN)/picket-lab scale
 	cargo nextest run $(LAB) --profile full-size
 
@@ -85,6 +86,8 @@ simulate: tools
 	cargo run --locked --release -p picket-sim -- together --count 1000000
 	cargo run --locked --release -p picket-sim -- payments --count 20000
 	MODEL_WRITES=5 cargo test --locked --release -p picket-sim --test model
+	MODEL_THREADS=$$(nproc) cargo test --locked --release -p picket-quorum --test members -- \
+		model::large --ignored --nocapture --test-threads 1
 
 bench: build
 	cargo build --locked --release -p picket-hub
