@@ -113,38 +113,68 @@ mod large {
     use super::*;
 
     #[test]
-    #[ignore = "takes minutes"]
+    #[ignore = "takes a minute or more"]
     fn two_pacts_at_any_moment() {
         Bounds { pacts: 2, ..WRITE }.check_after(&[]);
     }
 
     #[test]
-    #[ignore = "takes minutes"]
+    #[ignore = "takes a minute or more"]
     fn a_pact_and_three_restarts() {
         Bounds { pacts: 1, power_losses: 2, ..WRITE }.check_after(&[]);
     }
 
     #[test]
-    #[ignore = "takes minutes"]
+    #[ignore = "takes a minute or more"]
     fn two_witnesses_and_three_restarts() {
         Bounds { power_losses: 2, ..WRITE }.check_after(&pacts(&[(A, B), (B, A)]));
     }
 
     #[test]
-    #[ignore = "takes minutes"]
+    #[ignore = "takes a minute or more"]
     fn a_pact_at_any_moment_and_an_election() {
         Bounds { pacts: 1, ..ELECTION }.check_after(&[]);
     }
 
     #[test]
-    #[ignore = "takes minutes"]
+    #[ignore = "takes a minute or more"]
     fn a_pact_at_any_moment_and_a_late_message() {
         Bounds { pacts: 1, delayed: 1, ..WRITE }.check_after(&[]);
     }
 
     #[test]
-    #[ignore = "takes minutes"]
+    #[ignore = "takes a minute or more"]
     fn a_write_and_an_election() {
         Bounds { elections: 1, ..WRITE }.check_after(&[]);
+    }
+
+    #[test]
+    #[ignore = "takes a minute or more"]
+    fn four_restarts() {
+        Bounds { crashes: 2, power_losses: 2, unsynced: 1, ..WRITE }.check_after(&[]);
+    }
+
+    #[test]
+    #[ignore = "takes a minute or more"]
+    fn two_pacts_with_one_witness_and_three_restarts() {
+        Bounds { power_losses: 2, ..WRITE }.check_after(&pacts(&[(B, A), (C, A)]));
+    }
+
+    #[test]
+    #[ignore = "takes a minute or more"]
+    fn two_witnesses_and_an_election() {
+        ELECTION.check_after(&pacts(&[(A, B), (B, A)]));
+    }
+
+    #[test]
+    #[ignore = "takes a minute or more"]
+    fn a_backup_at_any_moment() {
+        Bounds { backups: 1, ..ELECTION }.check_after(&[]);
+    }
+
+    #[test]
+    #[ignore = "takes a minute or more"]
+    fn an_operator_at_any_moment() {
+        Bounds { pacts: 1, orders: 1, power_losses: 2, ..WRITE }.check_after(&[]);
     }
 }
