@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use bitcoin::{BlockHash, OutPoint};
 pub use picket_channel::commitment::Htlc;
 use picket_channel::{
-    Balances, ChannelKey, Counters, Height, Msat, NodeId, ShortChannelId, Side, Terms,
+    Balances, ChannelKey, Counters, Height, Msat, NodeId, PeerAddress, ShortChannelId, Side, Terms,
 };
 pub use picket_router::Policy as Fees;
 
@@ -102,7 +102,7 @@ pub struct Peer {
     /// The name that it gave itself. Untrusted text.
     pub alias: String,
     /// Where it says it can be dialled.
-    pub addresses: Vec<SocketAddr>,
+    pub addresses: Vec<PeerAddress>,
     /// When it said so.
     pub announced_unix_s: u32,
     /// Its address and whether it dialled, while it is connected.

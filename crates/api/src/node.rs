@@ -1,13 +1,12 @@
 //! What the API needs from the instance that it runs in.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bitcoin::{Address, Amount, OutPoint, Txid};
 use picket_chain::{Balance, Close};
-use picket_channel::{ChannelKey, NodeId, Proposal};
+use picket_channel::{ChannelKey, NodeId, PeerAddress, Proposal};
 use picket_config::HostId;
 use picket_history::Forward;
 use picket_log::{Status, Takeover};
@@ -76,7 +75,7 @@ pub trait Node: Send + Sync {
     fn open(
         &self,
         peer: NodeId,
-        address: Option<SocketAddr>,
+        address: Option<PeerAddress>,
         proposal: Proposal,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<OutPoint, Failure>;

@@ -71,7 +71,7 @@ impl Operator for Operations {
         let OpenRequest { peer, address, capacity_sat, push_sat, private } = request.into_inner();
         let (peer, capacity) = (parse_node_id(&peer)?, parse_amount(capacity_sat)?);
         let address = address.map(|address| address.parse()).transpose();
-        let address = address.map_err(|_| Status::invalid_argument("an address is IP:PORT"))?;
+        let address = address.map_err(Status::invalid_argument)?;
         if push_sat > capacity_sat {
             return Err(Status::invalid_argument("the push exceeds the capacity"));
         }

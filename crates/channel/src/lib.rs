@@ -12,6 +12,7 @@
 //! A serialized `Channel` is its checkpoint image. Image plus later events gives the same durable
 //! state on any host, with no curve operation.
 
+mod address;
 mod channel;
 pub mod commitment;
 pub mod curve;
@@ -32,6 +33,7 @@ mod units;
 #[cfg(test)]
 mod vectors;
 
+pub use address::PeerAddress;
 pub use channel::{Balances, Channel, Closure, Counters, LocalCommitment, Signing};
 pub use effects::{Effects, Notice, Refusal, Violation};
 pub use env::Env;

@@ -58,6 +58,10 @@ fn node(config: &Config) -> Result<()> {
     let node = &config.node;
     let length = node.alias.len();
     ensure!(length <= 32, "`node.alias` is {length} bytes long, but Lightning allows 32");
+    let announced = node.announce.as_deref().unwrap_or_default();
+    ensure!(announced.len() <= 16, "`node.announce` has more than 16 addresses");
+    let names = announced.iter().filter(|address| address.is_name()).count();
+    ensure!(names <= 1, "`node.announce` has {names} DNS names, but Lightning allows one");
     within("node.workers", node.workers as u64, 0..=256)?;
     within("node.reconnect_wait_s", node.reconnect_wait_s, 0..=3600)?;
     Ok(())

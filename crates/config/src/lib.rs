@@ -186,11 +186,15 @@ impl Config {
         self.address(self.host, service)
     }
 
-    /// Where peers can dial the node: the floating address, or else every host.
-    pub fn peer_addresses(&self) -> Vec<SocketAddr> {
-        match self.cluster.floating_address {
-            Some(floating) => vec![SocketAddr::new(floating.ip, self.ports.of(Service::Peers))],
-            None => HostId::ALL.map(|host| self.address(host, Service::Peers)).to_vec(),
+    /// Where peers can dial the node: as configured, or the floating address, or else every host.
+    pub fn peer_addresses(&self) -> Vec<picket_channel::PeerAddress> {
+        let port = self.ports.of(Service::Peers);
+        match (&self.node.announce, self.cluster.floating_address) {
+            (Some(addresses), _) => addresses.clone(),
+            (None, Some(floating)) => vec![SocketAddr::new(floating.ip, port).into()],
+            (None, None) => {
+                HostId::ALL.map(|host| self.address(host, Service::Peers).into()).to_vec()
+            }
         }
     }
 

@@ -164,11 +164,21 @@ pub struct Node {
     pub(crate) reconnect_wait_s: u64,
     /// Whether a successor carries on the peers' connections at the floating address.
     pub resume_sessions: bool,
+    pub(crate) announce: Option<Vec<picket_channel::PeerAddress>>,
+    /// A SOCKS5 proxy through which onion addresses are dialled.
+    pub tor_proxy: Option<std::net::SocketAddr>,
 }
 
 impl Default for Node {
     fn default() -> Self {
-        Node { alias: "picket".into(), workers: 0, reconnect_wait_s: 90, resume_sessions: true }
+        Node {
+            alias: "picket".into(),
+            workers: 0,
+            reconnect_wait_s: 90,
+            resume_sessions: true,
+            announce: None,
+            tor_proxy: None,
+        }
     }
 }
 

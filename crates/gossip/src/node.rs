@@ -1,11 +1,9 @@
 //! `node_announcement`: a node's name, and where to reach it.
 
-use std::net::SocketAddr;
-
 use lightning::ln::msgs::{NodeAnnouncement, SocketAddress, UnsignedNodeAnnouncement};
 use lightning::routing::gossip::NodeAlias;
 use lightning::types::features::NodeFeatures;
-use picket_channel::{Keys, NodeId, encode};
+use picket_channel::{Keys, NodeId, PeerAddress, encode};
 
 use crate::announcement::name;
 use crate::signed;
@@ -21,7 +19,7 @@ pub struct Profile {
     /// Its name, of which 32 bytes are announced.
     pub alias: String,
     /// Where peers can dial it.
-    pub addresses: Vec<SocketAddr>,
+    pub addresses: Vec<PeerAddress>,
 }
 
 impl Profile {
@@ -31,7 +29,7 @@ impl Profile {
         let length = self.alias.floor_char_boundary(ALIAS_BYTES);
         alias[..length].copy_from_slice(&self.alias.as_bytes()[..length]);
         let mut addresses = self.addresses.clone();
-        addresses.sort_by_key(SocketAddr::is_ipv6);
+        addresses.sort_by_key(PeerAddress::kind);
         let contents = UnsignedNodeAnnouncement {
             features,
             timestamp,
@@ -52,8 +50,8 @@ impl Profile {
 pub struct PeerProfile {
     /// The name that it gave itself. Untrusted text.
     pub alias: String,
-    /// Its first few IP addresses.
-    pub addresses: Vec<SocketAddr>,
+    /// Its first few addresses.
+    pub addresses: Vec<PeerAddress>,
     /// The announcement's timestamp.
     pub timestamp: u32,
 }
@@ -69,19 +67,16 @@ impl PeerProfile {
         let is_valid = contents.node_id == name(peer)
             && contents.timestamp > last_timestamp
             && signed::verify(contents, &announcement.signature, &peer);
-        let addresses = contents.addresses.iter().filter_map(dialable).take(MAX_PEER_ADDRESSES);
+        let addresses = contents
+            .addresses
+            .iter()
+            .cloned()
+            .filter_map(PeerAddress::new)
+            .take(MAX_PEER_ADDRESSES);
         is_valid.then(|| PeerProfile {
             alias: contents.alias.to_string(),
             addresses: addresses.collect(),
             timestamp: contents.timestamp,
         })
-    }
-}
-
-fn dialable(address: &SocketAddress) -> Option<SocketAddr> {
-    match *address {
-        SocketAddress::TcpIpV4 { addr, port } if port != 0 => Some((addr, port).into()),
-        SocketAddress::TcpIpV6 { addr, port } if port != 0 => Some((addr, port).into()),
-        _ => None,
     }
 }

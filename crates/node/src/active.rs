@@ -62,6 +62,7 @@ impl Standing {
         let options = picket_transport::Options {
             node_secret: settings.keys.node_secret(),
             listen,
+            proxy: config.node.tor_proxy,
             features: picket_router::features(),
             chain_hash: settings.chain_hash,
             limits: picket_transport::Limits::default(),

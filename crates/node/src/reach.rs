@@ -54,7 +54,7 @@ impl Targets {
 /// The first peers by node id that can be dialled and were not last seen to be away.
 fn sample(state: &State) -> Sample {
     let present = state.peers().iter().filter(|(_, peer)| !peer.absent);
-    let dialable = present.filter_map(|(id, peer)| Some((*id, *peer.addresses.first()?)));
+    let dialable = present.filter_map(|(id, peer)| Some((*id, *peer.ip_addresses().first()?)));
     dialable.take(TARGET_PEERS).collect()
 }
 

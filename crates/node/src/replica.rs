@@ -55,7 +55,10 @@ impl picket_log::Replica for Replica {
                 Item::Shared(image) => self.shared.apply(&image)?,
                 item => {
                     self.channel_list.note(&item, || self.chain.tip().map(|(height, _)| height));
-                    let peer = if let Item::Peer(peer, _) = item { Some(peer) } else { None };
+                    let peer = match item {
+                        Item::Peer(id, _) | Item::ReachedPeer(id, ..) => Some(id),
+                        _ => None,
+                    };
                     self.router.apply(item);
                     peer.inspect(|peer| self.targets.update(&self.router, *peer));
                 }

@@ -97,9 +97,12 @@ impl Worker {
     fn handle_event(&mut self, event: Event) {
         let shard = &mut self.shard;
         match event {
-            Event::Connected { conn, peer, address, inbound, .. } => {
+            Event::Connected { conn, peer, address, inbound, dialled, .. } => {
                 let connection = Connection(conn.data().as_ffi());
                 shard.handle_connected(peer.into(), connection, address, inbound);
+                if let Some(dialled) = dialled.and_then(picket_channel::PeerAddress::new) {
+                    shard.handle_reached(peer.into(), &dialled);
+                }
             }
             Event::Resumed { conn, peer, address, inbound, memo, .. } => {
                 let connection = Connection(conn.data().as_ffi());

@@ -53,11 +53,13 @@ pub fn start(
     keys: &Keys,
     network: Network,
     listen: SocketAddr,
+    proxy: None,
     gate: Gate,
 ) -> Result<()> {
     let options = Options {
         node_secret: keys.node_secret(),
         listen,
+        proxy: None,
         features: picket_router::features(),
         chain_hash: ChainHash::using_genesis_block_const(network),
         limits: Limits::default(),

@@ -52,10 +52,10 @@ impl Keeper {
                 let listed = Listed { peer, since: since.unwrap_or(Height(0)), terms };
                 News::Channel(channel.key(), Box::new(listed))
             }
-            Item::Peer(id, Some(peer)) if !peer.addresses.is_empty() => {
-                News::Addresses(*id, peer.addresses.clone())
-            }
-            _ => return,
+            _ => match item.peer().map(|(id, peer)| (id, peer.ip_addresses())) {
+                Some((id, addresses)) if !addresses.is_empty() => News::Addresses(id, addresses),
+                _ => return,
+            },
         };
         self.news.send(news).expect("the thread outlives its keepers");
     }

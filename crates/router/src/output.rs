@@ -1,8 +1,6 @@
 //! What a turn asks of the world.
 
-use std::net::SocketAddr;
-
-use picket_channel::NodeId;
+use picket_channel::{NodeId, PeerAddress};
 use picket_onchain::ToChain;
 
 use crate::{Mail, ShardId};
@@ -22,7 +20,7 @@ pub struct Output {
     /// For shards.
     pub mail: Vec<(ShardId, Mail)>,
     /// Peers to stay connected to, most urgent first, or with `None` to stop dialling.
-    pub dials: Vec<(NodeId, Option<Vec<SocketAddr>>)>,
+    pub dials: Vec<(NodeId, Option<Vec<PeerAddress>>)>,
     /// For the chain service.
     pub chain: Vec<ToChain>,
     /// A peer proved that the state is stale: send nothing more, and halt the cluster.

@@ -4,6 +4,7 @@ use picket_channel::{ChannelKey, Event, Msat, NodeId, Source};
 use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
+use crate::peer::Reach;
 use crate::{Link, Peer, Policy, Replays};
 
 const FORMAT_VERSION: u8 = 1;
@@ -25,7 +26,7 @@ pub enum Item {
     Swept(ChannelKey),
     /// The channel is forgotten.
     Removed(ChannelKey),
-    /// All that is known of a peer, or `None` once it has no channel.
+    /// `None` once a peer has no channel. Releases up to 0.3.0 also logged the peer itself here.
     Peer(NodeId, Option<Peer>),
     /// For the history.
     History(picket_history::Change),
@@ -49,6 +50,8 @@ pub enum Item {
     Burn(ChannelKey, Msat),
     /// Part of a checkpoint: onions that were forwarded.
     Replays(Replays),
+    /// All that is known of a peer.
+    ReachedPeer(NodeId, Peer, Reach),
 }
 
 /// Why a committed record cannot be read.

@@ -1,7 +1,6 @@
 //! The durable state, and the one `apply` that builds it on the active, a standby and a cold start.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::ops::Bound;
 
 use picket_channel::{Channel, ChannelKey, Msat, NodeId, Notice, Outcome, Source};
@@ -9,20 +8,7 @@ use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::policy::Policies;
-use crate::{Item, Policy, Replays};
-
-/// A node with which we have a channel.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Peer {
-    /// Where to dial it.
-    pub addresses: Vec<SocketAddr>,
-    /// The name that it gave itself. Untrusted text.
-    pub alias: String,
-    /// The timestamp of the `node_announcement` that those came from.
-    pub announced_at: u32,
-    /// It disconnected and did not come back in time, so payments no longer wait for it.
-    pub absent: bool,
-}
+use crate::{Item, Peer, Policy, Replays};
 
 /// A channel, and what forwarding adds to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,8 +116,8 @@ impl State {
             Item::Doubt => self.links.values_mut().for_each(|link| link.in_doubt = true),
             Item::Vouched(key) => self.change(key, |link| link.in_doubt = false),
             Item::Removed(key) => drop(self.links.remove(&key)),
-            Item::Peer(id, Some(peer)) => drop(self.peers.insert(id, peer)),
             Item::Peer(id, None) => drop(self.peers.remove(&id)),
+            Item::Peer(..) | Item::ReachedPeer(..) => self.peers.extend(item.peer()),
             Item::Barrier | Item::History(_) | Item::Chain(_) | Item::Endpoints(_) => {}
             Item::Shared(_) => {}
         }

@@ -1,10 +1,10 @@
 //! Which peers are kept connected, and when each is dialled next.
 
 use std::collections::{BTreeMap, HashMap};
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
+use lightning::ln::msgs::SocketAddress;
 
 use crate::ConnId;
 
@@ -51,7 +51,7 @@ pub struct DialPlan {
 
 #[derive(Default)]
 struct Kept {
-    addresses: Vec<SocketAddr>,
+    addresses: Vec<SocketAddress>,
     /// Counts unanswered dials, so that each goes to the next address.
     rotation: usize,
     failures: i32,
@@ -80,8 +80,13 @@ impl DialPlan {
         self.peers.get(peer).is_some_and(|kept| !kept.addresses.is_empty())
     }
 
+    /// Whether `peer` is kept, and no dial of it is planned or under way.
+    pub fn is_idle(&self, peer: &PublicKey) -> bool {
+        self.peers.get(peer).is_some_and(|kept| kept.slot.is_none() && kept.dial.is_none())
+    }
+
     /// Returns whether anything changed.
-    pub fn keep(&mut self, peer: PublicKey, addresses: Vec<SocketAddr>) -> bool {
+    pub fn keep(&mut self, peer: PublicKey, addresses: Vec<SocketAddress>) -> bool {
         if self.peers.get(&peer).is_some_and(|kept| kept.addresses == addresses) {
             return false;
         }
@@ -151,11 +156,11 @@ impl DialPlan {
         self.schedule.first_key_value().map(|((when, _), _)| *when)
     }
 
-    pub fn take_due(&mut self, now: Instant) -> Option<(PublicKey, SocketAddr)> {
+    pub fn take_due(&mut self, now: Instant) -> Option<(PublicKey, SocketAddress)> {
         let peer = self.schedule.first_entry().filter(|first| first.key().0 <= now)?.remove();
         let kept = self.peers.get_mut(&peer).expect("only kept peers are scheduled");
         kept.slot = None;
-        Some((peer, kept.addresses[kept.rotation % kept.addresses.len()]))
+        Some((peer, kept.addresses[kept.rotation % kept.addresses.len()].clone()))
     }
 
     /// The dial to `peer` that has not yet reached the peer's `init`.
@@ -182,7 +187,7 @@ mod tests {
         let mut plan = DialPlan::new(opened, 16);
         for number in 1..=1_000_u16 {
             let secret = SecretKey::from_slice(&number.to_be_bytes().repeat(16)).unwrap();
-            plan.keep(secret.public_key(&curve), vec![([192, 0, 2, 1], 9735).into()]);
+            plan.keep(secret.public_key(&curve), vec!["192.0.2.1:9735".parse().unwrap()]);
             plan.dial_first(secret.public_key(&curve), opened);
         }
         let due_by_ms = [0, 69, 195, 320].map(|ms| {

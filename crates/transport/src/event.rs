@@ -28,6 +28,8 @@ pub enum Event {
         address: SocketAddr,
         /// Whether the peer dialled.
         inbound: bool,
+        /// Which of the peer's addresses was dialled.
+        dialled: Option<lightning::ln::msgs::SocketAddress>,
     },
     /// A predecessor's connection goes on from where the log left it, and the peer knows of no
     /// break. Output waits until the peer has confirmed that; otherwise `Disconnected` follows.

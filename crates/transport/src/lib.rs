@@ -13,6 +13,7 @@ mod dial_plan;
 mod endpoint;
 mod event;
 pub mod floating;
+mod names;
 pub mod noise;
 mod options;
 mod outbox;
@@ -20,6 +21,7 @@ mod prepared;
 pub mod reach;
 mod sender;
 mod socket;
+mod socks;
 mod tcp_options;
 mod turns;
 

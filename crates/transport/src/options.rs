@@ -18,6 +18,8 @@ pub struct Options {
     /// Where peers dial, and the address that our dials come from. With a floating address, this
     /// is that address.
     pub listen: SocketAddr,
+    /// A SOCKS5 proxy for onion addresses. Without one they are not dialled.
+    pub proxy: Option<SocketAddr>,
     /// What our `init` offers. A peer that requires anything else is turned away.
     pub features: InitFeatures,
     /// The chain that our `init` names.

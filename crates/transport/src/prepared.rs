@@ -15,6 +15,7 @@ use picket_log::Gate;
 use crate::connection::Connection;
 use crate::endpoint::WAKER;
 use crate::floating::Floating;
+use crate::names::Resolver;
 use crate::noise::KeyPair;
 use crate::{Endpoint, Options, control};
 
@@ -47,6 +48,7 @@ pub(crate) struct Shared {
     /// Descriptors that peers may use.
     pub sockets: usize,
     pub kept_peers: AtomicUsize,
+    pub resolver: Resolver,
     spare_keys: Receiver<KeyPair>,
 }
 
@@ -74,6 +76,7 @@ pub fn endpoints(options: Options, workers: usize) -> io::Result<Vec<Prepared>> 
         workers: handles,
         sockets: open_files()?.saturating_sub(RESERVED_FILES),
         kept_peers: AtomicUsize::new(0),
+        resolver: Resolver::start()?,
         spare_keys: keep_keys_ready()?,
         options,
     });

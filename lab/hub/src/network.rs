@@ -45,7 +45,8 @@ impl Network {
     ) -> Result<(Self, Receiver<Event>)> {
         let (chain_hash, limits, shard_of) =
             (ChainHash::REGTEST, Limits::default(), Arc::new(thread_of));
-        let options = Options { node_secret, listen, features, chain_hash, limits, shard_of };
+        let options =
+            Options { node_secret, listen, proxy: None, features, chain_hash, limits, shard_of };
         let (heard, events) = mpsc::channel();
         let mut threads = Vec::new();
         for prepared in picket_transport::endpoints(options, THREADS)? {

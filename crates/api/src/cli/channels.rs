@@ -24,7 +24,7 @@ pub struct List {
 
 #[derive(clap::Args)]
 pub struct Open {
-    /// A connected node, or NODE_ID@IP:PORT to connect first
+    /// A connected node, or NODE_ID@HOST:PORT to connect first
     #[arg(value_name = "NODE_ID")]
     peer: String,
     /// The channel's capacity

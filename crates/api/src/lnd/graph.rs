@@ -1,9 +1,8 @@
 //! This node, its peers, and the graph of its own channels.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 
-use picket_channel::{Msat, NodeId};
+use picket_channel::{Msat, NodeId, PeerAddress};
 use picket_config::Config;
 use tonic::Status;
 
@@ -100,7 +99,7 @@ fn vertex(view: &View, id: &NodeId, config: &Config) -> Option<LightningNode> {
         (peer.alias.clone(), peer.addresses.clone(), peer.announced_unix_s)
     };
     let address =
-        |address: SocketAddr| NodeAddress { network: "tcp".into(), addr: address.to_string() };
+        |address: PeerAddress| NodeAddress { network: "tcp".into(), addr: address.to_string() };
     Some(LightningNode {
         last_update,
         pub_key: id.to_string(),

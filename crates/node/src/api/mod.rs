@@ -6,7 +6,6 @@ mod member;
 mod snapshot;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +16,7 @@ use picket_api::proto::picket::Activity;
 use picket_api::shared::Choices;
 use picket_api::{Change, Failure, Node};
 use picket_chain::{Balance, Close};
-use picket_channel::{ChannelKey, NodeId, Proposal};
+use picket_channel::{ChannelKey, NodeId, PeerAddress, Proposal};
 use picket_config::HostId;
 use picket_history::{Archive, Forward, History};
 use picket_log::Cause;
@@ -128,7 +127,7 @@ impl Node for Ties {
     fn open(
         &self,
         peer: NodeId,
-        address: Option<SocketAddr>,
+        address: Option<PeerAddress>,
         proposal: Proposal,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<OutPoint, Failure> {

@@ -50,8 +50,8 @@ fn page(shard: &Shard, after: Option<ChannelKey>) -> Vec<(Channel, Peer)> {
 fn peer(shard: &Shard, id: NodeId) -> Peer {
     let known = shard.state().peers().get(&id).cloned().unwrap_or_default();
     Peer {
+        addresses: known.addresses(),
         alias: known.alias,
-        addresses: known.addresses,
         announced_unix_s: known.announced_at,
         connection: None,
     }

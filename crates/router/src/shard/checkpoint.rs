@@ -32,7 +32,7 @@ impl Shard {
         while self.record.bytes().len() - start < budget_bytes {
             if let Some(id) = self.checkpoint.peers.pop() {
                 let Some(peer) = self.state.peers.get(&id) else { continue };
-                self.record.push(&Item::Peer(id, Some(peer.clone())));
+                self.record.push(&peer.clone().item(id));
             } else if let Some(key) = self.checkpoint.links.pop() {
                 let Some(link) = self.state.links.get(&key) else { continue };
                 self.record.push(&Item::Link(link.clone()));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use picket_channel::{ChannelId, ChannelKey, NodeId, Side};
+use picket_channel::{ChannelId, ChannelKey, NodeId, PeerAddress, Side};
 use picket_gossip::Reader;
 
 use super::Shard;
@@ -51,6 +51,14 @@ impl Shard {
         self.ask_for_profile(peer);
     }
 
+    /// The connection that has just begun was dialled at `address`, which is tried first from now on.
+    pub fn handle_reached(&mut self, peer: NodeId, address: &PeerAddress) {
+        if self.session(peer).is_some() {
+            self.learn_about(peer, |known| known.set_worked(address.clone()));
+            self.keep_connected(peer);
+        }
+    }
+
     pub(super) fn begin_session(
         &mut self,
         peer: NodeId,
@@ -58,8 +66,6 @@ impl Shard {
         address: SocketAddr,
         inbound: bool,
     ) {
-        let addresses = if inbound { Vec::new() } else { vec![address] };
-        let introduction = Peer { addresses, ..Peer::default() };
         let session = Session {
             connection,
             address,
@@ -67,7 +73,7 @@ impl Shard {
             backed_up: false,
             is_resumed: false,
             reader: Reader::default(),
-            introduction,
+            introduction: Peer::default(),
         };
         self.contacts.entry(peer).or_default().session = Some(session);
         self.awaited.remove(&peer);
@@ -120,7 +126,7 @@ impl Shard {
             })
         };
         if self.contacts.get(&peer).is_some_and(|contact| contact.channels.values().any(is_real)) {
-            let addresses = self.state.peers.get(&peer).map(|known| known.addresses.clone());
+            let addresses = self.state.peers.get(&peer).map(Peer::addresses);
             self.output.dials.push((peer, Some(addresses.unwrap_or_default())));
         }
     }
@@ -139,7 +145,7 @@ impl Shard {
         let mut updated = known.clone();
         update(&mut updated);
         if updated != *known {
-            self.change(Item::Peer(peer, Some(updated)));
+            self.change(updated.item(peer));
         }
     }
 

@@ -90,7 +90,7 @@ impl Shard {
         self.learn_about(peer, |known| {
             known.announced_at = profile.timestamp;
             known.alias.clone_from(&profile.alias);
-            known.addresses.clone_from(&profile.addresses);
+            known.set_announced(&profile.addresses);
         });
         self.keep_connected(peer);
         if self.is_outdated(last) && !self.is_outdated(profile.timestamp) {

@@ -137,7 +137,7 @@ impl Shard {
         }
         if !self.state.peers.contains_key(&peer) {
             let introduction = self.session(peer).map(|session| session.introduction.clone());
-            self.change(Item::Peer(peer, introduction));
+            self.change(introduction.unwrap_or_default().item(peer));
         }
         let key = channel.key();
         self.directory.insert(&channel);

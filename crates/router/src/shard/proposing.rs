@@ -4,11 +4,10 @@
 //! successor finds coins reserved for no channel, and frees them.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use bitcoin::{FeeRate, OutPoint, TxOut};
-use picket_channel::{ChannelId, ChannelKey, Effects, NodeId, Opening, Proposal};
+use picket_channel::{ChannelId, ChannelKey, Effects, NodeId, Opening, PeerAddress, Proposal};
 use picket_onchain::ToChain;
 use rand::Rng;
 
@@ -18,12 +17,12 @@ use super::Shard;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// An operator's request for a channel.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct OpenRequest {
     /// The other end.
     pub peer: NodeId,
     /// Where to dial it.
-    pub address: Option<SocketAddr>,
+    pub address: Option<PeerAddress>,
     /// The channel.
     pub proposal: Proposal,
     /// The funding transaction's fee rate, if not the estimate.
@@ -49,12 +48,16 @@ impl Shard {
     /// Starts to open a channel to a peer of this shard. Ask [`Shard::open_outcome`] how it went.
     pub fn open(&mut self, request: OpenRequest) -> ChannelKey {
         let key = ChannelKey(self.rng.random());
+        if let Some(address) =
+            request.address.clone().filter(|_| self.session(request.peer).is_none())
+        {
+            let known = self.state.peers.get(&request.peer).map(crate::Peer::addresses);
+            let addresses = [address].into_iter().chain(known.unwrap_or_default());
+            self.output.dials.push((request.peer, Some(addresses.collect())));
+        }
         self.proposals
             .insert(key, Proposed { request, since: self.now.online, stage: Stage::Connecting });
         self.directory.reserve(key, self.id);
-        if let Some(address) = request.address.filter(|_| self.session(request.peer).is_none()) {
-            self.output.dials.push((request.peer, Some(vec![address])));
-        }
         self.advance_proposal(key);
         key
     }
@@ -84,7 +87,9 @@ impl Shard {
         match (stage, self.channel(key).map(|channel| channel.terms().funding)) {
             (Stage::Ended(_), _) => {}
             (_, Some(funding)) => self.set_stage(key, Stage::Ended(Ok(funding))),
-            (Stage::Connecting, _) if self.session(peer).is_some() => self.propose(key, *request),
+            (Stage::Connecting, _) if self.session(peer).is_some() => {
+                self.propose(key, request.clone())
+            }
             (Stage::Connecting, _) if request.address.is_none() => {
                 self.end_proposal(key, "the peer is not connected; give its address");
             }
@@ -105,11 +110,9 @@ impl Shard {
             return self.end_proposal(key, "the node is not in step with the chain");
         }
         // A peer that dialled us and announces nothing could not be dialled after a takeover.
-        self.learn_about(peer, |known| {
-            if known.addresses.is_empty() {
-                known.addresses.extend(address);
-            }
-        });
+        if let Some(address) = address {
+            self.learn_about(peer, |known| known.suggest(address.clone()));
+        }
         let mut effects = Effects::default();
         match Opening::propose(&self.settings.env(&self.chain), key, peer, proposal, &mut effects) {
             Ok(opening) => self.await_peer(peer, opening, effects),

@@ -34,7 +34,8 @@ fn after_funding_created(test: impl FnOnce(&mut Shard, ChannelKey, &Env, Opening
         answer(shard, |shard| shard.handle_connected(peer, Connection(99), address, true));
     assert!(greeting[0].starts_with(&GOSSIP_TIMESTAMP_FILTER), "a stranger is asked who it is");
     let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: true };
-    let key = shard.open(OpenRequest { peer, address: Some(LISTENING), proposal, feerate: None });
+    let key =
+        shard.open(OpenRequest { peer, address: Some(LISTENING.into()), proposal, feerate: None });
 
     let open = read(&answer(shard, |_| ())[0][2..]).unwrap();
     let funder = shard.settings().keys.node_id();
@@ -112,7 +113,7 @@ fn a_peer_that_dialled_us_is_redialled_at_the_address_that_the_operator_gave() {
         let (peer, mut effects) = (env.keys.node_id(), Effects::default());
         opening.handle(env, created, &mut effects).unwrap();
         shard.handle_message(peer, &effects.messages[0]);
-        assert_eq!(shard.finish_turn(|_, _, _| ()).dials, [(peer, Some(vec![LISTENING]))]);
+        assert_eq!(shard.finish_turn(|_, _, _| ()).dials, [(peer, Some(vec![LISTENING.into()]))]);
     });
 }
 

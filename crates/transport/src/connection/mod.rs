@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
+use lightning::ln::msgs::SocketAddress;
 use lightning::types::features::InitFeatures;
 use picket_log::{Gate, Held, Position};
 
@@ -16,11 +17,14 @@ use crate::outbox::{Flushed, Outbox};
 use crate::prepared::Shared;
 use crate::sender::Sender;
 use crate::socket::GatedSocket;
+use crate::socks;
 
 pub struct Connection {
     pub socket: GatedSocket,
     pub address: SocketAddr,
     pub inbound: bool,
+    /// The peer's address that was dialled. `address` is what it led to, or the proxy's.
+    pub dialled: Option<SocketAddress>,
     /// Known from the start for a dial, and after act three for a caller.
     pub peer: Option<PublicKey>,
     pub phase: Phase,
@@ -96,6 +100,7 @@ struct Handshake {
 #[derive(Default)]
 enum Awaiting {
     Connect,
+    Proxy(socks::Step),
     #[default]
     ActOne,
     ActTwo(Initiator),
@@ -115,6 +120,8 @@ pub enum Ended {
     Noise(#[from] noise::Error),
     #[error("the peer broke the protocol: {0}")]
     Violation(&'static str),
+    #[error("the proxy failed: {0}")]
+    Proxy(&'static str),
     #[error("a newer connection with the peer replaced it")]
     Replaced,
     #[error("the node has no room for it")]
@@ -146,6 +153,7 @@ impl Connection {
             socket,
             address,
             inbound: peer.is_none(),
+            dialled: None,
             peer,
             phase: Phase::Opening,
             since: Instant::now(),
@@ -167,6 +175,10 @@ impl Connection {
         matches!(&self.cipher, Cipher::Handshake(h) if matches!(h.awaiting, Awaiting::Connect))
     }
 
+    pub fn is_proxied(&self) -> bool {
+        matches!(self.dialled, Some(SocketAddress::OnionV3 { .. }))
+    }
+
     pub fn is_authenticated(&self) -> bool {
         matches!(self.cipher, Cipher::Session(..))
     }
@@ -178,6 +190,7 @@ impl Connection {
         shared: &Shared,
         floating: Option<&Floating>,
     ) -> Result<(), Ended> {
+        let proxied = self.dialled.as_ref().filter(|_| self.is_proxied());
         let Cipher::Handshake(handshake) = &mut self.cipher else { return Ok(()) };
         if !handshake.read_act(&self.socket)? {
             return Ok(());
@@ -199,14 +212,31 @@ impl Connection {
             route.as_ref().map(LoggedRoute::position).unwrap_or_default()
         };
 
+        let greet = |outbox: &mut Outbox| {
+            let peer = self.peer.expect("a dial has a peer");
+            let (initiator, act_one) = Initiator::start(&peer, shared.ephemeral_key());
+            outbox.push_act(Position::default(), &act_one);
+            Awaiting::ActTwo(initiator)
+        };
+
         match awaiting {
+            // A connection to the proxy does not use the floating address, so it has no route.
+            Awaiting::Connect if let Some(target) = proxied => {
+                self.socket.local_port()?;
+                self.outbox.push_act(Position::default(), &socks::GREETING);
+                handshake.awaiting = Awaiting::Proxy(socks::Step::first(&target.to_string()));
+            }
             Awaiting::Connect => {
                 log_route()?;
-                let peer = self.peer.expect("a dial has a peer");
-                let (initiator, act_one) = Initiator::start(&peer, shared.ephemeral_key());
-                self.outbox.push_act(Position::default(), &act_one);
-                handshake.awaiting = Awaiting::ActTwo(initiator);
+                handshake.awaiting = greet(&mut self.outbox);
             }
+            Awaiting::Proxy(step) => match step.handle(&received)? {
+                Some((request, next)) => {
+                    self.outbox.push_act(Position::default(), &request);
+                    handshake.awaiting = Awaiting::Proxy(next);
+                }
+                None => handshake.awaiting = greet(&mut self.outbox),
+            },
             Awaiting::ActOne => {
                 let act_one = received[..].try_into().expect(whole);
                 let (responder, act_two) =
@@ -267,17 +297,21 @@ impl Cipher {
 }
 
 impl Handshake {
-    /// Whether the awaited act is now whole.
-    fn read_act(&mut self, socket: &GatedSocket) -> Result<bool, Ended> {
-        let wanted = match self.awaiting {
-            Awaiting::Connect => return Ok(true),
+    fn wanted_bytes(&self) -> usize {
+        match &self.awaiting {
+            Awaiting::Connect => 0,
+            Awaiting::Proxy(step) => step.answer_bytes(&self.received),
             Awaiting::ActOne => noise::ACT_ONE_BYTES,
             Awaiting::ActTwo(_) => noise::ACT_TWO_BYTES,
             Awaiting::ActThree(_) => noise::ACT_THREE_BYTES,
-        };
+        }
+    }
+
+    /// Whether the awaited act is now whole.
+    fn read_act(&mut self, socket: &GatedSocket) -> Result<bool, Ended> {
         let mut buffer = [0; noise::ACT_THREE_BYTES];
-        while self.received.len() < wanted {
-            match read_some(socket, &mut buffer[self.received.len()..wanted])? {
+        while let missing @ 1.. = self.wanted_bytes() - self.received.len() {
+            match read_some(socket, &mut buffer[..missing.min(noise::ACT_THREE_BYTES)])? {
                 [] => return Ok(false),
                 bytes => self.received.extend_from_slice(bytes),
             }

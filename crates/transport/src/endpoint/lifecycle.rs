@@ -42,7 +42,8 @@ impl Endpoint {
         }
         self.plan.cancel(&peer);
         self.live.insert(peer, conn);
-        self.events.push(Event::Connected { conn, peer, features, address, inbound });
+        let dialled = self.connections[conn].dialled.clone();
+        self.events.push(Event::Connected { conn, peer, features, address, inbound, dialled });
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! One worker's connections, and the loop that drives them.
 
+mod dialling;
 mod lifecycle;
 mod opening;
 mod reading;
@@ -11,13 +12,13 @@ mod writing;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
-use crossbeam_channel::Receiver;
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use lightning::ln::msgs::SocketAddress;
 use mio::net::TcpListener;
 use mio::{Events, Poll, Token, Waker};
 use picket_log::{Gate, GateState, Held, Position, Subscription};
@@ -27,6 +28,7 @@ use crate::connection::{Connection, Ended, Input, Output, Phase};
 use crate::crowd::Crowd;
 use crate::dial_plan::DialPlan;
 use crate::floating::Floating;
+use crate::names::Lookup;
 use crate::prepared::Shared;
 use crate::turns::Turns;
 use crate::{ConnId, Event, Prepared};
@@ -63,6 +65,8 @@ pub struct Endpoint {
     callers: Crowd,
     strangers: Crowd,
     plan: DialPlan,
+    /// Names that have been looked up, at most one for each kept peer.
+    lookups: (Sender<Lookup>, Receiver<Lookup>),
     turns: Turns,
     to_flush: Vec<ConnId>,
     held: BinaryHeap<Reverse<(Position, ConnId)>>,
@@ -86,6 +90,7 @@ impl Endpoint {
         let mut endpoint = Self {
             index,
             plan: DialPlan::new(Instant::now(), shared.workers.len()),
+            lookups: unbounded(),
             shared,
             subscription: gate.subscribe(Arc::new(move || drop(waker.wake()))),
             gate,
@@ -150,7 +155,9 @@ impl Endpoint {
     /// address the peer must call us.
     ///
     /// A kept peer is exempt from the limits on strangers. Calling again replaces the addresses.
-    pub fn keep_connected(&mut self, peer: PublicKey, addresses: Vec<SocketAddr>) {
+    pub fn keep_connected(&mut self, peer: PublicKey, addresses: Vec<impl Into<SocketAddress>>) {
+        let addresses =
+            addresses.into_iter().map(Into::into).filter(|it| self.can_dial(it)).collect();
         if !self.plan.keeps(&peer) {
             self.shared.kept_peers.fetch_add(1, Relaxed);
         }

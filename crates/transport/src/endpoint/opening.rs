@@ -1,4 +1,4 @@
-//! New connections: accepting, dialling, and passing a caller to the worker that owns it.
+//! New connections: accepting, and passing a caller to the worker that owns it.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -10,12 +10,9 @@ use picket_log::GateState;
 use super::{Endpoint, LISTENER, token_of};
 use crate::ConnId;
 use crate::connection::{Connection, Ended, Input, Output, Phase};
-use crate::dial_plan::Outcome;
 use crate::socket::{self, GatedSocket};
-use crate::turns::Class;
 
 const ACCEPTS_PER_POLL: usize = 16;
-const DIALS_PER_POLL: usize = 8;
 /// A caller has this long to say who it is before another may take its place.
 const CALLER_GRACE: Duration = Duration::from_millis(500);
 /// How long callers are left in the kernel's backlog when there is no room for them.
@@ -70,27 +67,6 @@ impl Endpoint {
     pub(super) fn caller_room(&self) -> usize {
         let for_all = self.shared.options.limits.handshakes.min(self.shared.sockets / 8);
         for_all.div_ceil(self.shared.workers.len())
-    }
-
-    /// Dials are paced by the worker's own backlog, not by a count of open attempts: peers that
-    /// have answered go first, and a peer that never answers holds nobody's place.
-    pub(super) fn dial(&mut self, polls: usize) {
-        let now = Instant::now();
-        let dials = if self.turns.has_waiting(Class::Opening) { 1 } else { DIALS_PER_POLL };
-        for _ in 0..dials * polls {
-            let Some((peer, address)) = self.plan.take_due(now) else { return };
-            self.floating.iter().for_each(|floating| floating.free_peer_at(address, &self.gate));
-            match GatedSocket::dial(Some(self.shared.options.listen.ip()), address, &self.gate) {
-                Ok(socket) => {
-                    let dial = self.insert(Connection::new(socket, address, Some(peer)));
-                    self.plan.set_dial(&peer, dial);
-                }
-                Err(error) => {
-                    tracing::debug!(%peer, %address, %error, "cannot dial");
-                    self.plan.retry(peer, Outcome::Unanswered, now);
-                }
-            }
-        }
     }
 
     /// Moves a caller that has just said who it is to the worker that owns that peer.

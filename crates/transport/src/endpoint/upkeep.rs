@@ -13,6 +13,8 @@ use crate::{ConnId, control};
 const TICKS_PER_SWEEP: u32 = 10;
 /// The waits for a peer in the longest opening: the connection, its act, and its `init`.
 const HANDSHAKE_STEPS: u32 = 3;
+/// Tor may take this many times as long to build its circuit.
+const PROXY_PATIENCE: u32 = 12;
 const LONGEST_TICK: Duration = Duration::from_millis(100);
 
 pub(super) struct Sweep {
@@ -107,12 +109,14 @@ impl Endpoint {
     fn check_vitals(&mut self, conn: ConnId, elapsed: Duration) -> Result<(), Ended> {
         let Some(connection) = self.connections.get_mut(conn) else { return Ok(()) };
         let limits = &self.shared.options.limits;
+        let is_proxied = connection.is_proxied();
         let vitals = &mut connection.vitals;
         vitals.pong_bytes = 0;
         if connection.phase != Phase::Live {
             // A far peer needs several round trips, so it has more time while it keeps answering.
             vitals.silent_for += elapsed;
-            let (age, step) = (connection.since.elapsed(), limits.handshake_timeout);
+            let step = limits.handshake_timeout * if is_proxied { PROXY_PATIENCE } else { 1 };
+            let age = connection.since.elapsed();
             let is_answering = connection.phase == Phase::Opening && vitals.silent_for < step;
             let overdue = age > if is_answering { HANDSHAKE_STEPS * step } else { step };
             return if overdue { Err(Ended::Silent) } else { Ok(()) };

@@ -60,6 +60,7 @@ pub fn options(workers: usize, limits: Limits) -> Options {
     Options {
         node_secret: SecretKey::from_slice(&rand::random::<[u8; 32]>()).unwrap(),
         listen: (loopback(), 9735).into(),
+        proxy: None,
         features: InitFeatures::empty(),
         chain_hash: ChainHash::REGTEST,
         // A busy machine must not time out a handshake that a test holds open.

@@ -1,5 +1,6 @@
 //! Endpoints on real sockets, against hand-driven peers and against each other.
 
+mod addresses;
 mod fixture;
 mod floating;
 mod fuzz;

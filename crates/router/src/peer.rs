@@ -1,0 +1,107 @@
+//! What is logged of a peer, and where it can be dialled.
+
+use std::net::SocketAddr;
+
+use picket_channel::{NodeId, PeerAddress};
+use serde::{Deserialize, Serialize};
+
+use crate::Item;
+
+/// A node with which we have a channel.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    ip_addresses: Vec<SocketAddr>,
+    /// The name that it gave itself. Untrusted text.
+    pub alias: String,
+    /// The timestamp of the `node_announcement` that its alias and addresses came from.
+    pub announced_at: u32,
+    /// It disconnected and did not come back in time, so payments no longer wait for it.
+    pub absent: bool,
+    /// From [`Item::ReachedPeer`].
+    #[serde(skip)]
+    reach: Reach,
+}
+
+/// The ways to a peer beside the IP addresses that it announced.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// Where a dial last succeeded. No announcement replaces it: a node behind a forwarded port
+    /// often announces addresses that cannot be reached.
+    worked: Option<PeerAddress>,
+    names: Vec<PeerAddress>,
+}
+
+impl Peer {
+    /// Where to dial it, in order.
+    pub fn addresses(&self) -> Vec<PeerAddress> {
+        let Reach { worked, names } = self.reach.clone();
+        let announced = self.ip_addresses.iter().map(|&address| address.into()).chain(names);
+        worked
+            .clone()
+            .into_iter()
+            .chain(announced.filter(|it| worked.as_ref() != Some(it)))
+            .collect()
+    }
+
+    /// Those of them that are IP addresses.
+    pub fn ip_addresses(&self) -> Vec<SocketAddr> {
+        self.addresses().iter().filter_map(PeerAddress::ip).collect()
+    }
+
+    pub(crate) fn set_announced(&mut self, addresses: &[PeerAddress]) {
+        self.ip_addresses = addresses.iter().filter_map(PeerAddress::ip).collect();
+        self.reach.names = addresses.iter().filter(|it| it.ip().is_none()).cloned().collect();
+    }
+
+    pub(crate) fn set_worked(&mut self, address: PeerAddress) {
+        self.reach.worked = Some(address);
+    }
+
+    /// Keeps the operator's word for where it is, unless a dial has shown that.
+    pub(crate) fn suggest(&mut self, address: PeerAddress) {
+        self.reach.worked.get_or_insert(address);
+    }
+
+    /// The item that logs all of it.
+    pub(crate) fn item(mut self, id: NodeId) -> Item {
+        let reach = std::mem::take(&mut self.reach);
+        Item::ReachedPeer(id, self, reach)
+    }
+}
+
+impl Item {
+    /// The peer that this item describes, if any.
+    pub fn peer(&self) -> Option<(NodeId, Peer)> {
+        match self {
+            Self::Peer(id, peer) => Some((*id, peer.clone()?)),
+            Self::ReachedPeer(id, peer, reach) => {
+                Some((*id, Peer { reach: reach.clone(), ..peer.clone() }))
+            }
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use picket_channel::Keys;
+
+    use super::*;
+    use crate::{Record, State};
+
+    #[test]
+    fn the_address_that_worked_outlasts_announcements_and_a_takeover() {
+        let parse = |text: &str| text.parse::<PeerAddress>().unwrap();
+        let [forwarded, private, name] =
+            ["203.0.113.7:9735", "10.0.0.1:9735", "node.example.com:9735"].map(parse);
+        let (id, mut peer) = (Keys::from_seed(&[1; 32]).node_id(), Peer::default());
+        peer.set_worked(forwarded.clone());
+        peer.set_announced(&[name.clone(), private.clone(), forwarded.clone()]);
+        peer.suggest(private.clone());
+
+        let mut successor = State::default();
+        let items = Record::decode(Record::of(&peer.item(id)).bytes()).unwrap();
+        items.into_iter().for_each(|item| successor.apply(item));
+        assert_eq!(successor.peers()[&id].addresses(), [forwarded, private, name]);
+    }
+}

@@ -1,0 +1,95 @@
+//! Dialling an IP address, a DNS name, or an onion address through the proxy.
+
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use bitcoin::secp256k1::PublicKey;
+use lightning::ln::msgs::SocketAddress;
+use rand::seq::IndexedRandom;
+
+use super::Endpoint;
+use crate::connection::Connection;
+use crate::dial_plan::Outcome;
+use crate::names::Lookup;
+use crate::socket::GatedSocket;
+use crate::turns::Class;
+
+const DIALS_PER_POLL: usize = 8;
+
+impl Endpoint {
+    /// Dials are paced by the worker's own backlog, not by a count of open attempts: peers that
+    /// have answered go first, and a peer that never answers holds nobody's place.
+    pub(super) fn dial(&mut self, polls: usize) {
+        while let Ok(lookup) = self.lookups.1.try_recv() {
+            self.finish_lookup(lookup);
+        }
+        let now = Instant::now();
+        let dials = if self.turns.has_waiting(Class::Opening) { 1 } else { DIALS_PER_POLL };
+        for _ in 0..dials * polls {
+            let Some((peer, target)) = self.plan.take_due(now) else { return };
+            match target {
+                SocketAddress::TcpIpV4 { addr, port } => {
+                    self.call(peer, target, (addr, port).into())
+                }
+                SocketAddress::TcpIpV6 { addr, port } => {
+                    self.call(peer, target, (addr, port).into())
+                }
+                SocketAddress::Hostname { .. } => self.begin_lookup(peer, target),
+                SocketAddress::OnionV2(_) | SocketAddress::OnionV3 { .. } => {
+                    let proxy =
+                        self.shared.options.proxy.expect("only what can be dialled is kept");
+                    self.call(peer, target, proxy);
+                }
+            }
+        }
+    }
+
+    pub(super) fn can_dial(&self, target: &SocketAddress) -> bool {
+        match target {
+            SocketAddress::OnionV2(_) => false,
+            SocketAddress::OnionV3 { .. } => self.shared.options.proxy.is_some(),
+            _ => true,
+        }
+    }
+
+    fn begin_lookup(&mut self, peer: PublicKey, name: SocketAddress) {
+        let lookup = Lookup { peer, name, found: Vec::new() };
+        if !self.shared.resolver.look_up(lookup, self.lookups.0.clone(), self.waker()) {
+            self.plan.retry(peer, Outcome::Unanswered, Instant::now());
+        }
+    }
+
+    fn finish_lookup(&mut self, Lookup { peer, name, found }: Lookup) {
+        if self.live.contains_key(&peer) || !self.plan.is_idle(&peer) {
+            return;
+        }
+        match found.choose(&mut rand::rng()) {
+            Some(&address) => self.call(peer, name, address),
+            None => {
+                tracing::debug!(%peer, %name, "cannot look up a name");
+                self.plan.retry(peer, Outcome::Unanswered, Instant::now());
+            }
+        }
+    }
+
+    /// Connects to `address`, which is the peer's or the proxy's.
+    fn call(&mut self, peer: PublicKey, target: SocketAddress, address: SocketAddr) {
+        let is_proxied = matches!(target, SocketAddress::OnionV3 { .. });
+        let from = (!is_proxied).then_some(self.shared.options.listen.ip());
+        if let Some(floating) = self.floating.as_ref().filter(|_| !is_proxied) {
+            floating.free_peer_at(address, &self.gate);
+        }
+        match GatedSocket::dial(from, address, &self.gate) {
+            Ok(socket) => {
+                let mut connection = Connection::new(socket, address, Some(peer));
+                connection.dialled = Some(target);
+                let dial = self.insert(connection);
+                self.plan.set_dial(&peer, dial);
+            }
+            Err(error) => {
+                tracing::debug!(%peer, %address, %error, "cannot dial");
+                self.plan.retry(peer, Outcome::Unanswered, Instant::now());
+            }
+        }
+    }
+}
