@@ -53,7 +53,6 @@ pub fn start(
     keys: &Keys,
     network: Network,
     listen: SocketAddr,
-    proxy: None,
     gate: Gate,
 ) -> Result<()> {
     let options = Options {

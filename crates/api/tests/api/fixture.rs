@@ -390,7 +390,7 @@ impl Node for Scripted {
     fn open(
         &self,
         _: NodeId,
-        _: Option<SocketAddr>,
+        _: Option<picket_channel::PeerAddress>,
         _: Proposal,
         _: &dyn Fn() -> bool,
     ) -> Result<OutPoint, Failure> {

@@ -8,7 +8,7 @@ use picket_channel::{ChannelId, ChannelKey, NodeId, PeerAddress, Side};
 use picket_gossip::Reader;
 
 use super::Shard;
-use crate::{Connection, Item, Peer};
+use crate::{Connection, Peer};
 
 /// A peer that hangs up by itself gets this long, because most such breaks are passing ones. A
 /// break that the node caused gets the whole of `Settings::reconnect_wait`.
