@@ -203,6 +203,7 @@ impl<J: Journal> Hub<J> {
                 turn.orders.push(Order(peer, Action::Send(conn, gossip_filter())));
             }
             let (Event::Connected { peer, .. }
+            | Event::Resumed { peer, .. }
             | Event::Message { peer, .. }
             | Event::BackedUp { peer, .. }
             | Event::Disconnected { peer, .. }) = event;
@@ -337,6 +338,7 @@ fn hear(
             let init = Init { features, networks: None, remote_network_address: None };
             let _ = manager.peer_connected(peer, &init, false);
         }
+        Event::Resumed { .. } => unreachable!("the hub has no floating address"),
         Event::Disconnected { peer, .. } => {
             connections.lock().remove(&peer);
             manager.peer_disconnected(peer);
