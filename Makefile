@@ -3,15 +3,16 @@
 SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
-.PHONY: build deb demo test check simulate bench lint tools test-tools
-.PHONY: build-test-node build-test-lab build-test-sim
+.PHONY: build deb demo test check interop simulate bench lint tools test-tools
+.PHONY: build-test-node build-test-lab build-test-sim build-ldk-peer
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
 # The tests' three builds differ in their features. With a folder each, they can run side by side.
 NODE := --locked --release -p picket --target-dir $(TARGET)/node
 LAB := --locked --release --workspace --exclude picket
-SIM := --locked --release -p picket-sim --features sabotage --test sabotage --target-dir $(TARGET)/sim
+SIM := --locked --release -p picket-sim -p picket-quorum --features sabotage \
+	--test sabotage --test members --target-dir $(TARGET)/sim
 # The BOLTs' test vectors are beside the repository. Without them their tests show as skipped.
 VECTORS ?= $(wildcard ../shared/bolt-vectors)
 export PATH := $(PATH):$(TARGET)/tools/bin:/usr/sbin:/sbin
@@ -36,7 +37,7 @@ test: test-tools build-test-node build-test-lab build-test-sim
 		cargo nextest run $(LAB) --run-ignored only -E 'binary(migration)'; \
 	else echo "NOT RUN: the migration of a running 0.3.0, which needs this repository's history"; fi
 	$(if $(VECTORS),cargo nextest run $(LAB) --run-ignored only -E 'test(/^vectors::/) | binary(bolt8_vectors)')
-	cargo nextest run $(SIM)
+	cargo nextest run $(SIM) -E 'binary(sabotage) | test(/^sabotage::/)'
 	$(BIN)/picket-lab scale
 	cargo nextest run $(LAB) --profile full-size
 
@@ -62,6 +63,22 @@ check: build
 	python3 lab/check run $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
 		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %)
 
+# Other Lightning programs as peers. One whose path is not given is reported as not run.
+BITCOIND := $(TARGET)/tools/bin/bitcoind
+LDK := --manifest-path lab/interop/ldk/Cargo.toml
+interop: tools build-ldk-peer $(BITCOIND)
+	cargo build $(NODE)
+	python3 lab/interop $(TARGET)/interop/$(shell date +%FT%H%M%S) --seed $(SEED) \
+		--picket $(TARGET)/node/release/picket --ldk $(TARGET)/ldk/debug/ldk-peer \
+		--bitcoind $(BITCOIND) $(LND:%=--lnd %) $(CLN:%=--cln %) $(ECLAIR:%=--eclair %) \
+		$(ETCD:%=--etcd %) $(OPTIONS)
+
+build-ldk-peer:
+	cargo build --locked $(LDK) --target-dir $(TARGET)/ldk
+
+$(TARGET)/tools/bin/bitcoind:
+	scripts/install-tools $(TARGET)/tools bitcoind
+
 # About sixteen hours of one core, shared among all.
 simulate: tools
 	cargo run --locked --release -p picket-sim -- counters --count 1000000
@@ -69,6 +86,8 @@ simulate: tools
 	cargo run --locked --release -p picket-sim -- together --count 1000000
 	cargo run --locked --release -p picket-sim -- payments --count 20000
 	MODEL_WRITES=5 cargo test --locked --release -p picket-sim --test model
+	MODEL_THREADS=$$(nproc) cargo test --locked --release -p picket-quorum --test members -- \
+		model::large --ignored --nocapture --test-threads 1
 
 bench: build
 	cargo build --locked --release -p picket-hub
@@ -78,12 +97,14 @@ bench: build
 lint: tools
 	scripts/install-tools $(TARGET)/tools lint
 	cargo fmt --all --check
+	cargo fmt $(LDK) --check
 	cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
 	$(TARGET)/tools/bin/tsc --noEmit --allowJs --checkJs --noUnusedLocals --target es2022 \
 		crates/api/src/watch/page.js
-	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check
-	$(TARGET)/tools/python/bin/ruff check --no-cache lab/check
+	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check lab/interop
+	$(TARGET)/tools/python/bin/ruff check --no-cache lab/check lab/interop
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy lab/check
+	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy-interop lab/interop
 	shellcheck .ci/run scripts/* packaging/{build-deb,postinst,prerm,postrm}
 
 tools:
