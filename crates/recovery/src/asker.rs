@@ -58,6 +58,7 @@ pub fn start(
     let options = Options {
         node_secret: keys.node_secret(),
         listen,
+        proxy: None,
         features: picket_router::features(),
         chain_hash: ChainHash::using_genesis_block_const(network),
         limits: Limits::default(),
