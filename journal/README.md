@@ -18,33 +18,82 @@ The baseline predates the first released stored format, and later versions do no
 
 ## Entries
 
+Releases up to 0.3.0 ran on etcd. † marks an entry whose design still stands, but whose figures or details are
+from that time. Designs that are gone are [listed last](#replaced-designs).
+
+### The store, the log and takeovers
+
+| Entry | Decision |
+|---|---|
+| [store-recovery](store-recovery.md) | Our own Raft member, which withholds its vote; pacts, and their 50 s delay |
+| [store-model](store-model.md) | Model-checking the store's rules, and what that found |
+| [store-process](store-process.md) | The member's disk, threads, parent and connections |
+| [store-migration](store-migration.md) | Moving from etcd by stopping all three hosts and reading their folders |
+| [log](log.md) † | One fenced write in flight |
+| [lease](lease.md) † | Short, adaptive, and not fooled by stalls |
+| [gate](gate.md) | Silence after a freeze |
+| [marks-and-room](marks-and-room.md) | Checksummed marks, old heads, and the three tiers of a full store |
+| [takeover](takeover.md) † | Where a takeover's time goes |
+| [health](health.md) | Health judged by progress, logging that cannot block, and uplink outages |
+| [history](history.md) † | The ledger and penalty data outside the store |
+
+### Channels and the chain
+
 | Entry | Decision |
 |---|---|
 | [channel-engine](channel-engine.md) | Our own channel state machine, on LDK's parts |
-| [commitment-crypto](commitment-crypto.md) | The fewest curve operations for a commitment |
-| [node-cost](node-cost.md) | Where an attempt's CPU time, wait and stored bytes go |
+| [ldk-hub](ldk-hub.md) † | The design that we turned down, built for comparison |
 | [forwarding](forwarding.md) | Exactly once across shards; checkpoints inside the log |
-| [hot-channels](hot-channels.md) | Signing less often under load |
-| [backlogs](backlogs.md) | A line for signatures, longer turns for offers, and checkpoints that give way |
-| [on-chain](on-chain.md) | Claims, penalties and fee bidding |
+| [channel-limits](channel-limits.md) | What a channel may lose to fees and dust, the state's size, and replayed onions |
+| [on-chain](on-chain.md) | Claims, penalties and fee bidding. The next entry replaces its fixed reserve |
+| [claims-under-attack](claims-under-attack.md) | Rival commitments, which claim gets a coin, and the fee reserve |
 | [hostile-peers](hostile-peers.md) | What peers other than LDK, and a real bitcoind, could have cost |
 | [reading-the-specifications](reading-the-specifications.md) | The code against the BOLTs, LDK and bitcoind's calls |
-| [real-software](real-software.md) | Trials against a real bitcoind, Core Lightning and Electrum |
-| [history](history.md) | The ledger and penalty data outside etcd |
-| [log](log.md) | One fenced write in flight |
-| [lease](lease.md) | Short, adaptive, and not fooled by stalls |
-| [gate](gate.md) | Silence after a freeze |
-| [takeover](takeover.md) | Where a takeover's time goes |
-| [separate-machines](separate-machines.md) | Takeovers on real networks, and distance between hosts |
-| [store-elections](store-elections.md) | etcd's elections, its leader's place, and slow disks |
-| [forgetful-disks](forgetful-disks.md) | A store member that forgot |
+| [real-software](real-software.md) | Trials against a real bitcoind and other Lightning programs |
 | [total-loss](total-loss.md) | Recovery from the seed |
+
+### Peer connections
+
+| Entry | Decision |
+|---|---|
 | [transport](transport.md) | Reconnecting thousands of peers at once |
-| [floating-address](floating-address.md) | Peers that refuse a second connection; hosts that are cut off |
+| [floating-address](floating-address.md) | Peers that refuse a second connection; hosts that are cut off. Most connections are now resumed, not reset |
+| [session-resumption](session-resumption.md) | Carrying TCP and BOLT 8 sessions through a takeover |
+| [peer-addresses](peer-addresses.md) | Keeping the address that worked; names and a proxy |
+
+### Speed
+
+| Entry | Decision |
+|---|---|
+| [commitment-crypto](commitment-crypto.md) | The fewest curve operations for a commitment |
+| [node-cost](node-cost.md) † | Where an attempt's CPU time, wait and stored bytes go |
+| [hot-channels](hot-channels.md) † | Signing less often under load |
+| [backlogs](backlogs.md) † | A line for signatures, longer turns for offers, and checkpoints that give way |
+| [separate-machines](separate-machines.md) † | Takeovers on real networks, and distance between hosts |
+| [benchmark-run](benchmark-run.md) † | Fitting the benchmarks in one run, and every trial of it |
+
+### Operating
+
+| Entry | Decision |
+|---|---|
 | [api](api.md) | Committed answers that cost payments nothing |
-| [operating](operating.md) | Wrong answers of the command line, crowded ports, the package under systemd, and newer etcd |
-| [fault-tests](fault-tests.md) | Fault tests that prove what they claim |
-| [independent-check](independent-check.md) | Checking the promises from outside, and what that found |
-| [ldk-hub](ldk-hub.md) | The design that we turned down, built for comparison |
-| [benchmark-run](benchmark-run.md) | Fitting the benchmarks in one run, and every trial of the last one |
-| [lab-peers](lab-peers.md), [lab-cost](lab-cost.md), [lab-faults](lab-faults.md), [lab-judging](lab-judging.md) | How the lab plays peers, strikes hosts and judges |
+| [shared-settings](shared-settings.md) | Tokens, default fees and channel limits in the log |
+| [operating](operating.md) † | Wrong answers of the command line, crowded ports, and the package under systemd |
+
+### Testing
+
+| Entry | Decision |
+|---|---|
+| [fault-tests](fault-tests.md) † | Fault tests that prove what they claim |
+| [independent-check](independent-check.md) † | Checking the promises from outside, and what that found |
+| [lab-peers](lab-peers.md), [lab-cost](lab-cost.md) †, [lab-faults](lab-faults.md) †, [lab-judging](lab-judging.md) † | How the lab plays peers, strikes hosts and judges |
+| [lab-round-trips](lab-round-trips.md) | Delays on packets, a stateful firewall, and 43,000 offline peers |
+
+### Replaced designs
+
+[store-recovery](store-recovery.md) replaced both. Their last commit is `8553eed`.
+
+| Entry | Decision |
+|---|---|
+| [forgetful-disks](forgetful-disks.md) | A supervisor that kept an etcd member from voting; the holder's word |
+| [store-elections](store-elections.md) | etcd's elections, its leader's place, and slow disks |
