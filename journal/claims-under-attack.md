@@ -34,6 +34,8 @@ because a replacement cycle can fit between a broadcast and the next look. So a 
 Ordering by deadline lets worthless claims go first. Ordering by worth alone lets a large claim with a far deadline
 sit on the only coin while it creeps up from a wrong estimate. We order by whether the claim can pay the estimate, then
 by the deadline in steps of 8 blocks, then by the highest rate that it can pay. Both rejected orders were judged on paper.
+At most 3,000,000 weight units of claims are bid for at a time, so that they do not outbid each other, and while others
+wait each urgent bid doubles for every block that it misses.
 
 A timeout used to pay twice the estimate whatever its value, to spare the incoming channel. At 100 sat/vB that is
 53,000 sat for an HTLC of 1,000, and a peer can make 483 a channel. Incoming HTLCs are now failed early, so the rule is gone.

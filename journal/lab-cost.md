@@ -172,3 +172,12 @@ Left as they are:
 - The audit's 100 linearizable reads a second are part of etcd's idle cost. Fewer would catch less.
 - An instance makes [handshake keys](node-cost.md#handshake-keys) when it starts. A former active does that while
   its successor recovers.
+
+## How the cores are shared
+
+- The peers' threads run at niceness 5, because real peers would not take the hosts' cores. Below seven cores
+  the hosts run at niceness 5 instead, or they would starve the peers.
+- Beside the hosts on a large machine, the peers have five threads for every eight cores. A busy peer gets a
+  thread to itself, and never more: traffic that one core cannot sign for makes a run invalid.
+- Peers that share a thread serve connected channels ahead of handshakes, as real peers do not wait for each
+  other.
