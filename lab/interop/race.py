@@ -7,7 +7,7 @@ from pathlib import Path
 
 from hub import Hub
 from load import Load
-from machines import send, until
+from machines import Failure, send, until
 from network import Network
 
 FREEZE_S = 20
@@ -56,11 +56,15 @@ def outage(network: Network[Hub], fault: str) -> str:
     if fault == "host loss":
         host.plug_in()
         hub.boot(host)
-    load.audit()
     served = load.served(start + 0.25).values()
     failed = sum(not payment.is_paid for payment in load.payments)
-    return (
+    said = (
         f"first payment after {min(served) - start:.1f} s, every peer after "
         f"{max(served) - start:.1f} s, {failed} of {len(load.payments)} failed, "
         f"load {os.getloadavg()[0]:.0f}"
     )
+    try:
+        load.audit()
+    except Failure as failure:
+        raise Failure(f"{said}; {failure}") from failure
+    return said
