@@ -77,6 +77,7 @@ pub struct PeerUpdate(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl PeerUpdate {
     /// `update`, if the peer of `channel` signed it for its own end, and it is newer than `last`.
+    /// One for the network outranks any that is for us alone: Eclair sends both in one second.
     /// The caller has matched the channel to the update's id.
     pub fn verify(
         update: &ChannelUpdate,
@@ -85,14 +86,16 @@ impl PeerUpdate {
         last: Option<&PeerUpdate>,
         unix_s: u32,
     ) -> Option<PeerUpdate> {
-        let contents = &update.contents;
+        let (contents, new) = (&update.contents, PeerUpdate(encode(update)));
+        let announced = channel.scid().filter(|_| channel.terms().public);
+        let rank = |of: Update| (of.public && Some(of.scid) == announced, of.timestamp);
         let is_valid = contents.chain_hash == chain_hash
             && (contents.channel_flags & SECOND_NODE != 0) == (channel.peer() > keys.node_id())
             && contents.excess_data.len() <= MAX_EXCESS_BYTES
             && contents.timestamp <= unix_s.saturating_add(MAX_CLOCK_LEAD_S)
-            && last.is_none_or(|last| contents.timestamp > last.update().timestamp)
+            && last.is_none_or(|last| rank(new.update()) > rank(last.update()))
             && signed::verify(contents, &update.signature, &channel.peer());
-        is_valid.then(|| PeerUpdate(encode(update)))
+        is_valid.then_some(new)
     }
 
     /// What it says.

@@ -278,6 +278,20 @@ fn only_a_peers_own_fresh_and_signed_gossip_is_believed() {
 }
 
 #[test]
+fn a_peers_update_for_us_alone_never_hides_its_update_for_the_network() {
+    let (id, node) = (scid(100, 1), (&keys(0), CHAIN));
+    let [ours, _] = open(1, id);
+    let verify = |update, last: Option<&PeerUpdate>| {
+        PeerUpdate::verify(&update_of(1, update), &ours, node, last, 5_000)
+    };
+    for private in [update(scid(16_000_000, 7), 10), Update { public: false, ..update(id, 10) }] {
+        let first = verify(private, None).unwrap();
+        let public = verify(update(id, 10), Some(&first)).unwrap();
+        assert_eq!(verify(Update { timestamp: 11, ..private }, Some(&public)), None);
+    }
+}
+
+#[test]
 fn an_update_is_replaced_when_it_changes_or_ages_even_if_the_clock_went_back() {
     let last = update(scid(1, 1), 1_000);
     let timestamp = |next: Update| next.succeeding(Some(&last)).map(|next| next.timestamp);
