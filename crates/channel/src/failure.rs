@@ -111,7 +111,8 @@ impl FailureCode {
                 message.extend(amount.0.to_be_bytes());
                 message.extend(height.0.to_be_bytes());
             }
-            FailureCode::ChannelDisabled => message.extend([0, 0]),
+            // Eclair reads the flags as an update's, whose first byte must be odd. Others skip them.
+            FailureCode::ChannelDisabled => message.extend([1, 0]),
             // A type and an offset that name no field. LND cannot read the failure without them.
             FailureCode::InvalidOnionPayload => message.extend([0, 0, 0]),
             _ => {}
@@ -170,6 +171,11 @@ mod tests {
     #[test]
     fn an_invalid_payload_is_reported_with_a_type_and_an_offset() {
         assert_eq!(FailureCode::InvalidOnionPayload.encode(&[]), [0x40, 22, 0, 0, 0]);
+    }
+
+    #[test]
+    fn a_disabled_channel_is_reported_with_the_flag_that_eclair_needs() {
+        assert_eq!(FailureCode::ChannelDisabled.encode(&[7]), [0x10, 20, 1, 0, 0, 1, 7]);
     }
 
     #[test]
