@@ -108,16 +108,21 @@ impl Session {
         self.tap.outbox.borrow_mut().push(message);
     }
 
-    /// Announces the peer as LDK does: only if the other end has asked for gossip.
+    /// Announces the peer as LDK does: only if the other end has asked for gossip. Returns
+    /// whether it has.
     pub fn announce(
         &mut self,
         features: NodeFeatures,
         alias: [u8; 32],
         address: Option<SocketAddr>,
-    ) {
+    ) -> bool {
+        self.manager.process_events();
+        let before = self.pipe.0.output.borrow().len();
         self.tap.node_features.replace(features);
         let addresses = address.into_iter().map(Into::into).collect();
         self.manager.broadcast_node_announcement([0; 3], alias, addresses);
+        self.manager.process_events();
+        self.pipe.0.output.borrow().len() > before
     }
 
     /// Takes the bytes for the other end.

@@ -165,6 +165,8 @@ impl Peer {
             self.observe_at(arrived, Event::Payment(payment, step));
         }
         self.terms_changed |= matches!(message, Message::ChannelUpdate(_));
+        self.terms_changed |=
+            !self.has_announced && matches!(message, Message::ChannelReestablish(_));
         let node_id = self.node_id();
         message.deliver(node_id, &self.stir().manager);
     }
@@ -223,7 +225,7 @@ impl Peer {
         }
     }
 
-    /// Tells the node the peer's alias and address, once, if it has asked for gossip by then.
+    /// Tells the node the peer's alias and address, once, on a connection that has asked for gossip.
     pub(super) fn announce(&mut self) {
         if self.has_announced {
             return;
@@ -235,9 +237,9 @@ impl Peer {
         if let Some(current) = self.current_mut()
             && let Some(session) = &mut current.session
         {
-            session.announce(features, alias, address);
+            let was_asked = session.announce(features, alias, address);
             current.unsent.get_or_insert_default();
-            self.has_announced = true;
+            self.has_announced = was_asked;
         }
     }
 }
