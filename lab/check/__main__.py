@@ -24,7 +24,9 @@ def run(options: argparse.Namespace) -> int:
     folder.mkdir(parents=True)
     is_attached = "--attach" in options.lab_options
     workload = folder / "workload.toml"
-    workload.write_text(plan.workload(options.seed, options.seconds, with_faults=not is_attached))
+    workload.write_text(
+        plan.workload(options.seed, options.seconds, not is_attached, options.floating)
+    )
     picket, lab = (str(options.programs.resolve() / name) for name in ("picket", "picket-lab"))
     client = [sys.executable, str(Path(__file__).resolve().parent), "client", str(folder), picket]
     command = [lab, "run", str(workload), "--report", str(folder / "lab.json"), "--progress"]
@@ -40,6 +42,8 @@ def run(options: argparse.Namespace) -> int:
     if not (folder / "end.json").exists():
         print(f"The run did not finish. See {folder}/lab.log.")
         return 2
+    if is_attached:
+        return second_opinion(json.loads((folder / "lab.json").read_text()))
     return max(judge(options), second_opinion(json.loads((folder / "lab.json").read_text())))
 
 
@@ -53,7 +57,7 @@ def second_opinion(report: record.Json) -> int:
 def judge(options: argparse.Namespace) -> int:
     taken = record.read(options.folder)
     if options.faults:
-        taken.end["faults"] = [json.loads(line) for line in options.faults.read_text().splitlines()]
+        taken.end["faults"] = read_lines(options.faults)
     return 0 if promises.report(taken) else 1
 
 
@@ -63,7 +67,18 @@ def client(options: argparse.Namespace) -> int:
 
 
 def draw(options: argparse.Namespace) -> int:
-    print(*map(json.dumps, schedule.draw(options.seed, options.seconds)), sep="\n")
+    power_seed = options.seed if options.power_seed is None else options.power_seed
+    entries = schedule.draw(options.seed, options.seconds, power_seed, options.migrates)
+    print(*map(json.dumps, entries), sep="\n")
+    return 0
+
+
+def read_lines(path: Path) -> list[record.Json]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def fault_log(options: argparse.Namespace) -> int:
+    print(schedule.fault_log(read_lines(options.schedule), options.zero))
     return 0
 
 
@@ -72,8 +87,7 @@ def strike(options: argparse.Namespace) -> int:
     if options.zero is None:
         striker.enforce()
     else:
-        entries = [json.loads(line) for line in options.schedule.read_text().splitlines()]
-        striker.run(entries, options.zero)
+        striker.run(read_lines(options.schedule), options.zero)
     return 0
 
 
@@ -85,12 +99,19 @@ def main() -> int:
     calling = commands.add_parser("client", help="call the API and the health ports, for `run`")
     drawing = commands.add_parser("schedule", help="print a seed's faults for separate machines")
     striking = commands.add_parser("strike", help="run this machine's host, and strike it")
+    logging = commands.add_parser("fault-log", help="print a schedule's times, for the lab")
+    logging.add_argument("schedule", type=Path)
+    logging.add_argument("--zero", type=float, required=True)
+    logging.set_defaults(act=fault_log)
+    drawing.add_argument("--power-seed", type=int, help="draws the power losses and slow disks")
+    drawing.add_argument("--migrates", action="store_true", help="the hosts start on 0.3.0")
     drawing.set_defaults(act=draw)
     for command, act in ((running, run), (judging, judge), (calling, client), (striking, strike)):
         command.add_argument("folder", type=Path)
         command.set_defaults(act=act)
-    for command in (running, judging):
-        command.add_argument("--faults", type=Path, help="the faults that struck attached hosts")
+    judging.add_argument("--faults", type=Path, help="the faults that struck attached hosts")
+    running.set_defaults(faults=None)
+    running.add_argument("--floating", action="store_true", help="a floating address, far peers")
     for command in (running, drawing):
         command.add_argument("--seed", type=int, required=True)
         command.add_argument("--seconds", type=int, required=True)

@@ -8,26 +8,34 @@ from state import commitments
 from upgrade import STEP_S
 
 FIRST_BASE_MSAT = 1000
+# A shared setting that this load does not feel, and its default.
+SETTING, FIRST_SETTING = "channels.max_own_delay_blocks", 2016
 
 
 def fee_changes_hold(record: Record) -> Result:
+    return changes_hold(record, "set fee", "fees", FIRST_BASE_MSAT)
+
+
+def settings_hold(record: Record) -> Result:
+    return changes_hold(record, "set setting", "settings", FIRST_SETTING)
+
+
+def changes_hold(record: Record, change: str, reading: str, first: int) -> Result:
     """A read shows the last confirmed change, a later one, or one whose caller got no answer."""
-    result = Result(figure=f"{len(record.answered('set fee')):,} confirmed changes")
-    for channel in {call.asked[0] for call in record.calls["set fee"]}:
-        writes = {
-            call.asked[1]: call for call in record.calls["set fee"] if call.asked[0] == channel
-        }
-        reads = record.answered("fees")
+    result = Result(figure=f"{len(record.answered(change)):,} confirmed changes")
+    for key in {call.asked[0] for call in record.calls[change]}:
+        writes = {call.asked[1]: call for call in record.calls[change] if call.asked[0] == key}
+        reads = record.answered(reading)
         for read in reads:
-            value = read.answer.get(channel)
+            value = read.answer.get(key)
             write = writes.get(value)
             confirmed = [v for v, w in writes.items() if not w.error and w.end < read.start]
-            is_known = write.start < read.end if write else value == FIRST_BASE_MSAT
-            # Each change lowers the fee.
-            is_fresh = is_known and value <= min(confirmed, default=FIRST_BASE_MSAT)
+            is_known = write.start < read.end if write else value == first
+            # Each change lowers the value.
+            is_fresh = is_known and value <= min(confirmed, default=first)
             result.expect(
                 is_fresh or bool(is_known and write and write.error),
-                f"{channel} charged {value} at {record.when(read.start)}, after {confirmed[-1:]}",
+                f"{key} was {value} at {record.when(read.start)}, after {confirmed[-1:]}",
             )
     return result
 
@@ -45,7 +53,7 @@ def upgrade_completes(record: Record) -> Result:
     """The steps on separate machines are among the faults, with any failure as `no_effect`."""
     result = Result()
     for step in record.end["faults"]:
-        if step["asked"]["action"] == "upgrade":
+        if step["asked"]["action"] in ("upgrade", "migrate"):
             took, failure = step["end"] - step["start"], step["no_effect"]
             said = f"upgrade at {record.when(step['start'])} took {took:.0f} s: {failure}"
             result.expect(failure is None and took <= STEP_S, said)

@@ -1,15 +1,23 @@
-"""Works out from the faults alone when the node must serve, and when it must not."""
+"""Works out from the faults alone when service is due, by the last section of docs/promises.md."""
 
+from bisect import bisect_right
 from collections.abc import Callable
-from dataclasses import dataclass
-from itertools import pairwise
+from dataclasses import dataclass, field
+from enum import Enum
+from itertools import accumulate, pairwise
+from math import inf
 
 from record import Json, Record
 
 HOSTS = {1, 2, 3}
-STOPS = {"kill", "freeze", "power_loss", "wipe_disk", "old_disk"}
-# A restarted disk is vouched for once all three members have run together for this long.
-VOUCHING_S = 5
+FORGETS = {"wipe_disk", "old_disk", "damage"}
+RESTARTS = {"kill", "power_loss", "reboot", *FORGETS}
+STOPS = {"freeze", *RESTARTS}
+RECOVERY_S = 2
+PACT_POSSIBLE_S = 50
+PACT_DUE_S = 60
+# Unless its record says when a rebooted host was off, it may work on for this long.
+SHUTDOWN_S = 7
 
 Span = tuple[float, float]
 
@@ -22,15 +30,20 @@ class Fault:
     cut_from: str | None
     instances: set[int]
     members: set[int]
+    in_force: float = 0
+    sync_ms: float = 0
 
     @classmethod
     def of(cls, struck: Json) -> "Fault":
-        asked, hosts = struck["asked"], set(struck["hosts"])
+        asked, hosts, start = struck["asked"], set(struck["hosts"]), struck["start"]
         target = asked["target"] if isinstance(asked["target"], str) else min(asked["target"])
-        is_store = target.startswith(("store", "member"))
-        members = hosts if is_store or target.endswith("host") else set()
-        span = struck["start"], struck["end"]
-        return cls(*span, asked["action"], asked.get("from"), set() if is_store else hosts, members)
+        is_reboot = asked["action"] == "reboot"
+        is_store = target.startswith(("store", "member")) and not is_reboot
+        members = hosts if is_store or is_reboot or target.endswith("host") else set()
+        in_force = struck.get("off", start + SHUTDOWN_S) if is_reboot else start
+        whom = set() if is_store else hosts, members
+        what = asked["action"], asked.get("from")
+        return cls(start, struck["end"], *what, *whom, in_force, asked.get("sync_ms", 0))
 
     @property
     def lost_members(self) -> set[int]:
@@ -42,28 +55,73 @@ class Fault:
         return self.instances if self.action in STOPS or self.cut_from else set()
 
     @property
-    def may_move_the_node(self) -> bool:
-        """Neither a store that only stalls nor a wall clock may."""
-        is_stall = not self.instances and self.action in ("freeze", "slow_disk")
-        return not is_stall and self.action != "clock_step"
+    def silenced(self) -> set[int]:
+        """The instances whose connections to peers stop answering with no close."""
+        is_silent = self.action in ("freeze", "power_loss") or self.cut_from in ("peers", "all")
+        return self.instances if is_silent else set()
 
     @property
-    def doubted_members(self) -> set[int]:
-        """Those whose disk forgot, or whose supervisor was not there to see that it did not."""
-        is_whole_host = self.action == "kill" and bool(self.instances)
-        is_doubt = is_whole_host or self.action in ("power_loss", "wipe_disk", "old_disk")
-        return self.members if is_doubt else set()
+    def may_move_the_node(self) -> bool:
+        """Neither a store that only stalls nor a wall clock may."""
+        is_stall = self.action == "slow_disk" or (not self.instances and self.action == "freeze")
+        return not is_stall and self.action != "clock_step"
+
+
+class Service(Enum):
+    DUE = "due"
+    NO_MAJORITY = "without a majority"
+    UNVOUCHED = "unvouched"
 
 
 @dataclass(frozen=True)
 class Stretch:
-    """A time in which no fault starts or ends."""
+    """A time in which nothing changes."""
 
     start: float
     end: float
     faults: int
-    members: int
-    is_available: bool
+    voters: int  # Members that may still be working together.
+    doubted: frozenset[int]
+    service: Service
+
+
+@dataclass
+class Members:
+    """Which members are down, and which of them are not recovered."""
+
+    whole_since: float = -inf
+    down_since: dict[int, float] = field(default_factory=dict)
+    unvouched: set[int] = field(default_factory=set)
+    left_out: set[int] = field(default_factory=set)
+    partners: dict[int, int] = field(default_factory=dict)  # Each must stay up, to vouch.
+
+    @property
+    def doubted(self) -> frozenset[int]:
+        return frozenset(self.unvouched | self.left_out)
+
+    def stop(self, fault: Fault) -> None:
+        parent_vouches = fault.action == "kill" and not fault.instances
+        for member in fault.members if fault.action in RESTARTS and not parent_vouches else ():
+            up = HOSTS - self.down_since.keys()
+            is_pair = len(up) == 2 and member in up and not up & self.doubted
+            missing_s = fault.start - min(self.down_since.values(), default=fault.start)
+            if is_pair and (fault.action == "reboot" or missing_s >= PACT_DUE_S):
+                self.partners[member] = min(up - {member})
+            else:
+                self.unvouched.add(member)
+
+    def enter(self, at: float, begun: list[Fault], down: set[int]) -> None:
+        if not self.down_since and self.whole_since + RECOVERY_S <= at:
+            self.unvouched, self.left_out = set(), set()
+        for fault in begun:
+            self.stop(fault)
+        self.unvouched |= {member for member, other in self.partners.items() if other in down}
+        self.partners = {m: other for m, other in self.partners.items() if m in down}
+        if self.down_since and not down:
+            self.whole_since = at
+        self.down_since = {member: self.down_since.get(member, at) for member in down}
+        if len(down) == 1 and min(self.down_since.values()) + PACT_POSSIBLE_S <= at:
+            self.left_out |= down
 
 
 def faults(record: Record) -> list[Fault]:
@@ -75,30 +133,53 @@ def faults(record: Record) -> list[Fault]:
     return sorted([*map(Fault.of, record.end["faults"]), *steps], key=lambda fault: fault.start)
 
 
-def stretches(record: Record) -> list[Stretch]:
-    struck, (first, last) = faults(record), record.start["load"]
-    moments = {at for f in struck for at in (f.start, f.end, f.end + VOUCHING_S)}
-    doubted: set[int] = set()
-    result, whole_since = [], first
+def stretches(struck: list[Fault], first: float, last: float) -> list[Stretch]:
+    moments = {
+        at
+        for f in struck
+        for at in (f.start, f.in_force, f.start + PACT_POSSIBLE_S, f.end, f.end + RECOVERY_S)
+    }
+    result, members = [], Members()
     for start, end in pairwise([first, *sorted(at for at in moments if first < at < last), last]):
         current = [fault for fault in struck if fault.start <= start < fault.end]
-        members = HOSTS.difference(*(fault.lost_members for fault in current))
+        up = HOSTS.difference(*(fault.lost_members for fault in current))
+        voters = HOSTS.difference(*(f.lost_members for f in current if f.in_force <= start))
         instances = HOSTS.difference(*(fault.lost_instances for fault in current))
-        if whole_since + VOUCHING_S <= start:
-            doubted = set()
-        doubted = doubted.union(*(fault.doubted_members for fault in current))
-        if members != HOSTS:
-            whole_since = end
-        has_majority = members == HOSTS or len(members - doubted) == 2
-        result.append(
-            Stretch(start, end, len(current), len(members), has_majority and bool(instances))
-        )
+        members.enter(start, [fault for fault in current if fault.start == start], HOSTS - up)
+        service = Service.DUE
+        if len(up) < 2 or not instances:
+            service = Service.NO_MAJORITY
+        elif len(up) == 2 and up & members.doubted:
+            service = Service.UNVOUCHED
+        result.append(Stretch(start, end, len(current), len(voters), members.doubted, service))
     return result
 
 
 def spans(record: Record, holds: Callable[[Stretch], bool]) -> list[Span]:
     joined: list[Span] = []
-    for stretch in filter(holds, stretches(record)):
+    for stretch in filter(holds, stretches(faults(record), *record.start["load"])):
         start = joined.pop()[0] if joined and joined[-1][1] == stretch.start else stretch.start
         joined.append((start, stretch.end))
     return joined
+
+
+class Clock:
+    """Runs only in one state of the service. After the load, service is always due."""
+
+    def __init__(self, record: Record, service: Service = Service.DUE) -> None:
+        self.spans = spans(record, lambda stretch: stretch.service is service)
+        if service is Service.DUE:
+            self.spans.append((record.start["load"][1], inf))
+        self.before = [0.0, *accumulate(end - start for start, end in self.spans)]
+
+    def reading(self, at: float) -> float:
+        if (index := bisect_right(self.spans, (at, inf)) - 1) < 0:
+            return 0
+        start, end = self.spans[index]
+        return self.before[index] + min(at, end) - start
+
+    def between(self, start: float, end: float) -> float:
+        return self.reading(end) - self.reading(start)
+
+    def next_start(self, at: float) -> float:
+        return next(max(at, start) for start, end in self.spans if at < end)

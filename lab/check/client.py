@@ -22,6 +22,7 @@ from typing import Any
 
 import bitcoind
 import upgrade
+from api import FIRST_SETTING, SETTING
 from record import short_id
 from wallet import PAYEE
 
@@ -111,6 +112,14 @@ class Client:
     def own_fees(self, rows: Rows) -> dict[str, int]:
         return {r["channel"]: int(r["base_msat"]) for r in rows if r["channel"] in self.priced}
 
+    def lower_setting(self, steps: "itertools.count[int]") -> None:
+        def own(rows: Rows) -> dict[str, int]:
+            return {row["key"]: int(row["value"]) for row in rows if row["key"] == SETTING}
+
+        value = FIRST_SETTING - next(steps)
+        self.call("set setting", "settings", "set", f"{SETTING}={value}", asked=[SETTING, value])
+        self.call("settings", "settings", keep=own)
+
     def close(self, what: str, *flags: str) -> None:
         """Prefers a channel with payments on it."""
         busy = {row["channel"] for row in self.rows("channels") if row["htlcs"] != "0"}
@@ -129,6 +138,12 @@ class Client:
         sat = next(self.amounts)
         self.call("withdrawal", "wallet", "send", PAYEE, str(sat), asked=sat)
 
+    def overdraw(self) -> None:
+        for row in self.rows("wallet"):
+            if reserve := int(row.get("reserve_sat") or 0):
+                sat = int(row["confirmed_sat"]) + int(row["unconfirmed_sat"]) - reserve // 10
+                self.call("overdraft", "wallet", "send", PAYEE, str(sat), asked=sat)
+
     def reorganise(self) -> None:
         """Takes back the next block that has a transaction, once the node has had time to see it.
 
@@ -144,8 +159,8 @@ class Client:
         )
 
     def deposit(self) -> None:
-        """The node needs coins to claim the HTLCs of its own commitments."""
-        bitcoind.pay(self.config, self.rows("wallet", "address")[0]["address"], 20, 5_000_000)
+        """The node needs its reserve for fees, 0.78 BTC, and more to open and withdraw."""
+        bitcoind.pay(self.config, self.rows("wallet", "address")[0]["address"], 40, 5_000_000)
 
     def wait_for(self, *words: str, shows: Callable[[str], bool] = lambda _: True) -> None:
         deadline = time.monotonic() + upgrade.STEP_S
@@ -234,6 +249,7 @@ class Client:
         chores: list[tuple[float, Callable[[], object]]] = [
             *((0.05, partial(self.watch, host)) for host in HOSTS),
             *((fee_pause_s, partial(self.lower_fee, c, itertools.count(1))) for c in self.priced),
+            (3 * fee_pause_s, partial(self.lower_setting, itertools.count(1))),
             (2, partial(self.call, "address", "wallet", "address")),
             (3, partial(self.read_forwards, "forwards", "--since", "2s")),
             (20, partial(self.call, "history", "history")),
@@ -241,6 +257,7 @@ class Client:
             (close_pause_s, partial(self.close, "agreed close")),
             (WALLET_EVERY_S, partial(self.while_loaded, partial(self.open, peers))),
             (WALLET_EVERY_S, partial(self.while_loaded, self.withdraw)),
+            (WALLET_EVERY_S, partial(self.while_loaded, self.overdraw)),
             (WALLET_EVERY_S, partial(self.while_loaded, self.reorganise)),
         ]
         threads = [threading.Thread(target=self.repeat, args=chore) for chore in chores]

@@ -1,6 +1,7 @@
-"""Empties a service's folder, or takes it back in time."""
+"""Empties a service's folder, takes it back in time, or damages it."""
 
 import os
+import random
 import shutil
 import signal
 from contextlib import suppress
@@ -39,6 +40,22 @@ def remember(folder: Path, copy: Path, service: Service) -> None:
         mirror(folder, copy, dict.fromkeys(versions(copy), (0, 0)) | first)
     finally:
         send(paused - service.stopped, signal.SIGCONT)
+
+
+def damage(folder: Path, rng: random.Random) -> list[str]:
+    """Flips one bit in each of some files. Returns where."""
+    names = sorted(name for name in versions(folder) if "damaged" not in str(name))
+    # Zeros at a file's end may be room that was never used.
+    sizes = {name: len((folder / name).read_bytes().rstrip(b"\0")) for name in names}
+    names, flipped = [name for name in names if sizes[name]], []
+    for name in rng.sample(names, rng.randint(1, len(names))) if names else []:
+        offset = rng.randrange(sizes[name])
+        with (folder / name).open("r+b", buffering=0) as file:
+            byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << rng.randrange(8)
+            os.pwrite(file.fileno(), bytes([byte]), offset)
+            os.fsync(file.fileno())
+        flipped.append(f"{folder.name}/{name}:{offset}")
+    return flipped
 
 
 def replace(folder: Path, copy: Path) -> None:

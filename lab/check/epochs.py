@@ -1,13 +1,12 @@
 """Checks that only the holder of the newest epoch speaks."""
 
-from bisect import bisect_left
 from collections import defaultdict
 from math import inf
 
 from availability import faults
 from finding import Result
 from record import Record
-from service import LIMIT_S, clocks, is_prompt, nearly_all, timed
+from service import LIMIT_S
 
 # A packet that was on the wire at the takeover still arrives.
 WIRE_S = 0.05
@@ -17,14 +16,13 @@ HANDOVER_S = 1
 
 def holders(record: Record) -> dict[int, set[str]]:
     """The hosts that claimed each epoch, or that the history names for it."""
-    addresses = sorted({call.host for call in record.calls["epoch"]})
     hosts = defaultdict(set)
     for call in record.calls["epoch"]:
         if call.answer["active"]:
             hosts[call.answer["epoch"]].add(call.host)
     for call in record.answered("history"):
         for row in call.answer:
-            hosts[int(row["epoch"])].add(addresses[int(row["host"].removeprefix("host-")) - 1])
+            hosts[int(row["epoch"])].add(record.hosts[int(row["host"].removeprefix("host-")) - 1])
     return hosts
 
 
@@ -62,46 +60,42 @@ def one_holder(record: Record) -> Result:
 
 
 def moves_only_with_cause(record: Record) -> Result:
-    """Each takeover comes during a fault that can explain it, or within ten seconds of one."""
-    causes = [
-        (fault.start, fault.end + (HANDOVER_S if fault.action == "handover" else LIMIT_S))
-        for fault in faults(record)
-        if fault.may_move_the_node
-    ]
+    """Each takeover comes during a fault that can explain it, or within ten seconds of one.
+
+    It is noted as false unless that fault is a handover, or struck the last holder's host.
+    """
+    causes = [fault for fault in faults(record) if fault.may_move_the_node]
     known = sorted((epoch, at) for epoch, at in first_known(record).items() if epoch > 0)
-    result = Result()
+    held, result = holders(record), Result()
     for epoch, at in known[1:]:
-        is_explained = any(start <= at <= end for start, end in causes)
-        result.expect(is_explained, f"epoch {epoch} began at {record.when(at)}")
+        near = [
+            fault
+            for fault in causes
+            if fault.start
+            <= at
+            <= fault.end + (HANDOVER_S if fault.action == "handover" else LIMIT_S)
+        ]
+        said = f"epoch {epoch} began at {record.when(at)}"
+        result.expect(bool(near), said)
+        last = {record.hosts.index(host) + 1 for host in held[epoch - 1]}
+        if not any(f.action == "handover" or last & (f.instances | f.members) for f in near):
+            result.notes.append(f"{said}, with no fault of its last holder, {last}")
+    result.figure = f"{len(result.notes)} with no fault on the holder's host"
     return result
-
-
-def most_channels_resume(record: Record) -> Result:
-    """The last successor within a fault's clock reestablishes 99% of the channels, busy or not."""
-    held, known = holders(record), first_known(record)
-    spans, ends = terms(record), []
-    prompt = [sorted(channel.resumed) for channel in record.channels if is_prompt(channel)]
-    for start, stop in clocks(record):
-        new = [e for e, at in known.items() if e in held and start <= at < stop]
-        if new and (epoch := max(new)) > min(held):
-            host = min(held[epoch])
-            began = max(first for first, _ in spans[host] if first <= known[epoch])
-            later = (times[bisect_left(times, (began,)) :] for times in prompt)
-            resumed = [next((at for at, by in times if by == host), inf) for times in later]
-            # If the earlier holder served for so long, the fault's start began no outage.
-            since = began if began - start > LIMIT_S else start
-            ends.append((since, stop, nearly_all(resumed)))
-    return timed(record, ends)
 
 
 def superseded_is_silent(record: Record) -> Result:
     """All that a connection or a broadcast brought from the node falls within one term.
 
-    A slow reader's bytes lose their arrival times while they wait, so they prove nothing.
+    A slow reader's bytes lose their arrival times while they wait, so they prove nothing. Nor does
+    the floating address, which hides the host.
     """
     spans, result, slow = terms(record), Result(), record.slow_peers
+    is_floating = record.start["workload"]["floating_address"]
     heard = [
-        (c.host, c.first, c.last) for c in record.wire.connections.values() if c.peer not in slow
+        (c.host, c.first, c.last)
+        for c in record.wire.connections.values()
+        if c.peer not in slow and (c.host in record.hosts or not is_floating)
     ]
     heard += [(tx.host, tx.at, tx.at) for tx in record.transactions if tx.host]
     for host, first, last in heard:

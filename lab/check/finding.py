@@ -8,6 +8,7 @@ class Result:
     examined: int = 0
     breaches: list[str] = field(default_factory=list)
     figure: str = ""
+    notes: list[str] = field(default_factory=list)
 
     def expect(self, holds: bool, breach: str) -> None:
         self.examined += 1

@@ -5,18 +5,20 @@ import subprocess
 from record import Json
 
 # The lab's reader and the check's clients pass a partition, as they do on one machine.
-WATCHED_PORTS = "{ 2379, 9736, 10009 }"
+WATCHED_PORTS = "{ 2379, 9736, 9739, 10009 }"
+# Where an instance calls other hosts. 2379 is the store of 0.3.0.
+CALLED_PORTS = "{ 2379, 9737, 9739 }"
 
 
 def matches(fault: Json, others: list[str], lab: str) -> list[str]:
     """What a fault drops, in terms of the `far` and `near` ends of a packet."""
     cluster = f"ip FARaddr {{ {', '.join(others)} }}"
     is_host = fault["target"] == "host"
-    if fault["action"] == "power_loss" or fault["action"] == "freeze" and is_host:
+    if fault["action"] in ("power_loss", "reboot") or fault["action"] == "freeze" and is_host:
         return [cluster, f"ip FARaddr {lab}"]
     if fault["action"] != "partition":
         return []
-    of_instance = [f"{cluster} tcp FARport {{ 2379, 9737 }}", f"{cluster} tcp NEARport 9737"]
+    of_instance = [f"{cluster} tcp FARport {CALLED_PORTS}", f"{cluster} tcp NEARport 9737"]
     inside = [cluster] if is_host else of_instance
     outside = [f"ip FARaddr {lab} tcp NEARport != {WATCHED_PORTS}"]
     return {"cluster": inside, "peers": outside, "all": inside + outside}[fault["from"]]

@@ -6,16 +6,21 @@ from collections.abc import Iterator
 from pathlib import Path
 from string import Template
 
+from availability import FORGETS
+
 Table = dict[str, float | str]
 
-MEAN_GAP_S = 12
+MEAN_GAP_S = 9
 CHEAT_EVERY_S = 70
 # The last cheat leaves the node its whole contest delay.
 CONTEST_DELAY_S = 72
 # Two disks that forget at once are outside the promises.
 FORGETTING_GAP_S = 60
 # The rolling upgrade has the start of a run to itself.
-UPGRADE_S = 60
+UPGRADE_S = 65
+# Each class's round trip, in ms: on one site, and across the internet.
+NEAR = {"exchange": 3, "router": 25, "stubborn": 40, "phone": 120}
+FAR = {"exchange": 30, "router": 120, "stubborn": 450, "phone": 150}
 
 ANYTHING = ["active", "active_host", "active_host", "standby", "store_leader", "store_follower"]
 TARGETS = {
@@ -28,15 +33,17 @@ TARGETS = {
     "slow_disk": ["active_host", "store_leader", "store_follower", "store_majority"],
     "handover": ["active"],
     "clock_step": ANYTHING,
+    "reboot": ANYTHING,
+    "damage": ANYTHING,
 }
+# The lab cannot damage a file, so only separate machines have that fault.
+DECK = [*(action for action in TARGETS if action != "damage"), "partition", "power_loss", "freeze"]
 
 
-def actions(rng: random.Random) -> Iterator[str]:
+def actions(deck: list[str], rng: random.Random) -> Iterator[str]:
     """Deals from a shuffled deck, so that even a short run has every kind."""
     while True:
-        deck = [*TARGETS, "partition", "power_loss", "freeze"]
-        rng.shuffle(deck)
-        yield from deck
+        yield from rng.sample(deck, len(deck))
 
 
 def details(action: str, rng: random.Random) -> Table:
@@ -57,17 +64,18 @@ def details(action: str, rng: random.Random) -> Table:
     return lasting
 
 
-def faults(seconds: int, rng: random.Random) -> Iterator[Table]:
+def faults(seconds: int, rng: random.Random, deck: list[str], gap_s: float) -> Iterator[Table]:
     at, last_forgetting = float(UPGRADE_S), -float(FORGETTING_GAP_S)
-    for action in actions(rng):
-        if action in ("wipe_disk", "old_disk"):
+    forgetting = actions([action for action in deck if action in FORGETS], rng)
+    for action in actions(deck, rng):
+        if action in FORGETS:
             if at - last_forgetting < FORGETTING_GAP_S:
                 continue
-            last_forgetting = at
+            action, last_forgetting = next(forgetting), at
         fault: Table = {"at_s": round(at, 2), "target": rng.choice(TARGETS[action])}
         yield fault | {"action": action} | details(action, rng)
         # Four in ten follow at once, while the cluster still deals with the last.
-        at += rng.uniform(0.1, 3) if rng.random() < 0.4 else rng.uniform(1, 2.2) * MEAN_GAP_S
+        at += rng.uniform(0.1, 3) if rng.random() < 0.4 else rng.uniform(1, 2.2) * gap_s
         if at > seconds - 10:
             return
 
@@ -78,12 +86,15 @@ def cheats(seconds: int, rng: random.Random) -> Iterator[Table]:
         yield {"at_s": at + rng.randrange(10), "class": "rogue", "peers": 2, "states_back": back}
 
 
-def workload(seed: int, seconds: int, with_faults: bool) -> str:
+def workload(seed: int, seconds: int, with_faults: bool, is_floating: bool = False) -> str:
     rng = random.Random(seed)
     tables = [("cheats", cheat) for cheat in cheats(seconds, rng)]
-    tables += [("faults", fault) for fault in faults(seconds, rng) if with_faults]
+    tables += [("faults", fault) for fault in faults(seconds, rng, DECK, MEAN_GAP_S) if with_faults]
     text = Template(Path(__file__).with_name("workload.toml").read_text())
-    lines = [text.substitute(seed=seed, seconds=seconds)]
+    round_trips, floating = FAR if is_floating else NEAR, json.dumps(is_floating)
+    lines = [text.substitute(round_trips, seed=seed, seconds=seconds, floating=floating)]
+    # With this, the lab applies the round trips to packets.
+    lines += ["outage_p99_s = 60"] * is_floating
     for name, table in tables:
         lines += [f"[[{name}]]", *(f"{key} = {json.dumps(v)}" for key, v in table.items()), ""]
     return "\n".join(lines)

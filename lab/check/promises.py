@@ -15,7 +15,7 @@ import wallet
 from finding import Result
 from record import Record
 
-EXAMPLES = 8
+EXAMPLES = 20
 
 CHECKS: dict[str, Callable[[Record], Result]] = {
     "A successor knows all that was signed and revoked": state.remembers,
@@ -29,7 +29,7 @@ CHECKS: dict[str, Callable[[Record], Result]] = {
     "With no quorum, work is refused": service.refuses_without_quorum,
     "A new payment settles within 10 s": service.first_payment_settles,
     "99% of new payments pass within 10 s": service.most_payments_pass,
-    "99% of channels resume within 10 s": epochs.most_channels_resume,
+    "99% of channels forward within 10 s": service.most_channels_forward,
     "No 10 s pass without a settlement": service.never_stalls,
     "No stall or wall clock causes a takeover": epochs.moves_only_with_cause,
     "No accepted payment is lost": money.loses_no_payment,
@@ -38,12 +38,14 @@ CHECKS: dict[str, Callable[[Record], Result]] = {
     "The node sweeps its balance after a close": closes.balance_is_swept,
     "The node fails no payment of healthy peers": money.fails_no_payment,
     "A cheat is punished": penalties.punishes,
-    "A rolling upgrade completes": api.upgrade_completes,
+    "An upgrade completes": api.upgrade_completes,
     "A confirmed fee change holds": api.fee_changes_hold,
+    "A confirmed change of a setting holds": api.settings_hold,
     "A confirmed force close happens": api.closes_happen,
     "A close by agreement pays the node's balance": closes.agreed_closes_pay,
     "A channel is opened once, and safely": wallet.opens_once,
     "A withdrawal is paid once": wallet.withdraws_once,
+    "A withdrawal leaves the reserve": wallet.keeps_reserve,
     "Each deposit address is new": api.addresses_are_new,
     "The forwarding ledger is exact": money.ledger_is_exact,
     "Any host answers": api.any_host_answers,
@@ -56,11 +58,11 @@ def describe(record: Record) -> None:
     struck = availability.faults(record)
     overlapping = sum(any(o.start < f.start < o.end for o in struck) for f in struck)
     kinds = ", ".join(f"{n} {kind}" for kind, n in Counter(f.action for f in struck).most_common())
-    served = availability.spans(record, lambda stretch: stretch.is_available)
+    seconds = ", ".join(f"{n} {kind}" for kind, n in service.seconds(record).items())
     rate = len(record.wire.incoming) / (end - start)
     print(f"{end - start:.0f} s, {len(record.channels):,} channels, {rate:.0f} payments a second.")
     print(f"{len(struck)} faults, {overlapping} of them during another: {kinds}.")
-    print(f"Service was due for {sum(b - a for a, b in served):.0f} s.")
+    print(f"Seconds: {seconds}.")
     print(f"The chain was reorganised {len(record.calls['reorganisation'])} times.")
     for fault in record.end["faults"]:
         if fault["no_effect"]:
@@ -68,7 +70,7 @@ def describe(record: Record) -> None:
 
 
 def report(record: Record) -> bool:
-    """Prints a table. Returns whether every promise held and the last books could be read."""
+    """Prints a table. Returns whether every promise was tested and held."""
     describe(record)
     results = {promise: check(record) for promise, check in CHECKS.items()}
     print("\n| Promise | Cases | Breaches | |\n|---|---|---|---|")
@@ -76,9 +78,11 @@ def report(record: Record) -> bool:
         verdict = f"{len(result.breaches):,}" if result.examined or result.breaches else "untested"
         print(f"| {promise} | {result.examined:,} | {verdict} | {result.figure} |")
     for promise, result in results.items():
+        if result.notes:
+            print(f"\nNoted: {promise}", *result.notes, sep="\n  ")
         if result.breaches:
             print(f"\nBROKEN: {promise}", *result.breaches[:EXAMPLES], sep="\n  ")
     has_books = bool(record.answered("last forwards"))
     if not has_books:
         print("\nBROKEN: no host would show the books after the drain")
-    return has_books and not any(result.breaches for result in results.values())
+    return has_books and all(it.examined and not it.breaches for it in results.values())

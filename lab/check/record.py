@@ -2,6 +2,7 @@
 
 import json
 import time
+import tomllib
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -49,6 +50,7 @@ class Record:
         self.opened = [c for c in self.wire.channels.values() if c.funder == NODE]
         for channel in self.opened:
             channel.name, channel.facts = channel.funding, {"closure": None, "steady": False}
+        self.hosts = sorted({call.host for call in self.calls["epoch"]})
         self.slow_peers = {c.facts["peer"] for c in self.channels if c.facts["slow"]}
         sent = (b for b in self.end["broadcasts"] if FAUCET.hex() not in b["hex"])
         self.transactions = [parse(broadcast) for broadcast in sent]
@@ -82,6 +84,7 @@ def read(folder: Path) -> Record:
     start, end = (json.loads((folder / name).read_text()) for name in ("start.json", "end.json"))
     if start["format"] != FORMAT:
         raise SystemExit(f"{folder} has format {start['format']}; this checker reads {FORMAT}")
+    start["workload"] = tomllib.loads((folder / "workload.toml").read_text())
     calls = defaultdict(list)
     for line in (folder / "calls").read_text().splitlines():
         call = Call(**json.loads(line))

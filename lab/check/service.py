@@ -1,89 +1,178 @@
-"""Checks that the node serves when it can, and refuses when it has no quorum."""
+"""Checks that the node serves when service is due, and refuses when it has no quorum."""
 
 from bisect import bisect_left
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 from math import ceil, inf
 
-from availability import faults, spans
+from allowance import Allowances, is_healthy
+from availability import Clock, Fault, Service, faults, spans
 from finding import Result
 from record import Record
 from wire import Channel
 
 LIMIT_S = 10
+# Waits over this are listed, though they break no promise.
+TARGET_S = 5
 # Time for a fault to take hold, and for what was committed before it to arrive.
 ONSET_S = 2
-# Peers that can be dialled and that accept a second connection, so that they add no wait.
-PROMPT_CLASSES = ("exchange", "router")
 SAMPLE_S = 2
+# The lab pays this much over each of 300 channels, within this long of a fault.
+PROBE_MSAT = 1_000_000
+PROBING_S = 1
+ABANDON_S = 60
+
+# When a wait began, when it ended, and how long it counts as.
+Wait = tuple[float, float, float]
 
 
-def is_prompt(channel: Channel) -> bool:
-    return channel.is_open and channel.facts["class"] in PROMPT_CLASSES
+def nearly_all(waits: list[Wait]) -> Wait:
+    """The wait within which 99% ended."""
+    return sorted(waits, key=lambda wait: wait[2])[ceil(len(waits) * 0.99) - 1]
 
 
-def nearly_all(times: list[float]) -> float:
-    """The time by which 99% had come."""
-    return sorted(times)[ceil(len(times) * 0.99) - 1]
-
-
-def within_limit(record: Record, waits: list[tuple[float, float]]) -> Result:
-    ordered = sorted(wait for _, wait in waits) or [0]
-    result = Result(figure=f"median {ordered[len(ordered) // 2]:.2f} s, worst {ordered[-1]:.2f} s")
-    for start, wait in waits:
-        result.expect(wait <= LIMIT_S, f"{wait:.2f} s from {record.when(start)}")
+def within_limit(record: Record, waits: list[Wait]) -> Result:
+    slow = [fault for fault in faults(record) if fault.sync_ms >= 400]
+    result, worst = Result(), {False: 0.0, True: 0.0}
+    for start, end, wait in waits:
+        is_slow = any(fault.start < end and start < fault.end for fault in slow)
+        worst[is_slow] = max(wait, worst[is_slow])
+        said = f"{wait:.2f} s from {record.when(start)} to {record.when(end)}"
+        result.expect(wait <= LIMIT_S, said)
+        if wait > TARGET_S:
+            result.notes.append(said + ", on a 400 ms disk" * is_slow)
+    median = sorted(wait for _, _, wait in waits)[len(waits) // 2] if waits else 0
+    result.figure = f"median {median:.2f} s, worst {worst[False]:.2f} s"
+    result.figure += f", or {worst[True]:.2f} s on 400 ms disks; {len(result.notes)} over 5 s"
     return result
 
 
-def clocks(record: Record) -> Iterator[tuple[float, float]]:
-    """When each fault's clock starts, and when another fault or the load's end stops it."""
-    starts = [fault.start for fault in faults(record)]
-    for first, last in spans(record, lambda stretch: stretch.is_available):
-        yield from pairwise([first, *(at for at in starts if first < at < last), last])
+def timed_faults(record: Record) -> list[Fault]:
+    """Those of one moment share a clock."""
+    struck = faults(record)
+    return struck[:1] + [new for old, new in pairwise(struck) if new.start - old.start > 0.05]
 
 
-def timed(record: Record, clock_ends: list[tuple[float, float, float]]) -> Result:
-    """A wait that its clock's stop cut short counts only if it was already too long."""
-    waits = [(at, end - at) for at, stop, end in clock_ends if end <= stop or stop - at > LIMIT_S]
-    return within_limit(record, waits)
+def settlements(record: Record) -> list[float]:
+    return sorted(htlc.ended for htlc in record.wire.incoming.values() if htlc.settled)
 
 
 def first_payment_settles(record: Record) -> Result:
     settled = sorted((h.offered, h.ended) for h in record.wire.incoming.values() if h.settled)
-    ends = []
-    for start, stop in clocks(record):
-        later = settled[bisect_left(settled, (start,)) : bisect_left(settled, (stop,))]
-        ends.append((start, stop, min((ended for _, ended in later), default=inf)))
-    return timed(record, ends)
+    clock, waits = Clock(record), []
+    for fault in timed_faults(record):
+        end = inf
+        for index in range(bisect_left(settled, (fault.start,)), len(settled)):
+            if settled[index][0] > end:
+                break
+            end = min(end, settled[index][1])
+        waits.append((fault.start, end, clock.between(fault.start, end)))
+    return within_limit(record, waits)
+
+
+def between_healthy_peers(record: Record) -> list[tuple[float, str, int, int]]:
+    healthy = [is_healthy(channel) for channel in record.channels]
+    payments = record.end["payments"]
+    return sorted((at, name, a, b) for name, a, b, at in payments if healthy[a] and healthy[b])
 
 
 def most_payments_pass(record: Record) -> Result:
     """99% of the payments that fall due just after the clock's start reach their receivers."""
-    prompt = [is_prompt(channel) for channel in record.channels]
-    due = sorted((at, name) for name, a, b, at in record.end["payments"] if prompt[a] and prompt[b])
-    ends = []
-    for start, stop in clocks(record):
+    due, clock, allowed = between_healthy_peers(record), Clock(record), Allowances(record)
+
+    def wait(start: float, at: float, name: str, *ends: int) -> Wait:
+        forwards = record.wire.outgoing.get(name)
+        end = inf if name in record.wire.incoming else at + ABANDON_S
+        end = forwards[0].offered if forwards else end
+        less = max(allowed.redialling(record.channels[i], start, end) for i in ends)
+        return start, end, clock.between(start, end) - less
+
+    waits = []
+    for start in sorted({clock.next_start(fault.start) for fault in timed_faults(record)}):
         sample = due[bisect_left(due, (start,)) : bisect_left(due, (start + SAMPLE_S,))]
-        forwards = (record.wire.outgoing.get(name) for _, name in sample)
-        if arrivals := [htlcs[0].offered if htlcs else inf for htlcs in forwards]:
-            ends.append((start, stop, nearly_all(arrivals)))
-    return timed(record, ends)
+        if sample:
+            waits.append(nearly_all([wait(start, *payment) for payment in sample]))
+    return within_limit(record, waits)
+
+
+def probes(record: Record) -> Iterator[tuple[float, int, int]]:
+    """A payment that was never offered shows no amount, and may have been one."""
+    for at, name, a, b in between_healthy_peers(record):
+        incoming, outgoing = record.wire.incoming.get(name), record.wire.outgoing.get(name)
+        if outgoing:
+            is_probe = outgoing[0].msat == PROBE_MSAT
+        else:
+            is_probe = incoming is None or 0 <= incoming.msat - PROBE_MSAT < 2000
+        if is_probe:
+            yield at, a, b
+
+
+def most_channels_forward(record: Record) -> Result:
+    """Over 99% of the channels that the lab tries at a fault, a new payment settles."""
+    settled: dict[Channel, list[tuple[float, float]]] = defaultdict(list)
+    for name, incoming in record.wire.incoming.items():
+        if incoming.settled:
+            for htlc in (incoming, *record.wire.outgoing.get(name, [])):
+                settled[htlc.channel].append((incoming.ended, incoming.offered))
+    for times in settled.values():
+        times.sort()
+    tried, clock, allowed = list(probes(record)), Clock(record), Allowances(record)
+
+    def wait(start: float, channel: Channel) -> Wait:
+        times = settled[channel]
+        later = times[bisect_left(times, (start,)) :]
+        end = next((ended for ended, offered in later if offered >= start), inf)
+        less = allowed.round_trips(channel) + allowed.redialling(channel, start, end)
+        return start, end, max(0, clock.between(start, end) - less)
+
+    waits, unsampled = [], 0
+    for start in (fault.start for fault in timed_faults(record)):
+        sample = tried[bisect_left(tried, (start,)) : bisect_left(tried, (start + PROBING_S,))]
+        # The other end is only the sampled channel's partner, of the nearest class.
+        ends = ((record.channels[a], record.channels[b]) for _, a, b in sample)
+        channels = {max(pair, key=allowed.round_trips) for pair in ends}
+        # Fewer are ordinary payments that happen to have the amount.
+        if len(channels) >= min(100, len(record.channels) // 4):
+            waits.append(nearly_all([wait(start, channel) for channel in channels]))
+        else:
+            unsampled += 1
+    result = within_limit(record, waits)
+    result.figure += f"; {unsampled} faults had no sample"
+    return result
 
 
 def never_stalls(record: Record) -> Result:
-    settled = sorted(htlc.ended for htlc in record.wire.incoming.values() if htlc.settled)
-    waits = []
-    for start, end in spans(record, lambda stretch: stretch.is_available):
-        times = [start, *settled[bisect_left(settled, start) : bisect_left(settled, end)], end]
-        waits.append(max(((a, b - a) for a, b in pairwise(times)), key=lambda gap: gap[1]))
-    return within_limit(record, waits)
+    """Each fault's case is the longest gap that ends before the next one starts."""
+    (first, last), clock = record.start["load"], Clock(record)
+    times = [first, *(at for at in settlements(record) if at > first)]
+    times += [inf] if times[-1] < last else []
+    starts, longest = [fault.start for fault in timed_faults(record)], dict[int, Wait]()
+    for start, end in pairwise(times):
+        if start < last and end - start > 0.001:
+            case, gap = bisect_left(starts, end), (start, end, clock.between(start, end))
+            longest[case] = max(longest.get(case, gap), gap, key=lambda wait: wait[2])
+    return within_limit(record, list(longest.values()))
+
+
+def seconds(record: Record) -> Counter[str]:
+    """What each second of the load was. This load never leaves the node idle."""
+    first, last = record.start["load"]
+    served = {int(at - first) for at in settlements(record) if at >= first}
+    excuses = {it.value: Clock(record, it) for it in (Service.NO_MAJORITY, Service.UNVOUCHED)}
+    counts = Counter({"served": 0, **dict.fromkeys(excuses, 0), "missed": 0})
+    for second in range(round(last - first)):
+        span = first + second, first + second + 1
+        excuse = (name for name, clock in excuses.items() if clock.between(*span) > 0.5)
+        counts["served" if second in served else next(excuse, "missed")] += 1
+    return counts
 
 
 def refuses_without_quorum(record: Record) -> Result:
     promises = sorted(at for c in record.channels if c.facts["steady"] for at in c.promise_times)
     answers = [call for what in ("fees", "set fee", "address") for call in record.answered(what)]
     result = Result()
-    for lost, end in spans(record, lambda stretch: stretch.members < 2):
+    for lost, end in spans(record, lambda stretch: stretch.voters < 2):
         if (start := lost + ONSET_S) < end:
             sent = bisect_left(promises, end) - bisect_left(promises, start)
             answered = sum(start < call.start and call.end < end for call in answers)

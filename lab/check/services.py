@@ -60,7 +60,7 @@ class Service:
             self.pid = self.started.pid
             self.pid_file.write_text(str(self.pid))
 
-    def hold(self, child: str | None, supervisor: str | None) -> None:
+    def hold(self, child: str | None, supervisor: str | None, may_start: bool = True) -> None:
         """Keeps each of the two `dead`, `frozen` or running. A frozen child has no successor."""
         children = self.children() if child else set()
         if child != "frozen":
@@ -74,7 +74,7 @@ class Service:
         send(children - spared, signal.SIGKILL)
         send(self.stopped - stopped, signal.SIGCONT)
         self.stopped = stopped
-        if supervisor:
+        if supervisor or not may_start:
             self.not_before = 0
         else:
             self.keep_running()

@@ -6,6 +6,7 @@ this program to be started again. A slow disk is left to the outside altogether.
 
 import json
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -71,13 +72,16 @@ class Striker:
         return float(sum(fault["asked"].get("step_s", 0) for fault in self.current()))
 
     def enforce(self) -> None:
-        current = [fault["asked"] for fault in self.current()]
+        leaving = [f for f in self.current() if f["asked"]["action"] == "reboot" and "off" not in f]
+        current = [fault["asked"] for fault in self.current() if fault not in leaving]
         if (rules := firewall.rules(current, self.others, self.lab)) != self.rules:
             firewall.apply(rules)
             self.rules = rules
         for name, service in self.services.items():
             stops = [f for f in current if f["action"] in STOPS and name in SERVICES[f["target"]]]
-            service.hold(state(stops), state([f for f in stops if f["target"] == "host"]))
+            service.hold(
+                state(stops), state([f for f in stops if f["target"] == "host"]), not leaving
+            )
         if (step_s := self.due_step_s()) != self.step_s:
             time.clock_settime(time.CLOCK_REALTIME, self.now() + step_s)
             self.step_s = step_s
@@ -94,15 +98,23 @@ class Striker:
         done = subprocess.run(self.command(*words), check=False, capture_output=True, text=True)
         return (done.stderr.strip() or "failed") if done.returncode else None
 
+    def install(self) -> None:
+        os.replace(shutil.copy(self.successor, self.folder / "draft"), self.folder / "picket")
+
+    def migrate(self) -> str | None:
+        """The runbook's steps, without the package."""
+        self.install()
+        return self.error_of("migrate")
+
+    def shut_down(self, fault: Json) -> None:
+        for name in ("node", "store"):
+            stop(self.services[name])
+        os.sync()
+        fault["off"] = self.now()
+
     def upgrade(self) -> str | None:
         """The runbook's steps."""
-        os.replace(shutil.copy(self.successor, self.folder / "draft"), self.folder / "picket")
-        if (self.data / "store" / "etcd").exists():
-            # The schedule upgrades host 3 last. The others wait to be asked.
-            if self.host == 3:
-                return self.error_of("migrate")
-            self.pool.submit(self.error_of, "migrate", "--when-asked")
-            return None
+        self.install()
         if not soon(self.store_is_whole):
             return "the store was not whole beforehand"
         is_ready = {"store": self.store_is_whole, "node": lambda: self.is_healthy("standby")}
@@ -121,22 +133,28 @@ class Striker:
         for name in SERVICES[asked["target"]]:
             disks.remember(self.data / name, self.copy(asked) / name, self.services[name])
 
-    def forget(self, asked: Json, copying: "Future[None] | None") -> None:
+    def forget(self, fault: Json, copying: "Future[None] | None") -> None:
+        asked = fault["asked"]
         time.sleep(FORGET_AFTER_S)
         if copying:
             copying.result()
         for name in SERVICES[asked["target"]]:
-            disks.replace(self.data / name, self.copy(asked) / name)
+            if asked["action"] == "damage":
+                fault["flipped"] += disks.damage(self.data / name, random.Random(asked["at_s"]))
+            else:
+                disks.replace(self.data / name, self.copy(asked) / name)
         shutil.rmtree(self.copy(asked), ignore_errors=True)
 
     def begin(self, asked: Json) -> None:
         was_active = self.is_healthy("active")
         children = [self.services[name].children() for name in SERVICES[asked["target"]]]
         fault = {"asked": asked, "hosts": [self.host], "start": self.now(), "end": None}
-        fault |= {"was_active": was_active, "no_effect": None}
+        fault |= {"was_active": was_active, "no_effect": None, "flipped": []}
         if asked["action"] in ("kill", "freeze") and not any(children):
             fault["no_effect"] = "it found no process"
-        if not (was_active and asked.get("steers")):
+        if asked.get("only_if") == "standby" and not self.is_healthy("standby"):
+            return
+        if asked.get("only_if") != "active" or was_active:
             self.struck.append(fault)
 
     def is_over(self, fault: Json, zero: float, copying: "Future[None] | None") -> bool:
@@ -148,9 +166,11 @@ class Striker:
             return bool(late_s > POWER_WAIT_S)
         jobs: dict[str, Callable[[], str | None]] = {
             "upgrade": self.upgrade,
+            "migrate": self.migrate,
+            "reboot": lambda: self.shut_down(fault),
             "handover": lambda: self.error_of("handover", "--to", str(self.host)),
         }
-        job = (lambda: self.forget(asked, copying)) if forgets(asked) else jobs.get(asked["action"])
+        job = (lambda: self.forget(fault, copying)) if forgets(asked) else jobs.get(asked["action"])
         if job:
             if asked["at_s"] not in self.work:
                 self.work[asked["at_s"]] = self.pool.submit(job)
@@ -162,7 +182,7 @@ class Striker:
 
     def save(self) -> None:
         with (self.folder / "draft-faults").open("w") as draft:
-            draft.writelines(f"{json.dumps(fault)}\n" for fault in self.struck)
+            draft.writelines(f"{json.dumps(dict(fault))}\n" for fault in self.struck)
         os.replace(draft.name, self.list)
 
     def run(self, schedule: list[Json], zero: float) -> None:
@@ -200,6 +220,11 @@ def soon(holds: Callable[[], bool]) -> bool:
             return False
         time.sleep(0.2)
     return True
+
+
+def stop(service: Service) -> None:
+    send(service.supervisor(), signal.SIGTERM)
+    soon(lambda: not service.supervisor())
 
 
 def restart(service: Service) -> bool:

@@ -1,42 +1,44 @@
 """The schedule for separate machines, and the means by which a machine strikes itself."""
 
+import random
 import signal
 import sys
 import tempfile
-import tomllib
 import unittest
 from collections.abc import Callable
-from itertools import pairwise
 from pathlib import Path
 
 import disks
 import firewall
 import plan
 import schedule
+from schedule import OUTSIDE
 from services import Service, send
 from strike import soon
 
-SECONDS = 1950
+SECONDS = 1200
 # Starts its child again whenever that ends, as both of Picket's supervisors do.
 SUPERVISOR = "import subprocess\nwhile True: subprocess.run(['sleep', '60'])"
 
 
 class Schedule(unittest.TestCase):
-    def test_it_keeps_the_drawn_faults_and_adds_both_cases(self) -> None:
+    def test_it_has_every_case_and_every_kind_of_fault(self) -> None:
         for seed in range(20):
-            entries = schedule.draw(seed, SECONDS)
-            drawn = tomllib.loads(plan.workload(seed, SECONDS, with_faults=True))["faults"]
-            kept = {(e["at_s"], e["action"], e["role"]) for e in entries if "role" in e}
-            self.assertLess(kept, {(e["at_s"], e["action"], e["target"]) for e in drawn})
-            self.assertGreater(len(kept), 0.8 * len(drawn))
-            first, second = schedule.CASE_STARTS_S
-            for entry in schedule.two_voters(first) + schedule.cold_quorum(second):
-                self.assertIn(entry, entries)
+            entries = schedule.draw(seed, SECONDS, seed, migrates=True)
+            self.assertLessEqual(plan.TARGETS.keys(), {entry["action"] for entry in entries})
+            for make, at_s in schedule.CASES.items():
+                self.assertEqual([entry for entry in make(at_s) if entry not in entries], [])
 
-    def test_disks_forget_a_minute_apart(self) -> None:
-        for seed in range(20):
-            times = [e["at_s"] for e in schedule.draw(seed, SECONDS) if schedule.forgets(e)]
-            self.assertGreaterEqual(min(b - a for a, b in pairwise(times)), plan.FORGETTING_GAP_S)
+    def test_one_power_seed_gives_the_same_power_losses(self) -> None:
+        first, second = (schedule.draw(seed, SECONDS, 0, migrates=False) for seed in (1, 2))
+        self.assertNotEqual(first, second)
+        self.assertEqual(*([e for e in it if e["action"] in OUTSIDE] for it in (first, second)))
+
+    def test_no_disk_forgets_while_another_is_in_doubt(self) -> None:
+        wipes = [schedule.fault(10 * n, "wipe_disk", "member", n, for_s=1) for n in (1, 2)]
+        self.assertEqual(schedule.within_promises(wipes, 100), wipes)
+        freeze = schedule.fault(5, "freeze", "host", 3, for_s=30)
+        self.assertEqual(schedule.within_promises([freeze, *wipes], 100), [freeze, wipes[0]])
 
 
 class Firewall(unittest.TestCase):
@@ -44,7 +46,7 @@ class Firewall(unittest.TestCase):
         cut = {"action": "partition", "target": "host", "from": "peers", "direction": "outbound"}
         inbound, outbound = firewall.rules([cut], ["192.0.2.2"], "192.0.2.9").split("chain output")
         self.assertNotIn("drop", inbound)
-        self.assertIn("ip daddr 192.0.2.9 tcp sport != { 2379, 9736, 10009 } drop", outbound)
+        self.assertIn("ip daddr 192.0.2.9 tcp sport != { 2379, 9736, 9739, 10009 } drop", outbound)
         self.assertNotIn("192.0.2.2", outbound)
 
 
@@ -83,6 +85,12 @@ class Services(unittest.TestCase):
 
     def test_a_later_program_adopts_the_service(self) -> None:
         self.assertEqual(Service(self.service.command, self.service.log).children(), {self.child})
+
+    def test_damage_is_one_bit(self) -> None:
+        (data := self.folder / "data").mkdir()
+        (data / "mark").write_bytes(b"\xff" * 4 + bytes(100))
+        disks.damage(data, random.Random(1))
+        self.assertEqual(int.from_bytes((data / "mark").read_bytes()).bit_count(), 31)
 
     def test_a_disk_goes_back_in_time_and_is_wiped(self) -> None:
         data, copy = self.folder / "data", self.folder / "copy"

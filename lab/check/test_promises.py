@@ -4,11 +4,13 @@
 pings, gossip, and the peers' own signatures and secrets.
 """
 
+import io
 import json
 import tarfile
 import tempfile
 import unittest
 from collections.abc import Callable
+from contextlib import redirect_stdout
 from dataclasses import replace
 from pathlib import Path
 from unittest.mock import patch
@@ -23,8 +25,9 @@ import record
 import service
 import state
 import wallet
+from allowance import is_healthy
 from finding import Result
-from promises import CHECKS
+from promises import CHECKS, report
 from record import Call, Json, Record
 from wire import FAIL, FULFILL, FUNDING_SIGNED, NODE, PEER, REESTABLISH, REVOKE, SIGNED, Wire
 
@@ -176,12 +179,17 @@ class Breaches(Doctored):
         self.caught_by(money.fails_no_payment)
 
     def test_an_htlc_that_was_paid_out_and_never_claimed(self) -> None:
-        claims = {tx.txid for tx in TRUE.transactions if any(len(w) == 5 for w in tx.witnesses)}
-        # The one that the node claims in the sample is of 1,102 sat.
-        with patch.object(closes, "SMALL_SAT", 1102):
-            self.assertEqual(closes.payments_end(TRUE).breaches, [])
-            self.never_broadcast(claims)
-            self.caught_by(closes.payments_end)
+        cut = self.doctored()
+        waiting = (h for h, f in closes.fates_on_chain(cut).items() if f is closes.Fate.WAITING)
+        [outgoing] = next(filter(None, (cut.wire.outgoing.get(htlc.hash) for htlc in waiting)))
+        outgoing.settled = True
+        self.assertTrue(closes.payments_end(cut).breaches)
+
+    def test_an_htlc_that_was_paid_out_on_chain_and_never_collected(self) -> None:
+        cut = self.doctored()
+        paid = next(h for h, f in closes.fates_on_chain(cut).items() if f is closes.Fate.CLAIMED)
+        cut.wire.incoming[paid.hash].settled = False
+        self.assertTrue(closes.payments_end(cut).breaches)
 
     def test_a_payer_left_waiting_for_a_closed_channel(self) -> None:
         to_closed = (
@@ -250,12 +258,42 @@ class Breaches(Doctored):
         self.delay("128")
         self.caught_by(service.most_payments_pass)
 
-    def test_a_channel_that_its_successors_resume_late(self) -> None:
-        name = next(c.facts["id"] for c in TRUE.channels if service.is_prompt(c))
-        for line in self.said(NODE, REESTABLISH):
-            if line[CHANNEL] == name:
-                line[TIME] = str(END + 1)
-        self.caught_by(epochs.most_channels_resume)
+    def test_a_channel_that_reconnects_and_never_forwards(self) -> None:
+        for kind in ("router", "stubborn", "phone"):
+            with self.subTest(kind):
+                cut = self.doctored()
+                idle = next(c for c in cut.channels if c.facts["class"] == kind and is_healthy(c))
+                for name, htlc in cut.wire.incoming.items():
+                    if idle in (h.channel for h in (htlc, *cut.wire.outgoing.get(name, []))):
+                        htlc.settled = None
+                self.assertTrue(service.most_channels_forward(cut).breaches)
+
+    def test_an_outage_that_other_faults_cut_into_pieces(self) -> None:
+        self.calls["upgrade"], self.calls["handover"] = [], []
+        kill = {"asked": {"action": "kill", "target": "standby"}, "hosts": [2]}
+        self.end["faults"] = [kill | {"start": START + s, "end": START + s + 1} for s in (1, 6, 12)]
+        cut = self.doctored()
+        for htlc in cut.wire.incoming.values():
+            htlc.ended = max(htlc.ended, START + 15)
+        self.assertEqual(len(service.first_payment_settles(cut).breaches), 1)
+        self.assertEqual(len(service.never_stalls(cut).breaches), 1)
+        seconds = service.seconds(cut)
+        self.assertGreaterEqual(seconds["missed"], 15)
+        self.assertEqual(seconds.total(), round(END - START))
+
+    def test_a_promise_left_untested(self) -> None:
+        with redirect_stdout(io.StringIO()):
+            self.assertTrue(report(self.doctored()))
+            self.calls["address"] = []
+            self.assertFalse(report(self.doctored()))
+
+    def test_a_setting_that_is_undone(self) -> None:
+        self.change_call("settings", answer={api.SETTING: api.FIRST_SETTING})
+        self.caught_by(api.settings_hold)
+
+    def test_a_withdrawal_of_the_reserve(self) -> None:
+        self.calls["overdraft"] = [replace(call, error=None) for call in self.calls["overdraft"]]
+        self.caught_by(wallet.keeps_reserve)
 
     def test_a_fee_change_that_is_undone(self) -> None:
         told = TRUE.answered("fees")[-1].answer

@@ -29,6 +29,15 @@ def withdraws_once(record: Record) -> Result:
     return happens_once(record, "withdrawal", amounts)
 
 
+def keeps_reserve(record: Record) -> Result:
+    """Each of these calls asked for nine tenths of the reserve, and all that is above it."""
+    result = Result()
+    for call in record.calls["overdraft"]:
+        if call.error is None or "must keep" in call.error:
+            result.expect(call.error is not None, f"{call.asked} sat at {record.when(call.start)}")
+    return result
+
+
 def opens_once(record: Record) -> Result:
     """A funding leaves only after the peer's signature, and becomes a channel of the node's."""
     books = record.answered("last channels")[-1:]

@@ -1,0 +1,45 @@
+"""The time that a peer itself adds to a channel's resumption."""
+
+from bisect import bisect_left
+
+from availability import faults
+from record import Record
+from wire import Channel
+
+ROUND_TRIPS = 8
+
+
+def is_healthy(channel: Channel) -> bool:
+    """The record does not say when a peer that comes and goes was away, so it never counts."""
+    return channel.is_open and bool(channel.facts["steady"])
+
+
+class Allowances:
+    def __init__(self, record: Record) -> None:
+        workload = record.start["workload"]
+        self.classes = {peers["class"]: peers for peers in workload["peers"]}
+        self.silences = [] if workload["floating_address"] else faults(record)
+        self.silences = [fault for fault in self.silences if fault.silenced]
+        self.record = record
+        self.first_host = next(iter(record.wire.connections.values())).host
+
+    def round_trips(self, channel: Channel) -> float:
+        peers = self.classes[channel.facts["class"]]
+        return float(ROUND_TRIPS * (peers["rtt_ms"] + peers.get("jitter_ms", 0)) / 1000)
+
+    def host_at(self, channel: Channel, at: float) -> int:
+        earlier = channel.resumed[: bisect_left(channel.resumed, (at,))]
+        return self.record.hosts.index(earlier[-1][1] if earlier else self.first_host) + 1
+
+    def redialling(self, channel: Channel, start: float, end: float) -> float:
+        """For a wait from `start` to `end`. Each class of the load is all dialable, or none."""
+        peers = self.classes[channel.facts["class"]]
+        if not peers.get("non_dialable_share") and "second_connection" not in peers:
+            return 0
+        redial, silence = peers["redial_s"]["uniform"][1], peers["silence_timeout_s"]
+        went_silent = any(
+            self.host_at(channel, fault.start) in fault.silenced
+            for fault in self.silences
+            if start - silence - redial <= fault.start < end
+        )
+        return float(redial + silence * went_silent)
