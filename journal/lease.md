@@ -110,6 +110,9 @@ number to 500 ms or fourfold at most, so a stall of any length gives a lease of 
 the longest gap was 1.2 to 1.3 s, the first forward came after 3.4 to 3.5 s, and 99% of channels after 6.6, 8.7 and 8.7 s, where the
 target is 7. We did not run the old rule on the new store, so these figures do not separate the two changes.
 
+At full size one run each took 7.3, 7.6 and 7.9 s, with a pause between writes of 1/8, 1/4 and 3/8 of a commit. None meets the
+target, and we kept 1/4, which leaves room for the answers of more distant peers.
+
 A trace of each commit shows what is left. With 400 ms syncs the holder settles at one commit in 508 ms, and a sampled payment
 needs ten or more in turn. The first four commits took 407, 810, 602 and 686 ms: copies of a late write and the standbys'
 probes start a sync just before the next write arrives, which then waits for two. That costs about 0.9 s once. A longer first

@@ -114,8 +114,8 @@ fn timings(config: &Config) -> Result<()> {
         lease.length_ms,
         store.failover_ms
     );
-    // The log needs this much to renew the lease, and resend twice, before it must park.
-    within("lease.length_ms", lease.length_ms, 305..=8000)?;
+    // Below this the scheduling of a busy host would pass for its loss.
+    within("lease.length_ms", lease.length_ms, 200..=8000)?;
     ensure!(
         lease.offline_after_ms >= lease.length_ms,
         "`lease.offline_after_ms` ({}) must be at least `lease.length_ms` ({}), \

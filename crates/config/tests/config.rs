@@ -99,7 +99,7 @@ fn an_error_names_the_key_and_the_cause_and_quotes_no_password() {
         ("#workers = 0", "wokers = 2", ["`node.wokers`", "unknown field"]),
         ("#length_ms = 500", "length_ms = \"1s\"", ["`lease.length_ms`", "invalid type"]),
         ("#length_ms = 500", "length_ms = 150", ["`lease.length_ms`", "`store.failover_ms`"]),
-        ("#length_ms = 500", "length_ms = 300", ["`lease.length_ms`", "from 305"]),
+        ("#length_ms = 500", "length_ms = 9000", ["`lease.length_ms`", "from 200"]),
         ("#seed = \"", "seed = \"~/", ["`~/seed`", "write the path in full"]),
         ("#key = \"", "key = \"$HOME/", ["`$HOME/host.key`", "write the path in full"]),
         ("[[chain]]", "[chain]", ["`[chain]`", "`[[chain]]`"]),

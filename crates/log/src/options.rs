@@ -84,10 +84,22 @@ impl Default for Timings {
 }
 
 impl Timings {
-    /// The default timings around a lease of another length.
+    /// The default timings around a lease of another length. A shorter one shortens them in
+    /// proportion. That quickens a takeover, but a pause of the holder as long as the lease then
+    /// causes one, so use it only on hosts that never pause: `journal/short-leases.md`.
     pub fn with_lease(lease: Duration) -> Self {
         let default = Self::default();
-        Self { lease, longest_lease: default.longest_lease.max(lease), ..default }
+        let fit = |span: Duration| span.mul_f64(lease.div_duration_f64(default.lease).min(1.0));
+        Self {
+            lease,
+            longest_lease: default.longest_lease.max(lease),
+            renew: fit(default.renew),
+            park_ahead: fit(default.park_ahead),
+            margin: fit(default.margin),
+            resend: fit(default.resend),
+            probe_span: fit(default.probe_span),
+            offline_after: default.offline_after,
+        }
     }
 
     /// How long before a lease ends the standbys begin to probe, if it has not been renewed.
@@ -124,7 +136,10 @@ mod tests {
         let ms = Duration::from_millis;
         let problem = |timings: Timings| timings.check().unwrap_err().to_string();
         Timings::default().check().unwrap();
-        assert!(problem(Timings::with_lease(ms(200))).contains("at least 305ms"));
+        Timings::with_lease(ms(200)).check().unwrap();
+        assert!(
+            problem(Timings { lease: ms(200), ..Timings::default() }).contains("at least 305ms")
+        );
         assert!(
             problem(Timings { probe_span: ms(100), ..Timings::default() }).contains("probe span")
         );

@@ -61,6 +61,7 @@ impl Gatekeeper {
         let shared = &self.gate.0;
         let was_open = shared.deadline_ns.swap(0, SeqCst) != 0;
         if was_open {
+            let began = shared.kernel.now();
             while shared.passes.load(SeqCst) != 0 {
                 // A sender that was preempted needs this core more than a spinning loop does.
                 std::thread::sleep(Duration::from_micros(50));
@@ -68,6 +69,10 @@ impl Gatekeeper {
             self.gate.reset_unsettled_sockets();
             let hooks: Vec<_> = shared.park_hooks.lock().iter().filter_map(Weak::upgrade).collect();
             hooks.iter().for_each(|hook| hook());
+            let took_ms = shared.kernel.now().since(began).as_millis() as u64;
+            if took_ms > 0 {
+                tracing::info!(took_ms, sockets = shared.sockets.lock().len(), "gate shut");
+            }
         }
         shared.kernel.kill_at(shared.kernel.now() + WATCHDOG);
         if was_open {

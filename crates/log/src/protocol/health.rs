@@ -12,6 +12,9 @@ const HALF_LIFE: Duration = Duration::from_secs(1);
 /// next commit, and a successor would have to wait out the long lease that followed from it.
 const LARGEST_SURPRISE: Duration = Duration::from_millis(500);
 
+/// From here on the default lease is too short, and commits gather updates by themselves.
+const SLOW_COMMIT: Duration = Duration::from_millis(117);
+
 #[derive(Default)]
 pub(super) struct Health {
     /// The slowest recent commit, faded to the time of the last one.
@@ -32,6 +35,10 @@ impl Health {
     /// What the next commit may take.
     pub fn expected(&self) -> Duration {
         self.expected
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.expected >= SLOW_COMMIT
     }
 
     /// What the next commit probably takes.

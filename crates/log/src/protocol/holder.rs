@@ -188,10 +188,12 @@ impl Holder {
             queue.is_writing = false;
             queue.room.iter_mut().for_each(|room| room.size_bytes += write.size_bytes() as u64);
         });
+        let (took, bytes) = (now.since(write.first_sent), write.size_bytes());
+        tracing::trace!(?took, bytes, lease_ms = term.length_ms, "committed");
         self.counters.commits += 1;
-        self.counters.commit_time_us += now.since(write.first_sent).as_micros() as u64;
-        self.counters.written_bytes += write.size_bytes() as u64;
-        self.batch_size.committed(write.size_bytes(), now.since(write.first_sent));
+        self.counters.commit_time_us += took.as_micros() as u64;
+        self.counters.written_bytes += bytes as u64;
+        self.batch_size.committed(bytes, took);
         self.committed.head = Some(write.next.clone());
 
         // A host that was out of reach at the takeover may know better than the store.

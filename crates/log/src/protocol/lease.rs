@@ -83,9 +83,8 @@ impl Lease {
         3 * self.health.expected() + self.timings.park_ahead
     }
 
-    /// Whether the usual length is too short.
     pub fn is_store_slow(&self) -> bool {
-        self.needed_length() > self.timings.lease
+        self.health.is_slow()
     }
 
     /// Takes up the term of a head that has committed. A late commit leaves the gate shut.

@@ -1,0 +1,40 @@
+# How short the lease can be
+
+After a host loss the lease and its margin were 555 of the 660 ms to the first forward. The target is 350 ms.
+
+## What bounds it
+
+A holder that does not run for a whole lease is replaced, because the standbys' probes commit and it does not renew. So the
+longest pause of the host sets the limit. A stall of the store does not: it parks the holder and moves nothing.
+
+We had planned a kernel filter that shuts at the deadline, so that parking need not visit each socket and could give up its 150 ms.
+**That would not quicken a takeover.** The 150 ms lie inside the lease, and a standby waits for the lease whatever the holder does in it.
+Nor is the visit costly: 0.8 to 1.4 ms for 327 sockets, and 12 to 13 ms for 3,260, on an overloaded machine. We did not build it.
+
+What held the lease at 305 ms or more was only that the other timings were fixed. They now shrink in proportion, and 200 ms is allowed. That
+is twice the store's election time, which passes during the lease.
+
+## Measured
+
+All on one 32-core machine that other work kept at a load average of 75 to 290. That makes it a fair test of false takeovers, and a poor one of speed.
+
+| `lease.length_ms` | Last renewal to new epoch, three host losses, 400 channels | 15 minutes at 100 payments a second on 4 cores: takeovers | Parkings |
+|---|---|---|---|
+| 500 | 555, 555, 556 ms | not run | not run |
+| 300 | 333, 334, 336 ms | 0 | 3 |
+| 200 | 222, 224, 266 ms | 0 | 4 |
+
+At 200 ms, the full `host-loss.toml` had its new epochs after 243 to 256 ms, and no needless one. Its first forwards came after 0.61 to 0.83 s, so it
+missed 0.35 s: on that machine most of the time is now spent after the takeover.
+
+A thread that woke every 5 ms for an hour was over 20 ms late 17 times, over 50 ms twice, and 109 ms at worst. It had a scheduling group to
+itself, so the log's thread, which shares one with the node's workers, may fare worse.
+
+A quarter of the simulation's seeds use 200 ms.
+
+## Why the default is still 500 ms
+
+The bar is an hour on busy 4-core hosts with no false takeover, and we have a quarter of that, at a quarter of the peak rate. A 109 ms pause
+is within a factor of two of the shortest lease. At 200 ms a commit of 110 to 140 ms also parks the holder, which resets the connections
+that have unacknowledged bytes, and a holder has 60 ms to park, which at the rate above covers about 15,000 sockets.
+Set 200 or 300 on dedicated hosts with quick disks, and watch `parkings_total`.
