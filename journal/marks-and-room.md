@@ -42,6 +42,8 @@ Two things that we had not foreseen:
 - **Probes that have room turn a full store into a takeover.** The holder's batch is refused, the standby's probe is not, and the
   successor's first batch is refused too. So a batch that finds no room gives way to a bare renewal of the same head. The
   fence lets one of the two commit, and the holder accepts either. The batch stays sealed and is offered again every 500 ms.
+  At first the renewal waited for its usual 75 ms. Seed 18384 of the simulation then had a standby's probes win the race after a
+  stall, so it now follows at once, and a parked holder renews before it offers the batch again.
 - **The checkpoint rule could fill the store by itself.** It waited for a log of four times the images, and sixteen times on a slow
   store, whatever the quota. It now starts at 3/8 of the quota at the latest, and never starts a checkpoint that cannot fit.
 

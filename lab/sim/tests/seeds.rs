@@ -62,6 +62,11 @@ fn a_holder_that_paces_a_slow_store_is_not_taken_for_dead() {
 }
 
 #[test]
+fn a_holder_whose_batch_finds_no_room_is_not_taken_for_dead() {
+    run(Workload::Counters, 18_384..18_385).unwrap();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for workload in [Workload::Counters, Workload::Payments, Workload::Together, Workload::Store] {
         assert_eq!(pass(workload, 10), pass(workload, 10));

@@ -8,7 +8,7 @@ use super::hedge::{HedgedWrite, Outcome};
 use super::lease::{Lease, Term};
 use super::others::Others;
 use super::queue::{Leave, LogSize};
-use super::{Answer, Call, CallId, Config, Description, Outbox, Remembered, Room, Txn};
+use super::{Answer, Call, CallId, Config, Description, Outbox, Remembered, Room, TICK, Txn};
 use crate::{
     Callback, Cause, Counters, Ended, GateState, Gatekeeper, Halt, Head, Log, Mark, Offline,
     Report, Role, Status, Takeovers, Time,
@@ -231,12 +231,13 @@ impl Holder {
         }
     }
 
-    /// A batch that finds no room must not cost the lease.
+    /// A batch that finds no room must not cost the lease. A tick passes first, so that the renewal's
+    /// head differs from the last one.
     fn make_way_for_renewal(&mut self, now: Time) {
         let is_stuck = |InFlight { write, batch, .. }: &mut InFlight| {
             batch.is_some()
                 && write.obstacle == Some(Offline::StoreFull)
-                && now.since(write.first_sent) >= self.config.timings.renew
+                && now.since(write.first_sent) >= TICK
         };
         if let Some(stuck) = self.in_flight.take_if(is_stuck) {
             self.turned_down = stuck.batch.clone().map(|batch| (batch, now + FULL_RETRY));
@@ -282,7 +283,9 @@ impl Holder {
         }
         if let Some((batch, retry_at)) = &self.turned_down {
             if must_write {
-                self.write(now, (now >= *retry_at).then(|| batch.clone()));
+                // A parked holder has no time to lose: the standbys' probes have room.
+                let is_due = now >= *retry_at && self.lease.state() == GateState::Open;
+                self.write(now, is_due.then(|| batch.clone()));
             }
             return;
         }
