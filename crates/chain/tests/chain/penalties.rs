@@ -1,6 +1,6 @@
 //! Revoked commitments. The cheat is a host that runs on an old copy of its channel.
 
-use picket_channel::{Channel, Outcome};
+use picket_channel::{Channel, FailureCode, Outcome};
 use picket_onchain::CloseKind;
 
 use crate::closes::USUAL_FEES;
@@ -95,4 +95,25 @@ fn second_stage_transactions_made_while_nobody_led_are_punished() {
         assert_eq!(world.outcome(&claimed), Some(&Outcome::Fulfilled(claimed.preimage)));
         world.audit(CloseKind::Breach, PEERS_SHARE, USUAL_FEES);
     });
+}
+
+#[test]
+fn an_htlc_whose_twins_are_on_a_revoked_commitment_is_failed_once_they_are_taken() {
+    let mut world = World::open(false);
+    let twin = |world: &mut World| {
+        world.payments = 0;
+        world.lock_in(US, 50_000, 500)
+    };
+    let earlier = [(); 2].map(|()| twin(&mut world));
+    let old = world.channel(PEER).clone();
+    for payment in earlier {
+        let failed = Outcome::Failed(FailureCode::TemporaryNodeFailure.into());
+        world.hosts[PEER].act(|channel, _, fx| assert!(channel.settle(payment.id, failed, fx)));
+    }
+    world.exchange();
+    let pending = twin(&mut world);
+    cheat(&mut world, old);
+    (0..8).for_each(|_| world.block());
+    assert!(matches!(world.outcome(&pending), Some(Outcome::Failed(_))));
+    world.audit(CloseKind::Breach, PEERS_SHARE, USUAL_FEES);
 }

@@ -49,7 +49,8 @@ pub struct World {
     /// What a new channel gives the peer.
     pub push: Amount,
     takeovers: bool,
-    payments: u16,
+    /// How many have been made. Each one's preimage follows from that.
+    pub payments: u16,
     /// The length of our log when it was last looked at.
     logged: usize,
     _server: Server,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::Amount;
 use lightning::ln::msgs;
+use lightning::types::features::ChannelTypeFeatures;
 use picket_channel::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -157,14 +158,21 @@ fn accept(settings: &Settings, open: &msgs::OpenChannel) -> Result<Opening, Viol
 #[test]
 fn an_opening_on_bad_terms_is_refused() {
     type Change = fn(&mut msgs::OpenChannel);
-    let changes: [(Change, &str); 12] = [
+    fn of_type(bytes: &[u8]) -> Option<ChannelTypeFeatures> {
+        Some(ChannelTypeFeatures::from_be_bytes(bytes.to_vec()))
+    }
+    let changes: [(Change, &str); 15] = [
         (|m| m.common_fields.chain_hash = bitcoin::constants::ChainHash::BITCOIN, "another chain"),
         (|m| m.common_fields.channel_type = None, "anchor"),
+        // The first anchors, whose HTLC transactions carry a fee, and then zero confirmations.
+        (|m| m.common_fields.channel_type = of_type(&[0x10, 0x10, 0]), "anchor"),
+        (|m| m.common_fields.channel_type = of_type(&[4, 0, 0, 0, 0x40, 0x10, 0]), "confirmation"),
         (|m| m.common_fields.funding_satoshis = 999, "at least"),
         (|m| m.common_fields.funding_satoshis = u64::MAX, "no more than exist"),
         (|m| m.push_msat = 1_000_000_000, "cannot pay"),
         (|m| m.common_fields.commitment_feerate_sat_per_1000_weight = 1, "too low"),
         (|m| m.common_fields.dust_limit_satoshis = 353, "dust limit must"),
+        (|m| m.common_fields.dust_limit_satoshis = 1_063, "dust limit must"),
         (|m| m.channel_reserve_satoshis = 100, "each reserve"),
         (|m| m.channel_reserve_satoshis = u64::MAX, "a fifth"),
         (|m| m.common_fields.to_self_delay = 2_017, "to_self_delay"),
