@@ -116,6 +116,11 @@ impl Bidder<'_> {
         payments
             .filter_map(|payment| {
                 let (tx, change) = (payment.tx(), self.wallet.coin_in(payment.tx())?);
+                // After a reorganisation a later payment may spend it, and none is ever replaced.
+                let spender = self.purse.spender(&change.outpoint);
+                if spender.is_some_and(|txid| state.attempts[&txid].bid.is_none()) {
+                    return None;
+                }
                 let (parent, locked) = (Parent { tx: tx.clone(), fee: payment.fee }, change.value);
                 let since = Height(tx.lock_time.to_consensus_u32());
                 Some(Wanted {

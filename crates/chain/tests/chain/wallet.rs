@@ -201,3 +201,24 @@ fn channels_that_strangers_never_fund_do_not_lock_the_wallet() {
     assert!(leaving(100_000).unwrap_err().to_string().contains("must keep 156100 sat"));
     leaving(200_000).unwrap();
 }
+
+#[test]
+fn raising_a_payment_after_a_reorganisation_does_not_replace_the_one_that_spends_its_change() {
+    let mut world = World::new(false);
+    let to = world.hosts[PEER].service().new_address().unwrap();
+    let withdraw = |world: &World| {
+        world.hosts[US].service().withdraw(&to, Amount::from_sat(100_000), None).unwrap()
+    };
+    withdraw(&world);
+    world.block();
+    let second = withdraw(&world);
+    world.settle();
+    world.set_fees(1, 30, 30);
+    world.chain.reorg(1, Vec::new()).unwrap();
+    world.mine(COOPERATIVE);
+    world.settle();
+    let change = world.chain.transaction(second).unwrap().unwrap().tx.input[0].previous_output;
+    let sent = world.chain.broadcasts().unwrap().into_iter().map(|sent| sent.tx);
+    let mut spends = sent.filter(|tx| tx.input[0].previous_output == change);
+    assert!(spends.all(|tx| tx.compute_txid() == second), "the payment was double-spent");
+}
