@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import machines
-from trials import KINDS, RACES, TAKEOVERS, TRIALS, Setup
+from trials import KINDS, MEASUREMENTS, TAKEOVERS, TRIALS, Setup
 
 PROGRAMS = ("picket", "bitcoind", "etcd", *KINDS)
 NAMESPACES = ("--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc")
@@ -18,7 +18,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("out", type=Path, help="a new folder for the data and the logs")
     for name in PROGRAMS:
         parser.add_argument(f"--{name}", type=program, metavar="PATH")
-    parser.add_argument("--trials", nargs="+", choices=TRIALS | RACES, default=list(TRIALS))
+    parser.add_argument("--trials", nargs="+", choices=TRIALS | MEASUREMENTS, default=list(TRIALS))
     parser.add_argument(
         "--only", default="", metavar="TEXT", help="the flows with this in the name"
     )
@@ -50,7 +50,7 @@ def main() -> int:
         out = args.out.absolute() / trial
         setup = Setup(programs, out, args.takeovers, args.seed, args.only, args.lease_s)
         # A failure leaves the network in an unknown state, so it ends the trial.
-        is_good = all((TRIALS | RACES)[trial](setup, trial))
+        is_good = all((TRIALS | MEASUREMENTS)[trial](setup, trial))
         # Payers may still wait for an answer. The kernel ends every program with this process.
         os._exit(not is_good)
     outcomes = {}

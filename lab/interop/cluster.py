@@ -15,7 +15,7 @@ SERVICES = ("store", "node")
 
 class Cluster(Hub):
     def __init__(self, program: Path, folder: Path, floats: bool, resumes: bool) -> None:
-        self.program = program
+        self.program, self.resumes = program, resumes
         self.version = run(program, "--version").strip()
         run(
             *(program, "init", "--out", folder, "--network", "regtest", "--data-dir", "data"),

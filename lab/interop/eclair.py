@@ -31,7 +31,7 @@ class Eclair(Peer):
               zmqblock = "{bitcoind.ZMQ_HASHES}", zmqtx = "{bitcoind.ZMQ_TRANSACTIONS}"
             }}
             # On regtest it asks bitcoind for no estimate.
-            on-chain-fees.default-feerates {{ minimum = 1, slow = 1, medium = 2, fast = 3 }}
+            on-chain-fees.default-feerates {{ minimum = 1, slow = 1, medium = 2 }}
             blockchain-watchdog.sources = []
             router.broadcast-interval = 2 seconds
             }}"""

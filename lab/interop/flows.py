@@ -84,7 +84,11 @@ class Flows:
         check(across(expiry=600), "expiry_too_far from hop 1")
         self.picket.ask("settings", "reset", "fees.max_expiry")
         check(across(msat=CAPACITY_SAT * 600), "temporary_channel_failure from hop 1")
-        return "8 kinds"
+        self.b.stop()
+        disabled = "channel_disabled from hop 1"
+        until(disabled, lambda: self.a.send_along(across()) == disabled)
+        self.b.start()
+        return "9 cases"
 
     def hold(self, ways: list[tuple[Peer, Peer]]) -> list[Held]:
         """Returns none if the program cannot hold an HTLC."""
@@ -159,7 +163,7 @@ class Flows:
         for htlc, settle in zip(held, outcomes, strict=True):
             htlc.payee.release(htlc.preimage, settle)
         self.mine_until("the claims", lambda: all(h.is_paid.done() for h in held[:2]), 1, 100)
-        self.mine_until("the timeouts", lambda: all(h.is_paid.done() for h in held), 4, 600)
+        self.mine_until("the timeouts", lambda: all(h.is_paid.done() for h in held), 8, 1200)
         expect([h.is_paid.result() for h in held] == outcomes, "a payment ended the wrong way")
         kind = "local_force_close" if by_us else "remote_force_close"
         self.settle_on_chain([closing], kind, before - FEES_SAT)
@@ -199,7 +203,6 @@ class Flows:
         a.stop()
         shutil.move(a.folder, a.folder.with_suffix(".cheat"))
         a.folder.mkdir()
-        run(*a.machine.inside("nft", "flush ruleset"))
         a.machine.raise_firewall()
         a.start()
         self.network.mine(1)

@@ -84,7 +84,8 @@ class Machine:
         return ["nsenter", f"--net=/run/netns/{self.name}", *command]
 
     def raise_firewall(self) -> None:
-        run(*self.inside("nft", FIREWALL))
+        """It replaces any other rules."""
+        run(*self.inside("nft", f"flush ruleset; {FIREWALL}"))
 
     def start(self, program: str, *command: str | Path) -> None:
         with (self.folder / f"{program}.log").open("a") as log:

@@ -84,6 +84,7 @@ def take_over(network: Network[Cluster], count: int, seed: int) -> list[str]:
     losses = [then - now for then, now in zip(before, our_balances(), strict=True)]
     expect(losses == gains, f"the peers gained {gains}, and our sides lost {losses}")
     together(lambda p: until(f"{p.name}'s channel", lambda: p.channels()[0].is_active), peers)
+    expect(any(kept.values()) == picket.resumes, f"{kept.total()} connections were kept")
     slips = picket.logged("disconnecting a peer")
     expect(not slips, f"we hung up {len(slips)} times: {slips[:3]}")
     failed = Counter(p.payer.name for p in load.payments if not p.is_paid)

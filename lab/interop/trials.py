@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+import habits
 from bitcoind import Bitcoind
 from cln import CoreLightning
 from cluster import Cluster
@@ -106,6 +107,13 @@ def takeovers(setup: Setup, way: str) -> Iterator[bool]:
     yield judge("takeovers", lambda: "\n  ".join(take_over(network, setup.takeovers, setup.seed)))
 
 
+def connections(setup: Setup, _: str) -> Iterator[bool]:
+    network = setup.network(setup.chain(), setup.picket(floats=False, resumes=False), KINDS)
+    yield judge("payments between every pair", partial(pairs, network))
+    for habit in (habits.second_connection, habits.reset, habits.silence):
+        yield judge(habit.__name__.replace("_", " "), partial(habit, network))
+
+
 def race(setup: Setup, name: str) -> Iterator[bool]:
     chain = setup.chain()
     if name == "race-picket":
@@ -122,4 +130,5 @@ def race(setup: Setup, name: str) -> Iterator[bool]:
 
 
 TRIALS = dict.fromkeys(KINDS, flows) | dict.fromkeys(TAKEOVERS, takeovers)
-RACES = dict.fromkeys(("race-picket", "race-lnd"), race)
+# These only measure, so they run when they are named.
+MEASUREMENTS = {"connections": connections, "race-picket": race, "race-lnd": race}

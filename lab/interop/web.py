@@ -8,8 +8,8 @@ from typing import Any
 from machines import Failure, expect
 
 Json = Any
-# Longer than any payment may wait for a peer that a takeover locked out.
-TIMEOUT_S = 300
+# Longer than a payment waits while the blocks up to its expiry are mined.
+TIMEOUT_S = 1200
 
 
 def call(
