@@ -130,7 +130,7 @@ class Flows:
             return [r["kind"] for r in rows if r["channel"] in {c.short_id for c in channels}]
 
         self.mine_until("our sweeps", lambda: len(kinds()) == len(channels), 25, 1500)
-        expect(set(kinds()) == {kind}, f"we took them for {kinds()}")
+        expect(all(ours.endswith(kind) for ours in kinds()), f"we took them for {kinds()}")
         expect(self.wealth() >= least_sat, f"we hold {self.wealth()} sat, not {least_sat}")
 
     def wait_for_spends(self, channels: list[Channel]) -> None:
@@ -165,7 +165,7 @@ class Flows:
         self.mine_until("the claims", lambda: all(h.is_paid.done() for h in held[:2]), 1, 100)
         self.mine_until("the timeouts", lambda: all(h.is_paid.done() for h in held), 8, 1200)
         expect([h.is_paid.result() for h in held] == outcomes, "a payment ended the wrong way")
-        kind = "local_force_close" if by_us else "remote_force_close"
+        kind = "force_close" if by_us else "remote_force_close"
         self.settle_on_chain([closing], kind, before - FEES_SAT)
         expect(self.chain.is_unspent(other.point), "the other channel closed too")
         return f"{len(held)} HTLCs"
@@ -241,5 +241,6 @@ class Flows:
             return not any(self.chain.is_unspent(c.point, counting_mempool=False) for c in channels)
 
         self.mine_until("the commitments", are_confirmed, 1, 30)
-        self.settle_on_chain(channels, "local_force_close", before - len(channels) * FEES_SAT)
+        # Told of the close, a peer may get its own commitment in first.
+        self.settle_on_chain(channels, "force_close", before - len(channels) * FEES_SAT)
         return f"{len(channels)} channels"

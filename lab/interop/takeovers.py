@@ -7,7 +7,7 @@ import time
 from collections import Counter, defaultdict
 
 from cluster import Cluster
-from load import Load, balance
+from load import Load
 from machines import Machine, expect, send, until
 from network import Network, together
 from peer import Peer
@@ -41,10 +41,10 @@ def take_over(network: Network[Cluster], count: int, seed: int) -> list[str]:
     channels = [peer.channels()[0] for peer in peers]
 
     def our_balances() -> list[int]:
+        until("our HTLCs to end", lambda: not any(row["htlcs"] for row in picket.ask("channels")))
         rows = {row["channel"]: row for row in picket.ask("channels")}
         return [rows[channel.short_id]["local_sat"] for channel in channels]
 
-    together(balance, peers)
     before = our_balances()
     load = Load(peers, lanes=2, pause_s=0.4)
     waits: dict[tuple[str, str], list[float]] = defaultdict(list)
