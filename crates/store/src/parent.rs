@@ -19,9 +19,11 @@ use tokio::time::{sleep, timeout};
 use crate::disk::Folder;
 use crate::memory::MemoryFile;
 
-/// A member that lived for this long is restarted at once. It is also the longest pause.
+/// A member that lived for this long is restarted at once.
 const SETTLED: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
+/// Whatever kept the member from running may end at any moment, and a quorum may be waiting for it.
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 /// Longer than a member waits for the witness of its goodbye.
 const GOODBYE_WITHIN: Duration = Duration::from_secs(8);
 
@@ -61,7 +63,7 @@ pub async fn run(config: &Config) -> Result<()> {
             Err(error) => tracing::error!("cannot start the member: {error:#}"),
         }
         pause = match began.elapsed() < SETTLED {
-            true => (pause * 2).clamp(FIRST_PAUSE, SETTLED),
+            true => (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE),
             false => Duration::ZERO,
         };
         select! {
