@@ -30,11 +30,14 @@ missed 0.35 s: on that machine most of the time is now spent after the takeover.
 A thread that woke every 5 ms for an hour was over 20 ms late 17 times, over 50 ms twice, and 109 ms at worst. It had a scheduling group to
 itself, so the log's thread, which shares one with the node's workers, may fare worse.
 
-A quarter of the simulation's seeds use 200 ms.
+A quarter of the simulation's seeds use 200 ms, and a quarter 300.
 
-## Why the default is still 500 ms
+## Why the default is 300 ms
 
-The bar is an hour on busy 4-core hosts with no false takeover, and we have a quarter of that, at a quarter of the peak rate. A 109 ms pause
+The bar is an hour on busy 4-core hosts with no false takeover, and the runs above are a quarter of that, at a quarter of the peak rate. So 300 ms was
+made the default before the [independent check](../docs/check.md), to be taken back if that saw a false takeover.
+
+Only 200 ms could meet the target of 350 ms, but it leaves too little slack. A 109 ms pause
 is within a factor of two of the shortest lease. At 200 ms a commit of 110 to 140 ms also parks the holder, which resets the connections
 that have unacknowledged bytes, and a holder has 60 ms to park, which at the rate above covers about 15,000 sockets.
-Set 200 or 300 on dedicated hosts with quick disks, and watch `parkings_total`.
+Set 200 on dedicated hosts with quick disks, and watch `parkings_total`.

@@ -84,9 +84,9 @@ impl Default for Timings {
 }
 
 impl Timings {
-    /// The default timings around a lease of another length. A shorter one shortens them in
-    /// proportion. That quickens a takeover, but a pause of the holder as long as the lease then
-    /// causes one, so use it only on hosts that never pause: `journal/short-leases.md`.
+    /// The timings around a lease of this length. One under 500 ms shortens them in proportion. That
+    /// quickens a takeover, but a pause of the holder as long as the lease causes one:
+    /// `journal/short-leases.md`.
     pub fn with_lease(lease: Duration) -> Self {
         let default = Self::default();
         let fit = |span: Duration| span.mul_f64(lease.div_duration_f64(default.lease).min(1.0));

@@ -228,7 +228,7 @@ impl<A: App> World<A> {
             holder: HolderId(self.schedule.rng.random()),
             members: MEMBERS,
             other_hosts: HOSTS - 1,
-            timings: Timings::with_lease(ms(if self.seed % 4 == 3 { 200 } else { 500 })),
+            timings: Timings::with_lease(ms([500, 300, 500, 200][self.seed as usize % 4])),
             batch_bytes: self.batch_bytes,
             unix_ms: || 0,
         };
