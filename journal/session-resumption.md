@@ -114,3 +114,10 @@ peers with an unsigned update are reset. With `always_at_rest` they are resumed,
 LND 0.21.2, Core Lightning 26.06.6 and ldk-node 0.7.1, two of each, went through 100 random takeovers and
 6,024 payments with no close, no lost payment and no hang-up (`make interop`). Outside freezes they kept
 117, 131 and 139 of 146 connections. With that and the takeovers above, resuming is on by default.
+
+## ARP
+
+The address is on a device of its own, so a host with `arp_ignore = 1` never answered ARP for it. The
+node then worked until the gateway's entry from the announcement aged out, and was deaf for 10 to 28 s at
+a time while it showed healthy. Refusing to start would have left the operator to change a setting that
+other software on the host may need. The active now answers from the socket that it announces on.

@@ -1,7 +1,7 @@
 //! The network device that carries the address, and that the kernel removes with our descriptor.
 //!
-//! It is a TUN device that never comes up and carries no traffic. Linux answers ARP for, and
-//! accepts packets to, any local address on any interface.
+//! It is a TUN device that never comes up and carries no traffic. Linux accepts packets to any
+//! local address on any interface.
 
 use std::fs::File;
 use std::io;

@@ -8,6 +8,7 @@
 //! sends a bare ACK on it. The peer answers with its true sequence numbers, our kernel knows no such
 //! connection and resets it, and the peer is free.
 
+mod arp;
 mod deathwatch;
 mod device;
 mod inheritance;
@@ -185,6 +186,10 @@ impl FloatingAddress {
             stage: RwLock::default(),
             settled: Mutex::default(),
         });
+        let (weak, for_arp) = (Arc::downgrade(&shared), gate.clone());
+        std::thread::Builder::new()
+            .name("arp".into())
+            .spawn(move || arp::answer(&weak, &for_arp))?;
         let keeper = Keeper::new(self.device, gate, shared.clone(), notices.clone());
         std::thread::Builder::new().name("floating".into()).spawn(move || keeper.run(&inbox))?;
         Ok(Floating(Arc::new(Owner { shared, notices })))

@@ -1,16 +1,18 @@
-//! The packets that no ordinary socket can send: an ARP announcement, bare TCP segments, and ICMP.
+//! The packets that no ordinary socket can send: ARP, bare TCP segments, and ICMP.
 
-use std::io;
+use std::io::{self, Read};
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
 
 use etherparse::icmpv4::DestUnreachableHeader;
 use etherparse::{
-    ArpEthIpv4Packet, ArpOperation, Icmpv4Type, PacketBuilder, PacketBuilderStep, TcpHeader,
-    TcpOptionElement,
+    ArpEthIpv4Packet, ArpOperation, ArpPacket, Ethernet2Header, Icmpv4Type, PacketBuilder,
+    PacketBuilderStep, TcpHeader, TcpOptionElement,
 };
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
-use nix::sys::socket::{LinkAddr, MsgFlags, sendto, setsockopt, sockopt};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::socket::{LinkAddr, MsgFlags, bind, sendto, setsockopt, sockopt};
 use picket_log::Pass;
 use socket2::{Domain, Protocol, Socket, Type};
 
@@ -41,9 +43,11 @@ pub struct Packets {
 impl Packets {
     pub fn open(address: Ipv4Addr) -> io::Result<Self> {
         let link = link_towards(address)?;
-        // With these protocols, neither socket receives anything.
         let raw = Type::RAW.nonblocking();
-        let ethernet = Socket::new(Domain::PACKET, raw, None)?;
+        let arp = Protocol::from(libc::c_int::from((libc::ETH_P_ARP as u16).to_be()));
+        let ethernet = Socket::new(Domain::PACKET, raw, Some(arp))?;
+        bind(ethernet.as_raw_fd(), &link)?;
+        // With this protocol, the socket receives nothing.
         let ip = Socket::new(Domain::IPV4, raw, Some(Protocol::from(libc::IPPROTO_RAW)))?;
         ip.set_send_buffer_size(SEND_BUFFER_BYTES)?;
         Ok(Self { address, link, ethernet, ip })
@@ -67,16 +71,40 @@ impl Packets {
 
     /// Tells the local network that the address is at this host's interface (RFC 5227).
     pub fn announce(&self, _pass: Pass<'_>) -> io::Result<()> {
-        let ours = self.link.addr().ok_or(io::ErrorKind::Unsupported)?;
-        let announcement = ArpEthIpv4Packet {
-            operation: ArpOperation::REQUEST,
-            sender_mac: ours,
-            sender_ipv4: self.address.octets(),
-            target_mac: [0; 6],
-            target_ipv4: self.address.octets(),
-        };
+        self.send_arp(EVERYONE, ArpOperation::REQUEST, ([0; 6], self.address.octets()))
+    }
+
+    /// Waits up to `timeout` for one ARP packet, and returns it if it asks for the address.
+    pub fn next_request(&self, timeout: Duration) -> Option<ArpEthIpv4Packet> {
+        let readable = PollFd::new(self.ethernet.as_fd(), PollFlags::POLLIN);
+        poll(&mut [readable], PollTimeout::try_from(timeout).ok()?).ok()?;
+        let mut frame = [0; Ethernet2Header::LEN + ArpEthIpv4Packet::LEN];
+        let length = (&self.ethernet).read(&mut frame).ok()?;
+        let (_, body) = Ethernet2Header::from_slice(&frame[..length]).ok()?;
+        let packet = ArpPacket::from_slice(body).ok()?.try_eth_ipv4().ok()?;
+        let address = self.address.octets();
+        // An announcement asks for its sender's own address, and is our successor's.
+        let asks = packet.target_ipv4 == address && packet.sender_ipv4 != address;
+        (asks && packet.operation == ArpOperation::REQUEST).then_some(packet)
+    }
+
+    pub fn reply(&self, _pass: Pass<'_>, request: &ArpEthIpv4Packet) -> io::Result<()> {
+        let asker = (request.sender_mac, request.sender_ipv4);
+        self.send_arp(request.sender_mac, ArpOperation::REPLY, asker)
+    }
+
+    fn send_arp(
+        &self,
+        to: [u8; 6],
+        operation: ArpOperation,
+        (target_mac, target_ipv4): ([u8; 6], [u8; 4]),
+    ) -> io::Result<()> {
+        let sender_mac = self.link.addr().ok_or(io::ErrorKind::Unsupported)?;
+        let sender_ipv4 = self.address.octets();
+        let packet =
+            ArpEthIpv4Packet { operation, sender_mac, sender_ipv4, target_mac, target_ipv4 };
         let mut frame = Vec::new();
-        let builder = PacketBuilder::ethernet2(ours, EVERYONE).arp(announcement.into());
+        let builder = PacketBuilder::ethernet2(sender_mac, to).arp(packet.into());
         builder.write(&mut frame).map_err(io::Error::other)?;
         sendto(self.ethernet.as_raw_fd(), &frame, &self.link, MsgFlags::empty())?;
         Ok(())

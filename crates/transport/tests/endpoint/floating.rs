@@ -121,6 +121,25 @@ fn the_address_lasts_no_longer_than_the_open_gate() {
 }
 
 #[test]
+fn the_active_answers_arp_where_the_kernel_does_not_and_only_while_it_has_the_address() {
+    isolated(|| {
+        make_network();
+        let mut node = start_host(1, &MemoryLog::default());
+        activate(&mut node);
+        // Announcements could answer a few of these, but not all.
+        for _ in 0..20 {
+            ip("neighbour flush dev lan");
+            TcpStream::connect_timeout(&node.address, PATIENCE / 4).unwrap();
+        }
+        node.keeper.park();
+        wait_until("the address is gone", || !host_has(ADDRESS));
+        ip("neighbour flush dev lan");
+        assert!(!host_has(ADDRESS));
+        assert!(!ip(&format!("neighbour show {ADDRESS}")).contains("lladdr"));
+    });
+}
+
+#[test]
 fn an_address_on_no_subnet_is_refused_at_start() {
     isolated(|| {
         let error = FloatingAddress::prepare(Ipv4Addr::new(198, 51, 100, 1), true).err().unwrap();

@@ -57,8 +57,8 @@ fn run(program: &str, arguments: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-fn ip(arguments: &str) {
-    run("ip", arguments);
+pub fn ip(arguments: &str) -> String {
+    run("ip", arguments)
 }
 
 pub fn make_network() {
@@ -113,6 +113,8 @@ impl Start {
             ip(&format!("address add 192.0.2.{number}/24 dev eth0"));
             ip("link set eth0 up");
             ip("link set lo up");
+            // The kernel then answers no ARP request for the floating address.
+            std::fs::write("/proc/sys/net/ipv4/conf/all/arp_ignore", "1").unwrap();
             let (gate, mut keeper) = Gate::detached();
             keeper.park();
             let succession = Succession { epoch: Epoch(epoch), routes: log.replay(), is_in_doubt };
