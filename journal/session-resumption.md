@@ -33,6 +33,12 @@ counts and in the tails.
 Real numbers matter only when a host goes silent, and cannot shorten an undialable peer's wait to redial.
 After a host loss the median is bounded by the lease, and then by the peer's own retransmission timer.
 
+Two runs of the whole file, with 3,250 peers and a lease of 500 ms, were invalid at loads of 100 and 177.
+They kept all but 11 and 24 connections at the host loss, 80 and 14 at the crash, and 2 and 0 at the handover.
+The median was 0.6 to 4.7 s and p99 2.6 to 9.0 s, so they do not show the target met. The address was
+claimed 90 to 190 ms after the epoch, when the slowest worker had restored its sockets. How much of that
+is the load is not known.
+
 ## The log: a rest, and the end of one
 
 | Option | Verdict |
