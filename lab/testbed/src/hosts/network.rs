@@ -1,7 +1,7 @@
 //! Each host's network namespace, and silent drops at the switch between them.
 
 use std::fmt::Write;
-use std::fs::{self, File};
+use std::fs::File;
 use std::{process, thread};
 
 use anyhow::{Context, Result};
@@ -33,8 +33,6 @@ impl Stack {
         }
         let namespace = on_own_thread(|| {
             unshare(CloneFlags::CLONE_NEWNET)?;
-            // It is inherited from the machine, and the floating address needs the default.
-            fs::write("/proc/sys/net/ipv4/conf/all/arp_ignore", "0")?;
             tool::ip(&commands)?;
             anyhow::Ok(File::open("/proc/thread-self/ns/net")?)
         })?;
