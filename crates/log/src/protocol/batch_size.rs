@@ -11,9 +11,9 @@ pub(super) struct BatchSize {
 }
 
 impl BatchSize {
-    /// A write that takes longer than `resend` is copied, which a narrow link can least afford.
+    /// Twice `resend` is still well short of the time that makes the store slow, or standbys probe.
     pub fn new(usual_bytes: usize, resend: Duration) -> Self {
-        Self { usual_bytes, quick_commit: resend * 3 / 4, quick_bytes: 0 }
+        Self { usual_bytes, quick_commit: 2 * resend, quick_bytes: 0 }
     }
 
     /// So much is sent without waiting for more.
@@ -53,17 +53,20 @@ mod tests {
 
     #[test]
     fn a_batch_grows_fourfold_where_the_round_trip_is_the_cost() {
-        let batches = batches(15.0, 100.0);
-        assert_eq!((batches[0].0, batches[19].0), (BATCH_BYTES, 4 * BATCH_BYTES));
+        for round_trip_ms in [15.0, 30.0, 45.0] {
+            let batches = batches(round_trip_ms, 100.0);
+            assert_eq!((batches[0].0, batches[19].0), (BATCH_BYTES, 4 * BATCH_BYTES));
+        }
     }
 
     #[test]
-    fn growth_never_makes_a_write_late_enough_to_be_copied() {
-        for (round_trip_ms, mb_per_s) in [(0.0, 14.0), (5.0, 20.0), (25.0, 100.0)] {
+    fn growth_never_makes_a_write_later_than_two_resends() {
+        for (round_trip_ms, mb_per_s) in [(1.0, 7.0), (5.0, 10.0), (70.0, 100.0)] {
             let batches = batches(round_trip_ms, mb_per_s);
-            assert!(batches[19].0 > BATCH_BYTES && batches.iter().all(|(_, time)| *time < RESEND));
+            assert!(batches[19].0 > BATCH_BYTES);
+            assert!(batches.iter().all(|(_, time)| *time <= 2 * RESEND));
         }
-        assert!(batches(1.0, 5.0).iter().all(|(bytes, _)| *bytes == BATCH_BYTES));
+        assert!(batches(1.0, 3.0).iter().all(|(bytes, _)| *bytes == BATCH_BYTES));
     }
 
     #[test]
