@@ -7,6 +7,7 @@ use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId};
 use picket_gossip::Catalog;
 
 use crate::Replays;
+use crate::shard::Allowance;
 
 /// The index of a shard and of its worker.
 pub type ShardId = usize;
@@ -20,6 +21,8 @@ pub struct Directory {
     pub(crate) catalog: RwLock<Catalog>,
     /// An onion may be replayed over any channel.
     pub(crate) replays: Mutex<Replays>,
+    /// A backlog may fall on any shard.
+    pub(crate) allowance: Allowance,
     /// The size of each shard's state.
     bytes: Mutex<Vec<usize>>,
 }
@@ -34,8 +37,8 @@ struct Entries {
 impl Directory {
     /// An empty directory for this many shards.
     pub fn new(shards: usize) -> Self {
-        let (entries, catalog, replays) = Default::default();
-        Self { shards, entries, catalog, replays, bytes: Mutex::new(vec![0; shards]) }
+        let (entries, catalog, replays, allowance) = Default::default();
+        Self { shards, entries, catalog, replays, allowance, bytes: Mutex::new(vec![0; shards]) }
     }
 
     /// How many shards there are.

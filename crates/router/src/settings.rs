@@ -42,11 +42,13 @@ pub struct Backlog {
     pub from_htlcs: usize,
     /// How many HTLCs a turn then signs or checks before the sockets are read again. At least 1.
     pub htlcs_per_turn: usize,
+    /// How many offers the node takes in while it is behind, before it fails any back.
+    pub allowance: usize,
 }
 
 impl Default for Backlog {
     fn default() -> Self {
-        Self { from_htlcs: 6_000, htlcs_per_turn: 128 }
+        Self { from_htlcs: 6_000, htlcs_per_turn: 128, allowance: 40_000 }
     }
 }
 

@@ -93,8 +93,6 @@ struct Session {
     feerate: Option<Feerate>,
     /// Ours, between `offer` and `sign`.
     offers: Vec<NewHtlc>,
-    /// Whether the peer has signed on this connection.
-    peer_signed: bool,
     /// Whether the peer has sent `shutdown` on this connection.
     peer_shutdown: bool,
     /// The fee in our last `closing_signed`.
@@ -273,15 +271,9 @@ impl Channel {
         self.is_live() && !self.awaits_revocation()
     }
 
-    /// Whether payments may be waiting for our answer to the peer's next signature: those that it
-    /// covers, or on a new connection those that the peer has kept for its second.
-    pub fn may_have_offers(&self) -> bool {
-        !self.session.adds.is_empty() || !self.session.peer_signed
-    }
-
-    /// Whether an HTLC that the peer has signed for is not yet locked in.
-    pub fn is_accepting(&self) -> bool {
-        self.incoming.last().is_some_and(|htlc| !htlc.is_locked_in())
+    /// How many offers of the peer's wait for its signature.
+    pub fn unsigned_offers(&self) -> usize {
+        self.session.adds.len()
     }
 
     /// The peer's HTLCs that are in any unrevoked commitment, in order of id.

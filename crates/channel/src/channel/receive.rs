@@ -227,7 +227,7 @@ impl Channel {
         let crossed = self.outgoing.iter().filter(|htlc| htlc.stage == OutgoingStage::Signed);
         let crossed = crossed.map(|htlc| htlc.amount).filter(|&amount| self.is_dust(amount));
         let mut dust = self.dust_exposure(older) + crossed.sum();
-        (self.session.feerate, self.session.peer_signed) = (None, true);
+        self.session.feerate = None;
         let event = Event::Accepted {
             number: contents.number,
             feerate: contents.feerate,

@@ -15,7 +15,6 @@ impl Channel {
             peer_shutdown,
             closing_fee,
             // These only save work.
-            peer_signed: _,
             next_point: _,
             peer_point: _,
             keyring: _,
@@ -31,7 +30,7 @@ impl Channel {
     pub fn carry_on(&mut self) {
         self.disconnected();
         if !self.is_closed() {
-            (self.session.link, self.session.peer_signed) = (Link::Up, true);
+            self.session.link = Link::Up;
         }
     }
 }

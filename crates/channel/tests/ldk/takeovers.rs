@@ -107,11 +107,8 @@ fn a_new_payment_may_wait_behind_the_first_signature_of_a_connection() {
     network.step_until(|network| network.inboxes[1].front().is_some_and(|m| kind(m) == SIGNED));
     network.pay(1, Msat(3_000_000));
     assert_eq!(network.inboxes[1].len(), 1, "the peer keeps its offer until it is answered");
-    assert!(network.channel(1).may_have_offers());
-    network.deliver_to_hub(1);
-    assert!(!network.channel(1).may_have_offers());
-    network.step_until(|network| network.channel(1).may_have_offers());
-    network.step_until(|network| network.channel(1).is_accepting());
+    assert_eq!(network.channel(1).unsigned_offers(), 0);
+    network.step_until(|network| network.channel(1).unsigned_offers() == 1);
     network.deliver_all();
-    assert!(!network.channel(1).is_accepting() && !network.channel(1).may_have_offers());
+    assert_eq!(network.channel(1).unsigned_offers(), 0);
 }

@@ -1,20 +1,26 @@
-//! Channels that each wait for a time.
+//! Channels, or their jobs, that each wait for a time.
 
 use std::collections::{BTreeSet, HashMap};
+use std::hash::Hash;
 use std::time::Duration;
 
 use picket_channel::ChannelKey;
 
-/// Holds each channel once, the earliest first.
-#[derive(Default)]
-pub(super) struct Agenda {
-    times: HashMap<ChannelKey, Duration>,
-    order: BTreeSet<(Duration, ChannelKey)>,
+/// Holds each key once, the earliest first.
+pub(super) struct Agenda<K = ChannelKey> {
+    times: HashMap<K, Duration>,
+    order: BTreeSet<(Duration, K)>,
 }
 
-impl Agenda {
+impl<K> Default for Agenda<K> {
+    fn default() -> Self {
+        Self { times: HashMap::new(), order: BTreeSet::new() }
+    }
+}
+
+impl<K: Copy + Ord + Hash> Agenda<K> {
     /// Adds `key`, or brings it forward.
-    pub(super) fn insert(&mut self, key: ChannelKey, at: Duration) {
+    pub(super) fn insert(&mut self, key: K, at: Duration) {
         if self.times.get(&key).is_none_or(|known| at < *known) {
             self.remove(key);
             self.times.insert(key, at);
@@ -22,13 +28,13 @@ impl Agenda {
         }
     }
 
-    pub(super) fn remove(&mut self, key: ChannelKey) {
+    pub(super) fn remove(&mut self, key: K) {
         if let Some(at) = self.times.remove(&key) {
             self.order.remove(&(at, key));
         }
     }
 
-    pub(super) fn contains(&self, key: ChannelKey) -> bool {
+    pub(super) fn contains(&self, key: K) -> bool {
         self.times.contains_key(&key)
     }
 
@@ -36,20 +42,16 @@ impl Agenda {
         self.times.len()
     }
 
-    pub(super) fn first(&self) -> Option<(Duration, ChannelKey)> {
-        self.order.first().copied()
-    }
-
-    pub(super) fn last(&self) -> Option<(Duration, ChannelKey)> {
-        self.order.last().copied()
+    pub(super) fn first(&self) -> Option<K> {
+        self.order.first().map(|(_, key)| *key)
     }
 
     pub(super) fn earliest(&self) -> Option<Duration> {
-        self.first().map(|(at, _)| at)
+        self.order.first().map(|(at, _)| *at)
     }
 
-    /// Takes the first channel, unless its time is after `limit`.
-    pub(super) fn pop(&mut self, limit: Duration) -> Option<ChannelKey> {
+    /// Takes the first key, unless its time is after `limit`.
+    pub(super) fn pop(&mut self, limit: Duration) -> Option<K> {
         let &(_, key) = self.order.first().filter(|(at, _)| *at <= limit)?;
         self.remove(key);
         Some(key)

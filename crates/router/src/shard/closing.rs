@@ -45,7 +45,6 @@ impl Shard {
     /// Closes a channel for good, has our commitment broadcast, and tells the peer why. Does
     /// nothing to a channel that [is in doubt](crate::Link::is_in_doubt).
     pub fn force_close(&mut self, key: ChannelKey, reason: &str) {
-        self.save_revocation(key);
         if self.state.link(key).is_some_and(Link::is_in_doubt) {
             return tracing::debug!(?key, ?reason, "a channel in doubt stays open");
         }
@@ -71,7 +70,6 @@ impl Shard {
                 self.force_close(key, "the funding output is gone");
             }
             Finding::Spent => {
-                self.save_revocation(key);
                 self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
                 self.enforce(key);
             }

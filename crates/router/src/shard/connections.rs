@@ -82,7 +82,6 @@ impl Shard {
 
     /// `peer`'s connection has ended, by this node's doing or not.
     pub fn handle_disconnected(&mut self, peer: NodeId, by_us: bool) {
-        self.channels_with(peer).into_iter().for_each(|key| self.save_revocation(key));
         let Some(contact) = self.contacts.get_mut(&peer) else { return };
         if contact.session.take().is_none() {
             return;

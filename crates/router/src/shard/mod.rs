@@ -9,6 +9,7 @@ mod doubt;
 mod expiries;
 mod gossip;
 mod incoming;
+mod intake;
 mod line;
 mod messages;
 mod opening;
@@ -32,12 +33,12 @@ use picket_history::{Change, Entry};
 use picket_onchain::{ToChain, View};
 use rand_chacha::ChaCha20Rng;
 
-use self::agenda::Agenda;
 use self::announcing::Announcing;
 use self::checkpoint::Checkpoint;
 use self::connections::Contact;
 use self::expiries::Expiring;
 use self::gossip::Audience;
+pub(crate) use self::intake::Allowance;
 use self::line::{Job, Line};
 use self::opening::Openings;
 use self::outgoing::Queue;
@@ -84,8 +85,8 @@ pub struct Shard {
     max_onions: usize,
     line: Line,
     unread: BTreeMap<ChannelKey, Unread>,
-    /// When each revocation in `unread` stops waiting.
-    revocations: Agenda,
+    /// Until when overload is not reported again.
+    overload_reported_until: Duration,
     announcing: Announcing,
     audience: Audience,
     checkpoint: Checkpoint,
@@ -150,7 +151,7 @@ impl Shard {
             max_onions: usize::MAX,
             line,
             unread: BTreeMap::new(),
-            revocations: Agenda::default(),
+            overload_reported_until: Duration::ZERO,
             announcing: Announcing::default(),
             audience: Audience::default(),
             checkpoint: Checkpoint::default(),
@@ -187,12 +188,7 @@ impl Shard {
 
     /// How long the next turn may wait if there is no input.
     pub fn patience(&self) -> Duration {
-        let others = [
-            self.pacing.next_end(),
-            self.line.next_move(),
-            self.revocations.earliest(),
-            self.gossip_due(),
-        ];
+        let others = [self.pacing.next_end(), self.line.next_move(), self.gossip_due()];
         let next = others.into_iter().flatten().fold(self.next_tick, Duration::min);
         next.saturating_sub(self.now.online)
     }
@@ -217,7 +213,7 @@ impl Shard {
 
     /// Says how the store is keeping up.
     pub fn set_store(&mut self, store: Store) {
-        self.line.set_store(store, self.now.online);
+        self.line.store = store;
     }
 
     /// Sets the time. Call it before each turn.
@@ -234,6 +230,7 @@ impl Shard {
             self.give_up_on_forwards();
             self.fail_expiring();
             self.measure_state();
+            self.renew_allowance();
             self.review_announcements();
             self.find_readers();
             self.advance_proposals();
@@ -288,19 +285,16 @@ impl Shard {
     }
 
     fn serve_line(&mut self) {
-        self.line.begin_turn();
-        while let Some(key) = self.revocations.pop(self.now.online) {
-            self.take_in_unread(key);
-        }
+        self.line.begin_turn(self.now.online);
         loop {
             while let Some(key) = self.touched.pop_first() {
                 self.line_up(key);
             }
-            let Some((key, job)) = self.line.pop(self.now.online) else { return };
-            // Also before a signature that can wait, which then covers more.
-            if job == Job::Check || !self.signs_at_once(key) {
-                self.take_in_unread(key);
-            }
+            let Some((key, job)) = self.line.first() else { return };
+            // Also before a signature, which then covers more.
+            self.take_in_unread(key);
+            // Only now, because the check rations offers by how long this job has waited.
+            self.line.leave(key, job);
             if job == Job::Sign {
                 self.offer_and_sign(key);
             }

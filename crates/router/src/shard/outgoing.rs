@@ -4,16 +4,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use picket_channel::{
-    Channel, ChannelKey, Failure, FailureCode, Outcome, Preimage, ShortChannelId, Source,
+    Channel, ChannelKey, Failure, FailureCode, Outcome, Preimage, Refusal, ShortChannelId, Source,
 };
 
 use super::Shard;
-use super::line::{Job, Stage};
+use super::line::Job;
 use crate::mail::{Forward, Letter, Settle};
 use crate::policy::check_expiry;
 use crate::{Directory, Item, Link, Policy, Update};
 
-/// Twice what a channel can have pending. More could never be offered in time.
+/// Twice what a channel can have pending. Only a backlog makes more worth keeping.
 const MAX_WAITING: usize = 2 * 483;
 
 /// A peer that has been away for long gets just the time to finish a handshake that it has begun.
@@ -42,12 +42,13 @@ impl Shard {
     }
 
     pub(super) fn enqueue(&mut self, key: ChannelKey, forward: Forward) {
+        let is_full = self.queues.get(&key).is_some_and(|queue| queue.len() >= MAX_WAITING);
         let admitted = match self.state.link(key) {
             None => Err(FailureCode::UnknownNextPeer),
             Some(_) if self.line.store.is_short_of_room => {
                 Err(FailureCode::TemporaryChannelFailure)
             }
-            Some(_) if self.queues.get(&key).is_some_and(|queue| queue.len() >= MAX_WAITING) => {
+            Some(_) if is_full && !self.waits_for_room() => {
                 Err(FailureCode::TemporaryChannelFailure)
             }
             Some(link) => self.check_usable(link).and_then(|()| {
@@ -87,33 +88,15 @@ impl Shard {
             && self.is_reading(channel.peer())
     }
 
-    /// Whether the channel signs for offers without first checking the peer's waiting signature.
-    /// Offers under that one would need another signature, and wait in line for it again.
-    pub(super) fn signs_at_once(&self, key: ChannelKey) -> bool {
-        let is_ready = |channel: &Channel| {
-            let has_offers = self.has_forwards(channel) || channel.is_accepting();
-            has_offers && channel.can_sign() && !channel.may_have_offers()
-        };
-        self.line.is_recovering(self.now.online) && self.channel(key).is_some_and(is_ready)
-    }
-
     /// Puts the channel in line if it has updates to sign and is not resting.
     pub(super) fn line_up(&mut self, key: ChannelKey) {
         let Some(channel) = self.channel(key) else { return };
         let (has_forwards, updates) = (self.has_forwards(channel), channel.unsigned_updates());
-        let has_forwards =
-            has_forwards || self.queues.contains_key(&key) && self.has_unread_revocation(key);
-        let has_updates = has_forwards || updates > 0 && channel.can_sign();
-        let has_offers = has_forwards || channel.is_accepting();
-        if !channel.awaits_revocation() {
-            self.line.answered(key);
-        }
         if !self.pacing.may_sign(key, has_forwards || updates >= FULL_BATCH) {
             return;
         }
-        if has_updates {
-            let stage = if has_offers { Stage::Forward } else { Stage::Finish };
-            self.line.join(key, Job::Sign, stage, self.now.online);
+        if has_forwards || updates > 0 && channel.can_sign() {
+            self.line.join(key, Job::Sign, self.now.online);
         } else if !self.unread.contains_key(&key) {
             // It may still owe a fee rate or a closing signature.
             self.offer_and_sign(key);
@@ -124,35 +107,46 @@ impl Shard {
     pub(super) fn offer_and_sign(&mut self, key: ChannelKey) {
         let Some(channel) = self.channel(key) else { return };
         let (could_sign, owed) = (channel.can_sign(), channel.unsigned_updates());
+        let (pending, may_wait) = (channel.outgoing().len(), self.waits_for_room());
         let queue = if self.has_forwards(channel) { self.queues.remove(&key) } else { None };
-        let updates = owed + queue.as_ref().map_or(0, Queue::len);
+        let (mut queue, mut waiting) = (queue.unwrap_or_default(), Queue::new());
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
-        let mut stats = self.stats;
+        let (mut offered, mut waited) = (0, Duration::ZERO);
         let (directory, mut refused) = (self.directory.clone(), Vec::new());
         let signing = self.decide(key, |channel, env, effects| {
-            for (since, Forward { htlc, source_expiry, scid }) in queue.into_iter().flatten() {
-                let (source, amount) = (htlc.source, htlc.amount);
-                match check_source(&directory, source)
+            while let Some((since, forward)) = queue.pop_front() {
+                let Forward { ref htlc, source_expiry, scid } = forward;
+                let verdict = check_source(&directory, htlc.source)
                     .and_then(|()| check_expiry(env.height, max_expiry, htlc.expiry, source_expiry))
-                    .and_then(|()| channel.offer(env, htlc).map_err(|why| why.code(amount)))
-                {
-                    Ok(()) => {
-                        stats.offered += 1;
-                        stats.waited += now - since;
+                    .map(|()| channel.offer(env, htlc.clone()));
+                match verdict {
+                    Ok(Ok(())) => (offered, waited) = (offered + 1, waited + (now - since)),
+                    Ok(Err(
+                        why @ (Refusal::NoSlot | Refusal::InFlight | Refusal::DustExposure),
+                    )) if may_wait && pending + offered > 0 => {
+                        waiting.push_back((since, forward));
+                        if why == Refusal::NoSlot {
+                            waiting.append(&mut queue);
+                        }
                     }
-                    Err(code) => refused.push((source, scid, code)),
+                    Ok(Err(why)) => refused.push((htlc.source, scid, why.code(htlc.amount))),
+                    Err(code) => refused.push((htlc.source, scid, code)),
                 }
             }
             Some((channel.peer(), channel.begin_signing(env, effects)?))
         });
         self.signings.extend(signing.flatten());
-        (self.stats.offered, self.stats.waited) = (stats.offered, stats.waited);
+        if !waiting.is_empty() {
+            self.queues.insert(key, waiting);
+        }
+        self.stats.offered += offered as u64;
+        self.stats.waited += waited;
         if let Some(link) = self.state.link(key)
             && could_sign
             && link.channel.awaits_revocation()
         {
-            self.pacing.signed(key, updates, link.htlcs(), now);
-            self.line.signed(key, link.htlcs(), now);
+            self.pacing.signed(key, owed + offered, link.htlcs(), now);
+            self.line.done(key, Job::Sign, link.htlcs());
             self.note_burn(key);
         }
         self.touched.remove(&key);
@@ -183,6 +177,10 @@ impl Shard {
             });
             if !queue.is_empty() {
                 self.queues.insert(key, queue);
+                // Those that wait for room try again, and fail if the backlog has passed.
+                if self.channel(key).is_some_and(|channel| self.has_forwards(channel)) {
+                    self.touched.insert(key);
+                }
             }
         }
     }

@@ -1,7 +1,6 @@
-//! Behind a backlog, a forward passes the peer's waiting signature.
+//! The line behind a backlog, forwards that wait for a slot, and overload.
 
-use picket_channel::ChannelKey;
-use picket_onchain::Finding;
+use picket_channel::{FailureCode, Limits};
 use picket_router::{Backlog, Store};
 
 use crate::fixture::*;
@@ -29,45 +28,24 @@ fn forward_up_to_the_line(node: &mut Fixture, number: u8) {
     step_until(node, |node| node.shards[RECEIVER].waiting_forwards() == 1);
 }
 
+const IN_LINE: Backlog = Backlog { from_htlcs: 0, htlcs_per_turn: 128, allowance: 1_000 };
+
 /// The receiver's signature for one outcome waits in line, and so does the forward of another.
-/// Then the line gets one turn.
-fn one_turn_behind_a_signature(htlcs_per_turn: usize) -> Fixture {
-    let mut node = Fixture::with(Backlog { from_htlcs: 0, htlcs_per_turn });
+fn behind_a_signature() -> Fixture {
+    let mut node = Fixture::with(IN_LINE);
     node.pay(Payment::new(2));
     step_until(&mut node, |node| !node.peers[RECEIVER].received.is_empty());
     hold_line(&mut node, true);
     node.settle();
     forward_up_to_the_line(&mut node, 3);
     hold_line(&mut node, false);
-    node.turn(RECEIVER, |_| ());
-    node
-}
-
-/// The receiver has answered the second forward, and the node has taken in neither message.
-fn with_a_waiting_revocation() -> Fixture {
-    let mut node = one_turn_behind_a_signature(1);
-    hold_line(&mut node, true);
-    node.settle();
-    let channel = node.channel(RECEIVER);
-    assert_eq!((channel.outgoing().len(), channel.local_number().0), (2, 1));
-    assert!(channel.awaits_revocation());
     node
 }
 
 #[test]
-fn a_signature_leaves_ahead_of_a_revocation_from_later_in_its_turn() {
-    let mut node = one_turn_behind_a_signature(128);
-    let channel = node.channel(RECEIVER);
-    assert_eq!((channel.outgoing().len(), channel.local_number().0), (2, 2));
-    node.settle();
-    assert_each_ended_once(&node);
-}
-
-#[test]
-fn payments_behind_a_waiting_revocation_end_once_with_or_without_a_takeover() {
+fn payments_behind_a_waiting_signature_end_once_with_or_without_a_takeover() {
     for takes_over in [false, true] {
-        let mut node = with_a_waiting_revocation();
-        hold_line(&mut node, false);
+        let mut node = behind_a_signature();
         if takes_over {
             take_over_and_reconnect(&mut node);
         }
@@ -77,28 +55,66 @@ fn payments_behind_a_waiting_revocation_end_once_with_or_without_a_takeover() {
 }
 
 #[test]
-fn a_waiting_revocation_is_logged_within_a_second_or_when_its_connection_or_channel_ends() {
-    let endings: [fn(&mut Fixture, ChannelKey); 4] = [
-        |node, _| node.wait(1),
-        |node, _| node.hang_up(RECEIVER),
-        |node, key| node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Spent)),
-        |node, key| node.turn(RECEIVER, |shard| shard.force_close(key, "the operator asked")),
-    ];
-    for end in endings {
-        let mut node = with_a_waiting_revocation();
-        let key = node.key(RECEIVER);
-        end(&mut node, key);
-        node.take_over();
-        assert!(!node.channel(RECEIVER).awaits_revocation());
-    }
+fn a_revocation_is_logged_as_it_is_read_although_the_line_stands_still() {
+    let mut node = Fixture::with(IN_LINE);
+    node.pay(Payment::new(2));
+    step_until(&mut node, |node| node.channel(RECEIVER).awaits_revocation());
+    hold_line(&mut node, true);
+    node.settle();
+    node.take_over();
+    assert!(!node.channel(RECEIVER).awaits_revocation());
+}
+
+/// Two payments' forwards meet at a channel with one slot.
+fn two_forwards_for_one_slot(seconds_after_takeover: u64, holds: bool) -> Fixture {
+    let receivers = Limits { max_htlcs: Some(1), ..Limits::uniform() };
+    let mut node = Fixture::with_peers([Limits::uniform(), receivers], |_| ());
+    node.wait(seconds_after_takeover);
+    node.peers[RECEIVER].holds = holds;
+    node.hang_up(RECEIVER);
+    [2, 3].into_iter().for_each(|number| node.pay(Payment::new(number)));
+    node.settle();
+    node.connect(RECEIVER);
+    node.settle();
+    node
 }
 
 #[test]
-fn a_waiting_revocation_holds_a_further_forward_up_for_one_job() {
-    let mut node = with_a_waiting_revocation();
-    forward_up_to_the_line(&mut node, 4);
-    hold_line(&mut node, false);
-    node.turn(RECEIVER, |_| ());
-    assert_eq!(node.shards[RECEIVER].waiting_forwards(), 0);
-    assert_eq!(node.channel(RECEIVER).counters().outgoing_htlcs, 3);
+fn a_forward_waits_for_a_slot_after_a_takeover_and_fails_at_once_on_a_quiet_node() {
+    assert_each_ended_once(&two_forwards_for_one_slot(0, false));
+    let quiet = two_forwards_for_one_slot(10, false);
+    assert_eq!(quiet.refusals(), [FailureCode::TemporaryChannelFailure]);
+}
+
+#[test]
+fn a_forward_stops_waiting_for_a_slot_that_is_still_held_when_the_backlog_has_passed() {
+    let mut node = two_forwards_for_one_slot(0, true);
+    node.wait(9);
+    assert_eq!((node.shards[RECEIVER].waiting_forwards(), node.refusals()), (1, vec![]));
+    node.wait(1);
+    assert_eq!(node.refusals(), [FailureCode::TemporaryChannelFailure]);
+}
+
+/// The payer's offer waits in line for seconds.
+fn pay_while_behind(node: &mut Fixture, number: u8) {
+    node.shards[PAYER].set_store(Store { is_congested: true, ..Store::default() });
+    node.pay(Payment::new(number));
+    node.wait(3);
+    node.shards[PAYER].set_store(Store::default());
+    node.wait(1);
+}
+
+#[test]
+fn overload_fails_most_offers_back_but_only_past_the_allowance_and_while_it_lasts() {
+    for (allowance, refused) in [(1, 0..=0), (0, 15..=19)] {
+        let mut node = Fixture::with(Backlog { allowance, ..IN_LINE });
+        (0..20).for_each(|half| pay_while_behind(&mut node, 2 * half));
+        let refusals = node.refusals();
+        assert!(refused.contains(&refusals.len()), "{refusals:?}");
+        assert!(refusals.iter().all(|code| *code == FailureCode::TemporaryChannelFailure));
+        node.pay(Payment::new(40));
+        node.wait(1);
+        assert_eq!(node.peers[RECEIVER].received.len(), 21 - refusals.len());
+        assert_eq!(node.peers[PAYER].outcomes.len(), 21);
+    }
 }

@@ -73,6 +73,7 @@ impl Payment {
 
 pub struct Peer {
     keys: Keys,
+    limits: Limits,
     opening: Option<Opening>,
     pub channel: Option<Channel>,
     connection: Option<Connection>,
@@ -92,7 +93,7 @@ pub struct Peer {
 
 impl Peer {
     fn act(&mut self, action: impl FnOnce(&mut Self, &Env, &mut Effects)) {
-        let (keys, limits, view) = (self.keys.clone(), Limits::uniform(), view(TIP, true));
+        let (keys, limits, view) = (self.keys.clone(), self.limits.clone(), view(TIP, true));
         let env = env(&keys, &limits, &view);
         let mut effects = Effects::default();
         action(self, &env, &mut effects);
@@ -170,6 +171,10 @@ impl Fixture {
     }
 
     pub fn configured(change: impl FnOnce(&mut Settings)) -> Self {
+        Self::with_peers([Limits::uniform(), Limits::uniform()], change)
+    }
+
+    pub fn with_peers(limits: [Limits; 2], change: impl FnOnce(&mut Settings)) -> Self {
         let mut settings = Settings {
             keys: Keys::from_seed(&[0; 32]),
             limits: Limits::uniform(),
@@ -184,7 +189,8 @@ impl Fixture {
         };
         change(&mut settings);
         let directory = Arc::new(Directory::new(2));
-        let peer = |shard| Peer {
+        let peer = |shard: usize| Peer {
+            limits: limits[shard].clone(),
             keys: (1..=255)
                 .map(|seed| Keys::from_seed(&[seed; 32]))
                 .find(|keys| directory.shard_of_peer(&keys.node_id()) == shard)

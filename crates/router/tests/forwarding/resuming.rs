@@ -59,7 +59,7 @@ fn takeovers_at_random_moments_close_nothing_and_lose_nothing() {
     let (mut resumed, mut replaced) = (0, 0);
     for seed in 0..seeds {
         let rng = &mut ChaCha20Rng::seed_from_u64(seed);
-        let in_line = Backlog { from_htlcs: 0, htlcs_per_turn: 1 };
+        let in_line = Backlog { from_htlcs: 0, htlcs_per_turn: 1, ..Backlog::default() };
         let mut node = Fixture::with(if seed % 2 == 0 { Backlog::default() } else { in_line });
         let takeover_every = [20, 150, 1_500][seed as usize % 3];
         for number in 0..PAYMENTS {

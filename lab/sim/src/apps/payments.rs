@@ -26,7 +26,7 @@ use crate::schedule::Schedule;
 const TIP: Height = Height(1_000);
 const EXPIRY: Height = Height(1_500);
 /// Signatures then wait in line across turns, as they do behind a backlog.
-const ONE_JOB_A_TURN: Backlog = Backlog { from_htlcs: 0, htlcs_per_turn: 1 };
+const ONE_JOB_A_TURN: Backlog = Backlog { from_htlcs: 0, htlcs_per_turn: 1, allowance: usize::MAX };
 const POLICY: Policy = Policy { base_msat: 1_000, rate_ppm: 100, expiry_delta: 80 };
 const PUSHED: Msat = Msat(50_000_000_000);
 
