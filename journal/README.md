@@ -31,6 +31,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [store-migration](store-migration.md) | Moving from etcd by stopping all three hosts and reading their folders |
 | [log](log.md) † | One fenced write in flight |
 | [lease](lease.md) † | Short, adaptive, and not fooled by stalls |
+| [short-leases](short-leases.md) | What bounds the lease, and the default's length |
 | [gate](gate.md) | Silence after a freeze |
 | [marks-and-room](marks-and-room.md) | Checksummed marks, old heads, and the three tiers of a full store |
 | [takeover](takeover.md) † | Where a takeover's time goes |
@@ -47,9 +48,11 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [channel-limits](channel-limits.md) | What a channel may lose to fees and dust, the state's size, and replayed onions |
 | [on-chain](on-chain.md) | Claims, penalties and fee bidding. The next entry replaces its fixed reserve |
 | [claims-under-attack](claims-under-attack.md) | Rival commitments, which claim gets a coin, and the fee reserve |
+| [attack-audit](attack-audit.md) | An independent review, by a model, against the known attacks |
 | [hostile-peers](hostile-peers.md) | What peers other than LDK, and a real bitcoind, could have cost |
 | [reading-the-specifications](reading-the-specifications.md) | The code against the BOLTs, LDK and bitcoind's calls |
-| [real-software](real-software.md) | Trials against a real bitcoind and other Lightning programs |
+| [real-software](real-software.md) | First trials against a real bitcoind, Core Lightning and Electrum |
+| [other-implementations](other-implementations.md) | LND, Core Lightning, Eclair and ldk-node as peers, and LND's etcd cluster as a rival |
 | [total-loss](total-loss.md) | Recovery from the seed |
 
 ### Peer connections
@@ -68,7 +71,8 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [commitment-crypto](commitment-crypto.md) | The fewest curve operations for a commitment |
 | [node-cost](node-cost.md) † | Where an attempt's CPU time, wait and stored bytes go |
 | [hot-channels](hot-channels.md) † | Signing less often under load |
-| [backlogs](backlogs.md) † | A line for signatures, longer turns for offers, and checkpoints that give way |
+| [backlogs](backlogs.md) † | A queue for signatures, longer turns for offers, and checkpoints that give way. The next entry replaces its stages |
+| [overload](overload.md) | A plain queue, waiting for a slot, larger batches, and shedding load |
 | [separate-machines](separate-machines.md) † | Takeovers on real networks, and distance between hosts |
 | [benchmark-run](benchmark-run.md) † | Fitting the benchmarks in one run, and every trial of it |
 

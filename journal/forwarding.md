@@ -68,3 +68,13 @@ log each channel's image as an ordinary record and move the log's start past the
 chain then covers checkpoints for free, standbys and cold starts need no second code path, and a
 load is one range read. The price is that idle channels are written again in each round. A round
 starts when the log is four times the last round's images, which bounds that at a quarter on top.
+
+### When a checkpoint starts
+
+The rule in 0.4.0: at twelve times the size of the state, within 16 to 96 MB, or at four times if that is more.
+With a `store.quota_mb` under 768, the 96 MB become an eighth of the quota, but at least 48 MB. On a slow store
+the log may grow four times as long, and it keeps under 3/8 of the quota where the state allows.
+
+Behind a backlog the images would repeat every waiting onion, so a checkpoint waits until the backlog has
+passed, or the log has reached 96 MB or an eighth of the quota. While a whole batch waits to be written,
+images are at most a quarter of the new records.

@@ -104,7 +104,8 @@ now rests nine times as long as it took. The supervisor waits for two slow syncs
 Four thresholds judged the store: a commit too slow for the lease, a second one within 5 s, the lease's length for
 compaction, and a rule of its own for a successor. They are now one number, the slowest recent commit, halved for each second since.
 Our fear of following the first slow commit was a 5 s lease after every stall. A cap answers it: one commit raises the
-number to 500 ms or fourfold at most, so a stall of any length gives a lease of 1.65 s, which is back at 500 ms within 2.3 s.
+number to 500 ms or fourfold at most, so a stall of any length gives a lease of 1.65 s, which is back at 500 ms within 2.3 s. The same number sets
+the pace and the size of writes.
 
 `slow-disks.toml` at a tenth of its size, on our own store, with a load average of 100 to 200 on 32 cores, three runs:
 the longest gap was 1.2 to 1.3 s, the first forward came after 3.4 to 3.5 s, and 99% of channels after 6.6, 8.7 and 8.7 s, where the

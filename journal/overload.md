@@ -102,3 +102,15 @@ the signing itself.
 
 Before these changes, on the whole machine, `peak.toml` passed with 2.2 / 10.4 ms through the node, and `capacity.toml` with
 5,004 a second and 37 / 163 ms.
+
+## The constants
+
+As they stand in 0.4.0. [hot-channels](hot-channels.md) and [node-cost](node-cost.md) say how the first four were chosen.
+
+| When | What happens |
+|---|---|
+| A channel signs over about 650 HTLCs a second | It rests between commitments. A forward waits up to 100 ms |
+| A worker signs over 500 updates a second, and so is busy | Each of its channels that has just signed rests, for up to 400 ms at 1,000 a second. A forward waits up to 150 ms |
+| A worker is busy, or has a backlog | The log gathers records for about 15 ms before each write |
+| A worker is busy, with no backlog | It starts a turn at most every 5 ms, so that it wakes once for many messages |
+| A worker has more than its share of 6,000 pending HTLCs | Its channels wait in the line, which stands still while the log is congested. It checks or signs about 128 HTLCs, and then reads its sockets again |
