@@ -26,6 +26,11 @@ pub struct Standby {
 }
 
 impl Standby {
+    /// How many peers' announcements it holds.
+    pub fn announced_peers(&self) -> usize {
+        self.addresses.len()
+    }
+
     /// A hub with no channels, and the node id that Picket has for this seed.
     pub fn new(seed: &[u8; 32]) -> Self {
         Self::empty(Box::leak(Box::new(Keys::new(seed))))

@@ -27,6 +27,7 @@ fn after_a_silent_loss_each_kind_of_peer_comes_back_in_its_own_way() {
         kind(true, SecondConnection::RefuseIfItDialed),
         kind(false, SecondConnection::Replace),
     ]);
+    hub.await_announcements(4);
     let lost = Instant::now();
     hub.silence();
     let _successor = lab.start_hub(1, hub.records());
@@ -53,6 +54,7 @@ fn peers_on_one_address_are_dialled_by_port() {
     let (mut lab, hub) = Lab::start_with(vec![never; 2], |options| {
         options.addressing = Addressing::PortEach { address }
     });
+    hub.await_announcements(2);
     hub.silence();
     let _successor = lab.start_hub(1, hub.records());
     for peer in 0..2 {

@@ -71,6 +71,20 @@ impl Instance {
         self.log.records.lock().clone()
     }
 
+    /// A peer announces itself as its channel opens, and a successor can dial only what was logged.
+    pub fn await_announcements(&self, peers: usize) {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let mut standby = Standby::new(&SEED);
+            self.records().iter().for_each(|record| standby.apply(record).unwrap());
+            if standby.announced_peers() == peers {
+                return;
+            }
+            assert!(Instant::now() < deadline, "a peer did not announce itself");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
     /// Shuts its gate and leaves its connections open, as a lost host does.
     pub fn silence(&self) {
         self.log.keeper.lock().park();
