@@ -99,7 +99,7 @@ lint: tools
 	cargo fmt --all --check
 	cargo fmt $(LDK) --check
 	cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
-	$(TARGET)/tools/bin/tsc --noEmit --allowJs --checkJs --noUnusedLocals --target es2022 \
+	$(TARGET)/tools/bin/tsc --noEmit --allowJs --checkJs --noUnusedLocals --target es2023 \
 		crates/api/src/watch/page.js
 	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check lab/interop
 	$(TARGET)/tools/python/bin/ruff check --no-cache lab/check lab/interop
