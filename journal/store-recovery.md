@@ -90,3 +90,6 @@ a quick disk, and given the candidate too little time. Only members heard within
 said little: with the pact's rules taken out one by one, it still passed 3,000 seeds for five of the seven. A flaw there needs two more faults before a write is
 really lost. So it now also checks, after every step, that no two members' floors lack a commit or a leader's term, and has a fault that brings a
 host back just as the witness goes. That fault at first crowded out the others, so that two rules were no longer caught; it now comes only in a third of the seeds.
+
+None of that found the flaws that [the model check](store-model.md) then did. The worst came from two choices above that were each sound: a promise's standing was fixed when it was made,
+and a leader commits without its own disk. We had argued on paper that a witness that is whole again holds every commit made since the promise, which is true only of those that it synced.
