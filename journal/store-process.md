@@ -102,3 +102,10 @@ possible order, and checking it needs no search.
 | Without the floor for votes, or for standing | 30 each | **Not caught.** The most advanced member usually stands first. Only the simulation and the model test these |
 
 No test here cuts power: a killed process loses no unsynced write. The lab's `power_loss` does.
+
+## A cold start on a disk of few operations
+
+After a power cut, on a disk capped at 22 operations a second, a member took 15.4 s to recover 44 MB of log, against 0.2 s on a quick disk.
+We blamed raft-engine's reads of 16 KB and made them 8 MB. It then took 13.4 to 14.9 s, so that was taken back: the kernel splits the reads
+into about 330 operations either way. Only reading less would help, and the snapshot is as large as the log. A member that has just started
+could answer the others' questions from the end of its log before it has read the rest; that is untried.

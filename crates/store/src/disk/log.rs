@@ -73,8 +73,6 @@ impl Log {
             batch_compression_threshold: ReadableSize(0),
             target_file_size: LARGEST_FILE,
             enable_log_recycle: false,
-            // In small reads, a cold start on a disk of few operations a second takes many seconds.
-            recovery_read_block_size: ReadableSize::mb(8),
             ..Config::default()
         };
         let engine = catch_unwind(|| Engine::open(config))
