@@ -102,6 +102,18 @@ All had 4,000 channels and at least 400 payments a second. [The manual](../docs/
 | 0.2.0, then `f8f82f1` from 50 s | Separate machines | 9402, with other faults | 1,950 s | 163 | The first new payment once took 10.1 s, and 99% 13.9 s |
 | 0.2.0, then `f8f82f1` from 50 s | Separate machines | 9503, likewise | 1,950 s | 180 | The first new payment took 10.8 and 13.7 s, and 99% 12.0 and 14.5 s |
 | 0.2.0, then `248405b` | Separate machines | 9503, its start | 600 s | 61 | 99% of new payments once took 12.1 s |
+| 0.3.0, then an early build of the embedded store | Separate machines | 10401 | 545 s | 59 | No breach of safety. Its times are void: the node could dial nobody |
+| 0.3.0, then `76bcb8b` | Separate machines | 10411 | 705 s | 75 | No breach; 99% of channels took at worst 8.2 s |
+| 0.3.0, then `76bcb8b` | Separate machines | 10412 | 705 s | 78 | 99% of channels once took 11.6 s |
+| `76bcb8b` | One machine, floating address | 10413 | Stopped | | Deaf for 10 to 28 s at a time |
+| `fd9053f` | The same, with a compiler running at its end | 10413 | 240 s | 24 | No breach of safety; 11.1 s during the compiling |
+| 0.3.0, then `3307838` | Separate machines | 10501 | 1,245 s | 179 | 99% of channels took up to 21.7 s, and 43.7 s on slow disks |
+| 0.3.0, then `3307838` | Separate machines | 10502 | 1,245 s | 157 | 14.0 and 34.3 s |
+| 0.3.0, then `3307838` | Separate machines | 10503 | 1,245 s | 161 | 17.2 and 44.4 s |
+| 0.3.0 | Separate machines | 10501 | 1,245 s | 144 | Never served after 355 s |
+| `3307838` | One machine, floating address | 10504 | 600 s | 65 | 19.3 s |
+
+From seed 10401 on, the runs were judged by [the contract](#one-contract), and their times do not compare with earlier ones.
 
 ## What it found
 
@@ -188,3 +200,66 @@ and that a handover explains no takeover more than 1 s later. No rule was change
 
 **A handover cut the API calls that the old active was serving** (seed 9301). It now
 [finishes them first](api.md#calls-during-a-handover).
+
+## One contract
+
+Up to 0.3.0 the check excused more than the brief does. It reported 0.85 s for a run in which a reboot with one
+host gone left the node offline for 100 s.
+
+| It used to | Now |
+|---|---|
+| Stop its clock whenever a restarted disk was one of two members | It follows the vouching rules of the promises, and gives the excused time as `unvouched` |
+| Drop a wait when the next fault began | A wait is all the due time from its fault to its end, whatever strikes meanwhile |
+| Count a channel as resumed at `channel_reestablish` | A payment over it must settle |
+| Time only peers that can be dialled and that accept a second connection | It times all steady peers, less their allowance |
+| Succeed with a promise untested | It fails |
+
+Ordinary traffic leaves most channels idle, so it cannot show that 99% forward. Counting only the channels that had a payment
+would favour the busy ones. The check uses the 300 payments that the lab makes at each fault, and finds them on the wire by their amount.
+On separate machines the lab is given the schedule's times, plus 0.2 s so that none can pass before its fault. That 0.2 s counts against the node.
+
+Faults of the active instance alone now find it as they strike: they stop no member, so hosts that disagree can do no harm. The others
+still name hosts, so the schedule can prove that no disk forgets while another is in doubt. The schedules are kept as files, because
+a seed repeats them only until the drawing changes.
+
+## What it found in 0.4.0
+
+**A floating address that did not answer ARP.** The first run with one settled nothing for 10 to 28 s at a time, while health and logs showed
+no trouble. Each stall began about 8 s after a takeover. An overloaded lab was the first guess, but the wire showed the node silent, and the
+gateway's entry for the address was incomplete. The machine had `arp_ignore = 1`, which the manual forbade in one line. The active now answers ARP itself.
+
+**A member that reads for 15 s before it answers.** After a power cut on a disk of 22 operations a second, recovering the Raft log took 15.4 s,
+against 0.2 s on a fast disk. Small reads were the guess, and `f95ce4f` made them 8 MB. **That did not help:** `3307838` took 13.4 and 14.9 s, and it was taken back. Presumably the kernel
+splits the reads again, so that only a shorter log or a later read would help. Neither was tried. The lab's own `slow_disk` delays only syncs, and cannot show this.
+
+It caused the longest gaps, 22 to 24 s in all three runs. Hosts 2 and 1 lost power a second apart, host 2 needed host 1's answer, and host 1 was reading. Those
+disks should have been fast again by then: the step that lifted their caps at 620 s was lost, and they were lifted by hand at 700 s. A slow disk
+excuses nothing, so the runs count, with the true times in their lists of faults. To repeat them, give that fault 100 s.
+
+**Backlogs.** Every miss on ordinary disks followed a long time without service. The main ones:
+
+| Seed, time | Waiting | 99% of channels took | Before it |
+|---|---|---|---|
+| 10412, 409 s (`76bcb8b`) | About 9,000 | 11.6 s | 19 s without a quorum. 1.2 s was the store's delay before restarting a member, now 0.2 s |
+| 10501, 155 s | 10,800 | 10.8 s | 21 s with almost no settlement |
+| All three, 463 s | 23,700 to 38,100 | 12.8 to 17.2 s | 20 to 46 s without a quorum, a few seconds of service, and then the uplink's 30 s |
+| All three, 842 s | 20,500 | 13.3 to 14.5 s | The fixed case of two voters, with its slow disk |
+| 10501, 986 s | 33,500 | 21.7 s | 75 s, in which payers gave up. Two more takeovers fell in the wait |
+| 10501 and 10502, 1,066 s | 19,000 | 15.7 and 10.9 s | The fixed case of a cold quorum |
+
+In the first of these, the peers took 2 s to reconnect, few forwards left for 3 s, and the node then made about 2,500 signatures a second on 4 cores.
+With the floating address it made about 2,000, on 8 cores shared with the other hosts and the peers. That run's misses had 5,000 to 12,000 waiting. Whether they
+would remain on separate machines is not known: those could not carry a floating address.
+
+**An inbound cut of the active's uplink** took 4.5 s to cause a takeover (seed 10411, 385 s).
+
+**The lab's peers announced themselves once,** to a 0.3.0 that had not asked, so the migrated node could dial none of them, and waited 45 s
+for their silence timers after each power loss. They now announce themselves on the first connection that asks.
+
+**0.3.0 on the same schedule** was offline from the reboot with one host gone until that host's return. From 355 s, after the damaged files, its members
+never had a quorum again, and one waited on an empty disk. Nobody gave the override, so HTLCs expired, 522 channels closed and 25 cheats went unpunished. It showed no stale state.
+
+**One rule was changed after the verdicts.** Four takeovers were noted as having no fault on the holder's host. In each, the holder had been killed or had lost
+power, and the quorum returned over 10 s later. The note now counts only due time, and the three records have none. It never decided a verdict.
+
+The lab's `accepted_lost` was 7, 10, 8 and 4. In the three runs on separate machines, every case was on a channel that had closed, and the check follows those onto the chain.

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from math import inf
 
-from availability import faults
+from availability import Clock, faults
 from finding import Result
 from record import Record
 from service import LIMIT_S
@@ -62,11 +62,12 @@ def one_holder(record: Record) -> Result:
 def moves_only_with_cause(record: Record) -> Result:
     """Each takeover comes during a fault that can explain it, or within ten seconds of one.
 
-    It is noted as false unless that fault is a handover, or struck the last holder's host.
+    It is noted as false unless that fault is a handover, or one struck the last holder's host
+    within ten seconds of due service.
     """
     causes = [fault for fault in faults(record) if fault.may_move_the_node]
     known = sorted((epoch, at) for epoch, at in first_known(record).items() if epoch > 0)
-    held, result = holders(record), Result()
+    held, clock, result = holders(record), Clock(record), Result()
     for epoch, at in known[1:]:
         near = [
             fault
@@ -78,7 +79,9 @@ def moves_only_with_cause(record: Record) -> Result:
         said = f"epoch {epoch} began at {record.when(at)}"
         result.expect(bool(near), said)
         last = {record.hosts.index(host) + 1 for host in held[epoch - 1]}
-        if not any(f.action == "handover" or last & (f.instances | f.members) for f in near):
+        struck = (f for f in causes if f.start <= at and clock.between(f.end, at) <= LIMIT_S)
+        is_handover = any(fault.action == "handover" for fault in near)
+        if not is_handover and not any(last & (f.instances | f.members) for f in struck):
             result.notes.append(f"{said}, with no fault of its last holder, {last}")
     result.figure = f"{len(result.notes)} with no fault on the holder's host"
     return result
