@@ -107,6 +107,7 @@ All had 4,000 channels and at least 400 payments a second. [The manual](../docs/
 | 0.3.0, then `76bcb8b` | Separate machines | 10412 | 705 s | 78 | 99% of channels once took 11.6 s |
 | `76bcb8b` | One machine, floating address | 10413 | Stopped | | Deaf for 10 to 28 s at a time |
 | `fd9053f` | The same, with a compiler running at its end | 10413 | 240 s | 24 | No breach of safety; 11.1 s during the compiling |
+| 0.3.0, then `fd9053f` | Separate machines | 10500 | 2,445 s | The migration | No breach. With the 300 ms lease, the active never parked |
 | 0.3.0, then `3307838` | Separate machines | 10501 | 1,245 s | 179 | 99% of channels took up to 21.7 s, and 43.7 s on slow disks |
 | 0.3.0, then `3307838` | Separate machines | 10502 | 1,245 s | 157 | 14.0 and 34.3 s |
 | 0.3.0, then `3307838` | Separate machines | 10503 | 1,245 s | 161 | 17.2 and 44.4 s |
