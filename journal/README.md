@@ -75,6 +75,8 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [overload](overload.md) | A plain queue, waiting for a slot, larger batches, and shedding load |
 | [separate-machines](separate-machines.md) † | Takeovers on real networks, and distance between hosts |
 | [benchmark-run](benchmark-run.md) † | Fitting the benchmarks in one run, and every trial of it |
+| [figures-0.3.0](figures-0.3.0.md) † | Every figure of 0.3.0, with the rate by cores, overload, the LDK hub and the soak |
+| [benchmarks-0.4.0](benchmarks-0.4.0.md) | Every run behind the figures of 0.4.0, in turn with 0.3.0 |
 
 ### Operating
 

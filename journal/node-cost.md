@@ -286,7 +286,7 @@ last. At 3,400 a second on two cores, in one run each at `ec892b4`:
 
 An outage needs the stages, so they now lead only for 10 s after one. The benchmark's overload begins within 10 s of the node's
 start, and still dips. At `0d6c511` on the same two cores, with twice the other work on the machine, it completed only 1,409 a
-second, and 485 in its worst. [The figures](../docs/performance.md#overload) from an idle machine show both cases.
+second, and 485 in its worst. [The figures](figures-0.3.0.md#overload) from an idle machine show both cases.
 
 ### Handshake keys
 

@@ -77,7 +77,7 @@ With these changes, on a machine at load 125 to 140, `crash.toml` and `handover.
 first forwards of 0.49 to 0.52 s and of 0.15 to 0.78 s. In the calmer comparison above, the median
 crash came to about 0.27 s and the median handover to about 0.23 s. `host-loss.toml` passed before the
 changes (0.77 to 0.82 s, and 0.88 to 0.93 s for 99%), and so did a shortened `refusing-peers.toml`
-(0.84 to 0.96 s). `docs/performance.md` has the figures from a quiet machine.
+(0.84 to 0.96 s). [The figures of 0.3.0](figures-0.3.0.md#takeovers) include those from a quiet machine.
 
 ## Two faults that only long series found
 
