@@ -15,7 +15,6 @@ use picket_router::{Item, ShardId};
 
 use crate::health::Screen;
 use crate::history::Historian;
-use crate::instance::Instance;
 use crate::journal::Journal;
 use crate::workers::Workers;
 
@@ -25,21 +24,6 @@ pub fn options(config: &Config) -> Result<picket_chain::Options> {
         network: config.network.name().parse()?,
         seed: *config.seed()?.expose(),
     })
-}
-
-/// Whether this host's bitcoind is of use, which a connection alone does not show. A standby
-/// knows at the first failure, and the active allows it some seconds.
-pub fn has_good_source(instance: &Instance) -> bool {
-    if let Some(active) = instance.active.get() {
-        return active.chain.has_good_source();
-    }
-    let config = &instance.config;
-    let network = config.network.name().parse().expect("the names agree");
-    let outcome = picket_chain::probe(&config.chain, network);
-    if instance.active.get().is_none() {
-        instance.health.note_probe(&outcome);
-    }
-    outcome.is_ok()
 }
 
 /// The node as the chain service sees it.

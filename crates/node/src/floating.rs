@@ -5,11 +5,10 @@ use std::thread::JoinHandle;
 
 use anyhow::{Result, bail};
 use picket_config::{Config, Service};
-use picket_log::{Cause, Position};
+use picket_log::Position;
 use picket_router::Item;
-use picket_transport::floating::{Floating, FloatingAddress, RouteLog, remove_at_death};
+use picket_transport::floating::{FloatingAddress, RouteLog, remove_at_death};
 
-use crate::active::Active;
 use crate::journal::Journal;
 
 /// Where this host meets peers once it is active, and the floating address if that is it.
@@ -33,17 +32,6 @@ pub fn watch(config: &Config, instance: u32) -> Result<Option<JoinHandle<()>>> {
             Ok(Some(remove_at_death(ip, instance)?))
         }
         _ => Ok(None),
-    }
-}
-
-impl Active {
-    /// Brings the peers' sessions to rest, and then gives up the lease. Returns at once.
-    pub fn hand_over(&self, cause: Cause, to: Option<String>) {
-        let Self { floating, journal, .. } = self.clone();
-        std::thread::spawn(move || {
-            floating.iter().for_each(Floating::leave);
-            journal.log.hand_over(cause, to.as_deref());
-        });
     }
 }
 

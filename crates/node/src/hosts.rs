@@ -5,19 +5,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use axum::extract::{Path, State};
-use axum::routing::get;
-use axum::{Json, Router};
 use picket_config::{Config, Service};
 use picket_history::Tip;
 use picket_log::Report;
-use picket_mesh::{Client, StatusCode};
+use picket_mesh::Client;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
-
-use crate::health;
-use crate::instance::Instance;
 
 const SMALL_ANSWER: Duration = Duration::from_secs(1);
 const LARGE_ANSWER: Duration = Duration::from_secs(5);
@@ -78,33 +71,4 @@ impl picket_history::OtherHosts for Hosts {
         let answers = std::iter::from_fn(move || self.runtime.block_on(answers.join_next()));
         Box::new(answers.flatten().flatten().map(Vec::from))
     }
-}
-
-/// Starts answering the other hosts.
-pub fn serve(instance: &Arc<Instance>) -> Result<()> {
-    type Shared = State<Arc<Instance>>;
-    let routes = Router::new()
-        .route("/report", get(async |State(node): Shared| Json(node.member.report())))
-        .route("/condition", get(async |State(node): Shared| Json(health::condition(&node))))
-        .route(
-            "/cpu-trial",
-            get(async |State(node): Shared| {
-                Json(tokio::task::block_in_place(|| health::cpu_trial(node.config.node.workers())))
-            }),
-        )
-        .route("/files", get(async |State(node): Shared| Json(node.shared.from_files.clone())))
-        .route("/history", get(async |State(node): Shared| Json(node.history.archive.held())))
-        .route(
-            "/history/{number}",
-            get(async |State(node): Shared, Path(number)| {
-                let file = tokio::task::block_in_place(|| node.history.archive.file(number));
-                file.map_err(|error| (StatusCode::NOT_FOUND, error.to_string()))
-            }),
-        )
-        .with_state(instance.clone())
-        .merge(instance.api.mesh_routes());
-    let config = &instance.config;
-    let _context = instance.runtime.enter();
-    tokio::spawn(picket_mesh::serve(config.listen(Service::NodeMesh), &config.tls()?, routes)?);
-    Ok(())
 }

@@ -5,7 +5,7 @@
 mod active;
 mod api;
 mod chain;
-mod checkpoints;
+mod duties;
 mod floating;
 mod halt;
 mod health;
@@ -13,6 +13,7 @@ mod history;
 mod hosts;
 mod instance;
 mod journal;
+mod life;
 mod local;
 mod logging;
 mod open_files;
@@ -20,6 +21,7 @@ mod parent;
 mod reach;
 mod replica;
 mod shared;
+mod takeover;
 mod worker;
 mod workers;
 
@@ -45,7 +47,7 @@ enum Command {
     #[command(flatten)]
     Operator(picket_api::cli::Command),
     #[command(hide = true)]
-    Instance(instance::Args),
+    Instance(life::Args),
 }
 
 fn main() -> ExitCode {
@@ -63,7 +65,7 @@ fn main() -> ExitCode {
         Command::ClearHalt(args) => halt::run(args),
         Command::Recover(args) => open_files::raise().and_then(|()| picket_recovery::run(args)),
         Command::Operator(command) => picket_api::cli::run(command),
-        Command::Instance(args) => instance::run(args),
+        Command::Instance(args) => life::run(args),
     };
     if let Err(error) = &outcome {
         logging::print(format!("picket: {error:#}"));

@@ -19,7 +19,7 @@ use picket_store::store_options;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use crate::instance::EXIT_UNFIT;
+use crate::life::EXIT_UNFIT;
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 

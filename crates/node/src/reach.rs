@@ -1,31 +1,16 @@
-//! An active that cannot reach peers or the chain, while a standby can, hands over. When no host
-//! can, leadership stays put.
-//!
-//! Each instance tests its own reach and tells the log, which compares the hosts. A standby gives
-//! up its claim at the first failure and renews it slowly, and the active does the opposite. So an
-//! outage that all hosts share never shows a ready standby beside an unfit active.
+//! Which peers a host tests its reach on, and what its latest tests say.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
 use parking_lot::Mutex;
 use picket_channel::NodeId;
-use picket_log::{Gate, GateState};
 use picket_router::State;
-use picket_transport::reach::any_answers;
 
-use crate::instance::Instance;
-
-/// How often each lane makes a test.
-const ROUND: Duration = Duration::from_secs(1);
-/// It ends before TCP would send its first packet again, and before the next round.
-const ANSWER_WITHIN: Duration = Duration::from_millis(950);
 /// Tests overlap, so that an uplink which comes and goes is seen in its first few seconds.
-const LANES: u32 = 2;
+pub const LANES: u32 = 2;
 /// Tests in a row that make an active unfit, or a standby fit again.
 const CONVINCING_TESTS: u32 = 3 * LANES;
 /// So many failures among so many tests, and not all in a row, are an uplink that flaps.
@@ -49,10 +34,22 @@ impl Targets {
             *targets = sample(state);
         }
     }
+
+    /// Takes in a [`sample`] of each shard.
+    pub fn replace(&self, samples: &[Sample]) {
+        let mut peers = samples.concat();
+        peers.sort();
+        peers.truncate(TARGET_PEERS);
+        *self.0.lock() = peers;
+    }
+
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.0.lock().iter().map(|(_, address)| *address).collect()
+    }
 }
 
 /// The first peers by node id that can be dialled and were not last seen to be away.
-fn sample(state: &State) -> Sample {
+pub fn sample(state: &State) -> Sample {
     let present = state.peers().iter().filter(|(_, peer)| !peer.absent);
     let dialable = present.filter_map(|(id, peer)| Some((*id, *peer.ip_addresses().first()?)));
     dialable.take(TARGET_PEERS).collect()
@@ -91,8 +88,17 @@ impl Record {
         self.peer_answered.is_some_and(|at| at.elapsed() <= time)
     }
 
+    pub fn is_in_outage(&self) -> bool {
+        self.tests_without_peers >= OUTAGE_TESTS
+    }
+
+    /// A test could not be made, so the run of contrary ones starts again.
+    pub fn skip(&mut self) {
+        self.contrary_tests = 0;
+    }
+
     /// Returns whether the host is fit, if this test changes that.
-    fn add(&mut self, began: Instant, passed: bool, is_active: bool) -> Option<bool> {
+    pub fn add(&mut self, began: Instant, passed: bool, is_active: bool) -> Option<bool> {
         // A test that passes ends sooner than one that fails.
         let place = self.tests.partition_point(|(other, _)| *other < began);
         self.tests.insert(place, (began, passed));
@@ -108,102 +114,11 @@ impl Record {
     }
 
     /// Returns whether this ends an outage. `None` is a test with no peer to try.
-    fn note_peers(&mut self, answered: Option<bool>) -> bool {
+    pub fn note_peers(&mut self, answered: Option<bool>) -> bool {
         self.peer_answered = (answered == Some(true)).then(Instant::now).or(self.peer_answered);
         self.tests_without_peers += u32::from(answered == Some(false));
         answered == Some(true) && std::mem::take(&mut self.tests_without_peers) >= OUTAGE_TESTS
     }
-}
-
-pub fn start(instance: &Arc<Instance>, targets: Targets) {
-    let origin = Instant::now();
-    for lane in 0..LANES {
-        let (targets, origin) = (targets.clone(), origin + ROUND * lane / LANES);
-        instance.spawn("reach", move |instance| keep(instance, &targets, lane, origin));
-    }
-}
-
-fn keep(instance: &Instance, targets: &Targets, lane: u32, origin: Instant) {
-    let mut peers = Vec::new();
-    for round in 0.. {
-        let due = origin + ROUND * round;
-        if due.elapsed() > ROUND / LANES / 2 {
-            continue;
-        }
-        thread::sleep(due.saturating_duration_since(Instant::now()));
-        let (began, active) = (Instant::now(), instance.active.get());
-        let parkings = instance.member.status().counters.parkings;
-        let gate = active.map(|active| active.journal.log.gate());
-        let present = present_peers(instance, targets);
-        // In a long outage every peer comes to count as away. Those last tried still show its end.
-        let expects_peers = !present.is_empty();
-        if expects_peers || instance.health.reach.lock().tests_without_peers < OUTAGE_TESTS {
-            peers = present;
-        }
-        let turn = (round * LANES + lane) as usize;
-        let (answered, chain) = test(instance, &peers, gate.as_ref(), turn);
-
-        // Parking resets the test's own sockets.
-        let was_open = gate.as_ref().is_none_or(|gate| gate.state() == GateState::Open)
-            && instance.member.status().counters.parkings == parkings;
-        let mut record = instance.health.reach.lock();
-        let peers = answered == Some(true) || !expects_peers;
-        if !was_open {
-            record.contrary_tests = 0;
-        } else if let Some(is_fit) = record.add(began, peers && chain, active.is_some()) {
-            tracing::warn!(peers, chain, "what this host reaches has changed");
-            instance.member.set_eligible(is_fit);
-        }
-    }
-}
-
-fn present_peers(instance: &Instance, targets: &Targets) -> Vec<SocketAddr> {
-    if let Some(active) = instance.active.get() {
-        let samples = active.workers.ask_each(|shard| sample(shard.state()));
-        // A worker that is slow or stuck must not hold up the test.
-        let in_time = async { tokio::time::timeout(ROUND / 20, samples).await };
-        if let Ok(samples) = instance.runtime.block_on(in_time) {
-            let mut peers = samples.concat();
-            peers.sort();
-            peers.truncate(TARGET_PEERS);
-            *targets.0.lock() = peers;
-        }
-    }
-    targets.0.lock().iter().map(|(_, address)| *address).collect()
-}
-
-/// Whether one of `peers` answers, if there are any, and whether the chain does.
-fn test(
-    instance: &Instance,
-    peers: &[SocketAddr],
-    gate: Option<&Gate>,
-    turn: usize,
-) -> (Option<bool>, bool) {
-    // Usually only the first is tried, so the peers take turns.
-    let mut peers = peers.to_vec();
-    let first = turn.checked_rem(peers.len()).unwrap_or(0);
-    peers.rotate_left(first);
-
-    let answers =
-        |addresses: &[SocketAddr]| any_answers(addresses, gate, ANSWER_WITHIN).unwrap_or(false);
-    thread::scope(|scope| {
-        let chain = scope.spawn(|| {
-            let resolved =
-                instance.config.chain.iter().map(|chain| chain.url.socket_addrs(|| None));
-            let accepts = answers(&resolved.flatten().flatten().collect::<Vec<_>>());
-            if !accepts && gate.is_none() {
-                instance.health.note_probe(&Err(anyhow!("no `[[chain]]` accepts a connection")));
-            }
-            accepts && crate::chain::has_good_source(instance)
-        });
-        let answered = (!peers.is_empty()).then(|| answers(&peers));
-        let has_returned = instance.health.reach.lock().note_peers(answered);
-        if let Some(active) = instance.active.get().filter(|_| has_returned) {
-            tracing::info!("peers answer again; reviving their connections");
-            active.workers.announce_uplink();
-        }
-        (answered, chain.join().expect("a panic ends the process"))
-    })
 }
 
 #[cfg(test)]
@@ -213,7 +128,7 @@ mod tests {
     fn flaps(tests: &str) -> bool {
         let (mut record, origin) = (Record::default(), Instant::now());
         for (index, test) in (0..).zip(tests.chars()) {
-            record.add(origin + ROUND * index / LANES, test == '.', true);
+            record.add(origin + Duration::from_secs(index), test == '.', true);
         }
         record.flapping().is_some()
     }

@@ -55,10 +55,7 @@ impl picket_log::Replica for Replica {
                 Item::Shared(image) => self.shared.apply(&image)?,
                 item => {
                     self.channel_list.note(&item, || self.chain.tip().map(|(height, _)| height));
-                    let peer = match item {
-                        Item::Peer(id, _) | Item::ReachedPeer(id, ..) => Some(id),
-                        _ => None,
-                    };
+                    let peer = item.peer_id();
                     self.router.apply(item);
                     peer.inspect(|peer| self.targets.update(&self.router, *peer));
                 }

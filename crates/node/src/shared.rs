@@ -4,8 +4,7 @@
 //! old files changes nothing.
 
 use std::sync::Arc;
-use std::thread::sleep;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -14,9 +13,6 @@ use picket_config::{Config, Fees};
 use picket_router::{Item, Policy, Settings};
 
 use crate::active::Active;
-use crate::instance::Instance;
-
-const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Keeper {
     /// What this host's files said at its start. It stands in until the log has choices.
@@ -36,7 +32,7 @@ impl Keeper {
         self.logged_choices().unwrap_or_else(|| self.from_files.clone())
     }
 
-    fn logged_choices(&self) -> Option<Arc<Choices>> {
+    pub fn logged_choices(&self) -> Option<Arc<Choices>> {
         self.logged.lock().choices.clone()
     }
 
@@ -46,6 +42,10 @@ impl Keeper {
 
     pub fn warnings(&self) -> Vec<String> {
         self.warnings.lock().clone()
+    }
+
+    pub fn set_warnings(&self, warnings: Vec<String>) {
+        *self.warnings.lock() = warnings;
     }
 
     /// Takes in a committed image.
@@ -113,43 +113,4 @@ pub fn impose(choices: &Choices, settings: &mut Settings) {
 
 pub fn policy(Fees { base_msat, rate_ppm, expiry_delta, .. }: Fees) -> Policy {
     Policy { base_msat, rate_ppm, expiry_delta }
-}
-
-/// If the log has no choices yet, logs those on which two hosts' files agree. One host alone may
-/// be the one that was rebuilt from old files.
-pub fn found(instance: &Instance, active: &Active) {
-    let keeper = &instance.shared;
-    if keeper.logged_choices().is_some() {
-        return;
-    }
-    let ask = |other| instance.hosts.ask::<Choices>(other, "/files");
-    let (second, third) = instance.runtime.block_on(async { tokio::join!(ask(0), ask(1)) });
-    let files = [Some(&*keeper.from_files), second.as_ref(), third.as_ref()];
-    if let Some(agreed) = Choices::agreed(&files.into_iter().flatten().collect::<Vec<_>>()) {
-        // An operator's change may have come first.
-        let adopt = |choices: &mut Choices| {
-            anyhow::ensure!(*choices == *keeper.from_files);
-            *choices = agreed;
-            Ok(())
-        };
-        keeper.change(active, adopt).ok();
-    }
-}
-
-pub fn keep(instance: &Arc<Instance>) {
-    let keeper = &instance.shared;
-    loop {
-        sleep(CHECK_EVERY);
-        let active = instance.active.get();
-        active.inspect(|active| found(instance, active));
-        let warnings = match keeper.logged_choices() {
-            Some(choices) => choices.ignored_in_files(&instance.config),
-            None if active.is_some() => vec![
-                "settings and tokens come from this host's files until a second host's agree"
-                    .into(),
-            ],
-            None => Vec::new(),
-        };
-        *keeper.warnings.lock() = warnings;
-    }
 }

@@ -55,7 +55,7 @@ impl Workers {
     }
 
     /// Starts `job` on a shard now. The answer comes when its changes are in the log, perhaps
-    /// uncommitted: pass it through [`Journal::confirm`](crate::journal::Journal::confirm) before
+    /// uncommitted: pass it through `Journal::confirm` before
     /// it leaves the node.
     pub fn ask<T: Send + 'static, J: FnOnce(&mut Shard) -> T + Send + 'static>(
         &self,

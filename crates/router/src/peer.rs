@@ -70,6 +70,14 @@ impl Peer {
 }
 
 impl Item {
+    /// The peer that this item describes or forgets, if any.
+    pub fn peer_id(&self) -> Option<NodeId> {
+        match self {
+            Self::Peer(id, _) | Self::ReachedPeer(id, ..) => Some(*id),
+            _ => None,
+        }
+    }
+
     /// The peer that this item describes, if any.
     pub fn peer(&self) -> Option<(NodeId, Peer)> {
         match self {

@@ -102,7 +102,7 @@ impl Node for Ties {
     }
 
     fn choose(&self, change: Change) -> Result<Arc<Choices>, Failure> {
-        crate::shared::found(&self.0, self.active());
+        crate::duties::shared::found(&self.0, self.active());
         let choices = self.0.shared.change(self.active(), change).map_err(refused)?;
         self.committed(async {
             self.active().workers.ask_each(|_| ()).await;

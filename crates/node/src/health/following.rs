@@ -40,7 +40,7 @@ impl Screen {
         self.tell_shards(&shown);
     }
 
-    pub(super) fn overrule(&self, is_fresh: Option<bool>) {
+    pub fn overrule(&self, is_fresh: Option<bool>) {
         let mut shown = self.shown.lock();
         if std::mem::replace(&mut shown.1, is_fresh) != is_fresh {
             self.tell_shards(&shown);
@@ -56,7 +56,7 @@ impl Screen {
     }
 }
 
-pub(super) struct Following {
+pub struct Following {
     began: Instant,
     /// The grace that the predecessor had left, until a source answers.
     inherited: Option<Instant>,
@@ -67,7 +67,7 @@ pub(super) struct Following {
 }
 
 #[derive(Debug)]
-pub(super) struct Verdict {
+pub struct Verdict {
     /// What the shards should believe in place of the chain thread's word.
     pub overruled: Option<bool>,
     pub fresh_until: Option<Instant>,

@@ -31,7 +31,7 @@ struct Timing {
     waited: Duration,
 }
 
-pub(super) struct Watch {
+pub struct Watch {
     timings: Arc<Mutex<Vec<Timing>>>,
     window_began: Instant,
     share: Option<f64>,

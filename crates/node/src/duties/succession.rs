@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use picket_log::{Cause, Takeover};
 
-use super::Condition;
+use super::conditions::Condition;
 use crate::instance::Instance;
 
 const LOOK_EVERY: Duration = Duration::from_millis(25);
@@ -59,7 +59,7 @@ pub(super) fn keep(instance: &Arc<Instance>, complaint: &Mutex<Option<Complaint>
         });
         if let Some(other) = better {
             let to = instance.config.host.others()[other].to_string();
-            let reason = instance.health.trouble.lock().clone().map(|(reason, _)| reason);
+            let reason = instance.health.latest_trouble();
             tracing::warn!(to, reason, "handing over to a host that can do better");
             return instance.active.wait().hand_over(Cause::Unreachable, Some(to));
         }

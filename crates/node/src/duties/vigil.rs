@@ -8,9 +8,8 @@ use parking_lot::Mutex;
 use picket_api::shared::Outage;
 use picket_log::{GateState, Offline};
 
-use super::following::{Following, Screen};
 use super::succession::{self, Complaint};
-use super::workers::Watch;
+use crate::health::{Following, Screen, Watch};
 use crate::instance::Instance;
 
 const TICK: Duration = Duration::from_millis(100);

@@ -1,0 +1,43 @@
+//! What this instance answers when the other hosts ask.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use axum::extract::{Path, State};
+use axum::routing::get;
+use axum::{Json, Router};
+use picket_config::Service;
+use picket_mesh::StatusCode;
+
+use super::conditions;
+use crate::health;
+use crate::instance::Instance;
+
+/// Starts answering the other hosts.
+pub fn serve(instance: &Arc<Instance>) -> Result<()> {
+    type Shared = State<Arc<Instance>>;
+    let routes = Router::new()
+        .route("/report", get(async |State(node): Shared| Json(node.member.report())))
+        .route("/condition", get(async |State(node): Shared| Json(conditions::own(&node))))
+        .route(
+            "/cpu-trial",
+            get(async |State(node): Shared| {
+                Json(tokio::task::block_in_place(|| health::cpu_trial(node.config.node.workers())))
+            }),
+        )
+        .route("/files", get(async |State(node): Shared| Json(node.shared.from_files.clone())))
+        .route("/history", get(async |State(node): Shared| Json(node.history.archive.held())))
+        .route(
+            "/history/{number}",
+            get(async |State(node): Shared, Path(number)| {
+                let file = tokio::task::block_in_place(|| node.history.archive.file(number));
+                file.map_err(|error| (StatusCode::NOT_FOUND, error.to_string()))
+            }),
+        )
+        .with_state(instance.clone())
+        .merge(instance.api.mesh_routes());
+    let config = &instance.config;
+    let _context = instance.runtime.enter();
+    tokio::spawn(picket_mesh::serve(config.listen(Service::NodeMesh), &config.tls()?, routes)?);
+    Ok(())
+}

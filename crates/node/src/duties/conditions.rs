@@ -1,0 +1,55 @@
+//! The hosts tell each other how well they could serve.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use picket_channel::Height;
+use serde::{Deserialize, Serialize};
+
+use crate::instance::Instance;
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// What one host tells the others. Spans are counted back from the answer, or on from it.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Condition {
+    pub is_ready: bool,
+    /// How long ago the first and the last began of its present run of good tests of reach.
+    pub good_run: Option<(Duration, Duration)>,
+    source_height: Option<Height>,
+    /// Only from the active.
+    fresh_for: Option<Duration>,
+}
+
+pub fn own(instance: &Instance) -> Condition {
+    let (health, is_active) = (&instance.health, instance.active.get().is_some());
+    let left = |until: Instant| until.saturating_duration_since(Instant::now());
+    Condition {
+        is_ready: instance.member.report().ready,
+        good_run: health.reach.lock().good_run(),
+        source_height: health.source_height.lock().filter(|_| !is_active),
+        fresh_for: is_active.then(|| health.fresh_until.lock().map(left).unwrap_or_default()),
+    }
+}
+
+/// Keeps up with the other hosts' conditions.
+pub fn start(instance: &Arc<Instance>) {
+    for other in 0..2 {
+        instance.runtime.spawn(listen(instance.clone(), other));
+    }
+}
+
+async fn listen(instance: Arc<Instance>, other: usize) {
+    loop {
+        // Counting from before the question can only shorten the grace.
+        let asked = Instant::now();
+        let condition: Condition =
+            instance.hosts.ask(other, "/condition").await.unwrap_or_default();
+        instance.health.others_heights.lock()[other] = condition.source_height;
+        if let Some(left) = condition.fresh_for.filter(|_| instance.active.get().is_none()) {
+            *instance.health.fresh_until.lock() = asked.checked_add(left);
+        }
+        tokio::time::sleep(ASK_EVERY).await;
+    }
+}

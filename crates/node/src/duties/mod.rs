@@ -1,0 +1,11 @@
+//! An instance's background threads. Each reads the [`Instance`](crate::instance::Instance), whose
+//! parts know nothing of them.
+
+pub mod answers;
+pub mod checkpoints;
+pub mod conditions;
+pub mod history;
+pub mod reach;
+pub mod shared;
+mod succession;
+pub mod vigil;

@@ -1,0 +1,143 @@
+//! `picket instance`: one process's life. It follows the log, may win one epoch, and then exits.
+
+use std::sync::{Arc, OnceLock};
+use std::{fs, panic, thread};
+
+use anyhow::{Context, Result};
+use picket_config::ConfigArg;
+use picket_log::{Cause, HolderId, Member, Timings};
+use picket_store::store_options;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tokio::runtime;
+
+use crate::health::Health;
+use crate::history::Historian;
+use crate::hosts::Hosts;
+use crate::instance::Instance;
+use crate::replica::Replica;
+use crate::takeover::Standing;
+use crate::{duties, logging, shared};
+
+/// The exit status that tells the parent that starting again cannot help.
+pub const EXIT_UNFIT: u8 = 78;
+
+/// One process of the node. `picket node` starts it
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    config: ConfigArg,
+    /// The name of this process in the lease, never used before
+    #[arg(long)]
+    holder: HolderId,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    // A thread that has panicked leaves state that nobody can vouch for. A standby takes over.
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        report(info);
+        exit(101);
+    }));
+    match live(args) {
+        Ok(()) => finish(0),
+        Err(error) => {
+            logging::print(format!("picket: {error:#}"));
+            finish(if is_lasting(&error) { EXIT_UNFIT } else { 1 })
+        }
+    }
+}
+
+fn live(args: Args) -> Result<()> {
+    let signals = Signals::new([SIGINT, SIGTERM])?;
+    let config = args.config.load()?;
+    // Only the parent of 0.3.0 starts us on an old folder. It must end, and be started anew.
+    picket_migrate::refuse_old_folder(&config)?;
+    let folder = config.node_dir();
+    fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let mesh = picket_mesh::Client::new(&config.tls()?);
+    let hosts = Hosts::new(&config, &mesh, runtime.handle().clone());
+    let standing = Standing::prepare(&config)?;
+    let (health, shared) = (Arc::<Health>::default(), Arc::new(shared::Keeper::new(&config)?));
+    runtime.spawn_blocking(picket_channel::curve::prepare);
+    let member = Member::start(picket_log::Options {
+        store: store_options(&config)?,
+        host: config.host.to_string(),
+        holder: args.holder,
+        mark_path: folder.join("mark"),
+        timings: Timings {
+            offline_after: config.lease.offline_after(),
+            ..Timings::with_lease(config.lease.length())
+        },
+        others: hosts.for_log(),
+    })?;
+    let history = Arc::new(Historian::new(folder.join("history"), hosts.clone()));
+    let (handle, active) = (member.handle(), OnceLock::new());
+    let shown =
+        crate::api::Member { log: handle.clone(), health: health.clone(), shared: shared.clone() };
+    let api = picket_api::Api::start(&config, shown, mesh)?;
+    let instance = Arc::new(Instance {
+        config,
+        member: handle,
+        hosts,
+        api,
+        history,
+        health,
+        shared,
+        active,
+        runtime,
+    });
+
+    duties::answers::serve(&instance)?;
+    instance.spawn("history", duties::history::keep);
+    instance.spawn("shared", duties::shared::keep);
+    duties::conditions::start(&instance);
+    instance.spawn("signals", |instance| stop_on_signal(instance, signals));
+
+    let channel_list = picket_recovery::Keeper::start(&instance.config)?;
+    let targets = crate::reach::Targets::default();
+    let mut replica = Replica::new(
+        instance.history.clone(),
+        instance.shared.clone(),
+        channel_list,
+        targets.clone(),
+    );
+    duties::reach::start(&instance, targets);
+    let log = member.follow(&mut replica)?;
+    standing.take_over(&instance, replica, log.clone())?;
+    let ended = log.wait_ended();
+    tracing::info!(%ended, "the epoch is over");
+    Ok(())
+}
+
+/// Finishes the API's calls. An active instance then hands over, and waits only so long for a store
+/// that does not answer.
+fn stop_on_signal(instance: &Instance, mut signals: Signals) {
+    signals.forever().next();
+    instance.api.close();
+    if let Some(active) = instance.active.get() {
+        active.hand_over(Cause::Shutdown, None);
+        thread::sleep(instance.config.lease.offline_after());
+    }
+    finish(0);
+}
+
+fn is_lasting(error: &anyhow::Error) -> bool {
+    use picket_log::Error::{Options, OtherCluster, Unreadable, WrongSeed};
+    error.is::<picket_migrate::NotMigrated>()
+        || matches!(
+            error.downcast_ref(),
+            Some(Options(_) | OtherCluster { .. } | WrongSeed | Unreadable(_))
+        )
+}
+
+fn finish(status: u8) -> ! {
+    logging::flush();
+    exit(status)
+}
+
+/// Ends the process at once, with nothing flushed or dropped: the kernel resets its sockets.
+fn exit(status: u8) -> ! {
+    signal_hook::low_level::exit(status.into())
+}

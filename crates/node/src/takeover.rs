@@ -1,0 +1,121 @@
+//! Becoming the active: a standby's state is split among workers, and the services start.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bitcoin::constants::ChainHash;
+use picket_channel::Keys;
+use picket_config::Config;
+use picket_log::Log;
+use picket_router::{Backlog, Directory, Item, Profile, Record, Settings};
+use picket_transport::Prepared;
+use picket_transport::floating::{FloatingAddress, Succession};
+
+use crate::active::Active;
+use crate::chain::Ties;
+use crate::health::Screen;
+use crate::instance::Instance;
+use crate::journal::Journal;
+use crate::replica::Replica;
+use crate::worker::Worker;
+use crate::workers::Workers;
+use crate::{duties, shared};
+
+/// All that a takeover needs and that can be made without an epoch.
+pub struct Standing {
+    settings: Arc<Settings>,
+    directory: Arc<Directory>,
+    endpoints: Vec<Prepared>,
+    floating: Option<FloatingAddress>,
+    chain: picket_chain::Options,
+}
+
+impl Standing {
+    pub fn prepare(config: &Config) -> Result<Self> {
+        let settings = Arc::new(Settings {
+            keys: Keys::from_seed(config.seed()?.expose()),
+            limits: config.channels.clone(),
+            chain_hash: ChainHash::using_genesis_block_const(config.network.name().parse()?),
+            profile: Profile {
+                alias: config.node.alias.clone(),
+                addresses: config.peer_addresses(),
+            },
+            policy: shared::policy(config.fees),
+            former_policy: None,
+            max_expiry: config.fees.max_expiry,
+            reconnect_wait: config.node.reconnect_wait(),
+            backlog: Backlog::default(),
+            // The log grows to several times the state before a checkpoint trims it.
+            state_bytes: (config.store.quota_mb as usize / 8).max(16) << 20,
+        });
+        let directory = Arc::new(Directory::new(config.node.workers()));
+        let owners = directory.clone();
+        let (listen, floating) = crate::floating::prepare(config)?;
+        let options = picket_transport::Options {
+            node_secret: settings.keys.node_secret(),
+            listen,
+            proxy: config.node.tor_proxy,
+            features: picket_router::features(),
+            chain_hash: settings.chain_hash,
+            limits: picket_transport::Limits::default(),
+            shard_of: Arc::new(move |peer| owners.shard_of_peer(&(*peer).into())),
+        };
+        let endpoints = picket_transport::endpoints(options, directory.shards())?;
+        Ok(Self { settings, directory, endpoints, floating, chain: crate::chain::options(config)? })
+    }
+
+    /// Starts forwarding from `replica`, which holds every record committed before `log`'s epoch.
+    pub fn take_over(self, instance: &Arc<Instance>, mut replica: Replica, log: Log) -> Result<()> {
+        let Self { mut settings, directory, endpoints, floating, chain } = self;
+        shared::impose(&instance.shared.choices(), Arc::make_mut(&mut settings));
+        if !log.memory_survived() {
+            // It must be the epoch's first record: successors take any record as proof of this one.
+            log.append(Record::of(&Item::Doubt).bytes());
+            replica.router.apply(Item::Doubt);
+        }
+        let journal = Journal::new(log, instance.history.clone());
+        let claim = |address: FloatingAddress| {
+            let (epoch, is_in_doubt) = (journal.log.epoch(), !journal.log.memory_survived());
+            let succession = Succession { epoch, routes: replica.routes, is_in_doubt };
+            address.claim(journal.log.gate(), succession, journal.clone())
+        };
+        let floating = floating.map(claim).transpose()?;
+        let shares = picket_router::resume(replica.router, &directory, &mut rand::rng());
+        let (workers, inboxes) = Workers::new(directory, endpoints.iter().map(Prepared::waker));
+        let history = instance.history.clone();
+        let screen = Arc::new(Screen::new(workers.clone()));
+        let ties = Ties {
+            journal: journal.clone(),
+            workers: workers.clone(),
+            screen: screen.clone(),
+            history,
+            htlc_fees: Arc::default(),
+        };
+        let ties = Arc::new(ties);
+        let service = picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);
+        let view = service.last_view();
+        let active = Active { journal, workers, chain: service.handle(), floating };
+
+        // All listen before any worker runs: a connection that is being resumed blocks the port.
+        let open = |each: Prepared| each.open(active.journal.log.gate(), active.floating.clone());
+        let endpoints: Result<Vec<_>, _> = endpoints.into_iter().map(open).collect();
+        let endpoints = endpoints.context("cannot listen for peers")?;
+        for ((share, endpoint), inbox) in shares.into_iter().zip(endpoints).zip(inboxes) {
+            let (settings, view, active) = (settings.clone(), view.clone(), active.clone());
+            instance.spawn("worker", move |_| {
+                Worker::new(share.start(settings, view), endpoint, inbox, active).run();
+            });
+        }
+        let active = instance.active.get_or_init(|| active).clone();
+        instance.spawn("chain", move |instance| {
+            // The service must know every channel before it looks at a block.
+            instance.runtime.block_on(active.workers.ask_each(|_| ()));
+            service.run();
+        });
+        instance.spawn("vigil", move |instance| duties::vigil::keep(instance, &screen));
+        duties::shared::found(instance, instance.active.wait());
+        instance.api.attach(Arc::new(crate::api::Ties(instance.clone())));
+        instance.spawn("checkpoints", duties::checkpoints::keep);
+        Ok(())
+    }
+}
