@@ -14,17 +14,43 @@ use crate::shared::Token;
 pub const TOKEN_HEADER: &str = "macaroon";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
+#[allow(dead_code)]
 pub enum Call {
     /// Any host answers by itself.
     Status,
     Read,
+    /// A read whose answer is a stream.
+    Stream,
     /// A change that does no harm if it is made twice.
     Set,
     /// A change that spends coins, and is sent again only if it was certainly not started.
     Spend,
+    /// The same, with an answer that is a stream.
+    SpendStream,
+    /// A stream each way. It is never sent again.
+    Duplex,
 }
 
+/// The changes that the fees token may make.
+const PRICING: [&str; 3] = [
+    "/lnrpc.Lightning/UpdateChannelPolicy",
+    "/routerrpc.Router/UpdateChanStatus",
+    "/picket.Operator/SetFees",
+];
+
 impl Call {
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Status | Self::Read | Self::Stream)
+    }
+
+    pub fn is_stream(self) -> bool {
+        matches!(self, Self::Stream | Self::SpendStream | Self::Duplex)
+    }
+
+    pub fn may_be_repeated(self) -> bool {
+        self.is_read() || self == Self::Set
+    }
+
     fn of(path: &str) -> Result<Self, Status> {
         let (service, method) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
         Ok(match (service, method) {
@@ -53,6 +79,8 @@ impl Call {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
     Read,
+    /// Reading, and setting the terms on which channels forward.
+    Fees,
     Admin,
     /// Changing tokens, and nothing else. Its token derives from the seed, so a stolen admin token
     /// can neither make another nor lock the operator out.
@@ -83,6 +111,7 @@ impl Tokens {
         let is =
             |kind| choices.tokens.iter().any(|token| token.sha256 == hash && token.kind == kind);
         (is(Token::ADMIN).then_some(Access::Admin))
+            .or(is(Token::FEES).then_some(Access::Fees))
             .or(is(Token::READONLY).then_some(Access::Read))
             .or((hash == self.keyholder).then_some(Access::Keyholder))
     }
@@ -104,7 +133,8 @@ impl Tokens {
                     "tokens are managed by `picket token`, with a key that allows nothing else",
                 ))
             }
-            (Call::Set | Call::Spend, Access::Read) => {
+            (call, Access::Fees) if PRICING.contains(&path) => Ok(call),
+            (call, Access::Read | Access::Fees) if !call.is_read() => {
                 Err(Status::permission_denied("this call needs admin.token"))
             }
             (call, _) => Ok(call),

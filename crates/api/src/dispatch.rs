@@ -1,6 +1,6 @@
 //! Gets each call to the active instance, wherever it is, and waits out a takeover.
 //!
-//! All calls are unary, so a standby passes them on as plain HTTP/2 without decoding them.
+//! A standby passes calls on as plain HTTP/2 without decoding them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +23,7 @@ use crate::access::{Call, TOKEN_HEADER, Tokens};
 use crate::instance::Instance;
 use crate::resend::{is_unstarted, never_arrived, rebuild, unstarted};
 use crate::stamp::Stamp;
+use crate::streams::until;
 
 /// Holds the [`Stamp`] of a call that a standby passed on. That is never passed on again.
 const PASSED_ON: &str = "picket-passed-on";
@@ -80,15 +81,45 @@ impl Dispatcher {
         })
     }
 
-    async fn answer(&self, request: Request) -> Result<Response, Status> {
+    async fn answer(self: Arc<Self>, request: Request) -> Result<Response, Status> {
+        self.await_token(request.headers()).await;
+        let call = self.tokens.admit(request.uri().path(), request.headers())?;
+        if !call.is_stream() {
+            return self.deliver(call, request).await;
+        }
+        let headers = request.headers().clone();
+        let response = self.deliver(call, request).await?;
+        let epoch = self.epoch();
+        let end = async move {
+            loop {
+                sleep(LOOK_AGAIN_AFTER).await;
+                if self.tokens.access(&headers).is_none() {
+                    return Status::unauthenticated("the token has been revoked");
+                } else if self.epoch() != epoch {
+                    return Status::unavailable("another host has taken over; call again");
+                }
+            }
+        };
+        Ok(response.map(|body| until(body, end)))
+    }
+
+    fn epoch(&self) -> Option<Epoch> {
+        self.instance.member.status().head.map(|head| head.epoch)
+    }
+
+    async fn deliver(&self, call: Call, request: Request) -> Result<Response, Status> {
         let (mut parts, body) = request.into_parts();
-        self.await_token(&parts.headers).await;
-        let call = self.tokens.admit(parts.uri.path(), &parts.headers)?;
+        let (body, mut stream) =
+            if call == Call::Duplex { (Body::empty(), Some(body)) } else { (body, None) };
         let body = axum::body::to_bytes(body, MAX_REQUEST_BYTES).await.map_err(|_| {
             Status::resource_exhausted(format!("a request has at most {MAX_REQUEST_BYTES} bytes"))
         })?;
         let passed_on = parts.headers.remove(PASSED_ON);
-        let stamp = passed_on.as_ref().and_then(Stamp::from_header).filter(|_| call != Call::Read);
+        let stamp = passed_on.as_ref().and_then(Stamp::from_header).filter(|_| !call.is_read());
+        let mut copy = || match stream.take() {
+            Some(stream) => rebuild(&parts, &body).map(|_| tonic::body::Body::new(stream)),
+            None => rebuild(&parts, &body),
+        };
         // A copy that went unanswered, and may yet arrive.
         let mut stray: Option<Stamp> = None;
         let mut obstacle = "no instance is active; see `picket status`".to_owned();
@@ -103,17 +134,20 @@ impl Dispatcher {
             if call == Call::Status || self.instance.is_serving(&status) {
                 // This host may have gone by its files, or by an older log, when the call came.
                 self.tokens.admit(parts.uri.path(), &parts.headers)?;
-                return self.answer_here(call, rebuild(&parts, &body)).await;
+                return self.answer_here(call, copy()).await;
             }
             if let Some(head) = head.filter(|_| passed_on.is_none())
                 && let Some(host) = self.other_holder(head)
                 && stray.is_none_or(|stray| stray.has_expired(head))
             {
-                let mut copy = rebuild(&parts, &body);
+                let mut copy = copy();
                 copy.headers_mut().insert(PASSED_ON, Stamp::of(head).to_header());
-                match self.pass_on(head.epoch, host, copy).await {
+                match self.pass_on(call, head.epoch, host, copy).await {
                     Ok(response) => return Ok(response),
-                    Err(error) if call == Call::Spend && !never_started(&error) => {
+                    Err(error) if call == Call::Duplex => {
+                        return Err(Status::unavailable(format!("{host}: {error}; call again")));
+                    }
+                    Err(error) if !call.may_be_repeated() && !never_started(&error) => {
                         let advice = "it may have taken effect, so look before you repeat it";
                         return Err(Status::unavailable(format!("{host}: {error}; {advice}")));
                     }
@@ -173,6 +207,7 @@ impl Dispatcher {
 
     async fn pass_on(
         &self,
+        call: Call,
         epoch: Epoch,
         host: HostId,
         request: Request<tonic::body::Body>,
@@ -183,12 +218,15 @@ impl Dispatcher {
                 anyhow::ensure!(status.code() != Code::Unavailable, Declined(status));
                 return Ok(status.into_http());
             }
+            if call.is_stream() {
+                return Ok(response.map(Body::new));
+            }
             // Read to the end first, so that an active that dies halfway costs only a retry.
             let (parts, body) = response.into_parts();
             Ok(Response::from_parts(parts, Body::new(body.collect().await?)))
         };
         let superseded = async {
-            while self.instance.member.status().head.is_some_and(|head| head.epoch == epoch) {
+            while self.epoch() == Some(epoch) {
                 sleep(LOOK_AGAIN_AFTER).await;
             }
         };

@@ -17,6 +17,7 @@ mod server;
 pub mod shared;
 mod short_id;
 mod stamp;
+mod streams;
 mod watch;
 
 pub use node::{Change, Failure, Health, Member, Node};

@@ -174,11 +174,10 @@ impl Operator for Operations {
 
     async fn add_token(&self, request: Request<AddTokenRequest>) -> Answer<Empty> {
         let AddTokenRequest { kind, sha256, keep_old } = request.into_inner();
-        let sha256 =
-            sha256.parse().ok().filter(|_| [Token::ADMIN, Token::READONLY].contains(&&*kind));
+        let sha256 = sha256.parse().ok().filter(|_| Token::KINDS.contains(&&*kind));
         let sha256 = sha256.ok_or_else(|| {
             Status::invalid_argument(
-                "a token is `admin` or `readonly`, with a hash of 64 hex digits",
+                "a token is `admin`, `fees` or `readonly`, with a hash of 64 hex digits",
             )
         })?;
         self.choose(move |choices| choices.add_token(Token { kind, sha256 }, keep_old)).await?;

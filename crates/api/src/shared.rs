@@ -46,7 +46,7 @@ pub struct Choices {
 /// A token that the API accepts.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Token {
-    /// `admin` or `readonly`. Any other allows nothing.
+    /// `admin`, `fees` or `readonly`. Any other allows nothing.
     pub kind: String,
     pub sha256: sha256::Hash,
 }
@@ -92,6 +92,8 @@ impl Shared {
 impl Token {
     pub const ADMIN: &str = "admin";
     pub const READONLY: &str = "readonly";
+    pub const FEES: &str = "fees";
+    pub const KINDS: [&str; 3] = [Self::ADMIN, Self::FEES, Self::READONLY];
 
     pub fn new(kind: &str, text: &str) -> Self {
         Self { kind: kind.into(), sha256: sha256::Hash::hash(text.as_bytes()) }
@@ -102,7 +104,11 @@ impl Token {
     }
 
     pub fn in_file(config: &Config, kind: &str) -> Result<Self> {
-        let text = if kind == Self::ADMIN { config.admin_token() } else { config.readonly_token() };
+        let text = match kind {
+            Self::ADMIN => config.admin_token(),
+            Self::FEES => config.fees_token(),
+            _ => config.readonly_token(),
+        };
         Ok(Self::new(kind, text?.expose()))
     }
 }

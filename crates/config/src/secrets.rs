@@ -114,6 +114,16 @@ impl Config {
     pub fn readonly_token(&self) -> Result<Secret<String>> {
         read_token("files.readonly_token", &self.files.readonly_token)
     }
+
+    /// The token that may also set fees, if `picket token rotate fees` has made one here.
+    pub fn fees_token(&self) -> Result<Secret<String>> {
+        read_token("the fees token", &self.fees_token_path())
+    }
+
+    /// Where that is kept: beside the admin token.
+    pub fn fees_token_path(&self) -> PathBuf {
+        self.files.admin_token.with_file_name("fees.token")
+    }
 }
 
 impl ChainEndpoint {

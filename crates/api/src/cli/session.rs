@@ -53,7 +53,7 @@ impl Session {
     pub async fn open(config: Config, only: Option<HostId>, access: Access) -> Result<Self> {
         let token = match access {
             Access::Read => config.readonly_token()?.expose().clone(),
-            Access::Admin => config.admin_token()?.expose().clone(),
+            Access::Fees | Access::Admin => config.admin_token()?.expose().clone(),
             Access::Keyholder => keyholder_token(&config)?,
         };
         let token = Token(hex::encode(token).parse()?);

@@ -43,7 +43,8 @@ enum TokenAction {
     /// Make a new token, revoke the others of its kind, and write it to this host's token file.
     /// Then copy that file to the other hosts and to your tools. Nothing needs a restart
     Rotate {
-        #[arg(value_parser = [Token::ADMIN, Token::READONLY])]
+        /// `fees` may read, and set what channels charge and carry. It cannot move money
+        #[arg(value_parser = Token::KINDS)]
         kind: String,
         /// Leave the old tokens valid, to revoke them once every tool has the new one
         #[arg(long)]
@@ -119,9 +120,12 @@ async fn rotate(
     kind: String,
     keep_old: bool,
 ) -> Result<()> {
-    let files = &config.files;
-    let path = if kind == Token::ADMIN { &files.admin_token } else { &files.readonly_token };
-    let path = fs::canonicalize(path).unwrap_or_else(|_| path.clone());
+    let path = match &*kind {
+        Token::ADMIN => config.files.admin_token.clone(),
+        Token::FEES => config.fees_token_path(),
+        _ => config.files.readonly_token.clone(),
+    };
+    let path = fs::canonicalize(&path).unwrap_or(path);
     let (text, draft) = (init::new_token(), path.with_added_extension("new"));
     fs::remove_file(&draft).ok();
     init::write_private(&draft, &text)?;
