@@ -1,13 +1,14 @@
 //! Which shard owns which peer and channel.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId};
 use picket_gossip::Catalog;
 
 use crate::Replays;
-use crate::shard::Allowance;
+use crate::schedule::Allowance;
 
 /// The index of a shard and of its worker.
 pub type ShardId = usize;
@@ -22,7 +23,7 @@ pub struct Directory {
     /// An onion may be replayed over any channel.
     pub(crate) replays: Mutex<Replays>,
     /// A backlog may fall on any shard.
-    pub(crate) allowance: Allowance,
+    pub(crate) allowance: Arc<Allowance>,
     /// The size of each shard's state.
     bytes: Mutex<Vec<usize>>,
 }

@@ -15,6 +15,7 @@ mod policy;
 mod record;
 mod replays;
 mod resume;
+mod schedule;
 mod settings;
 mod shard;
 mod state;

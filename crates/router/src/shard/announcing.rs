@@ -70,7 +70,7 @@ impl Shard {
         self.announcing.reviewed = keys.get(REVIEWED_PER_TICK - 1).copied();
         let env = self.settings.env(&self.chain);
         let owes_feerate = |key: &&ChannelKey| self.state.links[key].channel.owes_feerate(&env);
-        self.touched.extend(keys.iter().filter(owes_feerate));
+        self.scheduler.touch(keys.iter().filter(owes_feerate).copied());
         keys.into_iter().for_each(|key| self.announce(key));
 
         let (settings, unix_s) = (&self.settings, self.now.unix_s());
@@ -180,7 +180,7 @@ impl Shard {
 
     pub(super) fn learn_signatures(&mut self, peer: NodeId, theirs: &AnnouncementSignatures) {
         let id = theirs.channel_id.into();
-        let Some(&key) = self.contacts[&peer].channels.get(&id) else { return };
+        let Some(&key) = self.peers.contacts[&peer].channels.get(&id) else { return };
         let channel = &self.state.links[&key].channel;
         // The peer may see blocks first, and Core Lightning's can overtake its `channel_ready`.
         if !channel.is_ready() {

@@ -28,26 +28,26 @@ impl Shard {
     /// Adds about `budget_bytes` of images to this turn, and says how many bytes that was. Zero
     /// means that the checkpoint is complete.
     pub fn continue_checkpoint(&mut self, budget_bytes: usize) -> usize {
-        let start = self.record.bytes().len();
-        while self.record.bytes().len() - start < budget_bytes {
+        let start = self.turn.record.bytes().len();
+        while self.turn.record.bytes().len() - start < budget_bytes {
             if let Some(id) = self.checkpoint.peers.pop() {
                 let Some(peer) = self.state.peers.get(&id) else { continue };
-                self.record.push(&peer.clone().item(id));
+                self.turn.record.push(&peer.clone().item(id));
             } else if let Some(key) = self.checkpoint.links.pop() {
                 let Some(link) = self.state.links.get(&key) else { continue };
-                self.record.push(&Item::Link(link.clone()));
+                self.turn.record.push(&Item::Link(link.clone()));
                 if link.burn > Msat::ZERO {
-                    self.record.push(&Item::Burn(key, link.burn));
+                    self.turn.record.push(&Item::Burn(key, link.burn));
                 }
             } else if let Some(row) = self.checkpoint.replays.take()
                 && let Some((image, next)) = self.directory.replays.lock().image(row)
             {
-                self.record.push(&Item::Replays(image));
+                self.turn.record.push(&Item::Replays(image));
                 self.checkpoint.replays = Some(next);
             } else {
                 break;
             }
         }
-        self.record.bytes().len() - start
+        self.turn.record.bytes().len() - start
     }
 }

@@ -12,17 +12,19 @@ impl Shard {
     /// Takes the chain's latest state, and closes channels whose HTLCs cannot wait any longer.
     pub fn set_chain(&mut self, chain: View) {
         if chain.is_fresh && !self.chain.is_fresh {
-            self.touched.extend(self.queues.keys());
+            self.scheduler.touch(self.queues.keys().copied());
         }
         let tip = chain.height;
         self.chain = chain;
-        self.busy.retain(|key| self.state.link(*key).is_some_and(|link| link.has_htlcs()));
+        self.deadlines
+            .busy
+            .retain(|key| self.state.link(*key).is_some_and(|link| link.has_htlcs()));
         let is_overdue = |key: &ChannelKey| must_close(&self.state.links[key].channel, tip);
-        let overdue: Vec<_> = self.busy.iter().copied().filter(is_overdue).collect();
+        let overdue: Vec<_> = self.deadlines.busy.iter().copied().filter(is_overdue).collect();
         self.note_blocked(&overdue);
         overdue.into_iter().for_each(|key| self.close_if_overdue(key));
         let is_left = |key: &ChannelKey| is_abandoned(&self.state.links[key].channel, tip);
-        for key in self.busy.iter().copied().filter(is_left).collect::<Vec<_>>() {
+        for key in self.deadlines.busy.iter().copied().filter(is_left).collect::<Vec<_>>() {
             self.overrule_claim(key);
             self.force_close(key, "an HTLC expired two weeks ago and was never taken back");
         }
@@ -87,7 +89,7 @@ impl Shard {
     /// Gives the chain service the latest state of the channel, if it is closed.
     pub(super) fn enforce(&mut self, key: ChannelKey) {
         let closed = self.channel(key).filter(|channel| channel.is_closed()).cloned();
-        self.output.chain.extend(closed.map(|channel| ToChain::Enforce(Box::new(channel))));
+        self.turn.output.chain.extend(closed.map(|channel| ToChain::Enforce(Box::new(channel))));
     }
 
     /// Forgets a swept channel once no forward depends on it.
@@ -101,20 +103,20 @@ impl Shard {
             return;
         }
         let peer = channel.peer();
-        self.line.htlcs -= link.htlcs();
+        self.scheduler.count_htlcs(link.htlcs(), 0);
         self.directory.remove(channel);
         self.announcing.forget(channel);
         self.openings.unconfirmed.remove(&(peer, key));
-        let contact = self.contacts.get_mut(&peer).expect("a channel's peer has a contact");
+        let contact = self.peers.contacts.get_mut(&peer).expect("a channel's peer has a contact");
         contact.channels.remove(&channel.id());
         if contact.channels.is_empty() {
             if contact.session.is_none() {
-                self.contacts.remove(&peer);
+                self.peers.contacts.remove(&peer);
             }
             self.change(Item::Peer(peer, None));
-            self.output.dials.push((peer, None));
+            self.turn.output.dials.push((peer, None));
         }
         self.change(Item::Removed(key));
-        self.output.chain.push(ToChain::Forget(key));
+        self.turn.output.chain.push(ToChain::Forget(key));
     }
 }

@@ -8,11 +8,21 @@ use picket_channel::{ChannelId, ChannelKey, NodeId, PeerAddress, Side};
 use picket_gossip::Reader;
 
 use super::Shard;
+use super::stalls::Stalls;
 use crate::{Connection, Peer};
 
 /// A peer that hangs up by itself gets this long, because most such breaks are passing ones. A
 /// break that the node caused gets the whole of `Settings::reconnect_wait`.
 const WAIT_AFTER_HANG_UP: Duration = Duration::from_secs(15);
+
+/// Who is connected, and who is waited for.
+#[derive(Default)]
+pub(super) struct Peers {
+    pub(super) contacts: BTreeMap<NodeId, Contact>,
+    /// Disconnected peers that payments still wait for, and until when.
+    pub(super) awaited: BTreeMap<NodeId, Duration>,
+    pub(super) stalls: Stalls,
+}
 
 /// What is known in memory of a peer that is connected or has a channel.
 #[derive(Default)]
@@ -45,7 +55,7 @@ impl Shard {
         for key in self.channels_with(peer) {
             // `channel_reestablish` waits for a write of its own. A superseded instance whose clock
             // has stopped would otherwise show the peer an old state, and the peer would close.
-            self.record.begin();
+            self.turn.record.begin();
             self.decide(key, |channel, env, effects| channel.connected(env, effects));
         }
         self.ask_for_profile(peer);
@@ -75,43 +85,43 @@ impl Shard {
             reader: Reader::default(),
             introduction: Peer::default(),
         };
-        self.contacts.entry(peer).or_default().session = Some(session);
-        self.awaited.remove(&peer);
+        self.peers.contacts.entry(peer).or_default().session = Some(session);
+        self.peers.awaited.remove(&peer);
         self.update_peer(peer, |known| known.absent = false);
     }
 
     /// `peer`'s connection has ended, by this node's doing or not.
     pub fn handle_disconnected(&mut self, peer: NodeId, by_us: bool) {
-        let Some(contact) = self.contacts.get_mut(&peer) else { return };
+        let Some(contact) = self.peers.contacts.get_mut(&peer) else { return };
         if contact.session.take().is_none() {
             return;
         }
         self.openings.abandon(peer);
         if contact.channels.is_empty() {
-            self.contacts.remove(&peer);
+            self.peers.contacts.remove(&peer);
             return;
         }
         for key in contact.channels.values() {
             self.state.links.get_mut(key).expect("contacts list links").channel.disconnected();
-            self.pacing.disconnected(*key);
+            self.scheduler.disconnected(*key);
             self.unread.remove(key);
         }
         let longest = self.settings.reconnect_wait;
         let wait = if by_us { longest } else { longest.min(WAIT_AFTER_HANG_UP) };
-        self.awaited.insert(peer, self.now.online + wait);
+        self.peers.awaited.insert(peer, self.now.online + wait);
     }
 
     /// `peer` has fallen behind in reading, or caught up. It is offered nothing in between.
     pub fn handle_backed_up(&mut self, peer: NodeId, backed_up: bool) {
         if let Some(session) = self.session_mut(peer) {
             session.backed_up = backed_up;
-            self.touched.extend(self.channels_with(peer));
+            self.scheduler.touch(self.channels_with(peer));
         }
     }
 
     /// Each connected peer, its address, and whether it dialled.
     pub fn connected_peers(&self) -> impl Iterator<Item = (NodeId, SocketAddr, bool)> {
-        self.contacts.iter().filter_map(|(id, contact)| {
+        self.peers.contacts.iter().filter_map(|(id, contact)| {
             contact.session.as_ref().map(|session| (*id, session.address, session.inbound))
         })
     }
@@ -124,15 +134,20 @@ impl Shard {
                 channel.scid().is_some() || channel.terms().funder == Side::Local
             })
         };
-        if self.contacts.get(&peer).is_some_and(|contact| contact.channels.values().any(is_real)) {
+        if self
+            .peers
+            .contacts
+            .get(&peer)
+            .is_some_and(|contact| contact.channels.values().any(is_real))
+        {
             let addresses = self.state.peers.get(&peer).map(Peer::addresses);
-            self.output.dials.push((peer, Some(addresses.unwrap_or_default())));
+            self.turn.output.dials.push((peer, Some(addresses.unwrap_or_default())));
         }
     }
 
     pub(super) fn give_up_on_peers(&mut self) {
         let now = self.now.online;
-        let gone: Vec<_> = self.awaited.extract_if(.., |_, until| *until <= now).collect();
+        let gone: Vec<_> = self.peers.awaited.extract_if(.., |_, until| *until <= now).collect();
         for (peer, _) in gone {
             self.update_peer(peer, |known| known.absent = true);
         }
@@ -159,14 +174,14 @@ impl Shard {
         tracing::warn!(%peer, %channel, reason, "disconnecting a peer");
         self.send_all(peer, [picket_channel::warning(channel, reason)]);
         let connection = self.session(peer).map(|session| session.connection);
-        self.output.disconnects.extend(connection);
+        self.turn.output.disconnects.extend(connection);
         self.handle_disconnected(peer, false);
     }
 
     /// Output belongs to the present connection. With none it is dropped: reestablishing repeats it.
     pub(super) fn send_all(&mut self, peer: NodeId, messages: impl IntoIterator<Item = Vec<u8>>) {
         if let Some(connection) = self.session(peer).map(|session| session.connection) {
-            self.output.messages.extend(messages.into_iter().map(|bytes| (connection, bytes)));
+            self.turn.output.messages.extend(messages.into_iter().map(|bytes| (connection, bytes)));
         }
     }
 
@@ -175,15 +190,15 @@ impl Shard {
     }
 
     pub(super) fn channels_with(&self, peer: NodeId) -> Vec<ChannelKey> {
-        let contact = self.contacts.get(&peer);
+        let contact = self.peers.contacts.get(&peer);
         contact.map(|contact| contact.channels.values().copied().collect()).unwrap_or_default()
     }
 
     pub(super) fn session(&self, peer: NodeId) -> Option<&Session> {
-        self.contacts.get(&peer)?.session.as_ref()
+        self.peers.contacts.get(&peer)?.session.as_ref()
     }
 
     pub(super) fn session_mut(&mut self, peer: NodeId) -> Option<&mut Session> {
-        self.contacts.get_mut(&peer)?.session.as_mut()
+        self.peers.contacts.get_mut(&peer)?.session.as_mut()
     }
 }

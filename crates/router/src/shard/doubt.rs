@@ -20,7 +20,7 @@ impl Shard {
     /// Channels with an HTLC past its deadline that stay open because they are in doubt. Each is
     /// an alert: the HTLC is lost if the state is the latest, and the channel if it is not.
     pub fn blocked_closes(&self) -> impl Iterator<Item = ChannelKey> {
-        self.blocked.iter().copied()
+        self.deadlines.blocked.iter().copied()
     }
 
     /// The peer's `channel_reestablish` was taken.
@@ -44,16 +44,16 @@ impl Shard {
         if self.state.link(key).is_some_and(|link| link.in_doubt) {
             self.change(Item::Vouched(key));
         }
-        if self.blocked.remove(&key) {
+        if self.deadlines.blocked.remove(&key) {
             self.close_if_overdue(key);
         }
     }
 
     /// Raises the alert for those of the `overdue` channels that cannot be closed.
     pub(super) fn note_blocked(&mut self, overdue: &[ChannelKey]) {
-        let before = std::mem::take(&mut self.blocked);
-        self.blocked.extend(overdue.iter().filter(|key| self.state.links[key].in_doubt));
-        for key in self.blocked.difference(&before) {
+        let before = std::mem::take(&mut self.deadlines.blocked);
+        self.deadlines.blocked.extend(overdue.iter().filter(|key| self.state.links[key].in_doubt));
+        for key in self.deadlines.blocked.difference(&before) {
             tracing::error!(
                 channel = %self.state.links[key].channel.terms().funding,
                 "an HTLC is past its deadline, but this channel's state may be old and its peer \

@@ -1,9 +1,11 @@
 //! Incoming HTLCs that reach their expiry, or stay long past it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use picket_channel::{Channel, FailureCode, Height, IncomingHtlc, Outcome, Route, Source};
+use picket_channel::{
+    Channel, ChannelKey, FailureCode, Height, IncomingHtlc, Outcome, Route, Source,
+};
 
 use super::Shard;
 use crate::mail::Settle;
@@ -15,8 +17,16 @@ const PREIMAGE_WAIT: Duration = Duration::from_secs(10);
 /// An honest peer has long since taken its HTLC back, by message or on chain.
 const ABANDONED_BLOCKS: u32 = 2016;
 
-/// HTLCs that are about to be failed, and since when.
-pub(super) type Expiring = BTreeMap<Source, Duration>;
+/// The channels and HTLCs that the chain's height bears on.
+#[derive(Default)]
+pub(super) struct Deadlines {
+    /// At least every channel with an HTLC, so that a block need not visit the idle ones.
+    pub(super) busy: BTreeSet<ChannelKey>,
+    /// Channels that must close for an HTLC's sake, and whose commitment may not be broadcast.
+    pub(super) blocked: BTreeSet<ChannelKey>,
+    /// HTLCs that are about to be failed, and since when.
+    expiring: BTreeMap<Source, Duration>,
+}
 
 /// Whether the peer has left an HTLC with us that only a close will let us forget.
 pub(super) fn is_abandoned(channel: &Channel, tip: Height) -> bool {
@@ -28,20 +38,22 @@ impl Shard {
     /// The next peer might still claim that one. But ours could then no longer be collected, so
     /// waiting would only lose the incoming channel as well.
     pub(super) fn fail_expiring(&mut self) {
-        let (before, now) = (std::mem::take(&mut self.expiring), self.now.online);
+        let (before, now) = (std::mem::take(&mut self.deadlines.expiring), self.now.online);
         if !self.chain.is_fresh {
             return;
         }
-        let channels = self.busy.iter().filter_map(|key| self.state.link(*key));
+        let channels = self.deadlines.busy.iter().filter_map(|key| self.state.link(*key));
         for channel in channels.map(|link| &link.channel).filter(|channel| channel.is_live()) {
             for htlc in channel.incoming() {
                 if self.is_stranded(htlc) {
                     let source = Source { channel: channel.key(), htlc: htlc.id };
-                    self.expiring.insert(source, before.get(&source).copied().unwrap_or(now));
+                    self.deadlines
+                        .expiring
+                        .insert(source, before.get(&source).copied().unwrap_or(now));
                 }
             }
         }
-        let due = self.expiring.extract_if(.., |_, since| *since + PREIMAGE_WAIT <= now);
+        let due = self.deadlines.expiring.extract_if(.., |_, since| *since + PREIMAGE_WAIT <= now);
         for (source, _) in due.collect::<Vec<_>>() {
             tracing::warn!(?source, "failing an HTLC that the chain has not decided in time");
             let outcome = Outcome::Failed(FailureCode::PermanentChannelFailure.into());

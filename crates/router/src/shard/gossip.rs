@@ -102,7 +102,7 @@ impl Shard {
     /// Finds the connections that the catalog's changes have left behind.
     pub(super) fn find_readers(&mut self) {
         let revision = self.directory.catalog.read().revision();
-        let behind = self.contacts.iter().filter(|(_, contact)| {
+        let behind = self.peers.contacts.iter().filter(|(_, contact)| {
             contact.session.as_ref().is_some_and(|session| session.reader.is_behind(revision))
         });
         self.audience.waiting.extend(behind.map(|(peer, _)| *peer));
@@ -150,7 +150,7 @@ impl Shard {
         // Another shard's change is in the log by now, but our output waits only for our records.
         if !messages.is_empty() && self.audience.logged_after < revision {
             self.audience.logged_after = revision;
-            self.record.push(&Item::Barrier);
+            self.turn.record.push(&Item::Barrier);
         }
         self.send_all(peer, messages);
     }

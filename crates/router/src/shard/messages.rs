@@ -26,7 +26,7 @@ impl Shard {
 
     fn dispatch(&mut self, peer: NodeId, message: Message) {
         let id = message.channel_id();
-        let key = self.contacts[&peer].channels.get(&id).copied();
+        let key = self.peers.contacts[&peer].channels.get(&id).copied();
         match (message, key) {
             (Message::Warning(warning), _) => {
                 tracing::debug!(%peer, channel = %id, text = ?warning.data, "a peer warned");
@@ -55,7 +55,7 @@ impl Shard {
         if sabotaged("broadcast_revoked") && matches!(message, Message::CommitmentSigned(_)) {
             let mut stale = self.state.links[&key].channel.clone();
             stale.force_close(&mut Default::default());
-            self.output.chain.push(picket_onchain::ToChain::Enforce(Box::new(stale)));
+            self.turn.output.chain.push(picket_onchain::ToChain::Enforce(Box::new(stale)));
         }
         if sabotaged("close_on_reconnect") && is_reestablish {
             self.force_close(key, "the peer reconnected");
@@ -76,7 +76,7 @@ impl Shard {
                 self.decide(key, |channel, _, effects| channel.stop(effects));
             }
             Some(Err(proof @ Violation::ProvenBehind { .. })) => {
-                self.output.halt = Some(format!("on channel {id}, {proof}"));
+                self.turn.output.halt = Some(format!("on channel {id}, {proof}"));
             }
         }
     }

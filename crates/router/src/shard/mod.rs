@@ -1,6 +1,5 @@
 //! One worker's peers and channels, and the turn in which they change.
 
-mod agenda;
 mod announcing;
 mod checkpoint;
 mod closing;
@@ -9,48 +8,41 @@ mod doubt;
 mod expiries;
 mod gossip;
 mod incoming;
-mod intake;
-mod line;
 mod messages;
 mod opening;
 mod operator;
 mod outgoing;
-mod pacing;
 mod proposing;
 mod resting;
 mod room;
 mod stakes;
 mod stalls;
+mod turn;
 mod unread;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use picket_channel::{Channel, ChannelKey, Effects, Env, Event, NodeId, Notice, Signing};
+use picket_channel::{Channel, ChannelKey, Effects, Env, Event, Notice};
 use picket_history::{Change, Entry};
 use picket_onchain::{ToChain, View};
 use rand_chacha::ChaCha20Rng;
 
 use self::announcing::Announcing;
 use self::checkpoint::Checkpoint;
-use self::connections::Contact;
-use self::expiries::Expiring;
+use self::connections::Peers;
+use self::expiries::Deadlines;
 use self::gossip::Audience;
-pub(crate) use self::intake::Allowance;
-use self::line::{Job, Line};
 use self::opening::Openings;
 use self::outgoing::Queue;
-use self::pacing::Pacing;
 pub use self::proposing::OpenRequest;
 use self::proposing::Proposals;
-use self::stalls::Stalls;
+use self::turn::Turn;
 use self::unread::Unread;
 use crate::mail::Letter;
-use crate::{
-    Connection, Directory, Item, Mail, Now, Output, Record, Settings, ShardId, State, Store,
-};
+use crate::schedule::Scheduler;
+use crate::{Directory, Item, Mail, Now, Settings, ShardId, State, Store};
 
 /// How often waits are checked against their deadlines.
 const TICK: Duration = Duration::from_secs(1);
@@ -64,40 +56,24 @@ pub struct Shard {
     now: Now,
     next_tick: Duration,
     rng: ChaCha20Rng,
+    /// All that is logged. The other fields are rebuilt on a takeover.
     state: State,
-    contacts: BTreeMap<NodeId, Contact>,
-    /// Disconnected peers that payments still wait for, and until when.
-    awaited: BTreeMap<NodeId, Duration>,
+    peers: Peers,
     openings: Openings,
     proposals: Proposals,
-    /// Channels that must close for an HTLC's sake, and whose commitment may not be broadcast.
-    blocked: BTreeSet<ChannelKey>,
+    deadlines: Deadlines,
     /// Forwards that wait for their outgoing channel.
     queues: BTreeMap<ChannelKey, Queue>,
-    /// Channels that may have something to sign when the turn ends.
-    touched: BTreeSet<ChannelKey>,
-    /// At least every channel with an HTLC, so that a block need not visit the idle ones.
-    busy: BTreeSet<ChannelKey>,
-    pacing: Pacing,
-    stalls: Stalls,
-    expiring: Expiring,
+    /// Peers' signatures that wait to be checked.
+    unread: BTreeMap<ChannelKey, Unread>,
+    scheduler: Scheduler,
     /// How many onions a channel may keep, given the size of the whole state.
     max_onions: usize,
-    line: Line,
-    unread: BTreeMap<ChannelKey, Unread>,
-    /// Until when overload is not reported again.
-    overload_reported_until: Duration,
     announcing: Announcing,
     audience: Audience,
     checkpoint: Checkpoint,
     stats: Stats,
-    /// Signatures that the turn has decided on, and makes once its record is on its way.
-    signings: Vec<(NodeId, Signing)>,
-    /// Peers with a channel whose event is in `record`.
-    changed: Vec<NodeId>,
-    record: Record,
-    history: Vec<Entry>,
-    output: Output,
+    turn: Turn,
 }
 
 /// A shard's totals since the takeover.
@@ -127,7 +103,8 @@ impl Shard {
         let present = state.peers.iter().filter(|(_, peer)| !peer.absent);
         let awaited = present.map(|(id, _)| (*id, settings.reconnect_wait)).collect();
         let keys: Vec<ChannelKey> = state.links.keys().copied().collect();
-        let line = Line::new(settings.backlog, directory.shards());
+        let scheduler =
+            Scheduler::new(settings.backlog, directory.shards(), directory.allowance.clone());
         let mut shard = Self {
             id,
             settings,
@@ -137,30 +114,19 @@ impl Shard {
             next_tick: TICK,
             rng,
             state,
-            contacts: BTreeMap::new(),
-            awaited,
+            peers: Peers { awaited, ..Peers::default() },
             openings: Openings::default(),
             proposals: Proposals::new(),
-            blocked: BTreeSet::new(),
+            deadlines: Deadlines::default(),
             queues: BTreeMap::new(),
-            touched: BTreeSet::new(),
-            busy: BTreeSet::new(),
-            pacing: Pacing::default(),
-            stalls: Stalls::default(),
-            expiring: Expiring::new(),
-            max_onions: usize::MAX,
-            line,
             unread: BTreeMap::new(),
-            overload_reported_until: Duration::ZERO,
+            scheduler,
+            max_onions: usize::MAX,
             announcing: Announcing::default(),
             audience: Audience::default(),
             checkpoint: Checkpoint::default(),
             stats: Stats::default(),
-            signings: Vec::new(),
-            changed: Vec::new(),
-            record: Record::default(),
-            history: Vec::new(),
-            output: Output::default(),
+            turn: Turn::default(),
         };
         keys.into_iter().for_each(|key| shard.adopt(key));
         shard
@@ -188,7 +154,7 @@ impl Shard {
 
     /// How long the next turn may wait if there is no input.
     pub fn patience(&self) -> Duration {
-        let others = [self.pacing.next_end(), self.line.next_move(), self.gossip_due()];
+        let others = [self.scheduler.next_move(), self.gossip_due()];
         let next = others.into_iter().flatten().fold(self.next_tick, Duration::min);
         next.saturating_sub(self.now.online)
     }
@@ -196,41 +162,40 @@ impl Shard {
     /// Whether the shard has so much to do that a few milliseconds matter less than the cost of
     /// each write to the store.
     pub fn is_loaded(&self) -> bool {
-        self.pacing.is_busy() || self.line.is_crowded()
+        self.scheduler.is_loaded()
     }
 
     /// Whether so many HTLCs are pending that channels wait in line.
     pub fn has_backlog(&self) -> bool {
-        self.line.has_backlog()
+        self.scheduler.has_backlog()
     }
 
     /// How long to let input gather, from the start of one turn to the next. Behind a backlog it
     /// has gathered already.
     pub fn shortest_turn(&self) -> Duration {
-        let is_behind = self.line.is_crowded() || self.patience().is_zero();
-        if is_behind { Duration::ZERO } else { self.pacing.shortest_turn() }
+        if self.patience().is_zero() { Duration::ZERO } else { self.scheduler.shortest_turn() }
     }
 
     /// Says how the store is keeping up.
     pub fn set_store(&mut self, store: Store) {
-        self.line.store = store;
+        self.scheduler.set_store(store);
     }
 
     /// Sets the time. Call it before each turn.
     pub fn advance(&mut self, now: Now) {
         self.now = now;
-        while let Some((key, kept)) = self.pacing.pop_rested(now.online) {
+        self.scheduler.set_time(now.online);
+        while let Some((key, kept)) = self.scheduler.pop_rested() {
             self.decide(key, |_, _, effects| effects.messages = kept);
         }
         if now.online >= self.next_tick {
             self.next_tick = now.online + TICK;
-            self.pacing.tick(now.online);
+            self.scheduler.tick();
             self.hang_up_on_stalls();
             self.give_up_on_peers();
             self.give_up_on_forwards();
             self.fail_expiring();
             self.measure_state();
-            self.renew_allowance();
             self.review_announcements();
             self.find_readers();
             self.advance_proposals();
@@ -249,71 +214,19 @@ impl Shard {
         }
     }
 
-    /// Signs what is owed (behind a backlog, a part of it), gives `append` the turn's record and the history
-    /// entries within it (unless there is no record), and returns what follows from that record.
-    ///
-    /// `append` is also told whether signatures follow. They are made after it returns, so if it
-    /// starts the commit, the two overlap.
-    pub fn finish_turn(&mut self, append: impl FnOnce(&[u8], Vec<Entry>, bool)) -> Output {
-        self.stir_and_finish_turn(|_| (), append)
-    }
-
-    /// As [`finish_turn`](Self::finish_turn), and first gives `stir` the connections that are no
-    /// longer [at rest](Self::memo_if_at_rest). The log must say so ahead of the turn's record.
-    pub fn stir_and_finish_turn(
-        &mut self,
-        stir: impl FnOnce(&mut dyn Iterator<Item = Connection>),
-        append: impl FnOnce(&[u8], Vec<Entry>, bool),
-    ) -> Output {
-        self.serve_line();
-        self.serve_gossip();
-        stir(&mut self.stirred());
-        self.changed.clear();
-        let record = mem::take(&mut self.record);
-        if !record.bytes().is_empty() {
-            append(record.bytes(), mem::take(&mut self.history), !self.signings.is_empty());
-        }
-        self.finish_signings();
-        self.publish();
-        mem::take(&mut self.output)
-    }
-
-    fn finish_signings(&mut self) {
-        for (peer, signing) in mem::take(&mut self.signings) {
-            self.send_all(peer, [signing.finish()]);
-        }
-    }
-
-    fn serve_line(&mut self) {
-        self.line.begin_turn(self.now.online);
-        loop {
-            while let Some(key) = self.touched.pop_first() {
-                self.line_up(key);
-            }
-            let Some((key, job)) = self.line.first() else { return };
-            // Also before a signature, which then covers more.
-            self.take_in_unread(key);
-            // Only now, because the check rations offers by how long this job has waited.
-            self.line.leave(key, job);
-            if job == Job::Sign {
-                self.offer_and_sign(key);
-            }
-        }
-    }
-
     /// Indexes a channel that is in the state, and tells the chain service of it.
     fn adopt(&mut self, key: ChannelKey) {
         let link = &self.state.links[&key];
         let channel = &link.channel;
-        self.contacts.entry(channel.peer()).or_default().channels.insert(channel.id(), key);
+        self.peers.contacts.entry(channel.peer()).or_default().channels.insert(channel.id(), key);
         if link.has_htlcs() {
-            self.busy.insert(key);
+            self.deadlines.busy.insert(key);
         }
-        self.line.htlcs += link.htlcs();
+        self.scheduler.count_htlcs(0, link.htlcs());
         if channel.scid().is_none() {
             self.openings.unconfirmed.insert((channel.peer(), key));
         }
-        self.output.chain.extend(ToChain::introduce(channel));
+        self.turn.output.chain.extend(ToChain::introduce(channel));
         self.note_burn(key);
     }
 
@@ -333,19 +246,19 @@ impl Shard {
             self.directory.insert(&link.channel);
         }
         if link.has_htlcs() {
-            self.busy.insert(key);
+            self.deadlines.busy.insert(key);
         }
-        self.line.htlcs = self.line.htlcs + link.htlcs() - htlcs;
-        self.touched.insert(key);
+        self.scheduler.count_htlcs(htlcs, link.htlcs());
+        self.scheduler.touch([key]);
         let peer = link.channel.peer();
-        self.changed.extend((!effects.events.is_empty()).then_some(peer));
+        self.turn.changed.extend((!effects.events.is_empty()).then_some(peer));
         for event in effects.events {
             if matches!(&event, Event::Accepted { added, .. } if !added.is_empty()) {
                 self.directory.replays.lock().note(&link.channel, &event);
             }
-            self.record.push(&Item::Channel(key, event));
+            self.turn.record.push(&Item::Channel(key, event));
         }
-        self.pacing.keep_back(key, &mut effects.messages);
+        self.scheduler.keep_back(key, &mut effects.messages);
         self.send_all(peer, effects.messages);
         effects.notices.into_iter().for_each(|notice| self.react(key, notice));
         Some(result)
@@ -368,17 +281,17 @@ impl Shard {
 
     /// Logs and applies a change that is not a channel's own event.
     fn change(&mut self, item: Item) {
-        self.record.push(&item);
+        self.turn.record.push(&item);
         self.state.apply(item);
     }
 
     fn remember(&mut self, entry: Entry) {
-        self.record.push(&Item::History(Change::Add(entry.clone())));
-        self.history.push(entry);
+        self.turn.record.push(&Item::History(Change::Add(entry.clone())));
+        self.turn.history.push(entry);
     }
 
     fn post(&mut self, to: ShardId, letter: Letter) {
-        self.output.mail.push((to, Mail(letter)));
+        self.turn.output.mail.push((to, Mail(letter)));
     }
 
     fn channel(&self, key: ChannelKey) -> Option<&Channel> {

@@ -81,7 +81,7 @@ impl Shard {
 
     pub(super) fn accept_channel(&mut self, peer: NodeId, id: ChannelId, open: &OpenChannel) {
         // A refusal is an `error` by this id, and would fail each channel that the id names.
-        if id == ChannelId::ALL || self.contacts[&peer].channels.contains_key(&id) {
+        if id == ChannelId::ALL || self.peers.contacts[&peer].channels.contains_key(&id) {
             return self.disconnect(peer, id, "that temporary id names an open channel");
         }
         if !self.chain.is_fresh {
@@ -132,7 +132,7 @@ impl Shard {
     }
 
     fn add_channel(&mut self, peer: NodeId, channel: Channel) -> Result<(), Violation> {
-        if self.contacts[&peer].channels.contains_key(&channel.id()) {
+        if self.peers.contacts[&peer].channels.contains_key(&channel.id()) {
             return Err(Violation::Fail("that output already funds a channel".into()));
         }
         if !self.state.peers.contains_key(&peer) {

@@ -8,9 +8,9 @@ use picket_channel::{
 };
 
 use super::Shard;
-use super::line::Job;
 use crate::mail::{Forward, Letter, Settle};
 use crate::policy::check_expiry;
+use crate::schedule::Job;
 use crate::{Directory, Item, Link, Policy, Update};
 
 /// Twice what a channel can have pending. Only a backlog makes more worth keeping.
@@ -45,10 +45,10 @@ impl Shard {
         let is_full = self.queues.get(&key).is_some_and(|queue| queue.len() >= MAX_WAITING);
         let admitted = match self.state.link(key) {
             None => Err(FailureCode::UnknownNextPeer),
-            Some(_) if self.line.store.is_short_of_room => {
+            Some(_) if self.scheduler.store().is_short_of_room => {
                 Err(FailureCode::TemporaryChannelFailure)
             }
-            Some(_) if is_full && !self.waits_for_room() => {
+            Some(_) if is_full && !self.scheduler.waits_for_room() => {
                 Err(FailureCode::TemporaryChannelFailure)
             }
             Some(link) => self.check_usable(link).and_then(|()| {
@@ -59,7 +59,7 @@ impl Shard {
         match admitted {
             Ok(()) => {
                 self.queues.entry(key).or_default().push_back((self.now.online, forward));
-                self.touched.insert(key);
+                self.scheduler.touch([key]);
             }
             Err(code) => self.refuse(key, forward.htlc.source, forward.scid, code),
         }
@@ -92,11 +92,11 @@ impl Shard {
     pub(super) fn line_up(&mut self, key: ChannelKey) {
         let Some(channel) = self.channel(key) else { return };
         let (has_forwards, updates) = (self.has_forwards(channel), channel.unsigned_updates());
-        if !self.pacing.may_sign(key, has_forwards || updates >= FULL_BATCH) {
+        if !self.scheduler.may_sign(key, has_forwards || updates >= FULL_BATCH) {
             return;
         }
         if has_forwards || updates > 0 && channel.can_sign() {
-            self.line.join(key, Job::Sign, self.now.online);
+            self.scheduler.join(key, Job::Sign);
         } else if !self.unread.contains_key(&key) {
             // It may still owe a fee rate or a closing signature.
             self.offer_and_sign(key);
@@ -107,7 +107,7 @@ impl Shard {
     pub(super) fn offer_and_sign(&mut self, key: ChannelKey) {
         let Some(channel) = self.channel(key) else { return };
         let (could_sign, owed) = (channel.can_sign(), channel.unsigned_updates());
-        let (pending, may_wait) = (channel.outgoing().len(), self.waits_for_room());
+        let (pending, may_wait) = (channel.outgoing().len(), self.scheduler.waits_for_room());
         let queue = if self.has_forwards(channel) { self.queues.remove(&key) } else { None };
         let (mut queue, mut waiting) = (queue.unwrap_or_default(), Queue::new());
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
@@ -135,7 +135,7 @@ impl Shard {
             }
             Some((channel.peer(), channel.begin_signing(env, effects)?))
         });
-        self.signings.extend(signing.flatten());
+        self.turn.signings.extend(signing.flatten());
         if !waiting.is_empty() {
             self.queues.insert(key, waiting);
         }
@@ -145,11 +145,10 @@ impl Shard {
             && could_sign
             && link.channel.awaits_revocation()
         {
-            self.pacing.signed(key, owed + offered, link.htlcs(), now);
-            self.line.done(key, Job::Sign, link.htlcs());
+            self.scheduler.signed(key, owed + offered, link.htlcs());
             self.note_burn(key);
         }
-        self.touched.remove(&key);
+        self.scheduler.untouch(key);
         refused.into_iter().for_each(|(source, scid, code)| self.refuse(key, source, scid, code));
     }
 
@@ -179,7 +178,7 @@ impl Shard {
                 self.queues.insert(key, queue);
                 // Those that wait for room try again, and fail if the backlog has passed.
                 if self.channel(key).is_some_and(|channel| self.has_forwards(channel)) {
-                    self.touched.insert(key);
+                    self.scheduler.touch([key]);
                 }
             }
         }

@@ -53,7 +53,7 @@ impl Shard {
         {
             let known = self.state.peers.get(&request.peer).map(crate::Peer::addresses);
             let addresses = [address].into_iter().chain(known.unwrap_or_default());
-            self.output.dials.push((request.peer, Some(addresses.collect())));
+            self.turn.output.dials.push((request.peer, Some(addresses.collect())));
         }
         self.proposals
             .insert(key, Proposed { request, since: self.now.online, stage: Stage::Connecting });
@@ -124,7 +124,7 @@ impl Shard {
     pub(super) fn ask_wallet(&mut self, peer: NodeId, opening: Opening, output: TxOut) {
         let key = opening.key();
         let feerate = self.proposals.get(&key).and_then(|proposed| proposed.request.feerate);
-        self.output.chain.push(ToChain::Fund { key, output, feerate });
+        self.turn.output.chain.push(ToChain::Fund { key, output, feerate });
         self.openings.insert(peer, opening);
     }
 
@@ -169,9 +169,9 @@ impl Shard {
         }
         self.set_stage(key, Stage::Ended(Err(reason.into())));
         self.directory.release(key);
-        self.output.chain.push(ToChain::Forget(key));
+        self.turn.output.chain.push(ToChain::Forget(key));
         if self.channels_with(peer).is_empty() {
-            self.output.dials.push((peer, None));
+            self.turn.output.dials.push((peer, None));
         }
         self.keep_connected(peer);
     }

@@ -26,7 +26,7 @@ impl Shard {
     /// If a successor could carry on with `peer` from the records so far, what it must be told.
     /// Ask between turns, and only once all of the peer's messages have been sent.
     pub fn memo_if_at_rest(&self, peer: NodeId) -> Option<Vec<u8>> {
-        let contact = self.contacts.get(&peer)?;
+        let contact = self.peers.contacts.get(&peer)?;
         let reader = &contact.session.as_ref()?.reader;
         let is_at_rest = !contact.channels.is_empty()
             && !reader.has_query()
@@ -42,7 +42,7 @@ impl Shard {
         link.channel.is_at_rest()
             && !link.is_in_doubt()
             && !self.unread.contains_key(&key)
-            && !self.pacing.has_kept(key)
+            && !self.scheduler.has_kept(key)
             && !self.announcing.has_early(key)
     }
 
@@ -56,7 +56,7 @@ impl Shard {
     ) {
         self.begin_session(peer, connection, address, inbound);
         let Ok(Memo { gossip_filter }) = postcard::from_bytes(memo) else {
-            self.output.disconnects.push(connection);
+            self.turn.output.disconnects.push(connection);
             return self.handle_disconnected(peer, true);
         };
         let recent = u64::from(self.now.unix_s().saturating_sub(GOSSIP_OVERLAP_S));
@@ -77,7 +77,8 @@ impl Shard {
 
     /// The connections of the peers whose channels this turn has changed, and those that it ends.
     pub(super) fn stirred(&self) -> impl Iterator<Item = Connection> {
-        let changed = self.changed.iter().filter_map(|peer| Some(self.session(*peer)?.connection));
-        changed.chain(self.output.disconnects.iter().copied())
+        let changed =
+            self.turn.changed.iter().filter_map(|peer| Some(self.session(*peer)?.connection));
+        changed.chain(self.turn.output.disconnects.iter().copied())
     }
 }

@@ -14,7 +14,7 @@ const ONIONS_WHEN_CROWDED: usize = 8;
 impl Shard {
     /// Adds this shard's size to the node's, and rations onions by that.
     pub(super) fn measure_state(&mut self) {
-        let busy = self.busy.iter().filter_map(|key| self.channel(*key));
+        let busy = self.deadlines.busy.iter().filter_map(|key| self.channel(*key));
         let own =
             self.state.links.len() * CHANNEL_BYTES + busy.map(Channel::htlc_bytes).sum::<usize>();
         let (bytes, budget) =

@@ -29,18 +29,18 @@ pub(super) struct Stalls {
 
 impl Shard {
     pub(super) fn hang_up_on_stalls(&mut self) {
-        if self.now.online < self.stalls.checked + CHECK_EVERY {
+        if self.now.online < self.peers.stalls.checked + CHECK_EVERY {
             return;
         }
         let now = Stalls { checked: self.now.online, ..Stalls::default() };
-        let (before, mut stalled) = (std::mem::replace(&mut self.stalls, now), Vec::new());
+        let (before, mut stalled) = (std::mem::replace(&mut self.peers.stalls, now), Vec::new());
         for channel in self.state.links().map(|link| &link.channel) {
             let (key, mut reason) = (channel.key(), None);
             if channel.is_live() && channel.awaits_revocation() {
                 let signature = (key, channel.remote_number());
                 let checks = before.unanswered.get(&signature).map_or(1, |checks| checks + 1);
                 if checks < UNANSWERED_CHECKS {
-                    self.stalls.unanswered.insert(signature, checks);
+                    self.peers.stalls.unanswered.insert(signature, checks);
                 } else {
                     reason = Some("`commitment_signed` has had no answer for two minutes");
                 }
@@ -50,7 +50,7 @@ impl Shard {
             {
                 let is_connected = self.session(channel.peer()).is_some();
                 let checks = before.dead.get(&key).unwrap_or(&0) + u32::from(is_connected);
-                self.stalls.dead.insert(key, checks);
+                self.peers.stalls.dead.insert(key, checks);
                 let period =
                     checks.next_power_of_two().clamp(FIRST_DEAD_CHECK, LONGEST_DEAD_CHECKS);
                 if is_connected && checks.is_multiple_of(period) {

@@ -6,8 +6,8 @@
 use picket_channel::{ChannelKey, Message, NodeId};
 
 use super::Shard;
-use super::line::Job;
 use crate::Link;
+use crate::schedule::Job;
 
 pub(super) struct Unread {
     peer: NodeId,
@@ -20,8 +20,8 @@ impl Shard {
         if self.session(peer).is_none() {
             return;
         }
-        if matches!(message, Message::CommitmentSigned(_)) && self.line.has_backlog() {
-            self.line.join(key, Job::Check, self.now.online);
+        if matches!(message, Message::CommitmentSigned(_)) && self.scheduler.has_backlog() {
+            self.scheduler.join(key, Job::Check);
             self.unread.insert(key, Unread { peer, signature: message });
         } else {
             self.deliver(peer, key, message);
@@ -36,6 +36,13 @@ impl Shard {
         self.max_onions = self.ration(key).map_or(usual, |ration| ration.min(usual));
         self.deliver(peer, key, signature);
         self.max_onions = usual;
-        self.line.done(key, Job::Check, self.state.link(key).map_or(0, Link::htlcs));
+        self.scheduler.checked(key, self.state.link(key).map_or(0, Link::htlcs));
+    }
+
+    /// In overload, how many onions the channel may hold once its waiting signature is taken in.
+    fn ration(&mut self, key: ChannelKey) -> Option<usize> {
+        let channel = self.channel(key)?;
+        let (held, offers) = (channel.incoming().len(), channel.unsigned_offers());
+        Some(held + self.scheduler.ration(offers, &mut self.rng)?)
     }
 }

@@ -5,14 +5,13 @@
 //! a forward, and its onion is not logged. A backlog after an outage is not overload, so the node
 //! first takes in a whole allowance of offers. `journal/overload.md` has the measurements.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use picket_channel::ChannelKey;
 use rand::Rng;
 
-use super::Shard;
 use super::line::BEHIND;
 
 /// Above the rate that Picket is built for, which is therefore never refused.
@@ -37,19 +36,34 @@ impl Allowance {
     }
 }
 
-impl Shard {
-    /// In overload, how many onions the channel may hold once its waiting signature is taken in.
-    pub(super) fn ration(&mut self, key: ChannelKey) -> Option<usize> {
-        let (channel, now) = (self.channel(key)?, self.now.online);
-        let (held, offers) = (channel.incoming().len(), channel.unsigned_offers());
-        let (lag, whole) = (self.line.lag(now), self.settings.backlog.allowance);
-        if offers == 0 || lag <= BEHIND || self.directory.allowance.take(offers, whole) {
+/// One shard's use of the allowance.
+pub(super) struct Intake {
+    used: Arc<Allowance>,
+    whole: usize,
+    shards: usize,
+    /// Until when overload is not reported again.
+    reported_until: Duration,
+}
+
+impl Intake {
+    pub(super) fn new(used: Arc<Allowance>, whole: usize, shards: usize) -> Self {
+        Self { used, whole, shards, reported_until: Duration::ZERO }
+    }
+
+    /// In overload, how many of so many new `offers` may be forwarded, with the line at this `lag`.
+    pub(super) fn ration(
+        &mut self,
+        offers: usize,
+        lag: Duration,
+        now: Duration,
+        rng: &mut impl Rng,
+    ) -> Option<usize> {
+        if offers == 0 || lag <= BEHIND || self.used.take(offers, self.whole) {
             return None;
         }
-        if now >= self.overload_reported_until {
-            self.overload_reported_until = now + REPORT_EVERY;
+        if now >= self.reported_until {
+            self.reported_until = now + REPORT_EVERY;
             tracing::warn!(
-                worker = self.id,
                 ?lag,
                 "payments arrive faster than the node forwards them, so some are failed back; \
                  it needs more cores or a faster store"
@@ -57,17 +71,14 @@ impl Shard {
         }
         let share = FAR_BEHIND.saturating_sub(lag).div_duration_f64(FAR_BEHIND - BEHIND);
         // Rounding at random treats a lone offer like one of many.
-        Some(held + (offers as f64 * share.max(LEAST_SHARE) + self.rng.random::<f64>()) as usize)
+        Some((offers as f64 * share.max(LEAST_SHARE) + rng.random::<f64>()) as usize)
     }
 
-    /// Whether a forward may wait for room on a full channel. Behind a backlog the channel's HTLCs
-    /// are about to end. At other times they may be held for hours, and in overload more keep coming.
-    pub(super) fn waits_for_room(&self) -> bool {
-        self.line.was_behind(self.now.online)
-            && self.directory.allowance.0.load(Relaxed) < self.settings.backlog.allowance
+    pub(super) fn is_spent(&self) -> bool {
+        self.used.0.load(Relaxed) >= self.whole
     }
 
-    pub(super) fn renew_allowance(&mut self) {
-        self.directory.allowance.give_back(ALLOWANCE_PER_TICK.div_ceil(self.directory.shards()));
+    pub(super) fn tick(&mut self) {
+        self.used.give_back(ALLOWANCE_PER_TICK.div_ceil(self.shards));
     }
 }

@@ -22,7 +22,7 @@ const CROWD_JOBS: usize = 12;
 
 /// What a channel waits to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Job {
+pub(crate) enum Job {
     Check,
     Sign,
 }

@@ -1,0 +1,169 @@
+//! When each channel checks its peer's signature and makes its own, and how much work is taken in.
+//!
+//! This is policy alone. It touches no channel, and any answer that it gives is safe.
+
+mod agenda;
+mod intake;
+mod line;
+mod pacing;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use picket_channel::ChannelKey;
+use rand::Rng;
+
+pub(crate) use self::intake::Allowance;
+use self::intake::Intake;
+pub(crate) use self::line::Job;
+use self::line::Line;
+use self::pacing::Pacing;
+use crate::{Backlog, Store};
+
+/// One shard's scheduling policy. Times are those of [`Now::online`](crate::Now::online).
+pub(crate) struct Scheduler {
+    now: Duration,
+    /// Channels that may have something to sign when the turn ends.
+    touched: BTreeSet<ChannelKey>,
+    line: Line,
+    pacing: Pacing,
+    intake: Intake,
+}
+
+/// What the shard tells it.
+impl Scheduler {
+    /// The scheduler of one of so many `shards`, which share an `allowance`.
+    pub(crate) fn new(backlog: Backlog, shards: usize, allowance: Arc<Allowance>) -> Self {
+        Self {
+            now: Duration::ZERO,
+            touched: BTreeSet::new(),
+            line: Line::new(backlog, shards),
+            pacing: Pacing::default(),
+            intake: Intake::new(allowance, backlog.allowance, shards),
+        }
+    }
+
+    pub(crate) fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    pub(crate) fn set_store(&mut self, store: Store) {
+        self.line.store = store;
+    }
+
+    /// A second has passed.
+    pub(crate) fn tick(&mut self) {
+        self.pacing.tick(self.now);
+        self.intake.tick();
+    }
+
+    pub(crate) fn begin_turn(&mut self) {
+        self.line.begin_turn(self.now);
+    }
+
+    /// These channels may have something to sign.
+    pub(crate) fn touch(&mut self, keys: impl IntoIterator<Item = ChannelKey>) {
+        self.touched.extend(keys);
+    }
+
+    /// The channel has signed all that it can.
+    pub(crate) fn untouch(&mut self, key: ChannelKey) {
+        self.touched.remove(&key);
+    }
+
+    /// A channel's pending HTLCs have changed in number.
+    pub(crate) fn count_htlcs(&mut self, before: usize, after: usize) {
+        self.line.htlcs = self.line.htlcs + after - before;
+    }
+
+    /// The channel waits to do `job`.
+    pub(crate) fn join(&mut self, key: ChannelKey, job: Job) {
+        self.line.join(key, job, self.now);
+    }
+
+    pub(crate) fn leave(&mut self, key: ChannelKey, job: Job) {
+        self.line.leave(key, job);
+    }
+
+    /// The channel has checked a commitment of so many `htlcs`, in its turn or ahead of it.
+    pub(crate) fn checked(&mut self, key: ChannelKey, htlcs: usize) {
+        self.line.done(key, Job::Check, htlcs);
+    }
+
+    /// The channel has signed so many new `updates`, in a commitment of so many `htlcs`.
+    pub(crate) fn signed(&mut self, key: ChannelKey, updates: usize, htlcs: usize) {
+        self.pacing.signed(key, updates, htlcs, self.now);
+        self.line.done(key, Job::Sign, htlcs);
+    }
+
+    pub(crate) fn disconnected(&mut self, key: ChannelKey) {
+        self.pacing.disconnected(key);
+    }
+}
+
+/// What the shard asks it.
+impl Scheduler {
+    pub(crate) fn pop_touched(&mut self) -> Option<ChannelKey> {
+        self.touched.pop_first()
+    }
+
+    /// The next job, unless this turn has done its share or the log has no room.
+    pub(crate) fn next_job(&self) -> Option<(ChannelKey, Job)> {
+        self.line.first()
+    }
+
+    /// Whether the channel has rested enough.
+    pub(crate) fn may_sign(&self, key: ChannelKey, is_urgent: bool) -> bool {
+        self.pacing.may_sign(key, is_urgent)
+    }
+
+    /// Takes `messages` if the channel is to stay silent for now.
+    pub(crate) fn keep_back(&mut self, key: ChannelKey, messages: &mut Vec<Vec<u8>>) {
+        self.pacing.keep_back(key, messages);
+    }
+
+    pub(crate) fn has_kept(&self, key: ChannelKey) -> bool {
+        self.pacing.has_kept(key)
+    }
+
+    /// A channel whose silence or rest is over, and what it kept back.
+    pub(crate) fn pop_rested(&mut self) -> Option<(ChannelKey, Vec<Vec<u8>>)> {
+        self.pacing.pop_rested(self.now)
+    }
+
+    /// In overload, how many of so many new `offers` may be forwarded.
+    pub(crate) fn ration(&mut self, offers: usize, rng: &mut impl Rng) -> Option<usize> {
+        self.intake.ration(offers, self.line.lag(self.now), self.now, rng)
+    }
+
+    /// Whether a forward may wait for room on a full channel. Behind a backlog the channel's HTLCs
+    /// are about to end. At other times they may be held for hours, and in overload more keep coming.
+    pub(crate) fn waits_for_room(&self) -> bool {
+        self.line.was_behind(self.now) && !self.intake.is_spent()
+    }
+
+    pub(crate) fn store(&self) -> Store {
+        self.line.store
+    }
+
+    /// Whether so many HTLCs are pending that channels wait in line.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.line.has_backlog()
+    }
+
+    /// Whether a few milliseconds matter less than the cost of each write to the store.
+    pub(crate) fn is_loaded(&self) -> bool {
+        self.pacing.is_busy() || self.line.is_crowded()
+    }
+
+    /// When there is something to do if no input comes.
+    pub(crate) fn next_move(&self) -> Option<Duration> {
+        self.pacing.next_end().into_iter().chain(self.line.next_move()).min()
+    }
+
+    /// How long to let input gather. Behind a backlog it has gathered already.
+    pub(crate) fn shortest_turn(&self) -> Duration {
+        if self.line.is_crowded() { Duration::ZERO } else { self.pacing.shortest_turn() }
+    }
+}

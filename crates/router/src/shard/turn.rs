@@ -1,0 +1,81 @@
+//! The end of a turn: sign what is owed, log the record, and only then give out what follows from it.
+
+use std::mem;
+
+use picket_channel::{NodeId, Signing};
+use picket_history::Entry;
+
+use super::Shard;
+use crate::schedule::Job;
+use crate::{Connection, Output, Record};
+
+/// What the present turn has decided so far.
+#[derive(Default)]
+pub(super) struct Turn {
+    pub(super) record: Record,
+    /// The history entries within `record`.
+    pub(super) history: Vec<Entry>,
+    /// Peers with a channel whose event is in `record`.
+    pub(super) changed: Vec<NodeId>,
+    /// Signatures to make once `record` is on its way.
+    pub(super) signings: Vec<(NodeId, Signing)>,
+    pub(super) output: Output,
+}
+
+impl Shard {
+    /// Signs what is owed (behind a backlog, a part of it), gives `append` the turn's record and the history
+    /// entries within it (unless there is no record), and returns what follows from that record.
+    ///
+    /// `append` is also told whether signatures follow. They are made after it returns, so if it
+    /// starts the commit, the two overlap.
+    pub fn finish_turn(&mut self, append: impl FnOnce(&[u8], Vec<Entry>, bool)) -> Output {
+        self.stir_and_finish_turn(|_| (), append)
+    }
+
+    /// As [`finish_turn`](Self::finish_turn), and first gives `stir` the connections that are no
+    /// longer [at rest](Self::memo_if_at_rest). The log must say so ahead of the turn's record.
+    pub fn stir_and_finish_turn(
+        &mut self,
+        stir: impl FnOnce(&mut dyn Iterator<Item = Connection>),
+        append: impl FnOnce(&[u8], Vec<Entry>, bool),
+    ) -> Output {
+        self.serve_line();
+        self.serve_gossip();
+        stir(&mut self.stirred());
+        self.turn.changed.clear();
+        let record = mem::take(&mut self.turn.record);
+        if !record.bytes().is_empty() {
+            append(
+                record.bytes(),
+                mem::take(&mut self.turn.history),
+                !self.turn.signings.is_empty(),
+            );
+        }
+        self.finish_signings();
+        self.publish();
+        mem::take(&mut self.turn.output)
+    }
+
+    pub(super) fn finish_signings(&mut self) {
+        for (peer, signing) in mem::take(&mut self.turn.signings) {
+            self.send_all(peer, [signing.finish()]);
+        }
+    }
+
+    fn serve_line(&mut self) {
+        self.scheduler.begin_turn();
+        loop {
+            while let Some(key) = self.scheduler.pop_touched() {
+                self.line_up(key);
+            }
+            let Some((key, job)) = self.scheduler.next_job() else { return };
+            // Also before a signature, which then covers more.
+            self.take_in_unread(key);
+            // Only now, because the check rations offers by how long this job has waited.
+            self.scheduler.leave(key, job);
+            if job == Job::Sign {
+                self.offer_and_sign(key);
+            }
+        }
+    }
+}
