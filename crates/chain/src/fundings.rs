@@ -1,6 +1,6 @@
 //! The funding outputs of all channels, and what each channel's shard has been told about its own.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use bitcoin::{Transaction, Txid};
 use picket_channel::{ChannelKey, Height, ShortChannelId};
@@ -15,6 +15,8 @@ struct Funding {
     watch: Watch,
     /// The tip at which the node began to wait for it to confirm.
     missing_since: Option<Height>,
+    /// Its transaction was ours, and was dropped before it went out.
+    is_void: bool,
 }
 
 #[derive(Default)]
@@ -24,6 +26,8 @@ pub(crate) struct Fundings {
     by_txid: HashMap<Txid, Vec<ChannelKey>>,
     /// Those that a new block can bring news of. The rest cost a block nothing.
     unsettled: BTreeSet<ChannelKey>,
+    /// The batches that this instance has dropped. A peer may sign for one afterwards.
+    void: HashSet<Txid>,
 }
 
 impl Fundings {
@@ -31,7 +35,8 @@ impl Fundings {
         let key = watch.key;
         if !self.contains(key) {
             self.by_txid.entry(watch.outpoint.txid).or_default().push(key);
-            self.all.insert(key, Funding { watch, missing_since: None });
+            let is_void = self.void.contains(&watch.outpoint.txid);
+            self.all.insert(key, Funding { watch, missing_since: None, is_void });
             self.unsettled.insert(key);
         }
     }
@@ -43,6 +48,14 @@ impl Fundings {
         others.retain(|other| *other != key);
         if !others.is_empty() {
             self.by_txid.insert(watch.outpoint.txid, others);
+        }
+    }
+
+    /// The transaction `txid` has never been broadcast, and never will be.
+    pub fn void(&mut self, txid: Txid) {
+        self.void.insert(txid);
+        for key in self.by_txid.get(&txid).into_iter().flatten() {
+            self.all.get_mut(key).expect("it is watched").is_void = true;
         }
     }
 
@@ -79,7 +92,10 @@ impl Fundings {
     pub fn review(&mut self, journal: &Journal, height: Height) -> Vec<(ChannelKey, Finding)> {
         let (state, mut awaited) = (journal.state(), Vec::new());
         let ours = state.live_attempts().filter(|(_, attempt)| attempt.bid.is_none());
-        let ours: BTreeSet<_> = ours.filter_map(|(_, attempt)| attempt.key).collect();
+        let funded = ours.flat_map(|(txid, attempt)| {
+            self.funded_by(attempt.tx(), txid).map(|watch| watch.key).chain(attempt.key)
+        });
+        let ours: BTreeSet<_> = funded.collect();
         let mut findings = Vec::new();
         self.unsettled.retain(|key| {
             let funding = self.all.get_mut(key).expect("only watched channels are unsettled");
@@ -102,7 +118,7 @@ impl Fundings {
 
 impl Funding {
     fn is_overdue(&self, height: Height) -> bool {
-        self.missing_since.is_some_and(|since| since.plus(FUNDING) <= height)
+        self.is_void || self.missing_since.is_some_and(|since| since.plus(FUNDING) <= height)
     }
 
     fn review(&mut self, found: Option<ShortChannelId>, height: Height) -> Option<Finding> {

@@ -60,6 +60,11 @@ pub(crate) enum Command {
         feerate: Option<FeeRate>,
         reply: Sender<Result<Txid>>,
     },
+    Bump {
+        txid: Txid,
+        feerate: FeeRate,
+        reply: Sender<Result<Txid>>,
+    },
     History(Breaches, Result<Retired>),
     /// To be dropped once all that came before it has been acted on.
     Marker(Sender<()>),
@@ -147,15 +152,27 @@ impl Handle {
     /// Pays `value` out of the wallet, at the estimated rate unless `feerate` is given. The payment
     /// is broadcast once the log commits it, by this instance or a successor.
     pub fn withdraw(&self, to: &Address, value: Amount, feerate: Option<FeeRate>) -> Result<Txid> {
+        self.await_first_reading();
+        let ((reply, paid), output) =
+            (mpsc::channel(), TxOut { value, script_pubkey: to.script_pubkey() });
+        self.command(Command::Withdraw { output, feerate, reply });
+        paid.recv().context("the node is stopping")?
+    }
+
+    /// Raises an unconfirmed funding or withdrawal to `feerate`, with a child that it returns.
+    pub fn bump(&self, txid: Txid, feerate: FeeRate) -> Result<Txid> {
+        self.await_first_reading();
+        let (reply, child) = mpsc::channel();
+        self.command(Command::Bump { txid, feerate, reply });
+        child.recv().context("the node is stopping")?
+    }
+
+    fn await_first_reading(&self) {
         while self.started.elapsed() < FIRST_READING_WITHIN
             && self.sources.iter().all(|source| source.reading().is_none())
         {
             std::thread::sleep(Duration::from_millis(10));
         }
-        let ((reply, paid), output) =
-            (mpsc::channel(), TxOut { value, script_pubkey: to.script_pubkey() });
-        self.command(Command::Withdraw { output, feerate, reply });
-        paid.recv().context("the node is stopping")?
     }
 
     /// Returns once the service has acted on all that it has been sent, and has logged the result.

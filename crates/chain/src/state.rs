@@ -2,7 +2,7 @@
 //!
 //! Records are stored by variant position: add variants and fields only at the end.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
@@ -86,7 +86,8 @@ pub struct Close {
 /// A signed transaction of ours, which is broadcast at every block until it ends.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
-    /// The channel that it funds, or claims from. None for a withdrawal, its child or a split.
+    /// The channel or batch that it funds, or the channel that it claims from.
+    /// None for a withdrawal, its child or a split.
     pub key: Option<ChannelKey>,
     /// The transaction, after its unconfirmed parent if it has one.
     pub package: Vec<Transaction>,
@@ -103,9 +104,21 @@ impl Attempt {
         self.package.last().expect("a package is never empty")
     }
 
-    /// A funding transaction may go out only once its channel is watched, and so has a commitment.
+    /// A funding transaction may go out only once all its channels are watched, and so have
+    /// commitments.
     pub fn is_due(&self, fundings: &Fundings) -> bool {
-        self.key.is_none_or(|key| fundings.contains(key))
+        let is_whole_batch = || {
+            let (tx, txid) = (&self.package[0], self.package[0].compute_txid());
+            let watched = fundings.funded_by(tx, &txid).map(|watch| watch.outpoint);
+            watched.collect::<BTreeSet<_>>().len() == self.channels()
+        };
+        self.key.is_none_or(|key| fundings.contains(key) || is_whole_batch())
+    }
+
+    /// How many channels a funding transaction pays. Its change is no script hash.
+    pub fn channels(&self) -> usize {
+        let outputs = self.package[0].output.iter();
+        outputs.filter(|output| output.script_pubkey.is_p2wsh()).count().max(1)
     }
 
     /// Whether it only turns the wallet's coins into more coins.
@@ -185,6 +198,11 @@ impl State {
     /// The time in the tip's header, in Unix seconds.
     pub fn tip_time(&self) -> u32 {
         self.time
+    }
+
+    /// The fee market, as last logged.
+    pub fn market(&self) -> Feerates {
+        self.market
     }
 
     /// The wallet's money.

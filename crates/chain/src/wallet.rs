@@ -115,18 +115,19 @@ impl Wallet {
         self.bdk.next_unused_address(KeychainKind::Internal).script_pubkey()
     }
 
-    /// A signed transaction that pays `output` without touching `reserved`, and its fee. Its lock
+    /// A signed transaction that pays `outputs` without touching `reserved`, and its fee. Its lock
     /// time is `tip`, which later tells how long it has waited.
     pub fn pay(
         &mut self,
-        output: TxOut,
+        outputs: &[TxOut],
         rate: FeeRate,
         reserved: Vec<OutPoint>,
         tip: Height,
     ) -> Result<(Transaction, Amount)> {
         let change = self.payout_script();
         let mut builder = self.bdk.build_tx();
-        builder.add_recipient(output.script_pubkey, output.value).drain_to(change);
+        let recipients = outputs.iter().map(|output| (output.script_pubkey.clone(), output.value));
+        builder.set_recipients(recipients.collect()).drain_to(change);
         builder.fee_rate(rate).unspendable(reserved).nlocktime(LockTime::from_consensus(tip.0));
         let psbt = builder.finish().map_err(|error| anyhow!("the wallet cannot pay: {error}"))?;
         let fee = psbt.fee()?;

@@ -18,5 +18,5 @@ mod trail;
 pub use bid::Bid;
 pub use claim::{Claim, Input, Parent};
 pub use enforcer::{Enforcer, Plan};
-pub use link::{CloseKind, Feerates, Finding, Progress, ToChain, View, Watch};
+pub use link::{Batch, CloseKind, Feerates, Finding, Progress, ToChain, View, Watch};
 pub use trail::{Spend, Trail, preimage_in};

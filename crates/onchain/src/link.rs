@@ -26,9 +26,20 @@ pub enum ToChain {
         output: TxOut,
         /// The rate to pay, if not the estimate.
         feerate: Option<FeeRate>,
+        /// The channels that share the transaction, if any do.
+        batch: Option<Batch>,
     },
     /// The shard has dropped this channel after [`Finding::Resolved`], or has given up opening it.
     Forget(ChannelKey),
+}
+
+/// Channels that one transaction funds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Batch {
+    /// A random name for the transaction, which is no channel's.
+    pub key: ChannelKey,
+    /// How many.
+    pub channels: usize,
 }
 
 /// A funding output to follow.

@@ -1,6 +1,7 @@
 //! Turns claims into signed transactions: sets their fees, finds them coins, and replaces them.
 
 mod build;
+mod bump;
 mod purse;
 mod round;
 

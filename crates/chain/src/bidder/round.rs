@@ -109,7 +109,7 @@ impl Bidder<'_> {
     }
 
     /// For each unconfirmed funding or withdrawal, the child that can raise it out of its change.
-    fn payments(&self, fundings: &Fundings) -> Vec<Wanted> {
+    pub(super) fn payments(&self, fundings: &Fundings) -> Vec<Wanted> {
         let state = self.journal.state();
         let payments = state.live_attempts().map(|(_, attempt)| attempt);
         let payments = payments.filter(|attempt| attempt.bid.is_none() && attempt.is_due(fundings));

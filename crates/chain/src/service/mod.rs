@@ -1,5 +1,6 @@
 //! The active's chain thread: take the shards' messages, catch up with the chain, then act.
 
+mod batches;
 mod following;
 mod treasury;
 
@@ -54,6 +55,7 @@ struct Running {
     follower: Follower,
     scanner: Scanner,
     fundings: Fundings,
+    batches: batches::Batches,
     closes: Closes,
     wallet: Wallet,
     market: Feerates,
@@ -124,6 +126,7 @@ impl Service {
             follower: Follower::new(sources),
             scanner,
             fundings: Fundings::default(),
+            batches: Default::default(),
             closes: Closes::new(journal.clone(), Keys::from_seed(&seed)),
             journal,
             wallet,
@@ -172,17 +175,15 @@ impl Running {
     /// the takeover. This frees the coins of funding transactions that were never broadcast.
     fn forget_strays(&mut self) {
         let state = self.journal.state();
-        let kept = state
-            .fundings
-            .keys()
-            .copied()
-            .chain(state.attempts.values().filter_map(|attempt| attempt.key));
+        let undue = state.attempts.values().filter(|attempt| !attempt.is_due(&self.fundings));
+        let kept = state.fundings.keys().copied().chain(undue.filter_map(|attempt| attempt.key));
         let strays: HashSet<_> = kept.filter(|key| !self.fundings.contains(*key)).collect();
         drop(state);
         strays.into_iter().for_each(|key| self.forget(key));
     }
 
     fn forget(&mut self, key: ChannelKey) {
+        self.leave_batch(key);
         self.fundings.forget(key);
         self.closes.forget(key);
         if let Some(trail) = self.journal.state().trails.get(&key) {
@@ -211,7 +212,11 @@ impl Running {
             }
             Command::Withdraw { output, feerate, reply } => {
                 (self.reviewed, self.rebroadcast) = (None, None);
-                reply.send(self.pay(None, output, feerate).map(|paid| paid.txid)).ok();
+                reply.send(self.pay(None, &[output], feerate).map(|paid| paid[0].txid)).ok();
+            }
+            Command::Bump { txid, feerate, reply } => {
+                (self.reviewed, self.rebroadcast) = (None, None);
+                reply.send(self.bump(txid, feerate)).ok();
             }
             Command::History(breaches, answer) => {
                 if self.closes.learn_history(breaches, answer) {
@@ -231,13 +236,17 @@ impl Running {
                 if self.journal.state().attempts.contains_key(&watch.outpoint.txid) {
                     self.rebroadcast = None;
                 }
+                self.batches.note_watched(watch.key);
                 self.fundings.watch(*watch);
             }
             ToChain::Enforce(channel) => self.closes.enforce(*channel),
             ToChain::Forget(key) => self.forget(key),
-            ToChain::Fund { key, output, feerate } => {
-                let funded =
-                    self.pay(Some(key), output, feerate).map_err(|error| error.to_string());
+            ToChain::Fund { key, output, feerate, batch: Some(batch) } => {
+                self.join_batch(batch, key, output, feerate);
+            }
+            ToChain::Fund { key, output, feerate, batch: None } => {
+                let paid = self.pay(Some(key), &[output], feerate);
+                let funded = paid.map(|paid| paid[0]).map_err(|error| error.to_string());
                 self.journal.node.report(key, Finding::Funded(funded));
             }
         }

@@ -4,13 +4,14 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{Amount, FeeRate, OutPoint, TxOut};
+use bitcoin::{Amount, FeeRate, OutPoint, TxOut, Txid};
 use picket_channel::ChannelKey;
 use picket_onchain::reserve;
 use tracing::error;
 
 use super::Running;
 use crate::Balance;
+use crate::bidder::Bidder;
 use crate::state::{Attempt, Record};
 
 /// How often the shards are asked about their HTLCs.
@@ -19,13 +20,8 @@ const SIZING_PERIOD: Duration = Duration::from_secs(1);
 const MAX_RATE: FeeRate = FeeRate::from_sat_per_kwu(10_000 * 250);
 
 impl Running {
-    /// Signs and logs a payment of `output`: the funding of the channel `key`, or a withdrawal.
-    pub(super) fn pay(
-        &mut self,
-        key: Option<ChannelKey>,
-        output: TxOut,
-        rate: Option<FeeRate>,
-    ) -> Result<OutPoint> {
+    /// `rate`, or the estimate, if a mempool would take it.
+    fn checked_rate(&self, rate: Option<FeeRate>) -> Result<FeeRate> {
         ensure!(self.follower.best().is_some(), "no chain source answers; check `[[chain]]`");
         let (rate, floor) = (rate.unwrap_or(self.market.normal), self.market.floor);
         let floor_sat_vb = floor.to_sat_per_vb_floor();
@@ -38,27 +34,52 @@ impl Running {
             "a fee rate may be {} sat/vB at most",
             MAX_RATE.to_sat_per_vb_floor()
         );
-        let (balance, sat) = (self.balance(0), output.value.to_sat());
+        Ok(rate.max(floor))
+    }
+
+    /// Signs and logs a payment of `outputs`: the funding of the channel or batch `key`, or a
+    /// withdrawal. Returns where each one is.
+    pub(super) fn pay(
+        &mut self,
+        key: Option<ChannelKey>,
+        outputs: &[TxOut],
+        rate: Option<FeeRate>,
+    ) -> Result<Vec<OutPoint>> {
+        let rate = self.checked_rate(rate)?;
+        let value: Amount = outputs.iter().map(|output| output.value).sum();
+        let (balance, sat) = (self.balance(0), value.to_sat());
         ensure!(
-            output.value <= balance.confirmed,
+            value <= balance.confirmed,
             "{sat} sat is more than the wallet's {} sat in free, confirmed coins",
             balance.confirmed.to_sat()
         );
 
         let reserved = self.reserved().into_iter().collect();
         let (tip, _) = self.tip().context("the node has not reached the chain yet")?;
-        let (tx, fee) = self.wallet.pay(output.clone(), rate.max(floor), reserved, tip)?;
-        let reserve = self.reserve(key.is_some().into());
+        let (tx, fee) = self.wallet.pay(outputs, rate, reserved, tip)?;
+        let reserve = self.reserve(key.map_or(0, |_| outputs.len()));
         ensure!(
-            balance.confirmed + balance.unconfirmed >= output.value + fee + reserve,
+            balance.confirmed + balance.unconfirmed >= value + fee + reserve,
             "the wallet must keep {} sat to pay for claims; deposit more, or spend less than {sat} sat",
             reserve.to_sat()
         );
-        let vout = tx.output.iter().position(|paid| *paid == output).expect("the wallet paid it");
-        let outpoint = OutPoint::new(tx.compute_txid(), vout as u32);
+        let txid = tx.compute_txid();
+        let vout = |output| tx.output.iter().position(|paid| paid == output).expect("it is paid");
+        let outpoints = outputs.iter().map(|it| OutPoint::new(txid, vout(it) as u32)).collect();
         let attempt = Attempt { key, package: vec![tx], fee, bid: None, ended: None };
         self.journal.record(Record::Attempted { attempt, replaces: Vec::new() });
-        Ok(outpoint)
+        Ok(outpoints)
+    }
+
+    /// Signs and logs a child that raises the funding or withdrawal `txid` to `rate`.
+    pub(super) fn bump(&mut self, txid: Txid, rate: FeeRate) -> Result<Txid> {
+        let rate = self.checked_rate(Some(rate))?;
+        let (height, _) = self.tip().context("the node has not reached the chain yet")?;
+        let (balance, reserve) = (self.balance(0), self.reserve(0));
+        let spare = (balance.confirmed + balance.unconfirmed).checked_sub(reserve);
+        let (mempools, market) = (self.follower.mempools(), self.market);
+        let bidder = Bidder::new(&self.journal, &mut self.wallet, &mempools, height, market);
+        bidder.bump(txid, rate, spare.unwrap_or_default(), &self.fundings)
     }
 
     /// The reserve with `more` channels. Anybody can open one and never fund it, so only those
@@ -66,7 +87,8 @@ impl Running {
     fn reserve(&self, more: usize) -> Amount {
         let state = self.journal.state();
         let ours = state.live_attempts().filter(|(_, it)| it.key.is_some() && it.bid.is_none());
-        let channels = state.fundings.len() + ours.count() + more;
+        let channels =
+            state.fundings.len() + ours.map(|(_, it)| it.channels()).sum::<usize>() + more;
         drop(state);
         let rate = reserve::rate(&self.market);
         reserve::least(channels, rate).max(self.journal.node.htlc_fees(rate))

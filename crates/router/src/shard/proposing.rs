@@ -124,7 +124,7 @@ impl Shard {
     pub(super) fn ask_wallet(&mut self, peer: NodeId, opening: Opening, output: TxOut) {
         let key = opening.key();
         let feerate = self.proposals.get(&key).and_then(|proposed| proposed.request.feerate);
-        self.turn.output.chain.push(ToChain::Fund { key, output, feerate });
+        self.turn.output.chain.push(ToChain::Fund { key, output, feerate, batch: None });
         self.openings.insert(peer, opening);
     }
 

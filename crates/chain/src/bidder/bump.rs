@@ -1,0 +1,46 @@
+//! Raises a payment to a rate that the operator has chosen.
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{Amount, FeeRate, Txid};
+use picket_onchain::Feerates;
+
+use super::Bidder;
+use crate::fundings::Fundings;
+
+impl Bidder<'_> {
+    /// Logs a child that makes the payment `txid` pay `rate`, for `spare` at most, and returns it.
+    /// If one does that already, that one is returned.
+    pub fn bump(
+        mut self,
+        txid: Txid,
+        rate: FeeRate,
+        spare: Amount,
+        fundings: &Fundings,
+    ) -> Result<Txid> {
+        let mut payments = self.payments(fundings).into_iter();
+        let mut child = payments.find(|it| it.claim.inputs[0].outpoint.txid == txid).context(
+            "that is not an unconfirmed opening or withdrawal of this node's, with change to spend",
+        )?;
+        let claim = &mut child.claim;
+        let paid = claim.parent.as_ref().map_or(Amount::ZERO, |parent| parent.fee);
+        claim.budget = rate * self.package_weight(claim);
+        let cost = claim.budget.checked_sub(paid).unwrap_or_default();
+        ensure!(
+            cost <= spare,
+            "that costs {} sat, and the wallet has {} above its reserve for claims",
+            cost.to_sat(),
+            spare.to_sat()
+        );
+        ensure!(
+            cost < claim.inputs[0].value / 2,
+            "that costs {} sat, over half of the change that would pay it",
+            cost.to_sat()
+        );
+        // The budget is rounded down to a rate again.
+        claim.budget += Amount::ONE_SAT;
+        self.market = Feerates { normal: rate, urgent: rate, ..self.market };
+        self.pursue(&child);
+        let own = self.purse.attempts_for(&child.claim);
+        own.first().copied().context("the transaction pays that rate already")
+    }
+}
