@@ -92,12 +92,21 @@ at once; a false `confirm`, and `override`.
 | `no_ending_sessions` | A dead process is heard. The simulation panics in about one seed of 1,500 | A scripted run |
 | `no_count_of_losses` | Two empty disks do not wait | A scripted run |
 | `no_fork_check` | A host that returns with writes that were given up is not rebuilt | A scripted run |
+| `override_ends_pact` | A lost write | A scripted run |
 | `read_tag_reused` | A stale read | A scripted run |
 
-## Seen, and left
+## Two ways round the rules
 
-Reading how `crates/store` carries out the effects showed no loss of safety. These remain:
+Reading how `crates/store` carries out the effects showed two, which 0.4.0 shipped with.
 
-- `override` ends a pact without the assertion that its witness is off. If the witness still runs, it can later vouch for an old disk.
-- An image that appears under a member with an empty disk is taken for `init`, and the parent's memory is cleared. If it was a backup being copied in,
-  the restart is safe, but counts as a power loss, and `confirm disk-not-restored` is no longer refused.
+**`override` ended a pact** without the statement that its witness is off. A witness that was only cut off then vouched for an old disk, and a
+commit was lost: `override_ends_pact` replays it on the production members. The command now refuses, and names `confirm witness-is-off`.
+A member that has lost its memory cannot know whether it had a pact, so every order also states that the missing host is off. No rule can replace that
+statement, since a witness that is cut off cannot tell an old disk from a sound one. It is now checked as far as it can be: an order is refused while the third member hears the
+missing one, or while that one's port accepts a connection, as a frozen process's does. Letting a promise expire would have rested a write on a clock.
+
+**An image that appeared on an empty disk was taken for `init`,** and the parent's memory was cleared, so that three empty disks would not count as three losses. A backup
+that was being copied in passed for that, and `confirm disk-not-restored` was no longer refused. Worse, and not seen at first: `init` under a member whose disk had been wiped
+threw away its floor. Clearing only for a founding image is not enough, because a young backup's image is one, and can arrive before its log.
+So nothing clears the memory now, which is what the model always assumed. A process whose disk holds only a founding image, under a parent that never had a floor, just does
+not count it as a loss. It still refuses the `confirm`.

@@ -48,6 +48,13 @@ pub struct Stored {
     pub entries: Vec<Entry>,
 }
 
+impl Stored {
+    /// Whether it holds [the first image](Image::founded), and no member has written to it.
+    pub(crate) fn is_founding(&self) -> bool {
+        self.image.at().term == 1 && self.entries.is_empty() && self.hard == HardState::default()
+    }
+}
+
 /// Names a [`Write`]. Later ones have higher numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WriteNumber(pub(crate) u64);

@@ -57,6 +57,6 @@ pub enum Order {
     /// The operator asserts that the witness is powered off. Ends
     /// [`Waiting::Pact`](picket_kv::Waiting::Pact).
     WitnessIsOff,
-    /// Go on from the best log among the members that answer, whatever it lacks.
+    /// Go on from the best log among the members that answer, whatever it lacks. It ends no pact.
     AcceptDataLoss,
 }

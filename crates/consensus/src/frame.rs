@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::comparison::Sample;
 use crate::disk::raft_id;
 use crate::pact::Pledge;
-use crate::recovery::{Answer, Question};
+use crate::recovery::{Answer, Question, Standing};
 use crate::settings::Ticks;
 use crate::transfer::Part;
 use crate::{Entry, LogId};
@@ -44,8 +44,7 @@ pub(crate) enum Body {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub phase: Phase,
-    pub term: u64,
-    pub last: LogId,
+    pub standing: Standing,
     pub is_leaving: bool,
     pub sync_ticks: Ticks,
     /// How long the third member has been silent, if it is missing.

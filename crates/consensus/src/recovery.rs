@@ -97,6 +97,8 @@ pub struct Recovery {
     is_whole: bool,
     /// Whether this disk is known to have lost something that it has not got back.
     has_forgotten: bool,
+    /// Whether it may have been empty only because the store is new.
+    is_new: bool,
     greeted: [bool; 3],
     /// The latest answer of each member to a question that was asked after both had greeted.
     answers: [Option<Answer>; 3],
@@ -110,9 +112,17 @@ impl Recovery {
             floor: memory.floor,
             is_whole: false,
             has_forgotten: memory.has_forgotten || last < memory.durable || last.index == 0,
+            is_new: false,
             greeted: [false; 3],
             answers: [None; 3],
         }
+    }
+
+    /// The disk holds only what founded it. If this parent's members have never had a floor, its
+    /// having been empty is then not counted as a loss, or a new store would wait for ever. The
+    /// parent still remembers it, because the rest of a backup may be on its way.
+    pub fn handle_founding(&mut self) {
+        self.is_new = self.floor.is_none();
     }
 
     /// How far it has come.
@@ -149,7 +159,7 @@ impl Recovery {
 
     /// Answers for a member with this standing, which holds this promise of the asker's.
     pub fn answer(&self, question: Question, own: Standing, promise: Option<Standing>) -> Answer {
-        Answer { question, standing: own, has_forgotten: self.has_forgotten, promise }
+        Answer { question, standing: own, has_forgotten: self.counts_as_loss(), promise }
     }
 
     /// Takes an answer. `pact` is the one that binds this member, once it has seen that answer.
@@ -182,7 +192,7 @@ impl Recovery {
     /// Whether two disks have lost data, so that the third may lack a commit too.
     pub fn knows_two_forgot(&self) -> bool {
         let others = self.answers.iter().flatten().filter(|answer| answer.has_forgotten);
-        others.count() + usize::from(self.has_forgotten) >= 2 && !sabotaged("no_count_of_losses")
+        others.count() + usize::from(self.counts_as_loss()) >= 2 && !sabotaged("no_count_of_losses")
     }
 
     /// Whether this disk is known to have lost something that it has not got back.
@@ -211,6 +221,10 @@ impl Recovery {
             false => floor.covering(durable),
         });
         Memory { floor, durable: durable.last, has_forgotten: self.has_forgotten, pact }
+    }
+
+    fn counts_as_loss(&self) -> bool {
+        self.has_forgotten && !self.is_new
     }
 
     /// Each floor is enough by itself, so the least will do. The first one's term has been adopted.

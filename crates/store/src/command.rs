@@ -9,11 +9,13 @@ use picket_consensus::Order;
 use picket_kv::{Freshness, Request, Response};
 use picket_log::keys::HEAD;
 use picket_mesh::{Client, Error};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::{Report, member, mesh, parent};
 
 const READ_WITHIN: Duration = Duration::from_secs(3);
+const PROBE_WITHIN: Duration = Duration::from_millis(500);
 
 /// Run this host's member of the store
 #[derive(clap::Args)]
@@ -49,9 +51,9 @@ enum Command {
     Confirm(Fact),
     /// Go on from the best log among the members that answer, whatever it lacks
     ///
-    /// This is for when a missing host or disk is lost for good. Power that host off first. If it
-    /// held the only copy of a write, that write is lost. The node then refuses the store if any
-    /// host remembers the write, and halts if a peer proves it.
+    /// This is for when a missing host or disk is lost for good. By running it you also state that
+    /// any missing host is powered off. If that held the only copy of a write, the write is lost.
+    /// The node then refuses the store if any host remembers the write, and halts if a peer proves it.
     Override {
         /// Confirm that committed writes may be lost
         #[arg(long)]
@@ -110,7 +112,19 @@ async fn dispatch(config: &Config, command: Option<Command>) -> Result<()> {
 }
 
 async fn order(config: &Config, order: Order) -> Result<()> {
-    match mesh::order(config, &Client::new(&config.tls()?), order).await {
+    let client = Client::new(&config.tls()?);
+    let report = mesh::report_of(config, &client, config.host).await?;
+    if let Some(status) = report.status.filter(|it| it.waiting.is_some() && it.hears.len() == 1) {
+        let missing = HostId::ALL[status.id.third(status.hears[0]).index()];
+        // The kernel accepts for a member that is frozen, and that one can wake with its promises.
+        let dial = TcpStream::connect(config.address(missing, Service::StorePeer));
+        ensure!(
+            !matches!(timeout(PROBE_WITHIN, dial).await, Ok(Ok(_))),
+            "the member of {missing} still runs, though it does not answer. Restart \
+             `picket-store` there, or power that host off"
+        );
+    }
+    match mesh::order(config, &client, order).await {
         Err(Error::Refused(_, _, refusal)) => bail!("{refusal}; see `picket store status`"),
         outcome => outcome?,
     }

@@ -55,6 +55,7 @@ impl Member {
     /// process before. A parent that has just started gives the default.
     pub fn new(settings: Settings, mut stored: Stored, memory: Memory) -> Result<Self, Damage> {
         let id = settings.id;
+        let is_founding = stored.is_founding();
         // Spent here, it costs no sync when the floor's term is the disk's.
         stored.hard.vote = spent_vote(id, stored.hard.vote);
         let config = raft::Config {
@@ -89,6 +90,9 @@ impl Member {
             effects: Vec::new(),
             settings,
         };
+        if is_founding {
+            member.recovery.handle_founding();
+        }
         member.comparison.note(&member.node.store().applied);
         member.apply_committed();
         member.adopt_floor();

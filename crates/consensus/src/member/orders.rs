@@ -1,6 +1,7 @@
 //! Leaving with a goodbye, and the operator's ways to end a wait.
 
 use picket_kv::{MemberId, Phase, Waiting};
+use picket_sabotage::sabotaged;
 
 use super::Member;
 use crate::frame::Report;
@@ -32,6 +33,12 @@ impl Member {
             (_, Some(Waiting::NotFounded)) => {
                 return Err("all three disks are empty, so there is no store to go on with");
             }
+            _ if self.missing_host_runs() => {
+                return Err(
+                    "the missing host still runs, and the third hears it. Mend its link to \
+                     this host, or power it off",
+                );
+            }
             (Order::DiskNotRestored, _) if self.recovery.has_forgotten() => {
                 return Err("this disk is known to be empty or old");
             }
@@ -44,9 +51,18 @@ impl Member {
             }
             (Order::WitnessIsOff, Some(Waiting::Pact { .. })) => self.abandon_pact(),
             (Order::WitnessIsOff, _) => return Err("this member is not waiting for a witness"),
-            (Order::AcceptDataLoss, Some(Waiting::Pact { .. })) => self.abandon_pact(),
+            (Order::AcceptDataLoss, Some(Waiting::Pact { .. })) => {
+                // A witness that runs would go on vouching, also for a disk that lacks later writes.
+                if !sabotaged("override_ends_pact") {
+                    return Err(
+                        "this member waits for its witness, not for data. Power that host \
+                         off, and run `picket store confirm witness-is-off`",
+                    );
+                }
+                self.abandon_pact();
+            }
             (Order::AcceptDataLoss, _) => {
-                let heard = self.reports().map(|(_, it)| Standing { term: it.term, last: it.last });
+                let heard = self.reports().map(|(_, report)| report.standing);
                 let best = heard.fold(self.standing(), Standing::covering);
                 if best.last.index == 0 {
                     return Err("every disk that answers is empty");
@@ -93,6 +109,13 @@ impl Member {
             leaving.has_stopped = true;
             self.effects.push(Effect::Stop);
         }
+    }
+
+    /// Every order rests on the missing host being off, and so holding no promise of this member's.
+    fn missing_host_runs(&self) -> bool {
+        let mut reports = self.reports();
+        let only = reports.next().filter(|_| reports.next().is_none());
+        only.is_some_and(|(_, report)| report.third_missing.is_none())
     }
 
     fn abandon_pact(&mut self) {

@@ -102,8 +102,7 @@ impl Member {
             let third = self.id().third(peer);
             let report = Report {
                 phase,
-                term: standing.term,
-                last: standing.last,
+                standing,
                 is_leaving: self.leaving.is_some(),
                 sync_ticks: self.syncing.sync_ticks(),
                 third_missing: self.sessions.missing(third),

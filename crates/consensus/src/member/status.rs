@@ -34,7 +34,8 @@ impl Member {
 
     pub(super) fn waiting(&self) -> Option<Waiting> {
         let own = self.standing().last;
-        let Some(best) = self.reports().map(|(_, report)| report.last.max(own)).max() else {
+        let Some(best) = self.reports().map(|(_, report)| report.standing.last.max(own)).max()
+        else {
             return Some(Waiting::Alone);
         };
         let missing = self.id().others().into_iter().find(|it| self.sessions.report(*it).is_none());

@@ -42,8 +42,8 @@ pub enum Trouble {
     Full(u64),
     #[error("the store's files were removed or replaced under the running member")]
     Swapped,
-    #[error("`picket store init` has founded this disk")]
-    Founded,
+    #[error("an image has appeared on the empty disk, so the member starts again")]
+    Filled,
     #[error("cannot use the store's folder under `data_dir`: {0}")]
     Io(#[from] io::Error),
 }
@@ -136,7 +136,7 @@ impl Disk {
         let Some(saved) = self.saved.try_lock() else { return Ok(()) };
         match saved.file.is_in_place()? {
             true => self.watch.lock().check(&self.log),
-            false if saved.at == LogId::default() => Err(Trouble::Founded),
+            false if saved.at == LogId::default() => Err(Trouble::Filled),
             false => Err(Trouble::Swapped),
         }
     }

@@ -1,7 +1,6 @@
 //! What a disk gives back after a crash or damage.
 
 use std::path::Path;
-use std::process::Command;
 
 use picket_consensus::{Entry, HardState, WriteNumber};
 use tempfile::TempDir;
@@ -39,10 +38,20 @@ fn reopened(root: &TempDir) -> Result<(u64, Vec<(u64, u64)>), Trouble> {
     Ok((image.at().index, entries.iter().map(|entry| (entry.id.term, entry.id.index)).collect()))
 }
 
+/// A child process would hold the locks of other tests' logs until it had started.
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match entry.file_type().unwrap().is_dir() {
+            true => copy_folder(&entry.path(), &to.join(entry.file_name())),
+            false => _ = fs::copy(entry.path(), to.join(entry.file_name())).unwrap(),
+        }
+    }
+}
+
 fn copy_with(root: &TempDir, file: &Path, bytes: &[u8]) -> TempDir {
     let copy = tempfile::tempdir().unwrap();
-    let status = Command::new("cp").arg("-r").arg(folder(root).store).arg(copy.path()).status();
-    assert!(status.unwrap().success());
+    copy_folder(root.path(), copy.path());
     fs::write(copy.path().join(file.strip_prefix(root.path()).unwrap()), bytes).unwrap();
     copy
 }

@@ -86,8 +86,7 @@ pub async fn run(config: &Config) -> Result<()> {
     match Driver::new(member, &memory_file, threads, report.clone()).run(inbox, stop).await {
         Ending::Left => sleep(LINGER).await,
         Ending::Trouble(Trouble::Damaged(reason)) => folder.set_aside(&reason)?,
-        // The disk was empty because it was new, not because it had forgotten.
-        Ending::Trouble(Trouble::Founded) => memory_file.write(Memory::default())?,
+        Ending::Trouble(Trouble::Filled) => tracing::info!("{}", Trouble::Filled),
         Ending::Trouble(full @ Trouble::Full(_)) => {
             let (pid, problem) = (std::process::id(), Some(full.to_string()));
             *report.lock() = Report { pid, problem, ..Report::default() };

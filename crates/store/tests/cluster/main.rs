@@ -4,6 +4,7 @@ mod damage;
 mod fixture;
 mod history;
 mod load;
+mod orders;
 mod restarts;
 mod space;
 mod start_up;

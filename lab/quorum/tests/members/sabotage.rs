@@ -38,6 +38,7 @@ caught! {
     no_spending_vote: "model::an_election", LED_TWICE;
     no_voiding_acks: STORM, "panicked";
     no_waiting_for_sync: STORM, "a quorum could";
+    override_ends_pact: "waits::an_override_ends_no_pact", "a quorum could";
     pact_before_whole: "model::a_pact_at_any_moment", LOST;
     parent_forgets_pact: "model::a_pact_at_any_moment", LOST;
     parent_trusts_disk: "model::a_follower_that_has_not_synced", LOST;

@@ -101,3 +101,36 @@ fn a_host_that_returns_with_writes_that_were_given_up_is_rebuilt() {
         });
     }
 }
+
+#[test]
+fn an_override_ends_no_pact() {
+    in_every_order(|store, [third, witness, bound]| {
+        store.quorum.cut_off(third, A_WHILE + ms(100));
+        store.wait(A_WHILE);
+        store.quorum.cut_off(witness, ms(5_000));
+        store.waits(bound, Waiting::Pact { witness });
+        let outcome = store.quorum.order(bound, Order::AcceptDataLoss);
+        store.time_to_commit(third, ms(500));
+
+        // The witness still runs, and would vouch for a disk that lacks any such commit.
+        store.quorum.cut_off(third, ms(3_000));
+        store.quorum.stop(bound, Stop::PowerLoss, Disk::Wiped, ms(0));
+        store.commits_within(witness, ms(2_500));
+        store.heals();
+        assert!(outcome.unwrap_err().contains("witness-is-off"));
+    });
+}
+
+#[test]
+fn no_order_is_taken_while_the_third_member_hears_the_missing_one() {
+    in_every_order(|store, [missing, restarted, _]| {
+        store.quorum.stall(missing, restarted, ms(4_000));
+        store.quorum.stall(restarted, missing, ms(4_000));
+        store.quorum.stop(restarted, Stop::PowerLoss, Disk::Sound, ms(0));
+        store.waits(restarted, Waiting::Unvouched { missing });
+        for order in [Order::DiskNotRestored, Order::WitnessIsOff, Order::AcceptDataLoss] {
+            assert!(store.quorum.order(restarted, order).unwrap_err().contains("still runs"));
+        }
+        store.heals();
+    });
+}

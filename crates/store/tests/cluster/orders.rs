@@ -1,0 +1,64 @@
+//! An operator's statement is refused where the store can tell that it is false.
+
+use nix::sys::signal::Signal;
+use picket_store::Waiting;
+
+use crate::fixture::{ALL, Cluster, copy, member};
+
+#[tokio::test]
+async fn a_backup_that_is_copied_in_under_a_member_with_an_empty_disk_is_known_to_be_old() {
+    let mut cluster = Cluster::running().await;
+    let [missing, restored, _] = ALL;
+    cluster.back_up(restored);
+    cluster.write(missing, "new").await;
+    cluster.kill_host(missing).await;
+    cluster.kill_host(restored).await;
+    cluster.wipe(restored);
+    cluster.start(restored);
+    let unvouched = Waiting::Unvouched { missing: member(missing) };
+    let mut pid = cluster.waits(restored, unvouched).await.pid;
+
+    // The image alone is just what `init` writes.
+    let (from, to) = (cluster.backup(restored), cluster.config(restored).store_dir());
+    for part in ["raft/image", "raft"] {
+        copy(&from.join(part), &to.join(part));
+        let is_next = |it: &picket_store::Report| it.pid != pid && it.waiting() == Some(unvouched);
+        pid = cluster.until(restored, "the next member", is_next).await.pid;
+        let refusal = cluster.command(restored, "confirm disk-not-restored").unwrap_err();
+        assert!(refusal.contains("known to be empty or old"), "{refusal}");
+    }
+    cluster.start(missing);
+    cluster.all_hold("new").await;
+}
+
+#[tokio::test]
+async fn init_under_a_member_whose_disk_was_wiped_leaves_its_parents_word() {
+    let mut cluster = Cluster::running().await;
+    let [missing, wiped, lagging] = ALL;
+    cluster.kill_host(lagging).await;
+    cluster.write(wiped, "new").await;
+    cluster.kill_host(missing).await;
+    cluster.wipe(wiped);
+    cluster.start(lagging);
+    let pid = cluster.waits(wiped, Waiting::DataMissing).await.pid;
+    cluster.command(wiped, "init").unwrap();
+    let next = cluster.until(wiped, "the next member", |it| it.pid != pid && it.is_lasting).await;
+    assert_eq!(next.waiting(), Some(Waiting::DataMissing));
+    cluster.start(missing);
+    cluster.all_hold("new").await;
+}
+
+#[tokio::test]
+async fn a_frozen_host_is_not_taken_for_one_that_is_off() {
+    let mut cluster = Cluster::running().await;
+    let [frozen, restarted, _] = ALL;
+    cluster.signal(frozen, Signal::SIGSTOP);
+    cluster.kill_host(restarted).await;
+    cluster.start(restarted);
+    cluster.waits(restarted, Waiting::Unvouched { missing: member(frozen) }).await;
+    for order in ["confirm disk-not-restored", "override --accept-data-loss"] {
+        assert!(cluster.command(restarted, order).unwrap_err().contains("still runs"));
+    }
+    cluster.signal(frozen, Signal::SIGCONT);
+    cluster.all_hold("old").await;
+}
