@@ -192,7 +192,9 @@ impl State {
     /// What the shards are told of this state.
     pub(crate) fn view(&self, is_fresh: bool) -> View {
         let (height, hash) = self.tip().unwrap_or((Height(0), BlockHash::all_zeros()));
-        View { height, hash, feerates: self.market, close_script: self.payout.clone(), is_fresh }
+        let (feerates, close_script) = (self.market, self.payout.clone());
+        let wallet = self.balance.confirmed + self.balance.unconfirmed;
+        View { height, hash, feerates, close_script, wallet, is_fresh }
     }
 
     /// The time in the tip's header, in Unix seconds.

@@ -22,7 +22,7 @@ pub(crate) const MIN_CAPACITY_SAT: u64 = 10_000;
 /// The terms that the node asks for and the worst that it accepts. A value that is `None` follows
 /// from each channel's capacity; `journal/channel-limits.md` has the reasons.
 ///
-/// The two limits on dust apply at once. The others are agreed when a channel opens.
+/// The limits on dust and on what cannot be claimed apply at once. The others are agreed when a channel opens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -52,6 +52,11 @@ pub struct Limits {
     /// The node offers no HTLC and no fee rate that could take a commitment's dust and fee past
     /// this. LND stops a channel that passes 500,000 sat.
     pub max_dust_and_fee_sat: u64,
+    /// The most that HTLCs worth less than the fee of claiming them, now or in a spike, may add up
+    /// to on one channel in one direction.
+    pub max_unclaimable_sat: Option<u64>,
+    /// What the whole node may have pending in each direction, however little the wallet holds.
+    pub max_undefended_sat: u64,
 }
 
 impl Default for Limits {
@@ -69,6 +74,8 @@ impl Default for Limits {
             min_htlc_msat: 1,
             max_dust_sat: None,
             max_dust_and_fee_sat: 500_000,
+            max_unclaimable_sat: None,
+            max_undefended_sat: 1_000_000,
         }
     }
 }
@@ -82,6 +89,8 @@ impl Limits {
             max_htlcs: Some(MAX_HTLCS),
             max_dust_sat: Some(500_000),
             max_dust_and_fee_sat: 2_000_000,
+            max_unclaimable_sat: Some(Amount::MAX_MONEY.to_sat()),
+            max_undefended_sat: Amount::MAX_MONEY.to_sat(),
             ..Limits::default()
         }
     }
@@ -111,6 +120,8 @@ impl Limits {
         within("min_htlc_msat", Some(self.min_htlc_msat), 1, smallest * 1000)?;
         within("max_dust_sat", self.max_dust_sat, 0, all)?;
         within("max_dust_and_fee_sat", Some(self.max_dust_and_fee_sat), 300_000, all)?;
+        within("max_unclaimable_sat", self.max_unclaimable_sat, 0, all)?;
+        within("max_undefended_sat", Some(self.max_undefended_sat), 0, all)?;
         match self.deny_peers.iter().find(|peer| self.allow_peers.contains(peer)) {
             Some(peer) => Err(format!("{peer} is in both allow_peers and deny_peers")),
             None => Ok(()),

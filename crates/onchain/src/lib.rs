@@ -10,6 +10,7 @@ mod bid;
 mod claim;
 pub mod deadlines;
 mod enforcer;
+pub mod exposure;
 mod layout;
 mod link;
 pub mod reserve;

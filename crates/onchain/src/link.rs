@@ -102,6 +102,8 @@ pub struct View {
     pub feerates: Feerates,
     /// Where a cooperative close should pay us.
     pub close_script: ScriptBuf,
+    /// What the wallet has for the fees of claims.
+    pub wallet: Amount,
     /// Whether `height` is known to be near the real tip. If not, an HTLC that looks safe may have
     /// expired, and one on chain may be unclaimed: start no new forward.
     pub is_fresh: bool,

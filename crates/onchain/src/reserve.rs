@@ -19,6 +19,20 @@ pub fn rate(market: &Feerates) -> FeeRate {
     SPIKE.max(FeeRate::from_sat_per_kwu(2 * market.urgent.to_sat_per_kwu()))
 }
 
+/// The same without room to overshoot. Forwards are limited once the wallet cannot pay even this.
+pub(crate) fn least_rate(market: &Feerates) -> FeeRate {
+    FeeRate::from_sat_per_kwu(rate(market).to_sat_per_kwu() / 2)
+}
+
+pub(crate) fn for_htlc(amount: Amount, rate: FeeRate) -> Amount {
+    amount.min(rate * HTLC)
+}
+
+/// For a commitment with HTLCs of this `value`.
+pub(crate) fn for_close(value: Amount, rate: FeeRate) -> Amount {
+    value.min(rate * CLOSE)
+}
+
 /// The fees of enforcing the pending HTLCs of `channel` at `rate`. No claim pays more than it is
 /// worth, so small HTLCs cannot inflate this.
 pub fn for_channel(channel: &Channel, rate: FeeRate) -> Amount {
@@ -27,9 +41,9 @@ pub fn for_channel(channel: &Channel, rate: FeeRate) -> Amount {
     let (mut value, mut fees) = (Amount::ZERO, Amount::ZERO);
     for amount in amounts.map(|amount| amount.floor()) {
         value += amount;
-        fees += amount.min(rate * HTLC);
+        fees += for_htlc(amount, rate);
     }
-    fees + value.min(rate * CLOSE)
+    fees + for_close(value, rate)
 }
 
 /// The least reserve of a node with this many channels.

@@ -9,6 +9,7 @@ use picket_gossip::Catalog;
 
 use crate::Replays;
 use crate::schedule::Allowance;
+use crate::shard::Burdens;
 
 /// The index of a shard and of its worker.
 pub type ShardId = usize;
@@ -24,6 +25,8 @@ pub struct Directory {
     pub(crate) replays: Mutex<Replays>,
     /// A backlog may fall on any shard.
     pub(crate) allowance: Arc<Allowance>,
+    /// One wallet pays for the claims of all.
+    pub(crate) burdens: Mutex<Burdens>,
     /// The size of each shard's state.
     bytes: Mutex<Vec<usize>>,
 }
@@ -38,8 +41,16 @@ struct Entries {
 impl Directory {
     /// An empty directory for this many shards.
     pub fn new(shards: usize) -> Self {
-        let (entries, catalog, replays, allowance) = Default::default();
-        Self { shards, entries, catalog, replays, allowance, bytes: Mutex::new(vec![0; shards]) }
+        let (entries, catalog, replays, allowance, burdens) = Default::default();
+        Self {
+            shards,
+            entries,
+            catalog,
+            replays,
+            allowance,
+            burdens,
+            bytes: Mutex::new(vec![0; shards]),
+        }
     }
 
     /// How many shards there are.

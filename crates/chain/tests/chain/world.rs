@@ -109,7 +109,12 @@ impl World {
     }
 
     pub fn ask_wallet(&mut self, output: TxOut) -> Result<OutPoint, String> {
-        self.hosts[US].service().send(ToChain::Fund { key: KEY, output, feerate: None, batch: None });
+        self.hosts[US].service().send(ToChain::Fund {
+            key: KEY,
+            output,
+            feerate: None,
+            batch: None,
+        });
         self.until("the wallet", |world| world.hosts[US].funded.is_some());
         self.hosts[US].funded.take().unwrap()
     }

@@ -14,9 +14,13 @@ use crate::{Env, Feerate, Msat, Outcome, Side};
 const MAX_CROSSING: Amount = Amount::from_sat(MAX_HTLCS as u64 * DUST_LIMIT_SAT);
 
 impl Channel {
-    /// Whether an HTLC of `amount` is left out of either side's commitments.
+    /// An HTLC below this is left out of one side's commitments, or of both.
+    pub fn dust_limit(&self) -> Amount {
+        self.terms.local.dust_limit.max(self.terms.remote.dust_limit)
+    }
+
     pub(super) fn is_dust(&self, amount: Msat) -> bool {
-        amount.floor() < self.terms.local.dust_limit.max(self.terms.remote.dust_limit)
+        amount.floor() < self.dust_limit()
     }
 
     /// What would go to miners, for want of an output, if the channel closed with `htlcs`.

@@ -13,14 +13,15 @@ use crate::instance::Instance;
 const MANY_UNSAVED_SEGMENTS: usize = 8;
 
 pub async fn measure(instance: &Instance, active: &Active) -> Activity {
-    let mut totals = (Activity::default(), 0);
+    let mut totals = (Activity::default(), 0, 0);
     for shard in active.workers.shards() {
         let add_shard = move |shard: &mut Shard| {
-            (add(totals.0, shard), totals.1 + shard.blocked_closes().count())
+            let blocked = totals.1 + shard.blocked_closes().count();
+            (add(totals.0, shard), blocked, totals.2 + shard.unfunded_forwards())
         };
         totals = active.workers.ask(shard, add_shard).await;
     }
-    let (mut activity, blocked) = totals;
+    let (mut activity, blocked, unfunded) = totals;
 
     let inherited = active.floating.as_ref().map(Floating::inherited).unwrap_or_default();
     (activity.sessions_resumed, activity.sessions_reset) = (inherited.resumed, inherited.reset);
@@ -37,6 +38,12 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
             activity.wallet_shortfall_sat as usize,
             1,
             "sat are missing from the fee reserve; pay them to `picket wallet address`",
+        ),
+        (
+            unfunded,
+            1,
+            "forwards have lately failed because the wallet could not pay to claim them on chain; \
+             deposit to `picket wallet address`",
         ),
         (overdue, 1, "on-chain claims are past their deadline; the log has bitcoind's refusals"),
         (unsaved, MANY_UNSAVED_SEGMENTS, "history segments wait in the store for a missing host"),

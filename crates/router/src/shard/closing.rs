@@ -117,6 +117,7 @@ impl Shard {
             self.turn.output.dials.push((peer, None));
         }
         self.change(Item::Removed(key));
+        self.exposures.changed.insert(key);
         self.turn.output.chain.push(ToChain::Forget(key));
     }
 }

@@ -24,7 +24,7 @@ impl Shard {
         }
         for source in accepted {
             if !forwarded.contains(&source) || sabotaged("forward_twice") {
-                self.route(source.channel, source.htlc);
+                self.route_when_safe(source.channel, source.htlc);
             }
         }
         for (key, source, outcome) in outcomes {

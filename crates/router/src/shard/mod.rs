@@ -6,6 +6,7 @@ mod closing;
 mod connections;
 mod doubt;
 mod expiries;
+mod exposure;
 mod gossip;
 mod incoming;
 mod messages;
@@ -33,6 +34,8 @@ use self::announcing::Announcing;
 use self::checkpoint::Checkpoint;
 use self::connections::Peers;
 use self::expiries::Deadlines;
+pub(crate) use self::exposure::Burdens;
+use self::exposure::Exposures;
 use self::gossip::Audience;
 use self::opening::Openings;
 use self::outgoing::Queue;
@@ -62,6 +65,7 @@ pub struct Shard {
     openings: Openings,
     proposals: Proposals,
     deadlines: Deadlines,
+    exposures: Exposures,
     /// Forwards that wait for their outgoing channel.
     queues: BTreeMap<ChannelKey, Queue>,
     /// Peers' signatures that wait to be checked.
@@ -118,6 +122,7 @@ impl Shard {
             openings: Openings::default(),
             proposals: Proposals::new(),
             deadlines: Deadlines::default(),
+            exposures: Exposures::default(),
             queues: BTreeMap::new(),
             unread: BTreeMap::new(),
             scheduler,
@@ -194,6 +199,7 @@ impl Shard {
             self.hang_up_on_stalls();
             self.give_up_on_peers();
             self.give_up_on_forwards();
+            self.retry_unrouted();
             self.fail_expiring();
             self.measure_state();
             self.review_announcements();
@@ -221,6 +227,7 @@ impl Shard {
         self.peers.contacts.entry(channel.peer()).or_default().channels.insert(channel.id(), key);
         if link.has_htlcs() {
             self.deadlines.busy.insert(key);
+            self.exposures.changed.insert(key);
         }
         self.scheduler.count_htlcs(0, link.htlcs());
         if channel.scid().is_none() {
@@ -236,10 +243,11 @@ impl Shard {
         key: ChannelKey,
         decision: impl FnOnce(&mut Channel, &Env, &mut Effects) -> T,
     ) -> Option<T> {
+        let max_onions = self.onion_limit();
         let link = self.state.links.get_mut(&key)?;
         let mut effects = Effects::default();
         let (htlcs, was_closed) = (link.htlcs(), link.channel.is_closed());
-        let env = Env { max_onions: self.max_onions, ..self.settings.env(&self.chain) };
+        let env = Env { max_onions, ..self.settings.env(&self.chain) };
         let result = decision(&mut link.channel, &env, &mut effects);
         effects.notices.iter().for_each(|notice| link.note(notice));
         if link.channel.is_closed() && !was_closed {
@@ -252,6 +260,7 @@ impl Shard {
         self.scheduler.touch([key]);
         let peer = link.channel.peer();
         self.turn.changed.extend((!effects.events.is_empty()).then_some(peer));
+        self.exposures.changed.extend((!effects.events.is_empty()).then_some(key));
         for event in effects.events {
             if matches!(&event, Event::Accepted { added, .. } if !added.is_empty()) {
                 self.directory.replays.lock().note(&link.channel, &event);
@@ -267,7 +276,7 @@ impl Shard {
     fn react(&mut self, key: ChannelKey, notice: Notice) {
         match notice {
             Notice::Ready => self.channel_ready(key),
-            Notice::LockedIn(id) => self.route(key, id),
+            Notice::LockedIn(id) => self.route_when_safe(key, id),
             Notice::Preimage { source, preimage } => self.report_preimage(key, source, preimage),
             Notice::Resolved { source, outcome, .. } => self.report_outcome(key, source, outcome),
             Notice::Retired(htlc) => {

@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use picket_channel::{
-    Channel, ChannelKey, Failure, FailureCode, Outcome, Preimage, Refusal, ShortChannelId, Source,
+    Channel, ChannelKey, Direction, Failure, FailureCode, Outcome, Preimage, Refusal,
+    ShortChannelId, Source,
 };
 
 use super::Shard;
+use super::exposure::Admission;
 use crate::mail::{Forward, Letter, Settle};
 use crate::policy::check_expiry;
 use crate::schedule::Job;
@@ -113,14 +115,29 @@ impl Shard {
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
         let (mut offered, mut waited) = (0, Duration::ZERO);
         let (directory, mut refused) = (self.directory.clone(), Vec::new());
+        let mut gauge = (!queue.is_empty()).then(|| self.gauge(key, Direction::Outgoing));
         let signing = self.decide(key, |channel, env, effects| {
-            while let Some((since, forward)) = queue.pop_front() {
+            while let Some(((since, forward), gauge)) = queue.pop_front().zip(gauge.as_mut()) {
                 let Forward { ref htlc, source_expiry, scid } = forward;
+                match gauge.admit(htlc.amount, since) {
+                    Admission::Go => {}
+                    Admission::Wait => {
+                        waiting.push_back((since, forward));
+                        continue;
+                    }
+                    Admission::Fail => {
+                        refused.push((htlc.source, scid, FailureCode::TemporaryChannelFailure));
+                        continue;
+                    }
+                }
                 let verdict = check_source(&directory, htlc.source)
                     .and_then(|()| check_expiry(env.height, max_expiry, htlc.expiry, source_expiry))
                     .map(|()| channel.offer(env, htlc.clone()));
                 match verdict {
-                    Ok(Ok(())) => (offered, waited) = (offered + 1, waited + (now - since)),
+                    Ok(Ok(())) => {
+                        gauge.add(htlc.amount);
+                        (offered, waited) = (offered + 1, waited + (now - since));
+                    }
                     Ok(Err(
                         why @ (Refusal::NoSlot | Refusal::InFlight | Refusal::DustExposure),
                     )) if may_wait && pending + offered > 0 => {
@@ -136,6 +153,7 @@ impl Shard {
             Some((channel.peer(), channel.begin_signing(env, effects)?))
         });
         self.turn.signings.extend(signing.flatten());
+        gauge.into_iter().for_each(|gauge| self.put_down(gauge));
         if !waiting.is_empty() {
             self.queues.insert(key, waiting);
         }

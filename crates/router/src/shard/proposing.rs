@@ -109,6 +109,9 @@ impl Shard {
         if !self.chain.is_fresh {
             return self.end_proposal(key, "the node is not in step with the chain");
         }
+        if self.is_crowded() {
+            return self.end_proposal(key, "the store is short of room; raise `store.quota_mb`");
+        }
         // A peer that dialled us and announces nothing could not be dialled after a takeover.
         if let Some(address) = address {
             self.learn_about(peer, |known| known.suggest(address.clone()));

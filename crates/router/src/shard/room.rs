@@ -35,7 +35,13 @@ impl Shard {
         self.max_onions = max_onions;
     }
 
+    /// A nearly full store takes no onion, since its HTLC would not be forwarded.
+    pub(super) fn onion_limit(&self) -> usize {
+        if self.scheduler.store().is_short_of_room { 0 } else { self.max_onions }
+    }
+
+    /// Whether new channels are refused.
     pub(super) fn is_crowded(&self) -> bool {
-        self.max_onions != usize::MAX
+        self.max_onions != usize::MAX || self.scheduler.store().is_short_of_room
     }
 }

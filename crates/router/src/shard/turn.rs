@@ -65,6 +65,7 @@ impl Shard {
     fn serve_line(&mut self) {
         self.scheduler.begin_turn();
         loop {
+            self.weigh_channels();
             while let Some(key) = self.scheduler.pop_touched() {
                 self.line_up(key);
             }

@@ -7,6 +7,7 @@ mod fixture;
 mod hostile;
 mod proposals;
 mod resuming;
+mod unclaimable;
 
 use fixture::*;
 use picket_channel::{ChannelKey, FailureCode, Height, Msat, Outcome, ShortChannelId};

@@ -216,6 +216,7 @@ impl App for Payments {
             hash: BlockHash::all_zeros(),
             feerates: Default::default(),
             close_script: ScriptBuf::new_p2wpkh(&Hash::all_zeros()),
+            wallet: Default::default(),
             is_fresh: true,
         };
         let mut app = Self {

@@ -210,10 +210,11 @@ fn relayed_copy(original: &Path) -> Result<PathBuf> {
 }
 
 /// Workloads fix the same terms for channels of every size. A release that writes no `[channels]`
-/// has them built in.
+/// has them built in, and each refuses the keys that its file does not name.
 fn fix_channel_terms(config: &Path) -> Result<()> {
-    let terms = toml::to_string(&picket_channel::Limits::uniform())?;
     let text = fs::read_to_string(config)?;
+    let mut terms = toml::Table::try_from(picket_channel::Limits::uniform())?;
+    terms.retain(|key, _| text.contains(key));
     Ok(fs::write(config, text.replace("[channels]\n", &format!("[channels]\n{terms}")))?)
 }
 

@@ -1,0 +1,157 @@
+//! HTLCs that are too small to claim on chain, or that the wallet could not pay to claim.
+
+use bitcoin::{Amount, FeeRate};
+use picket_channel::*;
+use picket_onchain::View;
+use picket_router::Store;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::fixture::*;
+use crate::take_over_and_reconnect;
+
+/// The receiver settles it if `number` is even.
+fn payment(number: u8, sat: u64) -> Payment {
+    let amount = Msat(sat * 1000);
+    Payment { amount, fee: POLICY.fee(amount), ..Payment::new(number) }
+}
+
+fn chain(sat_vb: u64, wallet: Amount) -> View {
+    let mut chain = View { wallet, ..view(TIP, true) };
+    chain.feerates.normal = FeeRate::from_sat_per_kwu(sat_vb * 250);
+    chain.feerates.urgent = chain.feerates.normal;
+    chain
+}
+
+fn show(node: &mut Fixture, shards: &[usize], chain: &View) {
+    shards.iter().for_each(|shard| node.turn(*shard, |shard| shard.set_chain(chain.clone())));
+}
+
+/// The value of the HTLCs that the node has offered, of those from the dust limit up to `sat`.
+fn offered_below(node: &Fixture, peer: usize, sat: u64) -> u64 {
+    let htlcs = node.channel(peer).outgoing().filter(|htlc| !htlc.is_resolved());
+    let amounts = htlcs.map(|htlc| htlc.amount.floor().to_sat());
+    amounts.filter(|amount| (546..sat).contains(amount)).sum()
+}
+
+#[test]
+fn a_peer_that_holds_small_htlcs_in_a_spike_gets_two_on_either_channel() {
+    for shard in [PAYER, RECEIVER] {
+        let mut node = Fixture::configured(|settings| settings.limits = Limits::default());
+        node.peers[RECEIVER].holds = true;
+        show(&mut node, &[shard], &chain(20, Amount::ONE_BTC));
+        (0..8).for_each(|number| node.pay(payment(number, 7_000)));
+        node.wait(9);
+        assert_eq!((offered_below(&node, RECEIVER, 7_400), node.refusals()), (14_000, vec![]));
+        node.pay(payment(8, 7_400));
+        node.wait(2);
+        assert_eq!(node.refusals(), [FailureCode::TemporaryChannelFailure; 6]);
+        assert_eq!(node.peers[RECEIVER].received.len(), 3, "one that is worth claiming goes on");
+    }
+}
+
+#[test]
+fn htlcs_taken_while_fees_are_low_are_limited_for_a_spike_also_by_a_successor() {
+    let mut node = Fixture::configured(|settings| settings.limits = Limits::default());
+    node.peers[RECEIVER].holds = true;
+    (0..6).for_each(|number| node.pay(payment(number, 30_000)));
+    node.wait(3);
+    take_over_and_reconnect(&mut node);
+    node.wait(11);
+    assert_eq!((offered_below(&node, RECEIVER, 37_000), node.refusals().len()), (60_000, 4));
+}
+
+#[test]
+fn a_burst_of_honest_small_payments_waits_for_room_and_none_fails() {
+    let mut node = Fixture::configured(|settings| settings.limits = Limits::default());
+    show(&mut node, &[PAYER, RECEIVER], &chain(100, Amount::ONE_BTC));
+    (0..20).for_each(|half| node.pay(payment(2 * half, 20_000)));
+    node.wait(2);
+    assert_eq!((node.ledger().len(), node.refusals()), (20, vec![]));
+}
+
+#[test]
+fn a_short_wallet_limits_what_is_pending_until_a_deposit() {
+    let limits = Limits { max_undefended_sat: 200_000, ..Limits::default() };
+    for shard in [PAYER, RECEIVER] {
+        let mut node = Fixture::configured(|settings| settings.limits = limits.clone());
+        node.peers[RECEIVER].holds = true;
+        show(&mut node, &[shard], &chain(1, Amount::ZERO));
+        node.pay(payment(0, 201_000));
+        node.settle();
+        assert_eq!(node.refusals().len(), 1, "nothing could make room for it");
+        (1..3).for_each(|number| node.pay(payment(number, 150_000)));
+        node.wait(11);
+        assert_eq!(node.peers[RECEIVER].received.len(), 1);
+        assert_eq!(node.shards[shard].unfunded_forwards(), 2);
+
+        node.pay(payment(3, 150_000));
+        node.wait(1);
+        show(&mut node, &[shard], &chain(1, Amount::from_sat(220_000)));
+        node.wait(600);
+        assert_eq!(node.peers[RECEIVER].received.len(), 2);
+        assert_eq!(node.shards[shard].unfunded_forwards(), 0);
+    }
+}
+
+#[test]
+fn a_nearly_full_store_takes_no_channel_and_no_onion() {
+    let mut node = Fixture::new();
+    let (partner, open) = (node.channel(PAYER).peer(), node.open_channel(100));
+    node.shards[PAYER].set_store(Store { is_short_of_room: true, ..Store::default() });
+    assert!(!node.accepts_opening(partner, &open));
+    node.log.clear();
+    node.pay(Payment::new(2));
+    node.settle();
+    assert_eq!(node.peers[PAYER].outcomes.len(), 1);
+    assert!(node.log.iter().map(Vec::len).sum::<usize>() < Onion::LENGTH);
+    node.shards[PAYER].set_store(Store::default());
+    assert!(node.accepts_opening(partner, &open));
+}
+
+/// The default limits hold after every step, through fee changes, cuts and takeovers, and each
+/// payment that is not held ends once.
+#[test]
+fn random_payments_stay_within_the_default_limits_and_all_end() {
+    let seeds = std::env::var("PICKET_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut node = Fixture::configured(|settings| settings.limits = Limits::default());
+        let (mut sent, mut spent_sat) = (0, 0);
+        for _ in 0..300 {
+            match rng.random_range(0..40) {
+                0 => take_over_and_reconnect(&mut node),
+                1 => {
+                    node.hang_up(RECEIVER);
+                    node.connect(RECEIVER);
+                }
+                2 => node.wait(rng.random_range(0..6)),
+                3 => node.peers[RECEIVER].holds = seed % 2 == 0 && rng.random_bool(0.7),
+                4 => {
+                    let wallet = Amount::from_sat(rng.random_range(0..500_000));
+                    show(&mut node, &[PAYER, RECEIVER], &chain(rng.random_range(1..100), wallet));
+                }
+                5..12 if sent < 30 && node.peers[PAYER].channel.as_ref().unwrap().can_sign() => {
+                    let sat = 2f64.powf(rng.random_range(7.0..16.0)) as u64;
+                    if spent_sat + sat < 450_000 {
+                        node.pay(payment(sent, sat));
+                        (sent, spent_sat) = (sent + 1, spent_sat + sat);
+                    }
+                }
+                _ => _ = node.step(),
+            }
+            assert!(offered_below(&node, RECEIVER, 37_000) <= 74_000, "seed {seed}");
+            assert!(offered_below(&node, RECEIVER, 148_000) <= 296_000, "seed {seed}");
+        }
+        node.wait(25);
+        let held = node.channel(RECEIVER).outgoing().len();
+        assert!(held == 0 || seed % 2 == 0, "seed {seed}");
+        assert_eq!(node.channel(PAYER).incoming().len(), held, "seed {seed}");
+        let offered = node.channel(PAYER).counters().incoming_htlcs as usize;
+        assert_eq!(node.peers[PAYER].outcomes.len() + held, offered, "seed {seed}");
+        let mut received = node.peers[RECEIVER].received.clone();
+        received.sort_by_key(|hash| hash.0);
+        assert!(received.windows(2).all(|pair| pair[0] != pair[1]), "seed {seed}");
+        assert!([PAYER, RECEIVER].iter().all(|peer| node.channel(*peer).is_live()), "seed {seed}");
+    }
+}
