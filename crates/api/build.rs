@@ -7,7 +7,13 @@ fn main() -> std::io::Result<()> {
         // Hosts of different releases exchange these during an upgrade.
         .message_attribute(".picket", "#[serde(default)]")
         .compile_protos(
-            &["proto/lnrpc.proto", "proto/routerrpc.proto", "proto/picket.proto"],
+            &[
+                "proto/lnrpc.proto",
+                "proto/routerrpc.proto",
+                "proto/picket.proto",
+                "proto/verrpc.proto",
+                "proto/walletrpc.proto",
+            ],
             &["proto"],
         )
 }

@@ -69,6 +69,17 @@ impl Call {
                 | "AddToken" | "RevokeToken",
             ) => Self::Set,
             ("picket.Operator", "OpenChannel" | "Withdraw") => Self::Spend,
+            ("walletrpc.WalletKit", "EstimateFee") | ("verrpc.Versioner", "GetVersion") => {
+                Self::Read
+            }
+            ("lnrpc.Lightning", "DisconnectPeer" | "NewAddress")
+            | ("routerrpc.Router", "UpdateChanStatus")
+            | ("walletrpc.WalletKit", "BumpFee")
+            | ("picket.Operator", "Bump") => Self::Set,
+            // A dial may take long, and must not hold up the settings that wait their turn.
+            ("lnrpc.Lightning", "ConnectPeer" | "SendCoins" | "BatchOpenChannel")
+            | ("picket.Operator", "OpenChannels") => Self::Spend,
+            ("lnrpc.Lightning", "ChannelAcceptor") => Self::Duplex,
             ("picket.Operator", "Status") => Self::Status,
             _ => return Err(Status::unimplemented(format!("Picket does not implement {path}"))),
         })

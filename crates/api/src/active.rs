@@ -4,12 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use bitcoin::{FeeRate, OutPoint};
+use picket_router::OpenRequest;
 use tokio::sync::Mutex;
 
-use crate::model::View;
+use crate::model::{PolicyChange, View};
 use crate::proto::picket::Activity;
 use crate::{Failure, Node};
 
+/// Each peer must answer before any channel of the transaction can be funded.
+const MAX_OPENINGS: usize = 100;
 const KEEP_VIEW: Duration = Duration::from_secs(1);
 const KEEP_ACTIVITY: Duration = Duration::from_millis(250);
 
@@ -20,6 +24,8 @@ pub struct Active {
     changes: Arc<AtomicU64>,
     view: Kept<View>,
     activity: Kept<Activity>,
+    /// Held by the one tool that decides on offered channels.
+    pub acceptor: Arc<Mutex<()>>,
 }
 
 /// A value, when it was read, and after how many changes.
@@ -27,8 +33,8 @@ type Kept<T> = Arc<Mutex<Option<(Arc<T>, Instant, u64)>>>;
 
 impl Active {
     pub fn new(node: Arc<dyn Node>) -> Self {
-        let (changes, view, activity) = Default::default();
-        Self { node, since: Instant::now(), changes, view, activity }
+        let (changes, view, activity, acceptor) = Default::default();
+        Self { node, since: Instant::now(), changes, view, activity, acceptor }
     }
 
     pub async fn view(&self) -> Result<Arc<View>, Failure> {
@@ -64,6 +70,38 @@ impl Active {
             outcome
         })
         .await
+    }
+
+    /// Amends the kept view instead of dropping it. Tools change one channel at a time, and read
+    /// in between.
+    pub async fn set_policies(&self, changes: Vec<PolicyChange>) -> Result<(), Failure> {
+        let view = self.view.clone();
+        self.read(move |node| {
+            let outcome = node.set_policies(changes);
+            let mut slot = view.blocking_lock();
+            let in_force = outcome.inspect_err(|_| *slot = None)?;
+            if let Some((view, ..)) = &mut *slot {
+                in_force.into_iter().for_each(|each| Arc::make_mut(view).amend(each));
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Opens channels with one transaction. It gives up if the caller hangs up.
+    pub async fn open(
+        &self,
+        mut requests: Vec<OpenRequest>,
+        feerate: Option<FeeRate>,
+    ) -> Result<Vec<OutPoint>, Failure> {
+        if !(1..=MAX_OPENINGS).contains(&requests.len()) {
+            return Err(Failure::Refused(format!("open 1 to {MAX_OPENINGS} channels at a time")));
+        }
+        requests.iter_mut().for_each(|request| request.feerate = feerate);
+        // This future is then dropped, and `waiting` with it.
+        let waiting = Arc::new(());
+        let caller = Arc::downgrade(&waiting);
+        self.change(move |node| node.open(requests, &|| caller.strong_count() > 0)).await
     }
 
     /// The lock travels with the blocking call, so callers that give up cannot pile up reads.

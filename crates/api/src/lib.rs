@@ -7,6 +7,7 @@ mod access;
 mod active;
 pub mod cli;
 mod dispatch;
+mod input;
 mod instance;
 mod lnd;
 pub mod model;
@@ -31,6 +32,12 @@ pub mod proto {
     }
     pub mod picket {
         tonic::include_proto!("picket");
+    }
+    pub mod verrpc {
+        tonic::include_proto!("verrpc");
+    }
+    pub mod walletrpc {
+        tonic::include_proto!("walletrpc");
     }
     pub mod routerrpc {
         tonic::include_proto!("routerrpc");

@@ -8,10 +8,11 @@ pub use picket_channel::commitment::Htlc;
 use picket_channel::{
     Balances, ChannelKey, Counters, Height, Msat, NodeId, PeerAddress, ShortChannelId, Side, Terms,
 };
-pub use picket_router::Policy as Fees;
+pub use picket_router::{Bounds, Policy as Fees};
 
 /// The node's channels and peers. Each channel is consistent in itself, but two channels may have
 /// been read a few commits apart.
+#[derive(Clone)]
 pub struct Snapshot {
     /// This node.
     pub node_id: NodeId,
@@ -37,6 +38,7 @@ pub struct Tip {
 }
 
 /// One channel.
+#[derive(Clone)]
 pub struct Channel {
     /// The node's own name for it.
     pub key: ChannelKey,
@@ -62,6 +64,8 @@ pub struct Channel {
     pub policy: Policy,
     /// The peer's, if it has announced them.
     pub peer_policy: Option<Policy>,
+    /// What the operator lets it forward.
+    pub bounds: Bounds,
 }
 
 /// Where a channel is in its life.
@@ -96,8 +100,29 @@ pub struct Policy {
     pub updated_unix_s: u32,
 }
 
+/// What the operator changes of one channel.
+#[derive(Clone, Copy)]
+pub struct PolicyChange {
+    /// The channel.
+    pub key: ChannelKey,
+    /// Its own fees from now on.
+    pub fees: Option<Fees>,
+    /// What it may forward.
+    pub bounds: Option<Bounds>,
+}
+
+/// What holds after a [`PolicyChange`].
+pub struct PolicyInForce {
+    /// The channel.
+    pub funding: OutPoint,
+    /// As in [`Channel`].
+    pub policy: Policy,
+    /// As in [`Channel`].
+    pub bounds: Bounds,
+}
+
 /// Another node.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Peer {
     /// The name that it gave itself. Untrusted text.
     pub alias: String,
@@ -110,6 +135,7 @@ pub struct Peer {
 }
 
 /// A snapshot, with the look-ups that thousands of calls share.
+#[derive(Clone)]
 pub(crate) struct View {
     pub snapshot: Snapshot,
     by_scid: HashMap<ShortChannelId, usize>,
@@ -150,6 +176,13 @@ impl View {
             by_peer.entry(channel.peer).or_default().push(index);
         }
         Self { snapshot, by_scid, by_funding, by_peer }
+    }
+
+    pub fn amend(&mut self, PolicyInForce { funding, policy, bounds }: PolicyInForce) {
+        if let Some(&index) = self.by_funding.get(&funding) {
+            let channel = &mut self.snapshot.channels[index];
+            (channel.policy, channel.bounds) = (policy, bounds);
+        }
     }
 
     pub fn open_channels(&self) -> impl Iterator<Item = &Channel> {

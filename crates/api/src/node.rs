@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use bitcoin::{Address, Amount, OutPoint, Txid};
+use bitcoin::{Address, Amount, FeeRate, OutPoint, Txid};
 use picket_chain::{Balance, Close};
-use picket_channel::{ChannelKey, NodeId, PeerAddress, Proposal};
+use picket_channel::{ChannelKey, NodeId, PeerAddress};
 use picket_config::HostId;
 use picket_history::Forward;
 use picket_log::{Status, Takeover};
+use picket_onchain::Feerates;
+use picket_router::{Applicant, OpenRequest};
 
-use crate::model::{Fees, Snapshot};
+use crate::model::{PolicyChange, PolicyInForce, Snapshot};
 use crate::proto::picket::Activity;
 use crate::shared::{Choices, Outage};
 
@@ -68,25 +71,35 @@ pub trait Node: Send + Sync {
 
     /// Changes the settings or tokens of every host, and returns the result.
     fn choose(&self, change: Change) -> Result<Arc<Choices>, Failure>;
-    /// Gives channels their own fees.
-    fn set_fees(&self, changes: Vec<(ChannelKey, Fees)>) -> Result<(), Failure>;
-    /// Opens a channel, dialling `address` if need be, and waits until its funding is signed.
-    /// It gives up as soon as the channel is no longer wanted.
+    /// Gives channels their own fees and bounds, and returns those that then hold.
+    fn set_policies(&self, changes: Vec<PolicyChange>) -> Result<Vec<PolicyInForce>, Failure>;
+    /// Opens channels with one transaction, all or none, and waits until that is signed. It gives
+    /// up as soon as they are no longer wanted.
     fn open(
         &self,
-        peer: NodeId,
-        address: Option<PeerAddress>,
-        proposal: Proposal,
+        requests: Vec<OpenRequest>,
         is_wanted: &dyn Fn() -> bool,
-    ) -> Result<OutPoint, Failure>;
+    ) -> Result<Vec<OutPoint>, Failure>;
+    /// Dials a node, and waits until it is connected.
+    fn connect(&self, peer: NodeId, at: PeerAddress, patience: Duration) -> Result<(), Failure>;
+    /// Hangs up on a node.
+    fn disconnect(&self, peer: NodeId) -> Result<(), Failure>;
+    /// The channels offered since the last call. While the calls go on, each waits for a verdict.
+    fn applicants(&self) -> Vec<Applicant>;
+    /// Accepts an applicant, or refuses it for a reason. It never blocks.
+    fn judge(&self, peer: NodeId, key: ChannelKey, verdict: Result<(), String>);
     /// Starts closing a channel.
     fn close(&self, channel: ChannelKey, force: bool) -> Result<(), Failure>;
     /// Takes the operator's word that a channel in doubt has its latest state.
     fn vouch(&self, channel: ChannelKey) -> Result<(), Failure>;
     /// An address of the wallet.
     fn new_address(&self) -> Result<Address, Failure>;
-    /// Pays from the wallet.
-    fn withdraw(&self, to: Address, amount: Amount) -> Result<Txid, Failure>;
+    /// The chain source's estimates.
+    fn fee_market(&self) -> Result<Feerates, Failure>;
+    /// Pays from the wallet, at the estimate unless a rate is given.
+    fn withdraw(&self, to: Address, sum: Amount, rate: Option<FeeRate>) -> Result<Txid, Failure>;
+    /// Raises an unconfirmed opening or withdrawal to `rate`, and returns the child that does so.
+    fn bump(&self, txid: Txid, rate: FeeRate) -> Result<Txid, Failure>;
     /// Starts giving up the lease, and never blocks.
     fn hand_over(&self, to: Option<HostId>);
 }

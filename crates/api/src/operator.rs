@@ -2,20 +2,18 @@
 
 use std::sync::Arc;
 
-use bitcoin::secp256k1::PublicKey;
-use bitcoin::{Amount, Network};
 use futures_util::future::select_ok;
-use picket_channel::{Msat, NodeId, Point, Proposal};
+use picket_channel::Msat;
 use picket_config::{HostId, SharedSettings};
 use tonic::{Request, Response, Status};
 
+use crate::input::*;
 use crate::instance::{Instance, check_ready};
-use crate::lnd::{Answer, checked_fees};
-use crate::model::{Channel, Stage, View};
+use crate::lnd::Answer;
+use crate::model::{Bounds, Channel, PolicyChange, Stage};
 use crate::proto::picket::operator_server::Operator;
 use crate::proto::picket::*;
 use crate::shared::{Choices, Token};
-use crate::short_id;
 
 pub struct Operations(pub Arc<Instance>);
 
@@ -68,21 +66,26 @@ impl Operator for Operations {
     }
 
     async fn open_channel(&self, request: Request<OpenRequest>) -> Answer<Opened> {
-        let OpenRequest { peer, address, capacity_sat, push_sat, private } = request.into_inner();
-        let (peer, capacity) = (parse_node_id(&peer)?, parse_amount(capacity_sat)?);
-        let address = address.map(|address| address.parse()).transpose();
-        let address = address.map_err(Status::invalid_argument)?;
-        if push_sat > capacity_sat {
-            return Err(Status::invalid_argument("the push exceeds the capacity"));
-        }
-        let proposal = Proposal { capacity, push: Msat(push_sat * 1000), public: !private };
-        // If the caller hangs up, this future is dropped, and `waiting` with it.
-        let waiting = Arc::new(());
-        let caller = Arc::downgrade(&waiting);
-        let is_wanted = move || caller.strong_count() > 0;
-        let funding =
-            self.0.active()?.change(move |node| node.open(peer, address, proposal, &is_wanted));
-        Ok(Response::new(Opened { channel_point: funding.await?.to_string() }))
+        let request = OpenManyRequest { channels: vec![request.into_inner()], sat_per_vb: None };
+        Ok(self.open_channels(Request::new(request)).await?.map(|mut all| all.opened.remove(0)))
+    }
+
+    async fn open_channels(&self, request: Request<OpenManyRequest>) -> Answer<OpenedMany> {
+        let OpenManyRequest { channels, sat_per_vb } = request.into_inner();
+        let parse = |OpenRequest { peer, address, capacity_sat, push_sat, private }| {
+            parse_opening(
+                parse_node_id(&peer)?,
+                address.as_deref(),
+                capacity_sat,
+                push_sat,
+                private,
+            )
+        };
+        let requests = channels.into_iter().map(parse).collect::<Result<_, _>>()?;
+        let rate = sat_per_vb.map(parse_fee_rate).transpose()?;
+        let fundings = self.0.active()?.open(requests, rate).await?.into_iter();
+        let opened = fundings.map(|at| Opened { channel_point: at.to_string() }).collect();
+        Ok(Response::new(OpenedMany { opened }))
     }
 
     async fn close_channel(&self, request: Request<CloseRequest>) -> Answer<Empty> {
@@ -125,17 +128,30 @@ impl Operator for Operations {
         };
         let change = |channel: &Channel| {
             let old = channel.policy.fees;
-            let fees = checked_fees(
-                defaults,
-                request.base_msat.unwrap_or(old.base_msat),
-                request.rate_ppm.unwrap_or(old.rate_ppm),
-                request.expiry_delta.unwrap_or(old.expiry_delta.into()),
-            );
-            Ok((channel.key, fees?))
+            let FeesRequest { base_msat, rate_ppm, expiry_delta, .. } = request;
+            let fees = base_msat.or(rate_ppm).or(expiry_delta).map(|_| {
+                checked_fees(
+                    defaults,
+                    base_msat.unwrap_or(old.base_msat),
+                    rate_ppm.unwrap_or(old.rate_ppm),
+                    expiry_delta.unwrap_or(old.expiry_delta.into()),
+                )
+            });
+            // A limit for every channel is no error for one that cannot reach it.
+            let (least, most) = Bounds::default().range(&channel.terms);
+            let [min, max] = [request.min_htlc_msat, request.max_htlc_msat]
+                .map(|limit| limit.map(|msat| Msat(msat).min(most).max(least)));
+            let bounds = checked_bounds(channel, min, max).map_err(|why| {
+                Status::invalid_argument(format!("{}: {why}", channel.terms.funding))
+            })?;
+            let is_disabled = request.disabled.unwrap_or(bounds.is_disabled);
+            let bounds = Some(Bounds { is_disabled, ..bounds });
+            Ok(PolicyChange { key: channel.key, fees: fees.transpose()?, bounds })
         };
         let changes = channels.into_iter().map(change).collect::<Result<Vec<_>, Status>>()?;
         let changed = FeesChanged { channels: changes.len() as u64 };
-        active.change(|node| node.set_fees(changes)).await?;
+        drop(view);
+        active.set_policies(changes).await?;
         Ok(Response::new(changed))
     }
 
@@ -145,15 +161,19 @@ impl Operator for Operations {
     }
 
     async fn withdraw(&self, request: Request<WithdrawRequest>) -> Answer<Withdrawn> {
-        let WithdrawRequest { address, amount_sat } = request.into_inner();
-        let network: Network = self.0.config.network.name().parse().expect("the names agree");
-        let parsed = address.parse::<bitcoin::Address<_>>();
-        let to = parsed.and_then(|to| to.require_network(network)).map_err(|_| {
-            Status::invalid_argument(format!("{address:?} is not an address on {network}"))
-        })?;
-        let amount = parse_amount(amount_sat)?;
-        let txid = self.0.active()?.change(move |node| node.withdraw(to, amount)).await?;
+        let WithdrawRequest { address, amount_sat, sat_per_vb } = request.into_inner();
+        let (to, amount) = (parse_address(&address, &self.0.config)?, parse_amount(amount_sat)?);
+        let rate = sat_per_vb.map(parse_fee_rate).transpose()?;
+        let txid = self.0.active()?.change(move |node| node.withdraw(to, amount, rate)).await?;
         Ok(Response::new(Withdrawn { txid: txid.to_string() }))
+    }
+
+    async fn bump(&self, request: Request<BumpRequest>) -> Answer<Withdrawn> {
+        let BumpRequest { txid, sat_per_vb } = request.into_inner();
+        let txid = parse_txid(txid.split(':').next().unwrap_or_default(), &[])?;
+        let rate = parse_fee_rate(sat_per_vb)?;
+        let child = self.0.active()?.change(move |node| node.bump(txid, rate)).await?;
+        Ok(Response::new(Withdrawn { txid: child.to_string() }))
     }
 
     async fn get_settings(&self, _: Request<Empty>) -> Answer<SettingList> {
@@ -202,29 +222,4 @@ fn list_settings(choices: &Choices) -> SettingList {
         key,
     };
     SettingList { settings: choices.settings().values().into_iter().map(setting).collect() }
-}
-
-pub fn parse_node_id(text: &str) -> Result<NodeId, Status> {
-    let key = text.parse::<PublicKey>();
-    key.map(|key| Point(key.serialize()))
-        .map_err(|_| Status::invalid_argument(format!("{text:?} is not a node id (66 hex digits)")))
-}
-
-fn parse_amount(sat: u64) -> Result<Amount, Status> {
-    Some(Amount::from_sat(sat))
-        .filter(|amount| (Amount::ONE_SAT..=Amount::MAX_MONEY).contains(amount))
-        .ok_or_else(|| Status::invalid_argument("an amount is from 1 sat to 21 million bitcoin"))
-}
-
-fn find<'a>(view: &'a View, name: &str) -> Result<&'a Channel, Status> {
-    let channel = match (short_id::parse(name), name.parse()) {
-        (Some(scid), _) => view.with_scid(scid),
-        (_, Ok(funding)) => view.with_funding(funding),
-        _ => {
-            return Err(Status::invalid_argument(format!(
-                "{name:?} is neither a short channel id (103x1x0) nor a channel point (TXID:0)"
-            )));
-        }
-    };
-    channel.ok_or_else(|| Status::not_found(format!("there is no channel {name}")))
 }

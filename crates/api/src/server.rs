@@ -18,6 +18,8 @@ use crate::operator::Operations;
 use crate::proto::lnrpc::lightning_server::LightningServer;
 use crate::proto::picket::operator_server::OperatorServer;
 use crate::proto::routerrpc::router_server::RouterServer;
+use crate::proto::verrpc::versioner_server::VersionerServer;
+use crate::proto::walletrpc::wallet_kit_server::WalletKitServer;
 use crate::{Member, Node, watch};
 
 /// However busy the API is, it takes no more of the machine than this.
@@ -56,6 +58,8 @@ impl Api {
 
         let services = Routes::new(LightningServer::new(Lnd(instance.clone())))
             .add_service(RouterServer::new(Lnd(instance.clone())))
+            .add_service(WalletKitServer::new(Lnd(instance.clone())))
+            .add_service(VersionerServer::new(Lnd(instance.clone())))
             .add_service(OperatorServer::new(Operations(instance.clone())));
         let dispatcher = Dispatcher::new(instance.clone(), services.prepare(), &tls.ca_pem)?;
         let dispatcher = Arc::new(dispatcher);
@@ -71,8 +75,14 @@ impl Api {
             welcomes: Arc::new(|_| true),
             door: Door::default(),
         };
-        runtime.spawn(listener::serve(config.listen(Service::Api), grpc)?);
-        runtime.spawn(listener::serve(config.listen(Service::Health), health)?);
+        for (service, port) in [(Service::Api, grpc), (Service::Health, health)] {
+            let own = config.listen(service);
+            if let Some(floating) = config.cluster.floating_address {
+                let address = (floating.ip, own.port()).into();
+                runtime.spawn(listener::serve_floating(address, port.clone())?);
+            }
+            runtime.spawn(listener::serve(own, port)?);
+        }
         drop(entered);
         Ok(Self { instance, runtime })
     }

@@ -15,7 +15,7 @@ use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustls::ServerConfig;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::select;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -71,10 +71,27 @@ struct Connection {
 
 /// Binds now, and returns the future that accepts callers. Call it in a runtime.
 pub fn serve(address: SocketAddr, port: Port) -> io::Result<impl Future<Output = ()> + Send> {
-    let listener = std::net::TcpListener::bind(address)
+    listen(address, port, false)
+}
+
+/// The same for an IPv4 address that this host holds only at times.
+pub fn serve_floating(
+    address: SocketAddr,
+    port: Port,
+) -> io::Result<impl Future<Output = ()> + Send> {
+    listen(address, port, true)
+}
+
+fn listen(
+    address: SocketAddr,
+    port: Port,
+    is_floating: bool,
+) -> io::Result<impl Future<Output = ()> + Send> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket2::SockRef::from(&socket).set_freebind_v4(is_floating)?;
+    let listener = (socket.bind(address).and_then(|()| socket.listen(MAX_CONNECTIONS as u32)))
         .map_err(|e| io::Error::new(e.kind(), format!("cannot listen on {address}: {e}")))?;
-    listener.set_nonblocking(true)?;
-    let listener = TcpListener::from_std(listener)?;
     let mut door = port.door.0.subscribe();
     Ok(async move {
         select! {

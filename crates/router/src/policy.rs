@@ -1,6 +1,6 @@
 //! What the node asks in return for a forward: a fee, and time to claim upstream.
 
-use picket_channel::{FailureCode, Height, Msat, NewHtlc};
+use picket_channel::{FailureCode, Height, Msat, NewHtlc, Terms};
 use serde::{Deserialize, Serialize};
 
 use crate::Settings;
@@ -38,6 +38,37 @@ impl Policy {
             return Err(FailureCode::IncorrectCltvExpiry(htlc.expiry));
         }
         Ok(())
+    }
+}
+
+/// What the operator lets a channel forward, within its terms.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    /// The smallest forward.
+    pub min: Option<Msat>,
+    /// The largest.
+    pub max: Option<Msat>,
+    /// None at all. Payments still come in over it.
+    pub is_disabled: bool,
+}
+
+impl Bounds {
+    /// The smallest and the largest forward over a channel with `terms`.
+    pub fn range(&self, terms: &Terms) -> (Msat, Msat) {
+        let most = terms.remote.max_in_flight.min(terms.capacity.into());
+        (self.min.unwrap_or(terms.remote.htlc_minimum), self.max.unwrap_or(most))
+    }
+
+    pub(crate) fn check(&self, amount: Msat) -> Result<(), FailureCode> {
+        if self.is_disabled {
+            Err(FailureCode::ChannelDisabled)
+        } else if self.min.is_some_and(|min| amount < min) {
+            Err(FailureCode::AmountBelowMinimum(amount))
+        } else if self.max.is_some_and(|max| amount > max) {
+            Err(FailureCode::TemporaryChannelFailure)
+        } else {
+            Ok(())
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Reach;
-use crate::{Link, Peer, Policy, Replays};
+use crate::{Bounds, Link, Peer, Policy, Replays};
 
 const FORMAT_VERSION: u8 = 1;
 /// Most records without an onion fit in this.
@@ -52,6 +52,8 @@ pub enum Item {
     Replays(Replays),
     /// All that is known of a peer.
     ReachedPeer(NodeId, Peer, Reach),
+    /// The operator changed what a channel may forward.
+    Bounds(ChannelKey, Bounds),
 }
 
 /// Why a committed record cannot be read.

@@ -8,7 +8,7 @@ use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::policy::Policies;
-use crate::{Item, Peer, Policy, Replays};
+use crate::{Bounds, Item, Peer, Policy, Replays};
 
 /// A channel, and what forwarding adds to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +26,9 @@ pub struct Link {
     /// From [`Item::Burn`], which follows each image.
     #[serde(skip)]
     pub(crate) burn: Msat,
+    /// Likewise from [`Item::Bounds`].
+    #[serde(skip)]
+    pub(crate) bounds: Bounds,
 }
 
 impl Link {
@@ -39,12 +42,18 @@ impl Link {
             swept: false,
             in_doubt: false,
             burn: Msat::ZERO,
+            bounds: Bounds::default(),
         }
     }
 
     /// The channel's own policy, if the operator has set one.
     pub fn policy(&self) -> Option<Policy> {
         self.policies.current
+    }
+
+    /// What the operator lets it forward.
+    pub fn bounds(&self) -> Bounds {
+        self.bounds
     }
 
     /// The terms that the node last announced for the channel.
@@ -100,6 +109,7 @@ impl State {
                 self.replays.note(&link.channel, &event);
             }
             Item::Burn(key, burn) => self.change(key, |link| link.burn = burn),
+            Item::Bounds(key, bounds) => self.change(key, |link| link.bounds = bounds),
             Item::Replays(image) => self.replays.merge(image),
             Item::Acknowledged(key, source) => {
                 self.change(key, |link| drop(link.outcomes.remove(&source)));

@@ -1,14 +1,14 @@
-//! `id`, `peers`, `channels`, `open`, `close` and `vouch`.
+//! `id`, `peers`, `connect`, `disconnect`, `channels`, `open`, `close` and `vouch`.
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::output::{Printer, row};
 use super::session::Session;
 use crate::lnd::IN_DOUBT;
 use crate::proto::lnrpc::*;
-use crate::proto::picket::{CloseRequest, OpenRequest, VouchRequest};
+use crate::proto::picket::{CloseRequest, OpenManyRequest, OpenRequest, VouchRequest};
 use crate::short_id;
 
 #[derive(clap::Args)]
@@ -24,17 +24,30 @@ pub struct List {
 
 #[derive(clap::Args)]
 pub struct Open {
-    /// A connected node, or NODE_ID@HOST:PORT to connect first
-    #[arg(value_name = "NODE_ID")]
-    peer: String,
-    /// The channel's capacity
-    capacity_sat: u64,
-    /// Give the peer this much of it
+    /// A connected node, or NODE_ID@HOST:PORT to connect first, and then the channel's capacity.
+    /// Several such pairs share one transaction, and all open or none does
+    #[arg(value_names = ["NODE_ID", "CAPACITY_SAT"], num_args = 2.., required = true)]
+    channels: Vec<String>,
+    /// Pay this fee rate instead of the estimate
+    #[arg(long, value_name = "SAT_PER_VB")]
+    fee_rate: Option<f64>,
+    /// Give each peer this much of its channel
     #[arg(long, value_name = "SAT", default_value_t = 0)]
     push_sat: u64,
-    /// Do not announce the channel
+    /// Do not announce the channels
     #[arg(long)]
     private: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Connect {
+    #[arg(value_name = "NODE_ID@HOST:PORT")]
+    uri: String,
+}
+
+#[derive(clap::Args)]
+pub struct Disconnect {
+    node_id: String,
 }
 
 #[derive(clap::Args)]
@@ -161,14 +174,43 @@ async fn list_closed(mut session: Session, printer: Printer<'_>) -> Result<()> {
 
 impl Open {
     pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
-        let Self { peer, capacity_sat, push_sat, private } = self;
-        let (peer, address) = match peer.split_once('@') {
-            Some((id, address)) => (id.to_owned(), Some(address.to_owned())),
-            None => (peer, None),
+        let Self { channels, fee_rate: sat_per_vb, push_sat, private } = self;
+        let request = |pair: &[String]| {
+            let capacity_sat = pair.get(1).and_then(|sat| sat.parse().ok());
+            let capacity_sat = capacity_sat.with_context(|| {
+                format!("{:?} needs a capacity after it, in whole sat", pair[0])
+            })?;
+            let mut parts = pair[0].splitn(2, '@').map(String::from);
+            let (peer, address) = (parts.next().unwrap_or_default(), parts.next());
+            Ok(OpenRequest { peer, address, capacity_sat, push_sat, private })
         };
-        let request = OpenRequest { peer, address, capacity_sat, push_sat, private };
-        let opened = session.operator.open_channel(request);
-        printer.print(["channel_point"], [row![opened.await?.into_inner().channel_point]])
+        let mut channels = channels.chunks(2).map(request).collect::<Result<Vec<_>>>()?;
+        let opened = if channels.len() == 1 && sat_per_vb.is_none() {
+            vec![session.operator.open_channel(channels.remove(0)).await?.into_inner()]
+        } else {
+            let request = OpenManyRequest { channels, sat_per_vb };
+            session.operator.open_channels(request).await?.into_inner().opened
+        };
+        printer.print(["channel_point"], opened.iter().map(|it| row![it.channel_point]))
+    }
+}
+
+impl Connect {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let (id, host) = self.uri.split_once('@').context("expected NODE_ID@HOST:PORT")?;
+        let addr = Some(LightningAddress { pubkey: id.into(), host: host.into() });
+        session.lnd.connect_peer(ConnectPeerRequest { addr, timeout: 0 }).await?;
+        printer.print(["peer", "connected"], [row![id, true]])
+    }
+}
+
+impl Disconnect {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        session
+            .lnd
+            .disconnect_peer(DisconnectPeerRequest { pub_key: self.node_id.clone() })
+            .await?;
+        printer.print(["peer", "connected"], [row![self.node_id, false]])
     }
 }
 

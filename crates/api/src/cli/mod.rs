@@ -29,18 +29,22 @@ pub enum Command {
     Id(Common),
     /// List peers
     Peers(Common),
+    /// Connect to a node. One with no channel stays connected until the next takeover
+    Connect(With<channels::Connect>),
+    /// Hang up on a node. One with a channel is dialled again
+    Disconnect(With<channels::Disconnect>),
     /// List channels
     Channels(With<channels::List>),
-    /// Open a channel from the wallet
+    /// Open channels from the wallet
     Open(With<channels::Open>),
     /// Close a channel
     Close(With<channels::Close>),
     /// Declare that a channel in doubt has its latest state, so that it may be force-closed. If
     /// the state is old after all, that close loses every coin in the channel
     Vouch(With<channels::Vouch>),
-    /// Show what channels charge, or change it
+    /// Show what channels charge and carry, or change it
     Fees(With<money::Fees>),
-    /// Show balances, get an address, or withdraw
+    /// Show balances, get an address, withdraw, or raise a fee
     Wallet(With<money::Wallet>),
     /// List settled forwards
     Forwards(With<money::Forwards>),
@@ -112,6 +116,8 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
             (common, Access::Read)
         }
         Command::Handover(With { common, .. })
+        | Command::Connect(With { common, .. })
+        | Command::Disconnect(With { common, .. })
         | Command::Open(With { common, .. })
         | Command::Vouch(With { common, .. })
         | Command::Close(With { common, .. }) => (common, Access::Admin),
@@ -129,6 +135,8 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Id(_) => channels::id(session, printer).await,
         Command::Peers(_) => channels::peers(session, printer).await,
         Command::Channels(with) => with.own.run(session, printer).await,
+        Command::Connect(with) => with.own.run(session, printer).await,
+        Command::Disconnect(with) => with.own.run(session, printer).await,
         Command::Open(with) => with.own.run(session, printer).await,
         Command::Close(with) => with.own.run(session, printer).await,
         Command::Vouch(with) => with.own.run(session, printer).await,

@@ -8,7 +8,7 @@ use super::output::{Printer, row, timestamp};
 use super::session::Session;
 use crate::access::Access;
 use crate::proto::lnrpc::*;
-use crate::proto::picket::{Empty, FeesRequest, WithdrawRequest};
+use crate::proto::picket::{BumpRequest, Empty, FeesRequest, WithdrawRequest};
 use crate::short_id;
 
 const FORWARDS_PER_CALL: u32 = 50_000;
@@ -37,6 +37,18 @@ struct Change {
     /// Require the incoming HTLC to outlast the outgoing one by this much
     #[arg(long, value_name = "BLOCKS")]
     expiry_delta: Option<u32>,
+    /// Forward nothing smaller
+    #[arg(long, value_name = "MSAT")]
+    min_htlc_msat: Option<u64>,
+    /// Forward nothing larger
+    #[arg(long, value_name = "MSAT")]
+    max_htlc_msat: Option<u64>,
+    /// Forward nothing out over the channel, and tell the network so
+    #[arg(long, conflicts_with = "enable")]
+    disable: bool,
+    /// Undo --disable
+    #[arg(long)]
+    enable: bool,
 }
 
 #[derive(clap::Args)]
@@ -55,6 +67,17 @@ enum WalletAction {
         address: String,
         /// What the address receives. The fee comes on top
         amount_sat: u64,
+        /// Pay this fee rate instead of the estimate
+        #[arg(long, value_name = "SAT_PER_VB")]
+        fee_rate: Option<f64>,
+    },
+    /// Hurry an unconfirmed opening or withdrawal, with a child that spends its change
+    Bump {
+        /// Its transaction id, or the channel point
+        txid: String,
+        /// What the two transactions pay together
+        #[arg(long, value_name = "SAT_PER_VB")]
+        fee_rate: f64,
     },
 }
 
@@ -77,8 +100,17 @@ impl Fees {
         if let Access::Read = self.access() {
             return list_fees(session, printer).await;
         }
-        let Self { channels, all, change: Change { base_msat, rate_ppm, expiry_delta } } = self;
-        let request = FeesRequest { channels, all, base_msat, rate_ppm, expiry_delta };
+        let Self { channels, all, change } = self;
+        let request = FeesRequest {
+            channels,
+            all,
+            base_msat: change.base_msat,
+            rate_ppm: change.rate_ppm,
+            expiry_delta: change.expiry_delta,
+            min_htlc_msat: change.min_htlc_msat,
+            max_htlc_msat: change.max_htlc_msat,
+            disabled: (change.disable || change.enable).then_some(change.disable),
+        };
         let changed = session.operator.set_fees(request).await?.into_inner();
         printer.print(["channels_changed"], [row![changed.channels]])
     }
@@ -100,9 +132,22 @@ async fn list_fees(mut session: Session, printer: Printer<'_>) -> Result<()> {
             ours.time_lock_delta,
             theirs.map(|theirs| theirs.fee_rate_milli_msat),
             peer,
+            ours.min_htlc,
+            ours.max_htlc_msat,
+            ours.disabled,
         ]
     };
-    let columns = ["channel", "base_msat", "rate_ppm", "expiry_delta", "peer_rate_ppm", "peer"];
+    let columns = [
+        "channel",
+        "base_msat",
+        "rate_ppm",
+        "expiry_delta",
+        "peer_rate_ppm",
+        "peer",
+        "min_htlc_msat",
+        "max_htlc_msat",
+        "disabled",
+    ];
     printer.print(columns, graph.await?.into_inner().edges.into_iter().map(row))
 }
 
@@ -137,13 +182,19 @@ impl Wallet {
                 ];
                 printer.print(columns, [row])
             }
+            Some(WalletAction::Bump { txid, fee_rate: sat_per_vb }) => {
+                let child = session.operator.bump(BumpRequest { txid, sat_per_vb }).await?;
+                printer.print(["child_txid"], [row![child.into_inner().txid]])
+            }
             Some(WalletAction::Address) => {
                 let answer = session.operator.new_address(Empty {}).await?.into_inner();
                 printer.print(["address"], [row![answer.address]])
             }
-            Some(WalletAction::Send { address, amount_sat }) => {
-                let sent =
-                    session.operator.withdraw(WithdrawRequest { address, amount_sat }).await?;
+            Some(WalletAction::Send { address, amount_sat, fee_rate: sat_per_vb }) => {
+                let sent = session
+                    .operator
+                    .withdraw(WithdrawRequest { address, amount_sat, sat_per_vb })
+                    .await?;
                 printer.print(["txid"], [row![sent.into_inner().txid]])
             }
         }

@@ -7,8 +7,8 @@ use picket_config::Config;
 use tonic::Status;
 
 use super::{sat, signed, whole_sat};
+use crate::input::parse_node_id;
 use crate::model::{self, Stage, View};
-use crate::operator::parse_node_id;
 use crate::proto::lnrpc::*;
 
 // Clients compare an error's text with these, to tell a missing entry from a failure.
@@ -34,7 +34,7 @@ pub fn info(view: &View, config: &Config) -> GetInfoResponse {
         best_header_timestamp: tip.unix_s.into(),
         synced_to_chain: tip.healthy,
         uris: config.peer_addresses().into_iter().map(uri).collect(),
-        version: concat!("picket ", env!("CARGO_PKG_VERSION")).to_owned(),
+        version: super::version::text(),
         chains: vec![Chain { chain: "bitcoin".into(), network: config.network.name().into() }],
         color: COLOR.to_owned(),
     }

@@ -1,24 +1,31 @@
 //! LND's calls, answered from a [`View`] of committed state.
 
+mod acceptor;
 mod channels;
 mod closing;
 mod graph;
 mod ledger;
 mod policy;
+mod spending;
+mod version;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use picket_channel::Msat;
-use tonic::{Request, Response, Status};
+use tonic::{Request, Response, Status, Streaming};
 
 pub use self::channels::IN_DOUBT;
-pub use self::policy::checked_fees;
+use crate::input::{parse_node_id, parse_peer_address};
 use crate::instance::Instance;
 use crate::model::View;
 use crate::proto::lnrpc::lightning_server::Lightning;
 use crate::proto::lnrpc::*;
 use crate::proto::routerrpc::router_server::Router;
 use crate::proto::routerrpc::{QueryMissionControlRequest, QueryMissionControlResponse};
+use crate::proto::routerrpc::{UpdateChanStatusRequest, UpdateChanStatusResponse};
+
+const CONNECT_WITHIN_S: u64 = 30;
 
 pub type Answer<T> = Result<Response<T>, Status>;
 
@@ -61,6 +68,54 @@ impl Lightning for Lnd {
             false => Default::default(),
         };
         Ok(closing::pending(&view, &closes).into())
+    }
+
+    async fn connect_peer(
+        &self,
+        request: Request<ConnectPeerRequest>,
+    ) -> Answer<ConnectPeerResponse> {
+        let ConnectPeerRequest { addr, timeout } = request.into_inner();
+        let LightningAddress { pubkey, host } = addr.unwrap_or_default();
+        let peer = parse_node_id(&pubkey)?;
+        let at = parse_peer_address(&host)
+            .or_else(|why| parse_peer_address(&format!("{host}:9735")).or(Err(why)))?;
+        let seconds = if timeout == 0 { CONNECT_WITHIN_S } else { timeout.min(CONNECT_WITHIN_S) };
+        let patience = Duration::from_secs(seconds);
+        self.0.active()?.change(move |node| node.connect(peer, at, patience)).await?;
+        Ok(ConnectPeerResponse {}.into())
+    }
+
+    async fn disconnect_peer(
+        &self,
+        request: Request<DisconnectPeerRequest>,
+    ) -> Answer<DisconnectPeerResponse> {
+        let peer = parse_node_id(&request.get_ref().pub_key)?;
+        self.0.active()?.change(move |node| node.disconnect(peer)).await?;
+        Ok(DisconnectPeerResponse {}.into())
+    }
+
+    async fn new_address(&self, request: Request<NewAddressRequest>) -> Answer<NewAddressResponse> {
+        self.address(request.into_inner()).await
+    }
+
+    async fn send_coins(&self, request: Request<SendCoinsRequest>) -> Answer<SendCoinsResponse> {
+        self.withdraw(request.into_inner()).await
+    }
+
+    async fn batch_open_channel(
+        &self,
+        request: Request<BatchOpenChannelRequest>,
+    ) -> Answer<BatchOpenChannelResponse> {
+        self.open(request.into_inner()).await
+    }
+
+    type ChannelAcceptorStream = acceptor::Questions;
+
+    async fn channel_acceptor(
+        &self,
+        request: Request<Streaming<ChannelAcceptResponse>>,
+    ) -> Answer<acceptor::Questions> {
+        Ok(acceptor::start(self.0.clone(), request.into_inner()).await?.into())
     }
 
     async fn list_peers(&self, _: Request<ListPeersRequest>) -> Answer<ListPeersResponse> {
@@ -120,6 +175,14 @@ impl Lightning for Lnd {
 
 #[tonic::async_trait]
 impl Router for Lnd {
+    async fn update_chan_status(
+        &self,
+        request: Request<UpdateChanStatusRequest>,
+    ) -> Answer<UpdateChanStatusResponse> {
+        policy::set_status(self.0.active()?, request.get_ref()).await?;
+        Ok(UpdateChanStatusResponse {}.into())
+    }
+
     async fn query_mission_control(
         &self,
         _: Request<QueryMissionControlRequest>,

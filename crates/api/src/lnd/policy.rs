@@ -1,20 +1,23 @@
-//! Changing what channels charge.
+//! Changing what channels charge and carry.
 
-use bitcoin::Txid;
 use bitcoin::hashes::Hash;
+use picket_channel::Msat;
 use tonic::Status;
 
 use crate::active::Active;
+use crate::input::{checked_bounds, checked_fees, parse_txid};
 use crate::instance::Instance;
-use crate::model::{Channel, Fees, Stage};
+use crate::model::{Bounds, Channel, Fees, PolicyChange, Stage};
 use crate::proto::lnrpc::*;
+use crate::proto::routerrpc::{ChanStatusAction, UpdateChanStatusRequest};
 
+/// What cannot be done for a channel is reported, and the rest of the request still holds for it.
 pub async fn update(
     active: &Active,
     request: &PolicyUpdateRequest,
     instance: &Instance,
 ) -> Result<PolicyUpdateResponse, Status> {
-    let fees = requested_fees(request, instance)?;
+    let fees = Some(requested_fees(request, instance)?);
     let view = active.view().await?;
     let targets: Vec<_> = match (request.global, &request.chan_point) {
         (true, None) => view.open_channels().map(|open| (open.terms.funding, Some(open))).collect(),
@@ -24,46 +27,53 @@ pub async fn update(
         }
         _ => return Err(Status::invalid_argument("give either `global` or `chan_point`")),
     };
+    let min = request.min_htlc_msat_specified.then_some(Msat(request.min_htlc_msat));
+    let max = (request.max_htlc_msat != 0).then_some(Msat(request.max_htlc_msat));
+    let has_inbound_fee = request.inbound_fee.is_some_and(|fee| fee != InboundFee::default());
 
     let (mut changes, mut failed_updates) = (Vec::new(), Vec::new());
     for (funding, channel) in targets {
-        match check_channel(channel, request) {
-            Ok(channel) => changes.push((channel.key, fees)),
-            Err((reason, text)) => failed_updates.push(FailedUpdate {
-                outpoint: Some(OutPoint {
-                    txid_bytes: funding.txid.to_byte_array().to_vec(),
-                    txid_str: funding.txid.to_string(),
-                    output_index: funding.vout,
-                }),
-                reason: reason.into(),
-                update_error: text.to_owned(),
-            }),
+        let mut fail = |reason: UpdateFailure, update_error| {
+            let outpoint = Some(OutPoint {
+                txid_bytes: funding.txid.to_byte_array().to_vec(),
+                txid_str: funding.txid.to_string(),
+                output_index: funding.vout,
+            });
+            failed_updates.push(FailedUpdate { outpoint, reason: reason.into(), update_error });
+        };
+        let Ok(channel) = check_open(channel).map_err(|(reason, text)| fail(reason, text.into()))
+        else {
+            continue;
+        };
+        let mut leave = |part| {
+            fail(UpdateFailure::InvalidParameter, format!("{part}; the other changes were made"));
+        };
+        let bounds = checked_bounds(channel, min, max).map_err(&mut leave).ok();
+        if has_inbound_fee {
+            leave("Picket charges no inbound fees".into());
         }
+        changes.push(PolicyChange { key: channel.key, fees, bounds });
     }
-    active.change(|node| node.set_fees(changes)).await?;
+    drop(view);
+    active.set_policies(changes).await?;
     Ok(PolicyUpdateResponse { failed_updates })
 }
 
-/// A channel's fees must pass the same checks as the default ones.
-pub fn checked_fees(
-    defaults: picket_config::Fees,
-    base_msat: u32,
-    rate_ppm: u32,
-    expiry_delta: u32,
-) -> Result<Fees, Status> {
-    let check = || {
-        let expiry_delta = picket_config::Fees::expiry_delta(expiry_delta)?;
-        picket_config::Fees { base_msat, rate_ppm, expiry_delta, ..defaults }.check()?;
-        anyhow::Ok(Fees { base_msat, rate_ppm, expiry_delta })
-    };
-    check().map_err(|error| Status::invalid_argument(error.to_string()))
+pub async fn set_status(active: &Active, request: &UpdateChanStatusRequest) -> Result<(), Status> {
+    let action = ChanStatusAction::try_from(request.action);
+    let action = action.map_err(|_| Status::invalid_argument("there is no such `action`"))?;
+    let funding = parse_point(&request.chan_point.clone().unwrap_or_default())?;
+    let view = active.view().await?;
+    let channel = check_open(view.with_funding(funding));
+    let channel = channel.map_err(|(_, text)| Status::not_found(text))?;
+    let bounds = Bounds { is_disabled: action == ChanStatusAction::Disable, ..channel.bounds };
+    let change = PolicyChange { key: channel.key, fees: None, bounds: Some(bounds) };
+    drop(view);
+    Ok(active.set_policies(vec![change]).await?)
 }
 
 fn requested_fees(request: &PolicyUpdateRequest, instance: &Instance) -> Result<Fees, Status> {
     let invalid = Status::invalid_argument;
-    if request.inbound_fee.is_some_and(|fee| fee != InboundFee::default()) {
-        return Err(Status::unimplemented("Picket charges no inbound fees"));
-    }
     if request.fee_rate != 0.0 && request.fee_rate_ppm != 0 {
         return Err(invalid("give `fee_rate` or `fee_rate_ppm`, not both"));
     }
@@ -81,28 +91,16 @@ fn requested_fees(request: &PolicyUpdateRequest, instance: &Instance) -> Result<
 }
 
 fn parse_point(point: &ChannelPoint) -> Result<bitcoin::OutPoint, Status> {
-    let txid = point.funding_txid_str.parse().ok();
-    let txid = txid.or_else(|| Txid::from_slice(&point.funding_txid_bytes).ok());
-    txid.map(|txid| bitcoin::OutPoint::new(txid, point.output_index))
-        .ok_or_else(|| Status::invalid_argument("`chan_point` holds no transaction id"))
+    let txid = parse_txid(&point.funding_txid_str, &point.funding_txid_bytes)?;
+    Ok(bitcoin::OutPoint::new(txid, point.output_index))
 }
 
-fn check_channel<'a>(
-    channel: Option<&'a Channel>,
-    request: &PolicyUpdateRequest,
-) -> Result<&'a Channel, (UpdateFailure, &'static str)> {
-    let channel = channel.filter(|channel| channel.stage != Stage::Closed);
-    let channel = channel.ok_or((UpdateFailure::NotFound, "there is no such open channel"))?;
-    if channel.stage == Stage::Opening {
-        return Err((UpdateFailure::Pending, "the channel has not confirmed"));
+fn check_open(channel: Option<&Channel>) -> Result<&Channel, (UpdateFailure, &'static str)> {
+    match channel {
+        Some(channel) if channel.is_open() => Ok(channel),
+        Some(Channel { stage: Stage::Opening, .. }) => {
+            Err((UpdateFailure::Pending, "the channel has not confirmed"))
+        }
+        _ => Err((UpdateFailure::NotFound, "there is no such open channel")),
     }
-    let policy = &channel.policy;
-    let keeps_max = [0, policy.max_htlc.0].contains(&request.max_htlc_msat);
-    let keeps_min = !request.min_htlc_msat_specified || request.min_htlc_msat == policy.min_htlc.0;
-    if !(keeps_max && keeps_min) {
-        let text =
-            "the smallest and largest HTLC follow from the channel's terms and cannot be set";
-        return Err((UpdateFailure::InvalidParameter, text));
-    }
-    Ok(channel)
 }

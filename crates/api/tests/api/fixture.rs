@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{Secp256k1, SecretKey};
-use bitcoin::{Address, Amount, BlockHash, OutPoint, Txid};
+use bitcoin::{Address, Amount, BlockHash, FeeRate, OutPoint, Txid};
 use clap::Parser;
 use parking_lot::Mutex;
-use picket_api::model::{Channel, Fees, Htlc, Peer, Policy, Snapshot, Stage, Tip};
+use picket_api::model::{
+    Channel, Fees, Htlc, Peer, Policy, PolicyChange, PolicyInForce, Snapshot, Stage, Tip,
+};
 use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::picket::Activity;
 use picket_api::shared::{Choices, Outage};
@@ -21,6 +23,8 @@ use picket_channel::*;
 use picket_config::{Config, HostId, Service, init};
 use picket_history::Forward;
 use picket_log::{Cause, Epoch, Head, Offline, Role, Status, Takeover};
+use picket_onchain::Feerates;
+use picket_router::{Applicant, OpenRequest};
 use tokio::runtime::Runtime;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -313,6 +317,7 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
             expiry: Height(900),
         }],
         policy: policy(fees),
+        bounds: Default::default(),
         peer_policy: Some(policy(Fees { rate_ppm: 777, ..DEFAULT_FEES })),
     }
 }
@@ -383,18 +388,42 @@ impl Node for Scripted {
         Node::choices(self)
     }
 
-    fn set_fees(&self, changes: Vec<(ChannelKey, Fees)>) -> Result<(), Failure> {
-        self.call("set_fees", |world| world.fees.extend(changes))
+    fn set_policies(&self, changes: Vec<PolicyChange>) -> Result<Vec<PolicyInForce>, Failure> {
+        self.call("set_fees", |world| {
+            let set = |PolicyChange { key, fees, .. }| {
+                let fees = *world.fees.entry(key).insert_entry(fees?).get();
+                let Channel { terms, policy, bounds, .. } = channel(key.0, Stage::Active, fees);
+                Some(PolicyInForce { funding: terms.funding, policy, bounds })
+            };
+            changes.into_iter().filter_map(set).collect()
+        })
     }
 
-    fn open(
-        &self,
-        _: NodeId,
-        _: Option<picket_channel::PeerAddress>,
-        _: Proposal,
-        _: &dyn Fn() -> bool,
-    ) -> Result<OutPoint, Failure> {
+    fn open(&self, _: Vec<OpenRequest>, _: &dyn Fn() -> bool) -> Result<Vec<OutPoint>, Failure> {
         Err(Failure::Refused(format!("the peer said: {HOSTILE}")))
+    }
+
+    fn connect(&self, _: NodeId, _: PeerAddress, _: Duration) -> Result<(), Failure> {
+        self.call("connect", |_| ())
+    }
+
+    fn disconnect(&self, _: NodeId) -> Result<(), Failure> {
+        self.call("disconnect", |_| ())
+    }
+
+    fn applicants(&self) -> Vec<Applicant> {
+        Vec::new()
+    }
+
+    fn judge(&self, _: NodeId, _: ChannelKey, _: Result<(), String>) {}
+
+    fn fee_market(&self) -> Result<Feerates, Failure> {
+        let [floor, normal, urgent] = [253, 2_500, 10_000].map(FeeRate::from_sat_per_kwu);
+        self.call("fee_market", |_| Feerates { floor, normal, urgent })
+    }
+
+    fn bump(&self, txid: Txid, _: FeeRate) -> Result<Txid, Failure> {
+        self.call("bump", |_| txid)
     }
 
     fn close(&self, _: ChannelKey, _: bool) -> Result<(), Failure> {
@@ -409,7 +438,7 @@ impl Node for Scripted {
         Ok(Address::p2wsh(bitcoin::Script::new(), bitcoin::Network::Regtest))
     }
 
-    fn withdraw(&self, _: Address, _: Amount) -> Result<Txid, Failure> {
+    fn withdraw(&self, _: Address, _: Amount, _: Option<FeeRate>) -> Result<Txid, Failure> {
         self.call("withdraw", |_| Txid::all_zeros())
     }
 

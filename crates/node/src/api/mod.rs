@@ -2,6 +2,7 @@
 //! and then held until a later write has committed.
 
 mod activity;
+mod control;
 mod member;
 mod snapshot;
 
@@ -10,17 +11,18 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Address, Amount, OutPoint, Txid};
-use picket_api::model::Snapshot;
+use bitcoin::{Address, Amount, FeeRate, OutPoint, Txid};
+use picket_api::model::{PolicyChange, PolicyInForce, Snapshot};
 use picket_api::proto::picket::Activity;
 use picket_api::shared::Choices;
 use picket_api::{Change, Failure, Node};
 use picket_chain::{Balance, Close};
-use picket_channel::{ChannelKey, NodeId, PeerAddress, Proposal};
+use picket_channel::{ChannelKey, NodeId, PeerAddress};
 use picket_config::HostId;
 use picket_history::{Archive, Forward, History};
 use picket_log::Cause;
-use picket_router::{Policy, Shard};
+use picket_onchain::Feerates;
+use picket_router::{Applicant, OpenRequest, Shard};
 
 pub use self::member::Member;
 use crate::active::Active;
@@ -110,43 +112,38 @@ impl Node for Ties {
         })
     }
 
-    fn set_fees(&self, changes: Vec<(ChannelKey, Policy)>) -> Result<(), Failure> {
-        let workers = &self.active().workers;
-        self.committed(async {
-            for part in changes.chunks(CHANNELS_PER_TURN) {
-                // A shard ignores the channels of others.
-                let part: Arc<[_]> = part.into();
-                let set = move |shard: &mut Shard| {
-                    part.iter().for_each(|&(key, policy)| _ = shard.set_policy(key, policy));
-                };
-                workers.ask_each(set).await;
-            }
-        })
+    fn set_policies(&self, changes: Vec<PolicyChange>) -> Result<Vec<PolicyInForce>, Failure> {
+        self.committed(control::set_policies(&self.active().workers, changes))
     }
 
     fn open(
         &self,
-        peer: NodeId,
-        address: Option<PeerAddress>,
-        proposal: Proposal,
+        requests: Vec<OpenRequest>,
         is_wanted: &dyn Fn() -> bool,
-    ) -> Result<OutPoint, Failure> {
+    ) -> Result<Vec<OutPoint>, Failure> {
+        self.committed(control::open(&self.active().workers, requests, is_wanted))?.map_err(refused)
+    }
+
+    fn connect(&self, peer: NodeId, at: PeerAddress, patience: Duration) -> Result<(), Failure> {
+        self.committed(control::connect(&self.active().workers, peer, at, patience))?
+            .map_err(refused)
+    }
+
+    fn disconnect(&self, peer: NodeId) -> Result<(), Failure> {
         let workers = &self.active().workers;
         let owner = workers.directory.shard_of_peer(&peer);
-        let request = picket_router::OpenRequest { peer, address, proposal, feerate: None };
-        let outcome = self.committed(async {
-            let key = workers.ask(owner, move |shard| shard.open(request)).await;
-            loop {
-                if !is_wanted() {
-                    workers.tell(owner, move |shard| shard.cancel_open(key));
-                }
-                match workers.ask(owner, move |shard| shard.open_outcome(key)).await {
-                    Some(outcome) => return outcome,
-                    None => tokio::time::sleep(Duration::from_millis(20)).await,
-                }
-            }
-        });
-        outcome?.map_err(refused)
+        self.committed(workers.ask(owner, move |shard| shard.hang_up(peer)))
+    }
+
+    fn applicants(&self) -> Vec<Applicant> {
+        let each = self.0.runtime.block_on(self.active().workers.ask_each(Shard::applicants));
+        each.into_iter().flatten().collect()
+    }
+
+    fn judge(&self, peer: NodeId, key: ChannelKey, verdict: Result<(), String>) {
+        let workers = &self.active().workers;
+        workers
+            .tell(workers.directory.shard_of_peer(&peer), move |shard| shard.judge(key, verdict));
     }
 
     fn close(&self, key: ChannelKey, force: bool) -> Result<(), Failure> {
@@ -166,9 +163,18 @@ impl Node for Ties {
         self.committed(async { address })
     }
 
-    fn withdraw(&self, to: Address, amount: Amount) -> Result<Txid, Failure> {
-        let txid = self.active().chain.withdraw(&to, amount, None).map_err(refused)?;
+    fn fee_market(&self) -> Result<Feerates, Failure> {
+        Ok(self.active().chain.with_state(|chain| chain.market()))
+    }
+
+    fn withdraw(&self, to: Address, sum: Amount, rate: Option<FeeRate>) -> Result<Txid, Failure> {
+        let txid = self.active().chain.withdraw(&to, sum, rate).map_err(refused)?;
         self.committed(async { txid })
+    }
+
+    fn bump(&self, txid: Txid, rate: FeeRate) -> Result<Txid, Failure> {
+        let child = self.active().chain.bump(txid, rate).map_err(refused)?;
+        self.committed(async { child })
     }
 
     fn hand_over(&self, to: Option<HostId>) {

@@ -78,6 +78,7 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
         htlcs: incoming.chain(outgoing).collect(),
         policy,
         peer_policy,
+        bounds: link.bounds(),
     }
 }
 
@@ -93,12 +94,12 @@ pub fn stage(link: &Link) -> Stage {
 }
 
 /// Ours and the peer's.
-fn policies(shard: &Shard, link: &Link) -> (Policy, Option<Policy>) {
-    let terms = link.channel.terms();
+pub fn policies(shard: &Shard, link: &Link) -> (Policy, Option<Policy>) {
+    let (min_htlc, max_htlc) = link.bounds().range(link.channel.terms());
     let ours = Policy {
         fees: link.policy().unwrap_or(shard.settings().policy),
-        min_htlc: terms.remote.htlc_minimum,
-        max_htlc: terms.remote.max_in_flight.min(terms.capacity.into()),
+        min_htlc,
+        max_htlc,
         disabled: link.update().is_some_and(|ours| ours.disabled),
         updated_unix_s: link.update().map_or(0, |ours| ours.timestamp),
     };

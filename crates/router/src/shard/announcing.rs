@@ -116,17 +116,19 @@ impl Shard {
         });
         // A chain source that lags after a takeover does not make an announced channel private.
         let was_public = link.update.is_some_and(|last| last.public);
+        let (htlc_minimum, htlc_maximum) = link.bounds.range(terms);
         Some(Update {
             scid: scid.filter(|_| channel.is_ready() && !channel.is_closed())?,
             timestamp: unix_s,
             public: channel.announcement().is_some()
                 && (was_public || is_announceable(channel, self.chain.height)),
-            disabled: channel.is_shutting_down()
+            disabled: link.bounds.is_disabled
+                || channel.is_shutting_down()
                 || channel.is_stopped()
                 || is_absent && may_disable,
             expiry_delta: policy.expiry_delta,
-            htlc_minimum: terms.remote.htlc_minimum,
-            htlc_maximum: terms.remote.max_in_flight.min(terms.capacity.into()),
+            htlc_minimum,
+            htlc_maximum,
             base_msat: policy.base_msat,
             rate_ppm: policy.rate_ppm,
         })

@@ -3,7 +3,7 @@
 use picket_channel::{ChannelKey, Msat, NodeId};
 
 use super::Shard;
-use crate::Item;
+use crate::{Bounds, Item};
 
 /// What the running checkpoint has yet to log. Anything newer is logged whole when it appears.
 #[derive(Default)]
@@ -36,6 +36,9 @@ impl Shard {
             } else if let Some(key) = self.checkpoint.links.pop() {
                 let Some(link) = self.state.links.get(&key) else { continue };
                 self.turn.record.push(&Item::Link(link.clone()));
+                if link.bounds != Bounds::default() {
+                    self.turn.record.push(&Item::Bounds(key, link.bounds));
+                }
                 if link.burn > Msat::ZERO {
                     self.turn.record.push(&Item::Burn(key, link.burn));
                 }

@@ -16,6 +16,7 @@ mod outgoing;
 mod proposing;
 mod resting;
 mod room;
+mod screening;
 mod stakes;
 mod stalls;
 mod turn;
@@ -41,6 +42,7 @@ use self::opening::Openings;
 use self::outgoing::Queue;
 pub use self::proposing::OpenRequest;
 use self::proposing::Proposals;
+pub use self::screening::{Applicant, SCREENING_WITHIN};
 use self::turn::Turn;
 use self::unread::Unread;
 use crate::mail::Letter;
@@ -205,6 +207,7 @@ impl Shard {
             self.review_announcements();
             self.find_readers();
             self.advance_proposals();
+            self.give_up_on_verdicts();
         }
     }
 

@@ -10,6 +10,7 @@ use picket_channel::{
 use rand::Rng;
 
 use super::Shard;
+use super::screening::{Applicant, Screening};
 use crate::{Item, Link};
 
 /// Channels that are opening or unconfirmed cost their peers nothing, so they are limited.
@@ -23,6 +24,7 @@ pub(super) struct Openings {
     /// Not yet signed, and so forgotten with the connection.
     negotiating: BTreeMap<NodeId, BTreeMap<ChannelId, Opening>>,
     negotiating_count: usize,
+    pub(super) screening: Screening,
     pub(super) unconfirmed: BTreeSet<(NodeId, ChannelKey)>,
 }
 
@@ -99,7 +101,7 @@ impl Shard {
         match Opening::accept(&self.settings.env(&self.chain), key, peer, open, &mut effects) {
             Ok(opening) => {
                 self.openings.insert(peer, opening);
-                self.send_all(peer, effects.messages);
+                self.screen(Applicant { peer, key, offer: open.clone() }, id, effects.messages);
             }
             Err(violation) => self.refuse_opening(peer, id, &violation.to_string()),
         }

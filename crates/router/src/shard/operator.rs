@@ -2,15 +2,58 @@
 
 use std::sync::Arc;
 
-use picket_channel::ChannelKey;
+use picket_channel::{ChannelKey, NodeId, PeerAddress};
 
 use super::Shard;
-use crate::Settings;
+use crate::{Bounds, Item, Peer, Policy, Settings};
 
 impl Shard {
     /// Changes the settings. Channels announce a new default policy over the next few ticks.
     pub fn reconfigure(&mut self, change: impl FnOnce(&mut Settings)) {
         change(Arc::make_mut(&mut self.settings));
+    }
+
+    /// Gives a channel, if it is here, its own policy or bounds.
+    pub fn set_terms(&mut self, key: ChannelKey, policy: Option<Policy>, bounds: Option<Bounds>) {
+        let Some(link) = self.state.link(key) else { return };
+        let policy = policy.filter(|policy| link.policy() != Some(*policy));
+        if let Some(bounds) = bounds.filter(|bounds| link.bounds != *bounds) {
+            self.change(Item::Bounds(key, bounds));
+        }
+        if let Some(policy) = policy {
+            self.change(Item::Policy(key, policy, self.now.unix_s()));
+        }
+        self.announce(key);
+    }
+
+    /// Dials `peer`, at `address` first, unless it is connected.
+    pub fn dial(&mut self, peer: NodeId, address: PeerAddress) {
+        if !self.is_connected(peer) {
+            let known = self.state.peers.get(&peer).map(Peer::addresses);
+            let addresses = [address].into_iter().chain(known.unwrap_or_default());
+            self.turn.output.dials.push((peer, Some(addresses.collect())));
+        }
+    }
+
+    /// Undoes [`Shard::dial`]. A channel's peer is still dialled where it is known to be.
+    pub fn stop_dialling(&mut self, peer: NodeId) {
+        if self.channels_with(peer).is_empty() {
+            self.turn.output.dials.push((peer, None));
+        }
+        self.keep_connected(peer);
+    }
+
+    /// Whether `peer` has finished its handshake.
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        self.session(peer).is_some()
+    }
+
+    /// Ends the connection with `peer`, if there is one.
+    pub fn hang_up(&mut self, peer: NodeId) {
+        let connection = self.session(peer).map(|session| session.connection);
+        self.turn.output.disconnects.extend(connection);
+        self.handle_disconnected(peer, true);
+        self.stop_dialling(peer);
     }
 
     /// Gives up on a channel that [`Shard::open`] began, unless it is funded already.

@@ -13,7 +13,7 @@ use super::exposure::Admission;
 use crate::mail::{Forward, Letter, Settle};
 use crate::policy::check_expiry;
 use crate::schedule::Job;
-use crate::{Directory, Item, Link, Policy, Update};
+use crate::{Directory, Link, Update};
 
 /// Twice what a channel can have pending. Only a backlog makes more worth keeping.
 const MAX_WAITING: usize = 2 * 483;
@@ -28,16 +28,6 @@ const FULL_BATCH: usize = 32;
 pub(super) type Queue = VecDeque<(Duration, Forward)>;
 
 impl Shard {
-    /// Gives a channel its own policy. False if there is no such channel here.
-    pub fn set_policy(&mut self, key: ChannelKey, policy: Policy) -> bool {
-        if self.state.link(key).is_none() {
-            return false;
-        }
-        self.change(Item::Policy(key, policy, self.now.unix_s()));
-        self.announce(key);
-        true
-    }
-
     /// How many forwards wait for their outgoing channel.
     pub fn waiting_forwards(&self) -> usize {
         self.queues.values().map(Queue::len).sum()
@@ -55,6 +45,7 @@ impl Shard {
             }
             Some(link) => self.check_usable(link).and_then(|()| {
                 let (settings, unix_s) = (&self.settings, self.now.unix_s());
+                link.bounds.check(forward.htlc.amount)?;
                 link.policies.check(settings, unix_s, &forward.htlc, forward.source_expiry)
             }),
         };

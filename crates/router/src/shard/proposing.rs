@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bitcoin::{FeeRate, OutPoint, TxOut};
 use picket_channel::{ChannelId, ChannelKey, Effects, NodeId, Opening, PeerAddress, Proposal};
-use picket_onchain::ToChain;
+use picket_onchain::{Batch, ToChain};
 use rand::Rng;
 
 use super::Shard;
@@ -27,6 +27,8 @@ pub struct OpenRequest {
     pub proposal: Proposal,
     /// The funding transaction's fee rate, if not the estimate.
     pub feerate: Option<FeeRate>,
+    /// The channels that share that transaction, if any do.
+    pub batch: Option<Batch>,
 }
 
 pub(super) type Proposals = BTreeMap<ChannelKey, Proposed>;
@@ -48,12 +50,8 @@ impl Shard {
     /// Starts to open a channel to a peer of this shard. Ask [`Shard::open_outcome`] how it went.
     pub fn open(&mut self, request: OpenRequest) -> ChannelKey {
         let key = ChannelKey(self.rng.random());
-        if let Some(address) =
-            request.address.clone().filter(|_| self.session(request.peer).is_none())
-        {
-            let known = self.state.peers.get(&request.peer).map(crate::Peer::addresses);
-            let addresses = [address].into_iter().chain(known.unwrap_or_default());
-            self.turn.output.dials.push((request.peer, Some(addresses.collect())));
+        if let Some(address) = request.address.clone() {
+            self.dial(request.peer, address);
         }
         self.proposals
             .insert(key, Proposed { request, since: self.now.online, stage: Stage::Connecting });
@@ -126,8 +124,9 @@ impl Shard {
     /// The peer has accepted.
     pub(super) fn ask_wallet(&mut self, peer: NodeId, opening: Opening, output: TxOut) {
         let key = opening.key();
-        let feerate = self.proposals.get(&key).and_then(|proposed| proposed.request.feerate);
-        self.turn.output.chain.push(ToChain::Fund { key, output, feerate, batch: None });
+        let request = self.proposals.get(&key).map(|proposed| &proposed.request);
+        let (feerate, batch) = request.map(|it| (it.feerate, it.batch)).unwrap_or_default();
+        self.turn.output.chain.push(ToChain::Fund { key, output, feerate, batch });
         self.openings.insert(peer, opening);
     }
 
@@ -173,10 +172,7 @@ impl Shard {
         self.set_stage(key, Stage::Ended(Err(reason.into())));
         self.directory.release(key);
         self.turn.output.chain.push(ToChain::Forget(key));
-        if self.channels_with(peer).is_empty() {
-            self.turn.output.dials.push((peer, None));
-        }
-        self.keep_connected(peer);
+        self.stop_dialling(peer);
     }
 
     fn set_stage(&mut self, key: ChannelKey, stage: Stage) {

@@ -196,7 +196,7 @@ fn an_old_policy_is_honoured_for_ten_minutes() {
     let mut node = Fixture::new();
     let key = node.key(RECEIVER);
     let raise =
-        |shard: &mut Shard| assert!(shard.set_policy(key, Policy { rate_ppm: 500, ..POLICY }));
+        |shard: &mut Shard| shard.set_terms(key, Some(Policy { rate_ppm: 500, ..POLICY }), None);
     node.turn(RECEIVER, raise);
     take_over_and_reconnect(&mut node);
     node.pay(Payment::new(2));

@@ -34,8 +34,13 @@ fn after_funding_created(test: impl FnOnce(&mut Shard, ChannelKey, &Env, Opening
         answer(shard, |shard| shard.handle_connected(peer, Connection(99), address, true));
     assert!(greeting[0].starts_with(&GOSSIP_TIMESTAMP_FILTER), "a stranger is asked who it is");
     let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: true };
-    let key =
-        shard.open(OpenRequest { peer, address: Some(LISTENING.into()), proposal, feerate: None });
+    let key = shard.open(OpenRequest {
+        peer,
+        address: Some(LISTENING.into()),
+        proposal,
+        feerate: None,
+        batch: None,
+    });
 
     let open = read(&answer(shard, |_| ())[0][2..]).unwrap();
     let funder = shard.settings().keys.node_id();

@@ -1,0 +1,110 @@
+//! Checks of what callers send.
+
+use bitcoin::hashes::Hash;
+use bitcoin::secp256k1::PublicKey;
+use bitcoin::{Address, Amount, FeeRate, Network, Txid};
+use picket_channel::{Msat, NodeId, PeerAddress, Point, Proposal};
+use picket_config::Config;
+use picket_router::OpenRequest;
+use tonic::Status;
+
+use crate::model::{Bounds, Channel, Fees, View};
+use crate::short_id;
+
+pub fn parse_node_id(text: &str) -> Result<NodeId, Status> {
+    let key = text.parse::<PublicKey>();
+    key.map(|key| Point(key.serialize()))
+        .map_err(|_| Status::invalid_argument(format!("{text:?} is not a node id (66 hex digits)")))
+}
+
+pub fn parse_peer_address(text: &str) -> Result<PeerAddress, Status> {
+    text.parse().map_err(Status::invalid_argument)
+}
+
+pub fn parse_amount(sat: u64) -> Result<Amount, Status> {
+    Some(Amount::from_sat(sat))
+        .filter(|amount| (Amount::ONE_SAT..=Amount::MAX_MONEY).contains(amount))
+        .ok_or_else(|| Status::invalid_argument("an amount is from 1 sat to 21 million bitcoin"))
+}
+
+pub fn parse_fee_rate(sat_per_vb: f64) -> Result<FeeRate, Status> {
+    (sat_per_vb > 0.0)
+        .then(|| FeeRate::from_sat_per_kwu((sat_per_vb.min(1e9) * 250.0).ceil() as u64))
+        .ok_or_else(|| Status::invalid_argument("a fee rate is a positive number of sat/vB"))
+}
+
+pub fn parse_address(text: &str, config: &Config) -> Result<Address, Status> {
+    let network: Network = config.network.name().parse().expect("the names agree");
+    (text.parse::<Address<_>>().and_then(|to| to.require_network(network)))
+        .map_err(|_| Status::invalid_argument(format!("{text:?} is not an address on {network}")))
+}
+
+pub fn parse_opening(
+    peer: NodeId,
+    address: Option<&str>,
+    capacity_sat: u64,
+    push_sat: u64,
+    private: bool,
+) -> Result<OpenRequest, Status> {
+    let capacity = parse_amount(capacity_sat)?;
+    let address = address.map(parse_peer_address).transpose()?;
+    if push_sat > capacity_sat {
+        return Err(Status::invalid_argument("the push exceeds the capacity"));
+    }
+    let proposal = Proposal { capacity, push: Msat(push_sat * 1000), public: !private };
+    Ok(OpenRequest { peer, address, proposal, feerate: None, batch: None })
+}
+
+/// A channel's fees must pass the same checks as the default ones.
+pub fn checked_fees(
+    defaults: picket_config::Fees,
+    base_msat: u32,
+    rate_ppm: u32,
+    expiry_delta: u32,
+) -> Result<Fees, Status> {
+    let check = || {
+        let expiry_delta = picket_config::Fees::expiry_delta(expiry_delta)?;
+        picket_config::Fees { base_msat, rate_ppm, expiry_delta, ..defaults }.check()?;
+        anyhow::Ok(Fees { base_msat, rate_ppm, expiry_delta })
+    };
+    check().map_err(|error| Status::invalid_argument(error.to_string()))
+}
+
+/// The channel's bounds with these changes, if its terms allow them.
+pub fn checked_bounds(
+    channel: &Channel,
+    min: Option<Msat>,
+    max: Option<Msat>,
+) -> Result<Bounds, String> {
+    let (least, most) = Bounds::default().range(&channel.terms);
+    let old = channel.bounds;
+    let (min, max) = (min.or(old.min).filter(|min| *min != least), max.or(old.max));
+    let bounds = Bounds { min, max: max.filter(|max| *max != most), ..old };
+    let (min, max) = bounds.range(&channel.terms);
+    if bounds == old || [least, min, max, most].is_sorted() {
+        return Ok(bounds);
+    }
+    Err(format!(
+        "the smallest and the largest HTLC must be in that order, and from {} to {} msat",
+        least.0, most.0
+    ))
+}
+
+pub fn find<'a>(view: &'a View, name: &str) -> Result<&'a Channel, Status> {
+    let channel = match (short_id::parse(name), name.parse()) {
+        (Some(scid), _) => view.with_scid(scid),
+        (_, Ok(funding)) => view.with_funding(funding),
+        _ => {
+            return Err(Status::invalid_argument(format!(
+                "{name:?} is neither a short channel id (103x1x0) nor a channel point (TXID:0)"
+            )));
+        }
+    };
+    channel.ok_or_else(|| Status::not_found(format!("there is no channel {name}")))
+}
+
+/// LND takes an id as text or as bytes.
+pub fn parse_txid(text: &str, bytes: &[u8]) -> Result<Txid, Status> {
+    (text.parse().ok().or_else(|| Txid::from_slice(bytes).ok()))
+        .ok_or_else(|| Status::invalid_argument("that is not a transaction id (64 hex digits)"))
+}

@@ -1,0 +1,89 @@
+//! Offers of channels that wait for the word of an operator's tool.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use lightning::ln::msgs::OpenChannel;
+use picket_channel::{ChannelId, ChannelKey, NodeId};
+
+use super::Shard;
+
+/// An offer that has no verdict by then is refused.
+pub const SCREENING_WITHIN: Duration = Duration::from_secs(15);
+/// A tool that has not asked for offers for this long is gone.
+const TOOL_GONE_AFTER: Duration = Duration::from_secs(3);
+
+/// A channel that a peer offers, and that the settings allow.
+pub struct Applicant {
+    /// The peer.
+    pub peer: NodeId,
+    /// The name for [`Shard::judge`].
+    pub key: ChannelKey,
+    /// What it sent.
+    pub offer: OpenChannel,
+}
+
+#[derive(Default)]
+pub(super) struct Screening {
+    until: Duration,
+    unseen: Vec<Applicant>,
+    /// Each opening is with its peer's others, and so within their limits.
+    held: BTreeMap<ChannelKey, Held>,
+}
+
+struct Held {
+    peer: NodeId,
+    id: ChannelId,
+    acceptance: Vec<Vec<u8>>,
+    since: Duration,
+}
+
+impl Shard {
+    /// The offers since the last call. For as long as the calls go on, each offer needs a verdict.
+    pub fn applicants(&mut self) -> Vec<Applicant> {
+        self.openings.screening.until = self.now.online + TOOL_GONE_AFTER;
+        mem::take(&mut self.openings.screening.unseen)
+    }
+
+    /// Accepts an offer, or refuses it with a reason for the peer.
+    pub fn judge(&mut self, key: ChannelKey, verdict: Result<(), String>) {
+        let Some(Held { peer, id, acceptance, .. }) = self.openings.screening.held.remove(&key)
+        else {
+            return;
+        };
+        match verdict {
+            _ if self.openings.key_of(peer, id) != Some(key) => {}
+            Ok(()) => self.send_all(peer, acceptance),
+            Err(reason) => {
+                self.openings.take(peer, id);
+                self.refuse_opening(peer, id, &reason);
+            }
+        }
+    }
+
+    /// Sends our `acceptance` of an offer, or holds it for a verdict.
+    pub(super) fn screen(&mut self, applicant: Applicant, id: ChannelId, acceptance: Vec<Vec<u8>>) {
+        let (screening, since, peer) =
+            (&mut self.openings.screening, self.now.online, applicant.peer);
+        if since >= screening.until {
+            return self.send_all(peer, acceptance);
+        }
+        screening.held.insert(applicant.key, Held { peer, id, acceptance, since });
+        screening.unseen.push(applicant);
+    }
+
+    pub(super) fn give_up_on_verdicts(&mut self) {
+        let (openings, now) = (&self.openings, self.now.online);
+        let is_over = |(key, held): &(&ChannelKey, &Held)| {
+            now >= held.since + SCREENING_WITHIN
+                || openings.key_of(held.peer, held.id) != Some(**key)
+        };
+        let over = openings.screening.held.iter().filter(is_over).map(|(key, _)| *key);
+        for key in over.collect::<Vec<_>>() {
+            self.judge(key, Err("no decision was made in time; try again later".into()));
+        }
+        let Screening { unseen, held, .. } = &mut self.openings.screening;
+        unseen.retain(|applicant| held.contains_key(&applicant.key));
+    }
+}
