@@ -1,24 +1,30 @@
 //! `lndmanage` and `bos`, unchanged, against a running cluster and across a takeover.
 //!
-//! `make test` installs both.
+//! `make test` installs both. No registry has `charge-lnd`, so its tests run only on request, with
+//! it on the `PATH`.
 
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
-use picket_lab::Scenario;
-use picket_peers::{Outcome, PeerIndex};
+use picket_lab::{Scenario, Setup};
+use picket_peers::{ChannelSpec, Outcome, PeerIndex};
 use picket_testbed::{Action, Fault, Host, Target, host_address, isolated};
-use serde_json::json;
+use serde_json::{Value, json};
 
 /// The tools, set up as `docs/reference/api.md` says, to call one host.
 struct Tools(tempfile::TempDir);
 
 impl Tools {
     fn new(scenario: &Scenario, host: Host) -> Self {
+        Self::at(scenario, host, &host_address(host).to_string())
+    }
+
+    fn at(scenario: &Scenario, host: Host, ip: &str) -> Self {
         let (home, config) = (tempfile::tempdir().unwrap(), scenario.testbed.config_path(host));
         let file = |name| config.with_file_name(name).display().to_string();
-        let (socket, ca) = (format!("{}:10009", host_address(host)), file("ca.crt"));
+        let (socket, ca) = (format!("{ip}:10009"), file("ca.crt"));
         let ini = format!(
             "[network]\nlnd_grpc_host = {socket}\ntls_cert_file = {ca}\nmacaroon_file = {}\n\
              [logging]\nloglevel = INFO\n[annotations]\n",
@@ -32,8 +38,7 @@ impl Tools {
         Self(home)
     }
 
-    /// What a command prints, with each run of spaces and table rules as one space.
-    fn run(&self, line: &str) -> String {
+    fn command(&self, line: &str) -> Command {
         let (program, arguments) = line.split_once(' ').unwrap();
         let installed = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("tools/bin");
         let path = format!("{}:{}", installed.display(), std::env::var("PATH").unwrap());
@@ -41,7 +46,12 @@ impl Tools {
         command.args(["120", program]).args(arguments.split(' ')).env_clear().env("PATH", path);
         command.envs(["HOME", "LNDMANAGE_HOME", "BOS_DATA_PATH"].map(|name| (name, self.0.path())));
         command.env("BOS_DEFAULT_SAVED_NODE", "picket").env("LNDMANAGE_RETENTION_MINUTES", "0");
-        let output = command.output().unwrap();
+        command
+    }
+
+    /// What a command prints, with each run of spaces and table rules as one space.
+    fn run(&self, line: &str) -> String {
+        let output = self.command(line).output().unwrap();
         let printed =
             String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).replace('│', " ");
         assert!(output.status.success(), "{line}: {printed}");
@@ -126,5 +136,113 @@ fn lndmanage_and_bos_show_true_values_across_a_takeover() {
         scenario.swarm.release(held);
         assert_eq!(scenario.outcome(held), Outcome::Settled);
         check(2, "55");
+    });
+}
+
+fn picket(scenario: &Scenario, line: &str) -> Vec<Value> {
+    let arguments: Vec<_> = line.split(' ').chain(["--json"]).collect();
+    let output = scenario.testbed.command(Host::ALL[0], &arguments).output().unwrap();
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn bos_works_at_the_floating_address_across_a_takeover() {
+    isolated(|| {
+        let scenario = Scenario::start(Setup { floating_address: true, ..Setup::with_peers(2) });
+        let uri = picket(&scenario, "id").remove(0)["uri"].as_str().unwrap().to_owned();
+        let tools = Tools::at(&scenario, Host::ALL[0], uri.split(['@', ':']).nth(1).unwrap());
+        tools.expect("bos balance", &["10000000"]);
+        scenario.take_over_by(Fault::new(Target::Active, Action::Kill, 600.0));
+        scenario.pay(0, 1, 1_000_000);
+        tools.expect("bos call getWalletVersion", &["is_walletrpc_enabled"]);
+        tools.expect("bos call getWalletInfo", &["0.17.5-picket commit=picket-"]);
+    });
+}
+
+#[test]
+fn bos_decides_through_a_standby_which_channels_are_accepted() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let tools = Tools::new(&scenario, scenario.testbed.active().others()[0]);
+        let mut bos =
+            tools.command("bos inbound-channel-rules --rule CAPACITY>2*m").spawn().unwrap();
+        let open = |capacity_sat| {
+            let channel =
+                ChannelSpec { peer: PeerIndex(0), capacity_sat, push_msat: 0, announced: true };
+            scenario.swarm.open_channels(&[channel], Scenario::PATIENCE / 6).ok()
+        };
+        scenario.eventually("a refusal", || open(1_000_000).is_none().then_some(()));
+        assert!(open(3_000_000).is_some());
+        // `timeout` passes this signal on.
+        Command::new("kill").arg(bos.id().to_string()).status().and_then(|_| bos.wait()).unwrap();
+        scenario.eventually("the rule to lapse", || open(1_000_000));
+    });
+}
+
+/// Runs `charge-lnd` with the fees token against a standby, and returns how long it took.
+fn charge_lnd(scenario: &Scenario, policies: &str) -> Duration {
+    picket(scenario, "token rotate fees");
+    let host = scenario.testbed.active().others()[0];
+    let tools = Tools::new(scenario, host);
+    let file = |name| scenario.testbed.config_path(Host::ALL[0]).with_file_name(name);
+    let config = tools.0.path().join("charge.config");
+    fs::write(&config, policies).unwrap();
+    let [config, ca, token] =
+        [config, file("ca.crt"), file("fees.token")].map(|path| path.display().to_string());
+    let (began, ip) = (Instant::now(), host_address(host));
+    tools.run(&format!(
+        "charge-lnd -c {config} --grpc {ip}:10009 --tlscert {ca} --macaroon {token}"
+    ));
+    began.elapsed()
+}
+
+#[test]
+#[ignore = "needs charge-lnd"]
+fn charge_lnd_runs_each_of_its_strategies() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(7);
+        scenario.pay(0, 1, 2_500_000);
+        let strategies = [
+            "static\nfee_ppm = 321\nbase_fee_msat = 7\ntime_lock_delta = 99",
+            "proportional\nmin_fee_ppm = 0\nmax_fee_ppm = 1000",
+            "static\nmin_htlc_msat = 5000\nmax_htlc_msat_ratio = 0.1",
+            "disable",
+            "onchain_fee\nonchain_fee_btc = 0.01",
+            "cost",
+            "match_peer",
+        ];
+        let section = |(channel, strategy): (usize, &str)| {
+            let id = scenario.channels[channel].short_channel_id;
+            format!("[policy-{channel}]\nchan.id = {id}\nstrategy = {strategy}\n")
+        };
+        charge_lnd(&scenario, &strategies.into_iter().enumerate().map(section).collect::<String>());
+        scenario.take_over();
+
+        let rows = picket(&scenario, "fees");
+        let of = |channel, key: &str| {
+            let peer = scenario.swarm.identity(PeerIndex(channel)).0.to_string();
+            rows.iter().find(|row| row["peer"] == peer).unwrap()[key].clone()
+        };
+        assert_eq!([of(0, "rate_ppm"), of(0, "base_msat"), of(0, "expiry_delta")], [321, 7, 99]);
+        assert!((749..=750).contains(&of(1, "rate_ppm").as_u64().unwrap()), "{rows:#?}");
+        assert_eq!([of(2, "min_htlc_msat"), of(2, "max_htlc_msat")], [5_000, 1_000_000_000]);
+        assert_eq!(of(3, "disabled"), true);
+        assert!((223..=230).contains(&of(4, "rate_ppm").as_u64().unwrap()), "{rows:#?}");
+        assert_eq!(of(5, "rate_ppm"), 1, "the peer paid for the channel");
+        assert_eq!(of(6, "rate_ppm"), of(6, "peer_rate_ppm"));
+    });
+}
+
+#[test]
+#[ignore = "needs charge-lnd"]
+fn charge_lnd_reprices_4000_channels_one_at_a_time() {
+    isolated(|| {
+        let mut setup = Setup::with_peers(1_000);
+        setup.channels = setup.channels.repeat(4);
+        let scenario = Scenario::start(setup);
+        let took = charge_lnd(&scenario, "[all]\nstrategy = static\nfee_ppm = 321\n");
+        println!("the pass took {took:?}");
+        let rows = picket(&scenario, "fees");
+        assert_eq!(rows.iter().filter(|row| row["rate_ppm"] == 321).count(), 4_000);
     });
 }

@@ -46,7 +46,7 @@ fn any_other_call_is_unimplemented_and_an_oversized_one_refused() {
         });
         answer.unwrap_err().code()
     };
-    assert_eq!(call("/lnrpc.Lightning/SendCoins", Vec::new()), Code::Unimplemented);
+    assert_eq!(call("/lnrpc.Lightning/SendMany", Vec::new()), Code::Unimplemented);
     assert_eq!(call("/walletrpc.WalletKit/DeriveKey", Vec::new()), Code::Unimplemented);
     assert_eq!(call("/lnrpc.Lightning/ListChannels", vec![0; 5 << 20]), Code::ResourceExhausted);
 }

@@ -124,14 +124,21 @@ fn a_policy_change_is_checked_and_read_back_at_once() {
     ] {
         assert_eq!(update(bad).unwrap_err().code(), Code::InvalidArgument);
     }
-    for (request, reason) in [
-        (good(2), UpdateFailure::Pending),
-        (good(3), UpdateFailure::NotFound),
-        (PolicyUpdateRequest { max_htlc_msat: 1, ..good(0) }, UpdateFailure::InvalidParameter),
-    ] {
+    for (request, reason) in [(good(2), UpdateFailure::Pending), (good(3), UpdateFailure::NotFound)]
+    {
         assert_eq!(update(request).unwrap().failed_updates[0].reason(), reason);
     }
     assert!(cluster.world.lock().fees.is_empty());
+
+    let inbound_fee = Some(InboundFee { base_fee_msat: -1, fee_rate_ppm: 0 });
+    for partly in [
+        PolicyUpdateRequest { max_htlc_msat: 1_000_000_001, ..good(0) },
+        PolicyUpdateRequest { inbound_fee, ..good(0) },
+    ] {
+        let failed = update(partly).unwrap().failed_updates;
+        assert_eq!(failed[0].reason(), UpdateFailure::InvalidParameter);
+        assert_eq!(cluster.world.lock().fees.remove(&ChannelKey(0)).unwrap().rate_ppm, 249);
+    }
 
     assert_eq!(update(good(0)).unwrap().failed_updates, []);
     let set = Fees { base_msat: 5, rate_ppm: 249, expiry_delta: 144 };
@@ -141,4 +148,24 @@ fn a_policy_change_is_checked_and_read_back_at_once() {
         report.channel_fees.iter().map(|c| c.fee_per_mil).collect::<Vec<_>>(),
         [249, 100, 100]
     );
+}
+
+#[test]
+fn a_pass_over_the_channels_does_not_read_them_all_for_each() {
+    let cluster = Cluster::start(&[Stage::Active; 50]);
+    let (mut lnd, began) = (cluster.lnd(1), std::time::Instant::now());
+    for index in 0..50 {
+        let funding_txid_str = funding(index).txid.to_string();
+        let request = PolicyUpdateRequest {
+            chan_point: Some(ChannelPoint { funding_txid_str, ..Default::default() }),
+            fee_rate_ppm: 321,
+            time_lock_delta: 80,
+            ..Default::default()
+        };
+        cluster.wait(lnd.update_channel_policy(request)).unwrap();
+        let report = cluster.wait(lnd.fee_report(FeeReportRequest {})).unwrap().channel_fees;
+        assert_eq!(report.iter().filter(|it| it.fee_per_mil == 321).count() as u64, index + 1);
+    }
+    let reads = cluster.world.lock().calls.iter().filter(|(call, _)| *call == "snapshot").count();
+    assert!(reads as u64 <= 1 + began.elapsed().as_secs(), "{reads}");
 }

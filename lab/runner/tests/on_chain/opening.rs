@@ -9,16 +9,16 @@ use crate::stage::{Stage, with_fee, with_peers};
 
 const CAPACITY: u64 = 3_000_000;
 const OPEN_CHANNEL: u16 = 32;
-const ACCEPT_CHANNEL: u16 = 33;
+pub const ACCEPT_CHANNEL: u16 = 33;
 const FUNDING_CREATED: u16 = 34;
-const FUNDING_SIGNED: u16 = 35;
+pub const FUNDING_SIGNED: u16 = 35;
 
 fn try_open(stage: &Stage, peer: usize, sat: u64) -> Result<String, String> {
     let (id, address) = stage.swarm.identity(PeerIndex(peer));
     stage.try_picket(&["open", &format!("{id}@{}", address.unwrap()), &sat.to_string()])
 }
 
-fn wait_until_wallet_is_whole(stage: &Stage) {
+pub fn wait_until_wallet_is_whole(stage: &Stage) {
     stage.pay(0, 1, 10_000);
     stage.eventually("the coin to be free", || {
         let wallet: serde_json::Value =

@@ -1,5 +1,6 @@
 //! The operator's commands and the health port, against a running cluster.
 
+mod control;
 mod health;
 mod shared;
 

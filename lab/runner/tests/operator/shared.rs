@@ -20,6 +20,19 @@ fn assert_rate(scenario: &Scenario, rate_ppm: u32) {
     assert_eq!(rates, [rate_ppm; 2]);
 }
 
+/// Pays between channels 0 and 1 until the log has been trimmed.
+pub fn wait_for_checkpoint(scenario: &Scenario) {
+    let first = scenario.log_keys().end;
+    scenario.eventually("the log to be trimmed", || {
+        let payments = [0, 1].repeat(100).into_iter();
+        let send = |from| scenario.send(scenario.payment(from, 1 - from, 1_000));
+        for payment in payments.map(send).collect::<Vec<_>>() {
+            assert_eq!(scenario.outcome(payment), Outcome::Settled);
+        }
+        (scenario.log_keys().start > first).then_some(())
+    });
+}
+
 #[test]
 fn a_host_with_other_files_changes_neither_the_fees_nor_the_tokens() {
     isolated(|| {
@@ -82,19 +95,8 @@ fn one_command_changes_fees_and_limits_for_every_later_active() {
         assert_rate(&scenario, 900);
 
         // A standby that starts now finds the settings only in a checkpoint.
-        let first = scenario.log_keys().end;
-        scenario.eventually("the log to be trimmed", || {
-            let payments = [0, 1].repeat(100).into_iter();
-            let send = |from| scenario.send(scenario.payment(from, 1 - from, 1_000));
-            for payment in payments.map(send).collect::<Vec<_>>() {
-                assert_eq!(
-                    scenario.outcome(payment),
-                    Outcome::Settled,
-                    "the old rate has its grace"
-                );
-            }
-            (scenario.log_keys().start > first).then_some(())
-        });
+        // The payments on the way have the old rate, and its grace.
+        wait_for_checkpoint(&scenario);
         restart_and_hand_over(&scenario, scenario.testbed.active().others()[1]);
         assert_rate(&scenario, 900);
 
