@@ -89,9 +89,9 @@ simulate: tools
 	MODEL_THREADS=$$(nproc) cargo test --locked --release -p picket-quorum --test members -- \
 		model::large --ignored --nocapture --test-threads 1
 
+# `make bench PARTS=takeovers` runs one part.
 bench: build
-	cargo build --locked --release -p picket-hub
-	$(BIN)/picket-lab bench --out $(TARGET)/bench all
+	$(BIN)/picket-lab bench --out $(TARGET)/bench all $(PARTS)
 
 # A folder of its own lets this run beside a build.
 lint: tools

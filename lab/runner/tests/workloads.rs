@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
-use picket_lab::bench::SPEED_WORKLOADS;
+use picket_lab::bench::speed_workloads;
 use picket_lab::{Measure, Options, Workload, affordable_scale, run};
 use picket_testbed::isolated;
 
@@ -62,6 +62,6 @@ fn every_file_is_valid_and_is_run_by_a_test_or_a_benchmark() {
         let name = path.file_stem().unwrap().to_str().unwrap();
         let is_tested =
             AT_FULL_SIZE.contains(&name) || SIDE_BY_SIDE.contains(&&*name.replace('-', "_"));
-        assert!(is_tested || SPEED_WORKLOADS.contains(&name), "nothing runs {name}");
+        assert!(is_tested || speed_workloads().contains(&name), "nothing runs {name}");
     }
 }

@@ -1,45 +1,67 @@
-//! Every benchmark in one go, the most important first.
+//! The figures of `docs/performance.md`, in parts that can run apart.
 
 use std::fs;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
-use clap::Parser;
+use anyhow::{Result, ensure};
+use clap::{Parser, ValueEnum};
 
-use super::rate::{self, Curve, Search};
+use super::rate::Search;
 use super::takeovers::Series;
 use super::trial::Trials;
-use super::{SPEED_WORKLOADS, paths, workloads};
+use super::workloads;
 
-/// Where the search for the hub's highest rate starts.
-const HUB_RATE: f64 = 80.0;
+const TARGETS: [&str; 8] = [
+    "internet",
+    "host-loss",
+    "peak",
+    "capacity",
+    "uplink",
+    "flapping-uplink",
+    "host-gone",
+    "slow-disks",
+];
+/// Their targets are for hosts of [`BACKLOG_CORES`].
+const BACKLOGS: [&str; 3] = ["freeze-16000", "freeze-even", "backlog"];
+const BACKLOG_CORES: u16 = 4;
+const OTHERS: [&str; 5] = ["crash", "handover", "refusing-peers", "fleet", "soak"];
 
-/// The tables so far.
-struct Figures<'a> {
-    trials: &'a Trials,
-    began: Instant,
-    text: String,
-    complete: bool,
+/// The workloads that have a target for speed or size.
+pub fn speed_workloads() -> Vec<&'static str> {
+    [&TARGETS[..], &BACKLOGS, &OTHERS].concat()
 }
 
-impl Figures<'_> {
-    /// Prints and saves a benchmark's tables. One that could not run does not stop the rest.
-    fn add(&mut self, title: &str, tables: Result<String>) -> Result<()> {
-        self.complete &= tables.is_ok();
-        let tables = tables.unwrap_or_else(|error| format!("Not measured: {error:#}\n"));
-        let minutes = self.began.elapsed().as_secs_f64() / 60.0;
-        let section = format!("## {title}\n\n{tables}\nDone after {minutes:.1} minutes.\n\n");
-        print!("\n{section}");
-        self.text += &section;
-        Ok(fs::write(self.trials.out.join("figures.md"), &self.text)?)
-    }
+#[derive(Clone, Copy, ValueEnum, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+enum Part {
+    /// The workloads of the main targets: 12 minutes
+    Targets,
+    /// Twenty takeovers of each kind, with and without a floating address: 11 minutes
+    Takeovers,
+    /// The backlogs on four cores, and the other workloads with a target: 9 minutes
+    Others,
+    /// The highest rate on four and on eight cores: 4 minutes
+    Rate,
+}
 
-    fn add_search(&mut self, title: &str, trials: &Trials, options: &str) -> Result<Curve> {
-        let (tables, curve) = match parsed::<Search>(options).run(trials) {
-            Ok((tables, curve)) => (Ok(tables), curve),
-            Err(error) => (Err(error), Curve::default()),
-        };
-        self.add(title, tables).map(|()| curve)
+#[derive(clap::Args)]
+pub struct All {
+    /// The parts to run [default: all, in this order]
+    parts: Vec<Part>,
+}
+
+impl Part {
+    fn run(self, trials: &Trials) -> Result<String> {
+        match self {
+            Self::Targets => workloads(trials, &TARGETS),
+            Self::Takeovers => parsed::<Series>("").run(trials),
+            Self::Others => {
+                let backlogs = workloads(&trials.with("--node-cores", BACKLOG_CORES), &BACKLOGS)?;
+                let others = workloads(trials, &OTHERS)?;
+                Ok(format!("On {BACKLOG_CORES} cores:\n\n{backlogs}\nOn all:\n\n{others}"))
+            }
+            Self::Rate => parsed::<Search>("--cores 4,8 --from 2500").run(trials),
+        }
     }
 }
 
@@ -47,32 +69,25 @@ fn parsed<T: Parser>(options: &str) -> T {
     T::parse_from(["picket-lab"].into_iter().chain(options.split_whitespace()))
 }
 
-pub fn run(picket: &Trials) -> Result<()> {
-    let hub = &picket.of_hub().context("`make bench` builds the LDK hub")?;
-    let mut figures =
-        Figures { trials: picket, began: Instant::now(), text: String::new(), complete: true };
-    figures.add("Workloads", workloads(picket, &SPEED_WORKLOADS))?;
-    figures.add("Takeovers", parsed::<Series>("").run(picket))?;
-
-    let ours = figures.add_search("Rate by cores", picket, "")?;
-    let hub_search = |cores: u16, from: f64| format!("--cores {cores} --from {from}");
-    let mut theirs = figures.add_search("The hub's rate", hub, &hub_search(16, HUB_RATE))?;
-    let plot = |theirs: &Curve| rate::plot(picket, &[("Picket", &ours), ("LDK hub", theirs)]);
-    plot(&theirs)?;
-    figures.add("The hub's takeovers", workloads(hub, &["host-loss"]))?;
-
-    let overload = ours.overload().context("no rate held");
-    figures.add("Overload", overload.and_then(|overload| overload.run(picket)))?;
-    figures.add("Neighbours", paths::neighbours(picket))?;
-    figures.add("Other paths", paths::small_and_large(picket))?;
-
-    let from = theirs.0.first().map_or(HUB_RATE, |(_, rate)| *rate);
-    let fewer = figures.add_search("The hub on fewer cores", hub, &hub_search(4, from))?;
-    theirs.0.splice(..0, fewer.0);
-    plot(&theirs)?;
-
-    print!("\n{}", figures.text);
-    println!("These tables, the reports and the plots are in {}.", picket.out.display());
-    ensure!(figures.complete, "a benchmark could not be run; see \"Not measured\" above");
-    Ok(())
+impl All {
+    /// Saves each part's tables as it ends. One that cannot run does not stop the rest.
+    pub fn run(self, trials: &Trials) -> Result<()> {
+        let parts = if self.parts.is_empty() { Part::value_variants() } else { &self.parts };
+        let (mut text, mut complete) = (String::new(), true);
+        for part in parts {
+            let (began, tables) = (Instant::now(), part.run(trials));
+            complete &= tables.is_ok();
+            let tables = tables.unwrap_or_else(|error| format!("Not measured: {error:#}\n"));
+            let minutes = began.elapsed().as_secs_f64() / 60.0;
+            let section = format!("## {part}\n\n{tables}\nIt took {minutes:.1} minutes.\n\n");
+            fs::write(trials.out.join(format!("{part}.md")), &section)?;
+            text += &section;
+        }
+        println!(
+            "\n{text}These tables, the reports and the plots are in {}.",
+            trials.out.display()
+        );
+        ensure!(complete, "a part could not be run; see \"Not measured\" above");
+        Ok(())
+    }
 }

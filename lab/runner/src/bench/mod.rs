@@ -14,29 +14,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 pub use self::acts::Act;
+pub use self::all::speed_workloads;
 use self::trial::{Draft, Trials};
 use crate::Measure;
 use crate::report::figure;
-
-/// The workloads that have a target for speed or size, which `bench all` runs as they are.
-pub const SPEED_WORKLOADS: [&str; 16] = [
-    "internet",
-    "host-loss",
-    "crash",
-    "handover",
-    "refusing-peers",
-    "peak",
-    "capacity",
-    "fleet",
-    "uplink",
-    "flapping-uplink",
-    "host-gone",
-    "slow-disks",
-    "store-stalls",
-    "freeze-even",
-    "backlog",
-    "soak",
-];
 
 /// Measure the node. The figures are printed as Markdown tables
 #[derive(clap::Args)]
@@ -50,14 +31,17 @@ pub struct Args {
     /// An option for each `picket-lab run`, such as --with=--other-node=FILE
     #[arg(long, value_name = "OPTION", global = true)]
     with: Vec<String>,
+    /// Make each run with this `picket-lab`, such as an earlier release's [default: this one]
+    #[arg(long, value_name = "FILE", global = true)]
+    lab: Option<PathBuf>,
     #[command(subcommand)]
     benchmark: Benchmark,
 }
 
 #[derive(clap::Subcommand)]
 enum Benchmark {
-    /// All of the below but the soak, and the LDK hub beside them. Takes about 80 minutes
-    All,
+    /// Every figure of docs/performance.md, or some parts of them. Takes about 35 minutes on 32 cores
+    All(all::All),
     /// Run workloads as they are [default: those with a target for speed or size]
     Workloads {
         /// Their names, without `.toml`
@@ -79,18 +63,21 @@ enum Benchmark {
 
 /// Runs a benchmark. A missed target is a figure, not an error.
 pub fn bench(args: Args) -> Result<()> {
-    let trials = Trials { out: args.out, workloads: args.workloads, options: args.with };
+    let lab = args.lab.map_or_else(std::env::current_exe, Ok)?;
+    let trials = Trials { lab, out: args.out, workloads: args.workloads, options: args.with };
     std::fs::create_dir_all(&trials.out)?;
     let tables = match args.benchmark {
-        Benchmark::Workloads { names } if names.is_empty() => workloads(&trials, &SPEED_WORKLOADS),
+        Benchmark::Workloads { names } if names.is_empty() => {
+            workloads(&trials, &speed_workloads())
+        }
         Benchmark::Workloads { names } => workloads(&trials, &names),
-        Benchmark::Rate(search) => search.run(&trials).map(|(tables, _)| tables),
+        Benchmark::Rate(search) => search.run(&trials),
         Benchmark::Overload(overload) => overload.run(&trials),
         Benchmark::Takeovers(series) => series.run(&trials),
         Benchmark::Neighbours => paths::neighbours(&trials),
         Benchmark::Paths => paths::small_and_large(&trials),
         Benchmark::Soak(soak) => soak.run(&trials),
-        Benchmark::All => return all::run(&trials),
+        Benchmark::All(all) => return all.run(&trials),
     }?;
     println!("\nReports and plots are in {}.\n\n{tables}", trials.out.display());
     Ok(())
@@ -115,6 +102,7 @@ fn workloads(trials: &Trials, files: &[impl AsRef<str>]) -> Result<String> {
     for name in files.iter().map(AsRef::as_ref) {
         let trial = trials.run(name, &Draft::read(trials, name)?, None)?;
         let costs = [
+            trial.run.own_through_ms.p99,
             trial.run.node_cpu_to_crypto_floor,
             trial.run.store_bytes_per_attempt,
             trial.run.store_framing_bytes_per_attempt,
@@ -122,7 +110,8 @@ fn workloads(trials: &Trials, files: &[impl AsRef<str>]) -> Result<String> {
         let verdict = vec![name.into(), trial.outcome()];
         rows.push([verdict, trial.figures(&COLUMNS), costs.map(figure).into()].concat());
     }
-    let costs = "times the floor | store_bytes_per_attempt | store_framing_bytes_per_attempt";
+    let costs =
+        "own p99 ms | times the floor | store_bytes_per_attempt | store_framing_bytes_per_attempt";
     Ok(table(&format!("workload | verdict | {} | {costs}", names(&COLUMNS)), rows))
 }
 

@@ -35,7 +35,7 @@ pub struct Search {
 
 /// The highest rate that held, for each number of cores at which one did.
 #[derive(Default)]
-pub struct Curve(pub Vec<(u16, f64)>);
+struct Curve(Vec<(u16, f64)>);
 
 #[derive(clap::Args)]
 pub struct Overload {
@@ -79,8 +79,8 @@ fn next_rate(first: f64, held: Option<f64>, failed: Option<f64>) -> Option<f64> 
 }
 
 impl Search {
-    /// The tables of the highest rates and of every trial, and the rates themselves.
-    pub fn run(self, trials: &Trials) -> Result<(String, Curve)> {
+    /// The tables of the highest rates and of every trial.
+    pub fn run(self, trials: &Trials) -> Result<String> {
         const COLUMNS: [Measure; 4] = [
             Measure::ThroughP50Ms,
             Measure::ThroughP99Ms,
@@ -104,10 +104,10 @@ impl Search {
             highest.push(vec![cores.to_string(), figure(held), figure(failed)]);
             curve.0.extend(held.map(|rate| (cores, rate)));
         }
-        plot(trials, &[("rate", &curve)])?;
+        curve.plot(trials)?;
         let heading = format!("cores | offered | {} | times the floor | verdict", names(&COLUMNS));
         let highest = table("cores | highest rate that held | lowest that did not", highest);
-        Ok((format!("{highest}\n{}", table(&heading, rows)), curve))
+        Ok(format!("{highest}\n{}", table(&heading, rows)))
     }
 }
 
@@ -120,29 +120,18 @@ impl Curve {
         }
     }
 
-    /// An overload of the most cores that the lab could still saturate twice over.
-    pub fn overload(&self) -> Option<Overload> {
-        let highest = self.0.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
-        let (cores, rate) =
-            self.0.iter().rfind(|(_, rate)| rate * 2.0 <= highest).or(self.0.first())?;
-        Some(Overload { highest: *rate as u32, cores: Some(*cores) })
+    fn plot(&self, trials: &Trials) -> Result<()> {
+        let points = self.0.iter().map(|&(cores, rate)| (cores.into(), rate)).collect();
+        let plot = Plot {
+            title: "The highest rate that holds".into(),
+            x_label: "the node's cores",
+            y_label: "attempts a second",
+            lines: vec![("rate".into(), points)],
+            rising: true,
+            ..Plot::default()
+        };
+        trials.plot("rate", plot)
     }
-}
-
-/// Plots named curves together.
-pub fn plot(trials: &Trials, curves: &[(&str, &Curve)]) -> Result<()> {
-    let line = |(name, curve): &(&str, &Curve)| {
-        (name.to_string(), curve.0.iter().map(|&(cores, rate)| (cores.into(), rate)).collect())
-    };
-    let plot = Plot {
-        title: "The highest rate that holds".into(),
-        x_label: "the node's cores",
-        y_label: "attempts a second",
-        lines: curves.iter().map(line).collect(),
-        rising: true,
-        ..Plot::default()
-    };
-    trials.plot("rate", plot)
 }
 
 impl Overload {

@@ -1,7 +1,10 @@
 //! Many takeovers of one kind, in one run.
 
+use std::thread;
+
 use anyhow::Result;
 use clap::ValueEnum;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::table;
 use super::trial::{Draft, Outage, Trials};
@@ -14,6 +17,8 @@ use crate::{Measure, Seconds};
 const CALM: Seconds = 8.0;
 /// How long each fault lasts. The takeover is over by then.
 const FAULT: Seconds = 3.0;
+/// A series has at least so many cores to itself: one for each of the node's workers.
+const CORES: usize = 16;
 
 #[derive(Clone, Copy, ValueEnum, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
@@ -53,12 +58,14 @@ impl Series {
             |fault| fault.outage_s,
         ];
         let (mut rows, mut lines) = (Vec::new(), Vec::new());
-        for (kind, floating) in
-            self.kinds.iter().flat_map(|&kind| self.floating.iter().map(move |&it| (kind, it)))
-        {
+        let series =
+            self.kinds.iter().flat_map(|&kind| self.floating.iter().map(move |&it| (kind, it)));
+        let run = |&(kind, floating): &(Kind, bool)| {
             let name = format!("{kind}{}", if floating { "-floating" } else { "" });
             let workload = self.repeat(Draft::read(trials, &self.workload)?, kind, floating);
-            let trial = trials.run(&format!("takeovers-{name}"), &workload, None)?;
+            trials.run(&format!("takeovers-{name}"), &workload, None).map(|trial| (name, trial))
+        };
+        for (name, trial) in side_by_side(&series.collect::<Vec<_>>(), run)? {
             let all = TIMES.map(|time| {
                 let times = trial.faults.iter().map(|fault| time(fault).unwrap_or(f64::INFINITY));
                 let mut times: Vec<Seconds> = times.collect();
@@ -124,4 +131,29 @@ impl Series {
         let end = CALM + f64::from(count) * period;
         workload.steady(rate.expect("the file was checked"), end).with(repeated).expecting(limits)
     }
+}
+
+/// Does as many `jobs` at a time as there are shares of [`CORES`]. What a job starts keeps to its share.
+fn side_by_side<J: Sync, T: Send>(
+    jobs: &[J],
+    run: impl Fn(&J) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let allowed = sched_getaffinity(None)?;
+    let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    let shares = (cores.len() / CORES).max(1);
+    let run_on = |job, cores: &[usize]| {
+        let mut share = CpuSet::new();
+        cores.iter().for_each(|&core| share.set(core));
+        sched_setaffinity(None, &share)?;
+        run(job)
+    };
+    let round = |jobs| {
+        thread::scope(|scope| {
+            let started = std::iter::zip(jobs, cores.chunks(cores.len() / shares))
+                .map(|(job, cores)| scope.spawn(move || run_on(job, cores)));
+            let started: Vec<_> = started.collect();
+            Vec::from_iter(started.into_iter().map(|job| job.join().expect("it does not panic")))
+        })
+    };
+    jobs.chunks(shares).flat_map(round).collect()
 }

@@ -11,10 +11,11 @@ use serde::Deserialize;
 
 use crate::report::plot::Plot;
 use crate::report::{Spread, figure};
-use crate::{Measure, Seconds, Verdict, executable};
+use crate::{Measure, Seconds, Verdict};
 
 #[derive(Clone)]
 pub struct Trials {
+    pub lab: PathBuf,
     pub out: PathBuf,
     pub workloads: PathBuf,
     pub options: Vec<String>,
@@ -23,7 +24,7 @@ pub struct Trials {
 /// A workload file that is being changed.
 pub struct Draft(pub toml::Table);
 
-/// The part of a report that the benchmarks read.
+/// The part of a report that the benchmarks read. An earlier lab's may lack some figures.
 #[derive(Deserialize)]
 pub struct Trial {
     pub verdict: Verdict,
@@ -38,6 +39,8 @@ pub struct Trial {
 #[derive(Deserialize)]
 pub struct Totals {
     pub channels: usize,
+    #[serde(default)]
+    pub own_through_ms: Spread,
     pub store_bytes_per_attempt: Option<f64>,
     pub store_framing_bytes_per_attempt: Option<f64>,
     pub node_cpu_to_crypto_floor: Option<f64>,
@@ -50,6 +53,7 @@ pub struct Outage {
     pub takeovers_after_s: Vec<Seconds>,
     pub first_forward_s: Option<Seconds>,
     pub resume_p99_s: Option<Seconds>,
+    #[serde(default)]
     pub added_wait_s: Spread,
     pub outage_s: Option<Seconds>,
 }
@@ -118,14 +122,6 @@ impl Trials {
         self.options.iter().any(|given| given.starts_with(option))
     }
 
-    /// The same trials of the LDK hub, which keep their files apart.
-    pub fn of_hub(&self) -> Result<Self> {
-        let hub = self.with("--other-node", executable("picket-hub")?.display());
-        let out = self.out.join("hub");
-        fs::create_dir_all(&out)?;
-        Ok(Self { out, ..hub })
-    }
-
     pub fn run(&self, name: &str, workload: &Draft, node_cores: Option<u16>) -> Result<Trial> {
         let [file, report] = ["toml", "json"].map(|kind| self.out.join(format!("{name}.{kind}")));
         let mut fields = workload.0.clone();
@@ -137,7 +133,7 @@ impl Trials {
         }
         fs::write(&file, fields.to_string())?;
         println!("\n== {}", file.display());
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(&self.lab);
         command.arg("run").arg(&file).arg("--report").arg(&report).args(&self.options);
         command.args(node_cores.map(|cores| format!("--node-cores={cores}")));
         fs::remove_file(&report).ok();
