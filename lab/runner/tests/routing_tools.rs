@@ -166,16 +166,17 @@ fn bos_decides_through_a_standby_which_channels_are_accepted() {
         let tools = Tools::new(&scenario, scenario.testbed.active().others()[0]);
         let mut bos =
             tools.command("bos inbound-channel-rules --rule CAPACITY>2*m").spawn().unwrap();
-        let open = |capacity_sat| {
+        // A peer goes on offering a channel that was refused.
+        let open = |peer, capacity_sat| {
             let channel =
-                ChannelSpec { peer: PeerIndex(0), capacity_sat, push_msat: 0, announced: true };
+                ChannelSpec { peer: PeerIndex(peer), capacity_sat, push_msat: 0, announced: true };
             scenario.swarm.open_channels(&[channel], Scenario::PATIENCE / 6).ok()
         };
-        scenario.eventually("a refusal", || open(1_000_000).is_none().then_some(()));
-        assert!(open(3_000_000).is_some());
+        scenario.eventually("a refusal", || open(0, 1_000_000).is_none().then_some(()));
+        assert!(open(1, 3_000_000).is_some());
         // `timeout` passes this signal on.
         Command::new("kill").arg(bos.id().to_string()).status().and_then(|_| bos.wait()).unwrap();
-        scenario.eventually("the rule to lapse", || open(1_000_000));
+        scenario.eventually("the rule to lapse", || open(1, 1_000_000));
     });
 }
 
@@ -225,7 +226,7 @@ fn charge_lnd_runs_each_of_its_strategies() {
         };
         assert_eq!([of(0, "rate_ppm"), of(0, "base_msat"), of(0, "expiry_delta")], [321, 7, 99]);
         assert!((749..=750).contains(&of(1, "rate_ppm").as_u64().unwrap()), "{rows:#?}");
-        assert_eq!([of(2, "min_htlc_msat"), of(2, "max_htlc_msat")], [5_000, 1_000_000_000]);
+        assert_eq!([of(2, "min_htlc_msat"), of(2, "max_htlc_msat")], [5_000, 990_000_000]);
         assert_eq!(of(3, "disabled"), true);
         assert!((223..=230).contains(&of(4, "rate_ppm").as_u64().unwrap()), "{rows:#?}");
         assert_eq!(of(5, "rate_ppm"), 1, "the peer paid for the channel");

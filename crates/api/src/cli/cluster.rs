@@ -74,7 +74,10 @@ impl Handover {
         // The answer may be lost though the handover goes ahead, so only a refusal is final.
         if let Err(status) =
             session.operator.handover(HandoverRequest { epoch, to: to.clone() }).await
-            && matches!(status.code(), Code::FailedPrecondition | Code::Unauthenticated)
+            && matches!(
+                status.code(),
+                Code::FailedPrecondition | Code::Unauthenticated | Code::PermissionDenied
+            )
         {
             return Err(status.into());
         }

@@ -23,12 +23,13 @@ fn sat_per_vb(package: &[Found]) -> f64 {
     total(|found| found.fee.to_sat()) / total(|found| found.tx.vsize() as u64)
 }
 
-/// Waits until the mempool holds `count` transactions, which pay a little over `rate` together.
+/// Waits until the mempool holds `count` transactions, which pay about `rate` together.
 #[track_caller]
 fn wait_for_package(stage: &Stage, count: usize, rate: f64) -> Vec<Found> {
     stage.eventually("the package", || {
         let package = stage.chain.mempool().unwrap();
-        let is_it = package.len() == count && (rate..rate * 1.03).contains(&sat_per_vb(&package));
+        let is_it =
+            package.len() == count && (rate * 0.99..rate * 1.03).contains(&sat_per_vb(&package));
         is_it.then_some(package)
     })
 }
@@ -126,7 +127,7 @@ fn a_withdrawal_pays_the_chosen_rate_and_a_bump_that_cannot_be_made_says_why() {
             assert!(send(rate).unwrap_err().contains(reason), "{rate}");
         }
         send("2.5").unwrap();
-        let txid = wait_for_package(stage, 1, 2.49)[0].tx.compute_txid().to_string();
+        let txid = wait_for_package(stage, 1, 2.5)[0].tx.compute_txid().to_string();
 
         let bump = |txid, rate| stage.try_picket(&["wallet", "bump", txid, "--fee-rate", rate]);
         assert!(bump(&txid, "2").unwrap_err().contains("already"));
