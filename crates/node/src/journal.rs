@@ -59,7 +59,13 @@ impl Journal {
     /// Gives back `answer`, which was read from memory, once a later write has committed and the
     /// gate is open. That proves it committed, and the latest. It waits while the node is parked.
     pub async fn confirm<T>(&self, answer: T) -> T {
-        let position = self.log.append(&[]);
+        self.log.append(&[]);
+        self.confirm_change(answer).await
+    }
+
+    /// The same for an answer that came with a record of its own, which is then the later write.
+    pub async fn confirm_change<T>(&self, answer: T) -> T {
+        let position = self.log.tail();
         self.log.hurry();
         let (gate, woken) = (self.log.gate(), Arc::new(Notify::new()));
         let wake = woken.clone();

@@ -42,10 +42,13 @@ impl Ties {
     }
 
     fn committed<T>(&self, work: impl Future<Output = T>) -> Result<T, Failure> {
-        self.0.runtime.block_on(async {
-            let confirmed = self.active().journal.confirm(work.await);
-            tokio::time::timeout(COMMIT_WITHIN, confirmed).await.map_err(|_| Failure::Uncommitted)
-        })
+        let answer = self.0.runtime.block_on(work);
+        self.in_time(self.active().journal.confirm(answer))
+    }
+
+    fn in_time<T>(&self, confirmed: impl Future<Output = T>) -> Result<T, Failure> {
+        let limited = async { tokio::time::timeout(COMMIT_WITHIN, confirmed).await };
+        self.0.runtime.block_on(limited).map_err(|_| Failure::Uncommitted)
     }
 
     fn on_owner(
@@ -113,7 +116,11 @@ impl Node for Ties {
     }
 
     fn set_policies(&self, changes: Vec<PolicyChange>) -> Result<Vec<PolicyInForce>, Failure> {
-        self.committed(control::set_policies(&self.active().workers, changes))
+        let Active { workers, journal, .. } = self.active();
+        match self.0.runtime.block_on(control::set_policies(workers, changes)) {
+            none if none.is_empty() => self.in_time(journal.confirm(none)),
+            in_force => self.in_time(journal.confirm_change(in_force)),
+        }
     }
 
     fn open(

@@ -16,6 +16,8 @@ impl Shard {
     /// Gives a channel, if it is here, its own policy or bounds.
     pub fn set_terms(&mut self, key: ChannelKey, policy: Option<Policy>, bounds: Option<Bounds>) {
         let Some(link) = self.state.link(key) else { return };
+        // Even if nothing changes, the operator's answer waits for this turn's record.
+        self.turn.record.begin();
         let policy = policy.filter(|policy| link.policy() != Some(*policy));
         if let Some(bounds) = bounds.filter(|bounds| link.bounds != *bounds) {
             self.change(Item::Bounds(key, bounds));
