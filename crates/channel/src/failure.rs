@@ -62,8 +62,14 @@ pub enum FailureCode {
     ChannelDisabled,
     /// The onion's payload for this node is not valid.
     InvalidOnionPayload,
-    /// The payment, of this amount at this height, is for this node, which issues no invoices.
+    /// The payment, of this amount at this height, is for this node and pays no open invoice.
     IncorrectPaymentDetails(Msat, Height),
+    /// This expiry is earlier than the payer meant it to be here.
+    FinalIncorrectExpiry(Height),
+    /// This amount is less than the payer meant to arrive here.
+    FinalIncorrectAmount(Msat),
+    /// The other parts of the payment did not come in time.
+    MppTimeout,
 }
 
 impl From<FailureCode> for Failure {
@@ -88,6 +94,9 @@ impl FailureCode {
             FailureCode::ChannelDisabled => UPDATE | 20,
             FailureCode::ExpiryTooFar => 21,
             FailureCode::InvalidOnionPayload => PERMANENT | 22,
+            FailureCode::FinalIncorrectExpiry(_) => 18,
+            FailureCode::FinalIncorrectAmount(_) => 19,
+            FailureCode::MppTimeout => 23,
         }
     }
 
@@ -103,10 +112,13 @@ impl FailureCode {
         }
         let mut message = self.number().to_be_bytes().to_vec();
         match self {
-            FailureCode::AmountBelowMinimum(amount) | FailureCode::FeeInsufficient(amount) => {
+            FailureCode::AmountBelowMinimum(amount)
+            | FailureCode::FeeInsufficient(amount)
+            | FailureCode::FinalIncorrectAmount(amount) => {
                 message.extend(amount.0.to_be_bytes());
             }
-            FailureCode::IncorrectCltvExpiry(expiry) => message.extend(expiry.0.to_be_bytes()),
+            FailureCode::IncorrectCltvExpiry(expiry)
+            | FailureCode::FinalIncorrectExpiry(expiry) => message.extend(expiry.0.to_be_bytes()),
             FailureCode::IncorrectPaymentDetails(amount, height) => {
                 message.extend(amount.0.to_be_bytes());
                 message.extend(height.0.to_be_bytes());
@@ -140,16 +152,22 @@ impl Failure {
         Failure::Malformed { code: BAD_ONION | PERMANENT | fault as u16, onion_hash }
     }
 
+    /// Its code and data, unless only the payer can read them.
+    pub(crate) fn message(&self) -> Result<Vec<u8>, &[u8]> {
+        match self {
+            Failure::Downstream(packet) => Err(packet),
+            Failure::Local(code) => Ok(code.encode(&[])),
+            Failure::WithUpdate(code, update) => Ok(code.encode(update)),
+            Failure::Malformed { code, onion_hash } => {
+                Ok([&code.to_be_bytes()[..], onion_hash].concat())
+            }
+        }
+    }
+
     /// The `reason` of an `update_fail_htlc` for the HTLC whose onion gave us `secret`.
     pub(crate) fn wrap(&self, secret: &SharedSecret) -> Vec<u8> {
-        let mut packet = match self {
-            Failure::Downstream(packet) => packet.clone(),
-            Failure::Local(code) => authenticate(&code.encode(&[]), secret),
-            Failure::WithUpdate(code, update) => authenticate(&code.encode(update), secret),
-            Failure::Malformed { code, onion_hash } => {
-                authenticate(&[&code.to_be_bytes()[..], onion_hash].concat(), secret)
-            }
-        };
+        let mut packet =
+            self.message().map_or_else(<[u8]>::to_vec, |message| authenticate(&message, secret));
         secret.apply_stream(b"ammag", &mut packet);
         packet
     }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::onion::SharedSecret;
 use crate::{
-    ChannelKey, CommitmentNumber, Failure, Height, HtlcId, Msat, Onion, PaymentHash, Preimage,
-    ShortChannelId,
+    ChannelKey, CommitmentNumber, Failure, FailureCode, Height, HtlcId, Msat, Onion, PaymentHash,
+    Preimage, ShortChannelId,
 };
 
 /// Names an incoming HTLC across the node.
@@ -18,6 +18,16 @@ pub struct Source {
     pub channel: ChannelKey,
     /// Its id there.
     pub htlc: HtlcId,
+}
+
+impl Source {
+    /// Stands for the channel of a payment that begins or ends at this node.
+    pub const OWN: ChannelKey = ChannelKey(u64::MAX);
+
+    /// Whether the node itself is the payer, so that no incoming HTLC is meant.
+    pub fn is_own(&self) -> bool {
+        self.channel == Self::OWN
+    }
 }
 
 /// Which way an HTLC pays, seen from this node.
@@ -54,6 +64,24 @@ pub enum Route {
     },
     /// Settle it with this failure once it is locked in.
     Reject(Failure),
+    /// It is for this node, and its payer has seen an invoice of ours for the hash.
+    Receive {
+        /// What the payer meant it to bring. It brings at least that.
+        meant: Msat,
+        /// What all parts of the payment are to bring.
+        total: Msat,
+    },
+}
+
+impl Route {
+    /// What the payer is told if the channel will not hold the HTLC. `None` if it fails anyway.
+    pub fn refusal(&self) -> Option<FailureCode> {
+        match self {
+            Route::Forward { .. } => Some(FailureCode::TemporaryChannelFailure),
+            Route::Receive { .. } => Some(FailureCode::TemporaryNodeFailure),
+            Route::Reject(_) => None,
+        }
+    }
 }
 
 /// An HTLC to offer.

@@ -6,7 +6,9 @@ use bitcoin::secp256k1::SecretKey;
 use lightning::ln::chan_utils::build_commitment_secret;
 use ring::hmac;
 
-use crate::{Basepoints, ChannelId, ChannelKey, CommitmentNumber, NodeId, ShortChannelId, curve};
+use crate::{
+    Basepoints, ChannelId, ChannelKey, CommitmentNumber, NodeId, PaymentHash, ShortChannelId, curve,
+};
 
 /// Aliases take block heights that the chain will not reach for three centuries.
 const FIRST_ALIAS: u64 = 16_000_000 << 40;
@@ -68,6 +70,13 @@ impl Keys {
         }
     }
 
+    /// The payment secret of this node's invoice for `hash`. It follows from the hash, so an HTLC
+    /// without it is refused with no look at the invoices, and learns nothing of them.
+    pub fn payment_secret(&self, hash: PaymentHash) -> [u8; 32] {
+        let secret = hmac::sign(&payment_secret_key(&self.node_secret), &hash.0);
+        secret.as_ref().try_into().expect("HMAC-SHA256 gives 32 bytes")
+    }
+
     pub(crate) fn temporary_id(&self, key: ChannelKey) -> ChannelId {
         ChannelId(derive(&self.root, "temporary id", key.0))
     }
@@ -77,6 +86,11 @@ impl Keys {
         let draw = u64::from_be_bytes(std::array::from_fn(|index| bytes[index]));
         ShortChannelId(FIRST_ALIAS + draw % ALIASES)
     }
+}
+
+pub(crate) fn payment_secret_key(node_secret: &SecretKey) -> hmac::Key {
+    let key = curve::hash_pair(b"picket payment secrets v1", &node_secret.secret_bytes());
+    hmac::Key::new(hmac::HMAC_SHA256, &key)
 }
 
 fn derive(root: &hmac::Key, purpose: &str, index: u64) -> [u8; 32] {

@@ -14,6 +14,7 @@ use ring::hmac;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::BadOnion;
+use crate::keys::payment_secret_key;
 use crate::{AddHtlc, Failure, FailureCode, Height, Msat, Route, ShortChannelId, curve};
 
 const PAYLOADS_LENGTH: usize = 1300;
@@ -76,7 +77,7 @@ pub(crate) fn peel(
 
     let route = match split(&plain) {
         Some(layer) if layer.next_hmac == [0; HMAC_LENGTH] => {
-            Some(Route::Reject(FailureCode::IncorrectPaymentDetails(add.amount, height).into()))
+            receive(layer.payload, node_secret, add, height)
         }
         Some(layer) => forward(&layer, &key, &secret),
         None => None,
@@ -126,15 +127,38 @@ fn forward(layer: &Layer, key: &PublicKey, secret: &SharedSecret) -> Option<Rout
     Some(Route::Forward { scid, amount, expiry, onion: Arc::new(Onion(onion)) })
 }
 
-/// Reads a forwarding hop's TLV stream. Route blinding's fields are even, and so refused.
-fn read_payload(mut stream: &[u8]) -> Option<(ShortChannelId, Msat, Height)> {
-    let (mut scid, mut amount, mut expiry, mut previous) = (None, None, None, None);
-    while !stream.is_empty() {
-        let kind = BigSize::read(&mut stream).ok()?.0;
-        let value = take_sized(&mut stream)?;
-        if previous.replace(kind) >= Some(kind) {
-            return None;
+/// BOLT 4's checks of the final node, as far as they need no invoice.
+fn receive(payload: &[u8], node_secret: &SecretKey, add: &AddHtlc, tip: Height) -> Option<Route> {
+    let (mut meant, mut expiry, mut payment) = (None, None, None);
+    read_fields(payload, |kind, value| {
+        match kind {
+            2 => meant = Some(Msat(read_truncated(value)?)),
+            4 => expiry = Some(Height(read_truncated(value)?.try_into().ok()?)),
+            8 => {
+                let (secret, total) = value.split_at_checked(32)?;
+                payment = Some((secret, Msat(read_truncated(total)?)));
+            }
+            // A channel, and metadata that no invoice of ours asks for.
+            6 | 16 => {}
+            _ if kind % 2 == 0 => return None,
+            _ => {}
         }
+        Some(())
+    })?;
+    let (meant, expiry, key) = (meant?, expiry?, payment_secret_key(node_secret));
+    let code = match payment.filter(|(secret, _)| hmac::verify(&key, &add.hash.0, secret).is_ok()) {
+        None => FailureCode::IncorrectPaymentDetails(add.amount, tip),
+        Some(_) if add.expiry < expiry => FailureCode::FinalIncorrectExpiry(add.expiry),
+        Some(_) if add.amount < meant => FailureCode::FinalIncorrectAmount(add.amount),
+        Some((_, total)) => return Some(Route::Receive { meant, total }),
+    };
+    Some(Route::Reject(code.into()))
+}
+
+/// Reads a forwarding hop's TLV stream. Route blinding's fields are even, and so refused.
+fn read_payload(stream: &[u8]) -> Option<(ShortChannelId, Msat, Height)> {
+    let (mut scid, mut amount, mut expiry) = (None, None, None);
+    read_fields(stream, |kind, value| {
         match kind {
             2 => amount = Some(Msat(read_truncated(value)?)),
             4 => expiry = Some(Height(read_truncated(value)?.try_into().ok()?)),
@@ -142,8 +166,26 @@ fn read_payload(mut stream: &[u8]) -> Option<(ShortChannelId, Msat, Height)> {
             _ if kind % 2 == 0 => return None,
             _ => {}
         }
-    }
+        Some(())
+    })?;
     Some((scid?, amount?, expiry?))
+}
+
+/// Gives `read` each field of a TLV stream. `None` if the stream or a field is not valid.
+fn read_fields<'a>(
+    mut stream: &'a [u8],
+    mut read: impl FnMut(u64, &'a [u8]) -> Option<()>,
+) -> Option<()> {
+    let mut previous = None;
+    while !stream.is_empty() {
+        let kind = BigSize::read(&mut stream).ok()?.0;
+        let value = take_sized(&mut stream)?;
+        if previous.replace(kind) >= Some(kind) {
+            return None;
+        }
+        read(kind, value)?;
+    }
+    Some(())
 }
 
 /// Takes a length and that many bytes from the front of `stream`.

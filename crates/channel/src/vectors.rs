@@ -233,6 +233,7 @@ fn each_hop_peels_the_test_onion() {
                 routes.push(Ok((scid.0, amount.0, expiry.0)));
                 add.onion = onion;
             }
+            Route::Receive { .. } => panic!("the vector's payment secret is not ours"),
             Route::Reject(failure) => routes.push(Err(failure)),
         }
     }

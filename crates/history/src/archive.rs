@@ -4,10 +4,12 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
 use crate::entry;
+use crate::own::{self, OwnMark};
 use crate::segment::{Segment, Tip};
 use crate::state::History;
 
@@ -43,6 +45,7 @@ pub(crate) struct Summary {
     pub(crate) forwards: u64,
     pub(crate) fees_msat: u64,
     pub(crate) unix_ms: RangeInclusive<u64>,
+    pub(crate) own: Arc<[OwnMark]>,
 }
 
 impl Summary {
@@ -54,7 +57,8 @@ impl Summary {
             },
         );
         let fees_msat = entry::forwards(segment.entries()).map(|forward| forward.fee_msat).sum();
-        Self { tip: segment.tip(), forwards, fees_msat, unix_ms: first..=last }
+        let own = own::marks(segment.entries(), segment.tip().number - 1).collect();
+        Self { tip: segment.tip(), own, forwards, fees_msat, unix_ms: first..=last }
     }
 }
 

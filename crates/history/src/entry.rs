@@ -32,6 +32,8 @@ pub enum Entry {
         #[serde(with = "serde_bytes")]
         htlc: Vec<u8>,
     },
+    /// A payment or an invoice of the node's own that has ended.
+    Own(Box<crate::Own>),
 }
 
 /// The entries in `bytes`, which this crate encoded and a hash or the log has vouched for.
@@ -49,6 +51,6 @@ pub(crate) fn decode(mut bytes: &[u8]) -> impl Iterator<Item = Entry> {
 pub(crate) fn forwards(bytes: &[u8]) -> impl Iterator<Item = Forward> {
     decode(bytes).filter_map(|entry| match entry {
         Entry::Forward(forward) => Some(forward),
-        Entry::RetiredHtlc { .. } => None,
+        _ => None,
     })
 }

@@ -7,11 +7,13 @@
 
 mod archive;
 mod entry;
+mod own;
 mod query;
 mod segment;
 mod state;
 
 pub use archive::{Archive, Error, OtherHosts};
 pub use entry::{Entry, Forward};
+pub use own::{Own, OwnKind, OwnMark};
 pub use segment::Tip;
 pub use state::{Change, History, Saving};

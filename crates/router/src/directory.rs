@@ -4,12 +4,12 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId};
+use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId, Source};
 use picket_gossip::Catalog;
 
-use crate::Replays;
 use crate::schedule::Allowance;
 use crate::shard::Burdens;
+use crate::{Replays, own};
 
 /// The index of a shard and of its worker.
 pub type ShardId = usize;
@@ -31,11 +31,19 @@ pub struct Directory {
     bytes: Mutex<Vec<usize>>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Entries {
     owners: HashMap<ChannelKey, ShardId>,
     names: HashMap<ShortChannelId, ChannelKey>,
     open: HashSet<ChannelKey>,
+}
+
+impl Default for Entries {
+    /// The node's own payments come from a channel that never closes.
+    fn default() -> Self {
+        let (owners, open) = ([(Source::OWN, own::HOME)].into(), [Source::OWN].into());
+        Self { owners, names: HashMap::new(), open }
+    }
 }
 
 impl Directory {

@@ -10,6 +10,7 @@
 mod directory;
 mod mail;
 mod output;
+pub mod own;
 mod peer;
 mod policy;
 mod record;

@@ -1,9 +1,10 @@
 //! What shards tell each other about a payment. Mail is never logged: [`resume`](crate::resume)
 //! works out from the state whatever was still on its way.
 
-use picket_channel::{ChannelKey, Height, NewHtlc, Outcome, ShortChannelId, Source};
+use picket_channel::{ChannelKey, Height, NewHtlc, Outcome, PaymentHash, ShortChannelId, Source};
 
 use crate::ShardId;
+use crate::own::Part;
 
 /// A message from one shard to another, or to itself. Deliver it once, in order, to
 /// [`Shard::handle_mail`](crate::Shard::handle_mail).
@@ -25,6 +26,8 @@ pub(crate) enum Letter {
     Settle(Settle),
     /// To the outgoing side: the outcome that it kept is now logged on the incoming side.
     Acknowledge(ChannelKey, Source),
+    /// To the shard with the invoices, which from now on is the only one that may fail the HTLC.
+    Receive(PaymentHash, Part),
 }
 
 #[derive(Clone, Debug)]

@@ -1,6 +1,6 @@
 //! What a turn asks of the world.
 
-use picket_channel::{NodeId, PeerAddress};
+use picket_channel::{NodeId, PaymentHash, PeerAddress};
 use picket_onchain::ToChain;
 
 use crate::{Mail, ShardId};
@@ -23,6 +23,8 @@ pub struct Output {
     pub dials: Vec<(NodeId, Option<Vec<PeerAddress>>)>,
     /// For the chain service.
     pub chain: Vec<ToChain>,
+    /// Payments of the node's own that have changed.
+    pub payments: Vec<PaymentHash>,
     /// A peer proved that the state is stale: send nothing more, and halt the cluster.
     pub halt: Option<String>,
 }

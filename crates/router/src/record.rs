@@ -54,6 +54,8 @@ pub enum Item {
     ReachedPeer(NodeId, Peer, Reach),
     /// The operator changed what a channel may forward.
     Bounds(ChannelKey, Bounds),
+    /// For the node's own invoices and payments.
+    Own(crate::own::Change),
 }
 
 /// Why a committed record cannot be read.

@@ -9,7 +9,7 @@ use picket_onchain::View;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::{Directory, Link, Settings, Shard, ShardId, State};
+use crate::{Directory, Link, Settings, Shard, ShardId, State, own};
 
 /// One shard's part of the state, for its worker to [start](Share::start) beside the others.
 pub struct Share {
@@ -28,7 +28,7 @@ pub fn resume(
 ) -> Vec<Share> {
     restore_onions(&mut state);
     *directory.replays.lock() = std::mem::take(&mut state.replays);
-    let forwarded = Arc::new(state.links().flat_map(sources).collect());
+    let forwarded = Arc::new(state.links().flat_map(sources).chain(state.own.received()).collect());
     let share = |id| Share {
         id,
         state: State::default(),
@@ -37,6 +37,7 @@ pub fn resume(
         rng: ChaCha20Rng::from_rng(entropy),
     };
     let mut shares: Vec<Share> = (0..directory.shards()).map(share).collect();
+    shares[own::HOME].state.own = state.own;
     for (key, link) in state.links {
         directory.insert(&link.channel);
         shares[directory.shard_of_peer(&link.channel.peer())].state.links.insert(key, link);
@@ -53,6 +54,8 @@ impl Share {
         let dial_order = dial_order(&self.state);
         let mut shard = Shard::new(self.id, self.state, settings, self.directory, chain, self.rng);
         shard.resume_payments(&self.forwarded);
+        shard.resume_attempts(&self.forwarded);
+        shard.resume_receipts();
         dial_order.into_iter().for_each(|peer| shard.keep_connected(peer));
         shard
     }
@@ -72,6 +75,8 @@ fn restore_onions(state: &mut State) {
             let route = source.and_then(|source| source.incoming_htlc(htlc.source.htlc)?.route());
             if let Some(Route::Forward { onion, .. }) = route {
                 onions.push((channel.key(), htlc.id, onion.clone()));
+            } else if let Some((_, sealed)) = state.own.onion(htlc.source) {
+                onions.push((channel.key(), htlc.id, sealed.onion.clone()));
             }
         }
     }

@@ -93,6 +93,7 @@ pub fn features() -> InitFeatures {
     features.set_variable_length_onion_required();
     features.set_static_remote_key_required();
     features.set_payment_secret_required();
+    features.set_basic_mpp_optional();
     features.set_wumbo_optional();
     features.set_anchors_zero_fee_htlc_tx_optional();
     features.set_shutdown_any_segwit_optional();

@@ -7,6 +7,7 @@ use picket_channel::{Channel, ChannelKey, Msat, NodeId, Notice, Outcome, Source}
 use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
+use crate::own::Book;
 use crate::policy::Policies;
 use crate::{Bounds, Item, Peer, Policy, Replays};
 
@@ -94,6 +95,8 @@ pub struct State {
     pub(crate) links: BTreeMap<ChannelKey, Box<Link>>,
     /// Empty in a shard: they all share the directory's.
     pub(crate) replays: Replays,
+    /// Empty in every shard but its home.
+    pub(crate) own: Book,
 }
 
 impl State {
@@ -110,6 +113,7 @@ impl State {
             }
             Item::Burn(key, burn) => self.change(key, |link| link.burn = burn),
             Item::Bounds(key, bounds) => self.change(key, |link| link.bounds = bounds),
+            Item::Own(change) => self.own.apply(change),
             Item::Replays(image) => self.replays.merge(image),
             Item::Acknowledged(key, source) => {
                 self.change(key, |link| drop(link.outcomes.remove(&source)));
@@ -153,6 +157,11 @@ impl State {
     pub fn links_after(&self, key: Option<ChannelKey>) -> impl Iterator<Item = &Link> {
         let start = key.map_or(Bound::Unbounded, Bound::Excluded);
         self.links.range((start, Bound::Unbounded)).map(|(_, link)| link.as_ref())
+    }
+
+    /// The node's own invoices and payments.
+    pub fn own(&self) -> &Book {
+        &self.own
     }
 
     /// Every peer with a channel.

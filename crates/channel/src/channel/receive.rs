@@ -12,8 +12,8 @@ use crate::effects::require;
 use crate::failure::BAD_ONION;
 use crate::htlc::OutgoingStage;
 use crate::{
-    AddHtlc, Direction, Effects, Env, Event, Failure, FailureCode, Feerate, HtlcId, Message, Msat,
-    Notice, Outcome, Point, ReceivedHtlc, Route, Side, Violation, curve, onion,
+    AddHtlc, Direction, Effects, Env, Event, Failure, Feerate, HtlcId, Message, Msat, Notice,
+    Outcome, Point, ReceivedHtlc, Route, Side, Violation, curve, onion,
 };
 
 /// Lock times from here up are timestamps.
@@ -254,8 +254,8 @@ impl Channel {
         let unwanted = self.is_shutting_down()
             || is_dust && *dust > env.limits.dust_for(self.terms.capacity)
             || held >= env.max_onions;
-        if unwanted && matches!(route, Route::Forward { .. }) {
-            route = Route::Reject(FailureCode::TemporaryChannelFailure.into());
+        if unwanted && let Some(code) = route.refusal() {
+            route = Route::Reject(code.into());
         }
         ReceivedHtlc { amount: add.amount, hash: add.hash, expiry: add.expiry, route, secret }
     }

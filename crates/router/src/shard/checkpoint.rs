@@ -1,8 +1,9 @@
 //! A checkpoint is an image of each peer and channel, logged a few at a time between payments.
 
-use picket_channel::{ChannelKey, Msat, NodeId};
+use picket_channel::{ChannelKey, Msat, NodeId, PaymentHash};
 
 use super::Shard;
+use crate::own::{Change, Counters};
 use crate::{Bounds, Item};
 
 /// What the running checkpoint has yet to log. Anything newer is logged whole when it appears.
@@ -10,6 +11,8 @@ use crate::{Bounds, Item};
 pub(super) struct Checkpoint {
     peers: Vec<NodeId>,
     links: Vec<ChannelKey>,
+    own: Vec<PaymentHash>,
+    counters: bool,
     /// The next row of the replay table.
     replays: Option<u32>,
 }
@@ -17,7 +20,10 @@ pub(super) struct Checkpoint {
 impl Shard {
     /// Starts a checkpoint. The log's mark must have been set before this.
     pub fn begin_checkpoint(&mut self) {
+        let own = &self.state.own;
         self.checkpoint = Checkpoint {
+            own: own.invoices.keys().chain(own.payments.keys()).copied().collect(),
+            counters: own.counters != Counters::default(),
             peers: self.state.peers.keys().copied().collect(),
             links: self.state.links.keys().copied().collect(),
             // They come last, because a channel's events before its image leave no mark.
@@ -42,6 +48,10 @@ impl Shard {
                 if link.burn > Msat::ZERO {
                     self.turn.record.push(&Item::Burn(key, link.burn));
                 }
+            } else if let Some(hash) = self.checkpoint.own.pop() {
+                self.state.own.image(hash).for_each(|part| self.turn.record.push(&Item::Own(part)));
+            } else if std::mem::take(&mut self.checkpoint.counters) {
+                self.turn.record.push(&Item::Own(Change::Counters(self.state.own.counters)));
             } else if let Some(row) = self.checkpoint.replays.take()
                 && let Some((image, next)) = self.directory.replays.lock().image(row)
             {

@@ -10,6 +10,7 @@ use picket_sabotage::sabotaged;
 
 use super::Shard;
 use crate::mail::{Forward, Letter, Settle};
+use crate::own::{self, Part};
 
 impl Shard {
     /// After a takeover: routes what was accepted and never offered on, and repeats the outcomes
@@ -51,6 +52,15 @@ impl Shard {
         let is_replay = |onion| self.directory.replays.lock().is_replay(onion, source);
         match incoming.route().expect("an HTLC is routed before it is settled") {
             Route::Reject(failure) => Err(failure.clone()),
+            Route::Receive { .. } if !link.is_covered(&self.settings.limits) => {
+                Err(FailureCode::TemporaryNodeFailure.into())
+            }
+            &Route::Receive { meant, total } => {
+                let (amount, expiry) = (incoming.amount, incoming.expiry);
+                let scid = channel.scid().unwrap_or(channel.alias());
+                let part = Part { source, scid, amount, expiry, meant, total };
+                Ok((own::HOME, Letter::Receive(incoming.hash, part)))
+            }
             Route::Forward { .. } if channel.is_closed() => {
                 Err(FailureCode::PermanentChannelFailure.into())
             }
@@ -89,8 +99,10 @@ impl Shard {
         match outcome {
             _ if settled != Some(true) => {}
             Outcome::Fulfilled(_) => {
-                self.stats.settled += 1;
-                self.remember(Entry::Forward(line.expect("only a forward is fulfilled")));
+                if let Some(line) = line {
+                    self.stats.settled += 1;
+                    self.remember(Entry::Forward(line));
+                }
                 self.enforce(key);
             }
             Outcome::Failed(Failure::Local(_) | Failure::WithUpdate(..)) => {

@@ -13,7 +13,9 @@ mod messages;
 mod opening;
 mod operator;
 mod outgoing;
+mod paying;
 mod proposing;
+mod receiving;
 mod resting;
 mod room;
 mod screening;
@@ -26,7 +28,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use picket_channel::{Channel, ChannelKey, Effects, Env, Event, Notice};
+use picket_channel::{Channel, ChannelKey, Effects, Env, Event, Notice, Source};
 use picket_history::{Change, Entry};
 use picket_onchain::{ToChain, View};
 use rand_chacha::ChaCha20Rng;
@@ -40,8 +42,10 @@ use self::exposure::Exposures;
 use self::gossip::Audience;
 use self::opening::Openings;
 use self::outgoing::Queue;
+use self::paying::Callers;
 pub use self::proposing::OpenRequest;
 use self::proposing::Proposals;
+use self::receiving::Receiving;
 pub use self::screening::{Applicant, SCREENING_WITHIN};
 use self::turn::Turn;
 use self::unread::Unread;
@@ -75,6 +79,8 @@ pub struct Shard {
     scheduler: Scheduler,
     /// How many onions a channel may keep, given the size of the whole state.
     max_onions: usize,
+    callers: Callers,
+    receiving: Receiving,
     announcing: Announcing,
     audience: Audience,
     checkpoint: Checkpoint,
@@ -129,6 +135,8 @@ impl Shard {
             unread: BTreeMap::new(),
             scheduler,
             max_onions: usize::MAX,
+            callers: Callers::new(),
+            receiving: Receiving::default(),
             announcing: Announcing::default(),
             audience: Audience::default(),
             checkpoint: Checkpoint::default(),
@@ -208,6 +216,8 @@ impl Shard {
             self.find_readers();
             self.advance_proposals();
             self.give_up_on_verdicts();
+            self.give_up_on_callers();
+            self.review_invoices();
         }
     }
 
@@ -215,7 +225,10 @@ impl Shard {
     pub fn handle_mail(&mut self, mail: Mail) {
         match mail.0 {
             Letter::Forward(key, forward) => self.enqueue(key, forward),
+            Letter::Settle(settle) if settle.source.is_own() => self.settle_attempt(settle),
             Letter::Settle(settle) => self.settle(settle),
+            Letter::Receive(hash, part) => self.gather_part(hash, part),
+            Letter::Acknowledge(Source::OWN, source) => self.part_acknowledged(source),
             Letter::Acknowledge(key, source) => {
                 self.change(Item::Acknowledged(key, source));
                 self.remove_if_finished(key);

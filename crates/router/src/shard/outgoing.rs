@@ -43,6 +43,7 @@ impl Shard {
             Some(_) if is_full && !self.scheduler.waits_for_room() => {
                 Err(FailureCode::TemporaryChannelFailure)
             }
+            Some(link) if forward.htlc.source.is_own() => self.check_usable(link),
             Some(link) => self.check_usable(link).and_then(|()| {
                 let (settings, unix_s) = (&self.settings, self.now.unix_s());
                 link.bounds.check(forward.htlc.amount)?;
@@ -219,7 +220,7 @@ impl Shard {
         self.tell_source(Settle { source, outcome, scid, keeper: Some((self.id, key)) });
     }
 
-    fn tell_source(&mut self, settle: Settle) {
+    pub(super) fn tell_source(&mut self, settle: Settle) {
         // If the incoming channel is gone, any shard can find that out and acknowledge.
         let shard = self.directory.shard_of_channel(settle.source.channel).unwrap_or(self.id);
         self.post(shard, Letter::Settle(settle));

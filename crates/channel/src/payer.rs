@@ -1,0 +1,210 @@
+//! The payer's end of BOLT 4: an onion for a route, and the reading of a failure that comes back.
+//!
+//! LDK builds the onion. It does not export its reader of failures.
+
+use std::sync::Arc;
+
+use bitcoin::secp256k1::Secp256k1;
+use lightning::ln::channelmanager::RecipientOnionFields;
+use lightning::ln::msgs::ChannelUpdate;
+use lightning::ln::onion_utils::create_payment_onion;
+use lightning::routing::router::{self, RouteHop};
+use lightning::types::features::{ChannelFeatures, NodeFeatures};
+use lightning::types::payment::{self, PaymentPreimage, PaymentSecret};
+use lightning::util::ser::{LengthReadable, Writeable};
+use ring::hmac;
+use serde::{Deserialize, Serialize};
+
+use crate::onion::SharedSecret;
+use crate::{Failure, Height, Msat, NodeId, Onion, PaymentHash, ShortChannelId, curve};
+
+const KEYSEND: u64 = 5_482_373_484;
+const ALL_COINS: Msat = Msat(21_000_000 * 100_000_000_000);
+const FIRST_TIMESTAMP: Height = Height(500_000_000);
+const CHANNEL_UPDATE: [u8; 2] = 258_u16.to_be_bytes();
+
+/// The HTLC that reaches one node of a route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hop {
+    /// The node.
+    pub node: NodeId,
+    /// The channel by which it is reached.
+    pub scid: ShortChannelId,
+    /// The HTLC's amount.
+    pub amount: Msat,
+    /// The HTLC's expiry.
+    pub expiry: Height,
+}
+
+/// A route, and what its last node is told.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Path {
+    /// The first is over a channel of ours. The last may be to this node.
+    pub hops: Vec<Hop>,
+    /// The invoice's payment secret.
+    pub secret: Option<[u8; 32]>,
+    /// What all parts of the payment bring the payee.
+    pub total: Msat,
+    /// The invoice's payment metadata.
+    pub metadata: Option<Vec<u8>>,
+    /// Custom records for the payee, by type.
+    pub records: Vec<(u64, Vec<u8>)>,
+}
+
+/// An onion, and the secrets that its failure is read with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sealed {
+    /// For the first hop.
+    pub onion: Arc<Onion>,
+    secrets: Vec<SharedSecret>,
+}
+
+/// Why an HTLC of our own failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fault {
+    /// Who says so: 0 is this node, and `i` is the node that would have offered `hops[i]`. `None`
+    /// if no node's secret fits.
+    pub from: Option<usize>,
+    /// The BOLT 4 code, or 0 if there is none to read.
+    pub code: u16,
+    /// What follows the code.
+    #[serde(with = "serde_bytes")]
+    pub data: Vec<u8>,
+}
+
+impl Path {
+    /// What the payee gets by this route.
+    pub fn amount(&self) -> Msat {
+        self.hops.last().map_or(Msat::ZERO, |hop| hop.amount)
+    }
+
+    /// What the nodes between keep.
+    pub fn fee(&self) -> Msat {
+        self.hops.first().map_or(Msat::ZERO, |hop| hop.amount.saturating_sub(self.amount()))
+    }
+
+    /// The last node.
+    pub fn payee(&self) -> Option<NodeId> {
+        self.hops.last().map(|hop| hop.node)
+    }
+
+    fn check(&self) -> Result<(), &'static str> {
+        let first = self.hops.first().ok_or("the route has no hops")?;
+        let grows =
+            |pair: &[Hop]| pair[1].amount > pair[0].amount || pair[1].expiry > pair[0].expiry;
+        if self.hops.windows(2).any(grows) {
+            Err("an amount or an expiry grows along the route")
+        } else if self.amount() == Msat::ZERO || first.amount.max(self.total) >= ALL_COINS {
+            Err("the amount is out of range")
+        } else if first.expiry >= FIRST_TIMESTAMP || self.hops.iter().any(|h| h.expiry.0 == 0) {
+            Err("an expiry is not a block height")
+        } else if self.amount() > self.total {
+            Err("the route carries more than the payment's total")
+        } else if self.amount() < self.total && self.secret.is_none() {
+            Err("a part of a payment needs the invoice's payment secret")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Builds the onion, or says what is wrong with the route. `entropy` must be secret and new.
+    pub fn seal(&self, hash: PaymentHash, entropy: [u8; 32]) -> Result<Sealed, &'static str> {
+        self.check()?;
+        let mut hops = Vec::new();
+        for (index, hop) in self.hops.iter().enumerate() {
+            let next = self.hops.get(index + 1);
+            hops.push(RouteHop {
+                pubkey: hop.node.parse().ok_or("a hop's public key is not valid")?,
+                node_features: NodeFeatures::empty(),
+                short_channel_id: hop.scid.0,
+                channel_features: ChannelFeatures::empty(),
+                fee_msat: hop.amount.0 - next.map_or(0, |next| next.amount.0),
+                cltv_expiry_delta: hop.expiry.0 - next.map_or(0, |next| next.expiry.0),
+                maybe_announced_channel: true,
+            });
+        }
+        let (keysend, custom): (Vec<_>, _) =
+            self.records.iter().cloned().partition(|(kind, _)| *kind == KEYSEND);
+        let keysend = (keysend.first().map(|(_, bytes)| bytes[..].try_into().map(PaymentPreimage)))
+            .transpose()
+            .or(Err("a keysend preimage has 32 bytes"))?;
+        let mut fields = RecipientOnionFields::spontaneous_empty()
+            .with_custom_tlvs(custom)
+            .or(Err("custom records need distinct types from 65536 up"))?;
+        fields.payment_secret = self.secret.map(PaymentSecret);
+        fields.payment_metadata = self.metadata.clone();
+
+        let mut key = curve::secret(curve::hash_pair(&entropy, b"session"));
+        let path = router::Path { hops, blinded_tail: None };
+        let (onion, ..) = create_payment_onion(
+            &Secp256k1::signing_only(),
+            &path,
+            &key,
+            self.total.0,
+            &fields,
+            0,
+            &payment::PaymentHash(hash.0),
+            &keysend,
+            None,
+            curve::hash_pair(&entropy, b"padding"),
+        )
+        .or(Err("the route and its records do not fit in an onion"))?;
+        let next_secret = |hop: &RouteHop| {
+            let secret = curve::shared_secret(&hop.pubkey, &key);
+            let factor = curve::hash_pair(&curve::public_key(&key).serialize(), &secret);
+            key = key.mul_tweak(&curve::secret(factor).into()).expect("neither factor is zero");
+            SharedSecret(secret)
+        };
+        Ok(Sealed {
+            onion: Arc::new(Onion(onion.encode().try_into().expect("an onion has one size"))),
+            secrets: path.hops.iter().map(next_secret).collect(),
+        })
+    }
+}
+
+impl Sealed {
+    /// Finds out who failed the HTLC that carried this onion, and why.
+    pub fn read(&self, failure: &Failure) -> Fault {
+        let mut packet = match failure.message() {
+            Ok(message) => return Fault::new(Some(0), &message),
+            Err(packet) => packet.to_vec(),
+        };
+        for (secret, from) in self.secrets.iter().zip(1..) {
+            secret.apply_stream(b"ammag", &mut packet);
+            if let Some((mac, body)) = packet.split_at_checked(32)
+                && hmac::verify(&secret.mac_key(b"um"), body, mac).is_ok()
+            {
+                return Fault::new(Some(from), sized(body).unwrap_or_default());
+            }
+        }
+        Fault::new(None, &[])
+    }
+}
+
+impl Fault {
+    fn new(from: Option<usize>, message: &[u8]) -> Self {
+        let (code, data) = message.split_first_chunk().unwrap_or((&[0; 2], &[]));
+        Self { from, code: u16::from_be_bytes(*code), data: data.to_vec() }
+    }
+
+    /// The `channel_update` that came with it. Its signature has not been checked.
+    pub fn update(&self) -> Option<ChannelUpdate> {
+        let before = match self.code {
+            0x1007 | 0x100e => 0,
+            0x1014 => 2,
+            0x100d => 4,
+            0x100b | 0x100c => 8,
+            _ => return None,
+        };
+        let bytes = sized(self.data.get(before..)?)?;
+        // Some nodes put the message's type in front, and some do not.
+        let mut bytes = bytes.strip_prefix(&CHANNEL_UPDATE).unwrap_or(bytes);
+        ChannelUpdate::read_from_fixed_length_buffer(&mut bytes).ok()
+    }
+}
+
+/// The bytes that a leading 16-bit length counts.
+fn sized(bytes: &[u8]) -> Option<&[u8]> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    rest.get(..u16::from_be_bytes(*length).into())
+}

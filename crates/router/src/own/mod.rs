@@ -1,0 +1,134 @@
+//! The node's own invoices and payments, until they end and pass to the history.
+//!
+//! One shard keeps them all, and stands in for the missing channel of a forward: it is the source
+//! of each HTLC that we send, and keeps the outcome of each that we receive. So the rules that
+//! carry a forward through a takeover carry these too. The types here are stored.
+
+mod invoice;
+mod payment;
+
+use std::collections::BTreeMap;
+
+pub use picket_channel::{Fault, Hop, Path, Sealed};
+use picket_channel::{HtlcId, PaymentHash, Source};
+use serde::{Deserialize, Serialize};
+
+pub use self::invoice::{Description, Invoice, InvoiceState, NewInvoice, Part, Receipt};
+pub use self::payment::{Attempt, End, Order, Payment, Reason, Status};
+use crate::ShardId;
+
+/// The shard that keeps them.
+pub const HOME: ShardId = 0;
+
+/// Why an invoice or a payment was not made. Nothing was sent.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    /// The request is wrong in itself.
+    #[error("{0}")]
+    Invalid(String),
+    /// In LND's words, which its clients look for.
+    #[error("invoice with payment hash already exists")]
+    Exists,
+    /// In LND's words.
+    #[error("invoice is already paid")]
+    Paid,
+    /// In LND's words.
+    #[error("payment is in transition")]
+    InFlight,
+    /// The parts of one payment must agree.
+    #[error("another payment with this hash is in flight, with another payee, secret or total")]
+    Mismatch,
+    /// A payment's record may not grow without end.
+    #[error("the payment has had its {} attempts", payment::MAX_ATTEMPTS)]
+    TooManyAttempts,
+    /// The store must keep its room for channels.
+    #[error("the store has no room for more open {0}; let some end, or raise `store.quota_mb`")]
+    NoRoom(&'static str),
+}
+
+/// The last number given to each thing. None is given twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub(crate) invoices: u64,
+    pub(crate) receipts: u64,
+    /// How many payments have begun.
+    pub payments: u64,
+    pub(crate) attempts: u64,
+}
+
+/// A step of the [`Book`]. Stored by variant position: add new variants only at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// The counters as they now are.
+    Counters(Counters),
+    /// An invoice as it now is, or `None` once only the history has it.
+    Invoice(PaymentHash, Option<Box<Invoice>>),
+    /// The same for a payment.
+    Payment(PaymentHash, Option<Box<Payment>>),
+    /// A new attempt of a payment, or its end.
+    Attempt(PaymentHash, Box<Attempt>),
+    /// The onion of the attempt with this id, for as long as that is pending.
+    Onion(u64, Option<(PaymentHash, Sealed)>),
+}
+
+/// Invoices that are open or being settled, and payments in flight.
+#[derive(Debug, Default)]
+pub struct Book {
+    /// How many of each there have been.
+    pub counters: Counters,
+    /// By hash.
+    pub invoices: BTreeMap<PaymentHash, Invoice>,
+    /// By hash.
+    pub payments: BTreeMap<PaymentHash, Payment>,
+    pub(crate) onions: BTreeMap<u64, (PaymentHash, Sealed)>,
+}
+
+impl Book {
+    pub(crate) fn apply(&mut self, change: Change) {
+        match change {
+            Change::Counters(counters) => self.counters = counters,
+            Change::Invoice(hash, Some(invoice)) => drop(self.invoices.insert(hash, *invoice)),
+            Change::Invoice(hash, None) => drop(self.invoices.remove(&hash)),
+            Change::Payment(hash, Some(payment)) => drop(self.payments.insert(hash, *payment)),
+            Change::Payment(hash, None) => drop(self.payments.remove(&hash)),
+            Change::Attempt(hash, attempt) => {
+                let Some(Payment { attempts, .. }) = self.payments.get_mut(&hash) else { return };
+                match attempts.iter_mut().find(|known| known.id == attempt.id) {
+                    Some(known) => *known = *attempt,
+                    None => attempts.push(*attempt),
+                }
+            }
+            Change::Onion(id, Some(onion)) => drop(self.onions.insert(id, onion)),
+            Change::Onion(id, None) => drop(self.onions.remove(&id)),
+        }
+    }
+
+    /// What a checkpoint logs for `hash`.
+    pub(crate) fn image(&self, hash: PaymentHash) -> impl Iterator<Item = Change> {
+        let (invoice, payment) = (self.invoices.get(&hash), self.payments.get(&hash));
+        let attempts = payment.into_iter().flat_map(|payment| &payment.attempts);
+        let onions = attempts.filter_map(|attempt| self.onions.get_key_value(&attempt.id));
+        (invoice.map(|invoice| Change::Invoice(hash, Some(invoice.clone().into()))).into_iter())
+            .chain(payment.map(|payment| Change::Payment(hash, Some(payment.clone().into()))))
+            .chain(onions.map(|(id, onion)| Change::Onion(*id, Some(onion.clone()))))
+    }
+
+    /// The incoming HTLCs that a receipt counts. Nothing may fail them.
+    pub(crate) fn received(&self) -> impl Iterator<Item = Source> {
+        self.invoices.values().flat_map(Invoice::parts).map(|part| part.source)
+    }
+
+    /// The onion of our own HTLC with this source.
+    pub(crate) fn onion(&self, source: Source) -> Option<&(PaymentHash, Sealed)> {
+        self.onions.get(&source.htlc.0).filter(|_| source.is_own())
+    }
+}
+
+/// What an attempt's HTLC names as its source.
+pub(crate) fn source(attempt: u64) -> Source {
+    Source { channel: Source::OWN, htlc: HtlcId(attempt) }
+}
+
+fn encode(detail: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(detail).expect("writing to memory succeeds")
+}

@@ -1,0 +1,186 @@
+//! The node's own payments: each attempt is logged, then handed to its channel as a forward is.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use picket_channel::{FailureCode, Height, Msat, NewHtlc, Outcome, PaymentHash, Source};
+use picket_history::Entry;
+
+use super::Shard;
+use crate::Item;
+use crate::mail::{Forward, Letter, Settle};
+use crate::own::{
+    self, Attempt, Change, Counters, End, Order, Path, Payment, Reason, Refused, Sealed, Status,
+};
+
+/// Invoices and payments may each take this fraction of the state's budget.
+const SHARE_OF_STATE: usize = 16;
+
+/// Payments whose caller may make more attempts, until when, and why it stopped if it has. A
+/// takeover ends every such caller, so this is not logged.
+pub(super) type Callers = BTreeMap<PaymentHash, Result<Duration, Reason>>;
+
+/// These calls are for the [`HOME`](own::HOME) shard. It knows nothing of payments that have ended,
+/// so **for a hash that is not in its book, the caller must first find it unpaid in the history**,
+/// and let no other call for that hash come between.
+impl Shard {
+    /// Begins a payment that stays in flight between its attempts, for `patience` at most.
+    pub fn begin_payment(&mut self, order: Order, patience: Duration) -> Result<(), Refused> {
+        let hash = order.hash;
+        if self.state.own.payments.contains_key(&hash) {
+            return Err(Refused::InFlight);
+        }
+        self.open_payment(order)?;
+        self.callers.insert(hash, Ok(self.now.online.saturating_add(patience)));
+        Ok(())
+    }
+
+    /// Says that no more attempts follow. The payment ends with those that are pending.
+    pub fn give_up_payment(&mut self, hash: PaymentHash, reason: Reason) {
+        self.callers.entry(hash).and_modify(|caller| *caller = Err(reason));
+        self.end_payment_if_idle(hash);
+    }
+
+    /// Sends one HTLC, unless the call [is a repeat](Payment::admit). Gives the payment's index and
+    /// the attempt's id.
+    pub fn send_attempt(
+        &mut self,
+        hash: PaymentHash,
+        path: Path,
+        sealed: Sealed,
+    ) -> Result<(u64, u64), Refused> {
+        match self.state.own.payments.get(&hash) {
+            None => {
+                self.open_payment(Order { hash, amount: path.total, request: String::new() })?
+            }
+            Some(payment) => match payment.admit(&path)? {
+                Some(id) => return Ok((payment.index, id)),
+                None => self.check_room_for_payments()?,
+            },
+        }
+        let (id, index) = (self.count(|c| &mut c.attempts), self.state.own.payments[&hash].index);
+        let attempt = Attempt { id, path, sent_unix_ms: self.now.unix_ms, end: None };
+        self.change_own(Change::Attempt(hash, attempt.into()));
+        self.change_own(Change::Onion(id, Some((hash, sealed))));
+        self.turn.output.payments.push(hash);
+        self.hand_over_attempt(id);
+        Ok((index, id))
+    }
+
+    fn open_payment(&mut self, order: Order) -> Result<(), Refused> {
+        self.check_room_for_payments()?;
+        let (hash, index) = (order.hash, self.count(|counters| &mut counters.payments));
+        let (created_unix_ms, status) = (self.now.unix_ms, Status::InFlight);
+        let payment = Payment { index, order, created_unix_ms, attempts: Vec::new(), status };
+        self.change_own(Change::Payment(hash, Some(payment.into())));
+        Ok(())
+    }
+
+    fn attempt(&self, hash: PaymentHash, id: u64) -> &Attempt {
+        let mut attempts = self.state.own.payments[&hash].attempts.iter();
+        attempts.find(|attempt| attempt.id == id).expect("an onion has its attempt")
+    }
+
+    fn hand_over_attempt(&mut self, id: u64) {
+        let (source, (hash, sealed)) = (own::source(id), &self.state.own.onions[&id]);
+        let path = &self.attempt(*hash, id).path;
+        let own::Hop { scid, amount, expiry, .. } = path.hops[0];
+        // The books take the difference between the two amounts as the routing fee.
+        let (source_amount, onion) = (path.amount(), sealed.onion.clone());
+        let htlc = NewHtlc { source, source_amount, amount, hash: *hash, expiry, onion };
+        match self.directory.find(scid) {
+            Some((shard, key)) => {
+                let forward = Forward { htlc, source_expiry: expiry, scid };
+                self.post(shard, Letter::Forward(key, forward));
+            }
+            None => self.end_attempt(source, Outcome::Failed(FailureCode::UnknownNextPeer.into())),
+        }
+    }
+
+    /// After a takeover: hands over each attempt that no channel has offered.
+    pub(crate) fn resume_attempts(&mut self, forwarded: &HashSet<Source>) {
+        for id in self.state.own.onions.keys().copied().collect::<Vec<_>>() {
+            if !forwarded.contains(&own::source(id)) {
+                self.hand_over_attempt(id);
+            }
+        }
+        for hash in self.state.own.payments.keys().copied().collect::<Vec<_>>() {
+            self.end_payment_if_idle(hash);
+        }
+    }
+
+    /// Takes an outcome as an incoming channel does: it is logged ahead of the acknowledgement.
+    pub(super) fn settle_attempt(&mut self, Settle { source, outcome, keeper, .. }: Settle) {
+        self.end_attempt(source, outcome);
+        if let Some((shard, outgoing)) = keeper {
+            self.post(shard, Letter::Acknowledge(outgoing, source));
+        }
+    }
+
+    fn end_attempt(&mut self, source: Source, outcome: Outcome) {
+        let Some((hash, sealed)) = self.state.own.onion(source) else { return };
+        let result = match outcome {
+            Outcome::Fulfilled(preimage) => Ok(preimage),
+            Outcome::Failed(failure) => Err(sealed.read(&failure)),
+        };
+        let (hash, id, end) = (*hash, source.htlc.0, End { unix_ms: self.now.unix_ms, result });
+        let attempt = Attempt { end: Some(end), ..self.attempt(hash, id).clone() };
+        self.change_own(Change::Attempt(hash, attempt.into()));
+        self.change_own(Change::Onion(id, None));
+        self.turn.output.payments.push(hash);
+        self.end_payment_if_idle(hash);
+    }
+
+    pub(super) fn give_up_on_callers(&mut self) {
+        let late = self.callers.iter().filter(|(_, c)| c.is_ok_and(|end| end <= self.now.online));
+        for hash in late.map(|(hash, _)| *hash).collect::<Vec<_>>() {
+            self.give_up_payment(hash, Reason::Timeout);
+        }
+    }
+
+    fn end_payment_if_idle(&mut self, hash: PaymentHash) {
+        let Some(payment) = self.state.own.payments.get(&hash) else { return };
+        if payment.attempts.iter().any(|attempt| attempt.end.is_none()) {
+            return;
+        }
+        let unknown = FailureCode::IncorrectPaymentDetails(Msat::ZERO, Height(0)).number();
+        let last_code = payment.attempts.last().and_then(Attempt::fault).map(|fault| fault.code);
+        let status = match (payment.preimage(), self.callers.get(&hash)) {
+            (Some(preimage), _) => Status::Succeeded(preimage),
+            (None, Some(Ok(_))) => return,
+            (None, Some(Err(reason))) => Status::Failed(*reason),
+            (None, None) if last_code == Some(unknown) => Status::Failed(Reason::IncorrectDetails),
+            (None, None) => Status::Failed(Reason::Error),
+        };
+        let ended = Payment { status, ..payment.clone() };
+        let entry = ended.entry(self.now.unix_ms, self.settings.keys.node_id());
+        self.remember(Entry::Own(entry.into()));
+        self.change_own(Change::Payment(hash, None));
+        self.callers.remove(&hash);
+        self.turn.output.payments.push(hash);
+    }
+
+    fn check_room_for_payments(&self) -> Result<(), Refused> {
+        self.check_room("payments", self.state.own.payments.values().map(Payment::bytes).sum())
+    }
+
+    pub(super) fn check_room(&self, what: &'static str, bytes: usize) -> Result<(), Refused> {
+        let is_full = bytes >= self.settings.state_bytes / SHARE_OF_STATE;
+        if is_full || self.scheduler.store().is_short_of_room {
+            return Err(Refused::NoRoom(what));
+        }
+        Ok(())
+    }
+
+    /// Takes the next number from one of the counters.
+    pub(super) fn count(&mut self, counter: fn(&mut Counters) -> &mut u64) -> u64 {
+        let mut counters = self.state.own.counters;
+        *counter(&mut counters) += 1;
+        self.change_own(Change::Counters(counters));
+        *counter(&mut counters)
+    }
+
+    pub(super) fn change_own(&mut self, change: Change) {
+        self.change(Item::Own(change));
+    }
+}

@@ -1,0 +1,142 @@
+//! Payments to this node: gather the parts, log the receipt, and only then give out the preimage.
+//!
+//! Parts are gathered in memory, because a successor routes each unsettled HTLC here again. A paid
+//! invoice stays in the book until every part's channel has logged the preimage.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use picket_channel::{FailureCode, Msat, Outcome, PaymentHash, Source};
+use picket_history::Entry;
+
+use super::Shard;
+use crate::mail::Settle;
+use crate::own::{Change, Invoice, InvoiceState, Part, Receipt, Refused};
+
+/// BOLT 4 asks for at least 60 s. A takeover starts it again.
+const WAIT_FOR_PARTS: Duration = Duration::from_secs(120);
+const MAX_PARTS: usize = 256;
+const EXPIRIES_PER_TICK: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Receiving {
+    /// The parts of each unfinished payment, and when the first came.
+    gathered: BTreeMap<PaymentHash, (Duration, Vec<Part>)>,
+    /// Parts of paid invoices whose channels may not have logged the preimage.
+    unacknowledged: BTreeMap<Source, PaymentHash>,
+}
+
+impl Shard {
+    /// Opens an invoice on the [`HOME`](crate::own::HOME) shard, and gives it its index.
+    pub fn add_invoice(&mut self, mut invoice: Invoice) -> Result<Invoice, Refused> {
+        let invoices = &self.state.own.invoices;
+        if invoices.contains_key(&invoice.hash) {
+            return Err(Refused::Exists);
+        }
+        self.check_room("invoices", invoices.values().map(Invoice::bytes).sum())?;
+        invoice.index = self.count(|counters| &mut counters.invoices);
+        self.change_own(Change::Invoice(invoice.hash, Some(invoice.clone().into())));
+        Ok(invoice)
+    }
+
+    /// Withdraws an invoice, if it is open.
+    pub fn cancel_invoice(&mut self, hash: PaymentHash) {
+        let invoice = self.state.own.invoices.get(&hash);
+        let Some(open) = invoice.filter(|open| open.state == InvoiceState::Open) else { return };
+        let cancelled = Invoice { state: InvoiceState::Cancelled, ..open.clone() };
+        self.remember(Entry::Own(cancelled.entry(self.now.unix_ms, false).into()));
+        self.change_own(Change::Invoice(hash, None));
+        self.review_parts(hash);
+    }
+
+    pub(super) fn gather_part(&mut self, hash: PaymentHash, part: Part) {
+        let first = || (self.now.online, Vec::new());
+        let (_, parts) = self.receiving.gathered.entry(hash).or_insert_with(first);
+        if parts.len() >= MAX_PARTS || parts.first().is_some_and(|p| p.total != part.total) {
+            return self.refuse_part(&part);
+        }
+        parts.push(part);
+        self.review_parts(hash);
+    }
+
+    pub(super) fn review_invoices(&mut self) {
+        for hash in self.receiving.gathered.keys().copied().collect::<Vec<_>>() {
+            self.review_parts(hash);
+        }
+        let (invoices, unix_s) = (self.state.own.invoices.values(), self.now.unix_ms / 1000);
+        let expired = invoices.filter(|invoice| invoice.expires_unix_s <= unix_s);
+        for hash in expired.map(|i| i.hash).take(EXPIRIES_PER_TICK).collect::<Vec<_>>() {
+            self.cancel_invoice(hash);
+        }
+    }
+
+    /// Fails the parts that cannot count, and settles the others if they are all there.
+    fn review_parts(&mut self, hash: PaymentHash) {
+        let Some((since, parts)) = self.receiving.gathered.remove(&hash) else { return };
+        let (invoice, unix_s) = (self.state.own.invoices.get(&hash), self.now.unix_ms / 1000);
+        // On a closed channel an HTLC may have no output.
+        let (parts, bad): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| {
+            invoice.is_some_and(|invoice| invoice.accepts(part, self.chain.height, unix_s))
+                && self.directory.is_open(part.source.channel)
+        });
+        bad.iter().for_each(|part| self.refuse_part(part));
+        let Some(first) = parts.first() else { return };
+        // A stale tip makes every expiry look further off than it is.
+        if self.chain.is_fresh && parts.iter().map(|part| part.meant).sum::<Msat>() >= first.total {
+            self.log_receipt(hash, parts);
+        } else if self.now.online >= since + WAIT_FOR_PARTS {
+            parts.iter().for_each(|part| self.fail_part(part, FailureCode::MppTimeout));
+        } else {
+            self.receiving.gathered.insert(hash, (since, parts));
+        }
+    }
+
+    fn log_receipt(&mut self, hash: PaymentHash, parts: Vec<Part>) {
+        let (index, unix_ms) = (self.count(|counters| &mut counters.receipts), self.now.unix_ms);
+        let state =
+            InvoiceState::Paid(Receipt { index, unix_ms, height: self.chain.height, parts });
+        let invoice = Invoice { state, ..self.state.own.invoices[&hash].clone() };
+        let ours = self.state.own.payments.get(&hash);
+        let is_circular = ours.is_some_and(|payment| payment.is_to(self.settings.keys.node_id()));
+        self.remember(Entry::Own(invoice.entry(unix_ms, is_circular).into()));
+        self.change_own(Change::Invoice(hash, Some(invoice.into())));
+        self.give_preimage(hash);
+    }
+
+    /// After a takeover: repeats each preimage that a channel may not have logged.
+    pub(crate) fn resume_receipts(&mut self) {
+        let paid = self.state.own.invoices.values().filter(|invoice| !invoice.parts().is_empty());
+        for hash in paid.map(|invoice| invoice.hash).collect::<Vec<_>>() {
+            self.give_preimage(hash);
+        }
+    }
+
+    fn give_preimage(&mut self, hash: PaymentHash) {
+        let invoice = &self.state.own.invoices[&hash];
+        let (preimage, keeper) = (invoice.preimage, Some((self.id, Source::OWN)));
+        for Part { source, .. } in invoice.parts().to_vec() {
+            self.receiving.unacknowledged.insert(source, hash);
+            let outcome = Outcome::Fulfilled(preimage);
+            self.tell_source(Settle { source, outcome, scid: None, keeper });
+        }
+    }
+
+    pub(super) fn part_acknowledged(&mut self, source: Source) {
+        let waiting = &mut self.receiving.unacknowledged;
+        let Some(hash) = waiting.remove(&source) else { return };
+        let parts = self.state.own.invoices[&hash].parts();
+        if !parts.iter().any(|part| waiting.contains_key(&part.source)) {
+            self.change_own(Change::Invoice(hash, None));
+        }
+    }
+
+    /// Every reason gets the answer that an unknown hash does.
+    fn refuse_part(&mut self, part: &Part) {
+        self.fail_part(part, FailureCode::IncorrectPaymentDetails(part.amount, self.chain.height));
+    }
+
+    fn fail_part(&mut self, part: &Part, code: FailureCode) {
+        let outcome = Outcome::Failed(code.into());
+        self.tell_source(Settle { source: part.source, outcome, scid: None, keeper: None });
+    }
+}
