@@ -9,6 +9,7 @@ fn main() -> std::io::Result<()> {
         .compile_protos(
             &[
                 "proto/lnrpc.proto",
+                "proto/invoicesrpc.proto",
                 "proto/routerrpc.proto",
                 "proto/picket.proto",
                 "proto/verrpc.proto",

@@ -23,6 +23,8 @@ pub enum Call {
     Stream,
     /// A change that does no harm if it is made twice.
     Set,
+    /// A payment or an invoice. A repeat pays nothing twice, and many may run at once.
+    Pay,
     /// A change that spends coins, and is sent again only if it was certainly not started.
     Spend,
     /// The same, with an answer that is a stream.
@@ -48,7 +50,7 @@ impl Call {
     }
 
     pub fn may_be_repeated(self) -> bool {
-        self.is_read() || self == Self::Set
+        self.is_read() || matches!(self, Self::Set | Self::Pay)
     }
 
     fn of(path: &str) -> Result<Self, Status> {
@@ -80,6 +82,14 @@ impl Call {
             ("lnrpc.Lightning", "ConnectPeer" | "SendCoins" | "BatchOpenChannel")
             | ("picket.Operator", "OpenChannels") => Self::Spend,
             ("lnrpc.Lightning", "ChannelAcceptor") => Self::Duplex,
+            (
+                "lnrpc.Lightning",
+                "LookupInvoice" | "ListInvoices" | "DecodePayReq" | "ListPayments",
+            ) => Self::Read,
+            ("routerrpc.Router", "TrackPaymentV2") => Self::Stream,
+            ("lnrpc.Lightning", "AddInvoice")
+            | ("invoicesrpc.Invoices", "CancelInvoice")
+            | ("routerrpc.Router", "SendToRoute" | "SendToRouteV2") => Self::Pay,
             ("picket.Operator", "Status") => Self::Status,
             _ => return Err(Status::unimplemented(format!("Picket does not implement {path}"))),
         })

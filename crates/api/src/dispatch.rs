@@ -124,7 +124,7 @@ impl Dispatcher {
         let mut stray: Option<Stamp> = None;
         let mut obstacle = "no instance is active; see `picket status`".to_owned();
 
-        let give_up = Instant::now() + PATIENCE;
+        let mut give_up = Instant::now() + PATIENCE;
         loop {
             let status = self.instance.member.status();
             let head = status.head.as_ref();
@@ -142,7 +142,13 @@ impl Dispatcher {
             {
                 let mut copy = copy();
                 copy.headers_mut().insert(PASSED_ON, Stamp::of(head).to_header());
-                match self.pass_on(call, head.epoch, host, copy).await {
+                let began = Instant::now();
+                let answer = self.pass_on(call, head.epoch, host, copy).await;
+                if call == Call::Pay && began.elapsed() > CONNECT_WITHIN * 2 {
+                    // That was a wait for an HTLC, and not for an active instance.
+                    give_up = Instant::now() + PATIENCE;
+                }
+                match answer {
                     Ok(response) => return Ok(response),
                     Err(error) if call == Call::Duplex => {
                         return Err(Status::unavailable(format!("{host}: {error}; call again")));
@@ -152,7 +158,8 @@ impl Dispatcher {
                         return Err(Status::unavailable(format!("{host}: {error}; {advice}")));
                     }
                     Err(error) => {
-                        let is_stray = call == Call::Set && !error.is::<Declined>();
+                        let is_stray =
+                            matches!(call, Call::Set | Call::Pay) && !error.is::<Declined>();
                         stray = is_stray.then(|| Stamp::of(head));
                         obstacle = format!("{host}: {error}");
                     }

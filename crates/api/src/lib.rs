@@ -13,6 +13,7 @@ mod lnd;
 pub mod model;
 mod node;
 mod operator;
+mod payments;
 mod resend;
 mod server;
 pub mod shared;
@@ -22,11 +23,15 @@ mod streams;
 mod watch;
 
 pub use node::{Change, Failure, Health, Member, Node};
+pub use payments::{Changes, Only, Page, PaymentError, Payments};
 pub use server::Api;
 
 /// The messages, servers and clients generated from `proto/`.
 #[allow(missing_docs, clippy::enum_variant_names, reason = "generated code")]
 pub mod proto {
+    pub mod invoicesrpc {
+        tonic::include_proto!("invoicesrpc");
+    }
     pub mod lnrpc {
         tonic::include_proto!("lnrpc");
     }

@@ -50,6 +50,8 @@ pub struct Channel {
     pub scid: Option<ShortChannelId>,
     /// The made-up id that also routes to it.
     pub alias: ShortChannelId,
+    /// The one by which the peer forwards over it to us.
+    pub peer_alias: Option<ShortChannelId>,
     /// Where it is in its life.
     pub stage: Stage,
     /// How our commitment divides the capacity.

@@ -66,6 +66,8 @@ pub trait Node: Send + Sync {
     fn earned_msat(&self, unix_ms: u64) -> Result<u64, Failure>;
     /// The on-chain balance, and the reserve that it must cover.
     fn wallet(&self) -> Result<(Balance, Amount), Failure>;
+    /// The node's own invoices and payments. It never blocks.
+    fn payments(&self) -> Arc<dyn crate::Payments>;
     /// The settings and tokens.
     fn choices(&self) -> Result<Arc<Choices>, Failure>;
 

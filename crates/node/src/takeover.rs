@@ -12,6 +12,7 @@ use picket_transport::Prepared;
 use picket_transport::floating::{FloatingAddress, Succession};
 
 use crate::active::Active;
+use crate::api::Cashier;
 use crate::chain::Ties;
 use crate::health::Screen;
 use crate::instance::Instance;
@@ -92,6 +93,7 @@ impl Standing {
             htlc_fees: Arc::default(),
         };
         let ties = Arc::new(ties);
+        let network = chain.network;
         let service = picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);
         let view = service.last_view();
         let active = Active { journal, workers, chain: service.handle(), floating };
@@ -114,7 +116,8 @@ impl Standing {
         });
         instance.spawn("vigil", move |instance| duties::vigil::keep(instance, &screen));
         duties::shared::found(instance, instance.active.wait());
-        instance.api.attach(Arc::new(crate::api::Ties(instance.clone())));
+        let cashier = Cashier::new(instance, settings.keys.clone(), network);
+        instance.api.attach(Arc::new(crate::api::Ties(instance.clone(), Arc::new(cashier))));
         instance.spawn("checkpoints", duties::checkpoints::keep);
         Ok(())
     }

@@ -132,6 +132,7 @@ impl Worker {
             log.hurry();
         }
         self.active.workers.post(output.mail);
+        output.payments.into_iter().for_each(|hash| drop(self.active.workers.payments.send(hash)));
         output.chain.into_iter().for_each(|request| self.active.chain.send(request));
         for (connection, message) in output.messages {
             self.endpoint.send(conn_id(connection), Held::new(self.logged, message));

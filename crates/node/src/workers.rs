@@ -5,14 +5,17 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
+use picket_channel::PaymentHash;
 use picket_router::{Directory, Mail, Shard, ShardId};
 use picket_transport::Waker;
-use tokio::sync::oneshot;
+use tokio::sync::{broadcast, oneshot};
 
 /// With this much mail undelivered, no worker reads from its peers. That bounds the inboxes.
 const MAX_UNDELIVERED_MAIL: usize = 16_384;
 /// With this much, even mail that can wait wakes its worker, so that it never stops the reading.
 const MAX_WAITING_MAIL: usize = MAX_UNDELIVERED_MAIL / 16;
+/// A caller that falls further behind than this looks at its payment again.
+const UNREAD_CHANGES: usize = 1024;
 
 /// Runs on a worker, within a turn. What it returns runs once that turn's record is in the log.
 pub type Job = Box<dyn FnOnce(&mut Shard) -> Box<dyn FnOnce()> + Send>;
@@ -27,6 +30,8 @@ pub enum Task {
 #[derive(Clone)]
 pub struct Workers {
     pub directory: Arc<Directory>,
+    /// Each change to a payment of the node's own, once it is in the log.
+    pub payments: broadcast::Sender<PaymentHash>,
     inboxes: Arc<[(Sender<Task>, Arc<Waker>)]>,
     undelivered: Arc<AtomicUsize>,
 }
@@ -42,7 +47,11 @@ impl Workers {
             ((sender, waker), receiver)
         };
         let (inboxes, receivers): (Vec<_>, _) = wakers.map(open).unzip();
-        (Self { directory, inboxes: inboxes.into(), undelivered: Arc::default() }, receivers)
+        let payments = broadcast::Sender::new(UNREAD_CHANGES);
+        (
+            Self { directory, payments, inboxes: inboxes.into(), undelivered: Arc::default() },
+            receivers,
+        )
     }
 
     /// Runs `job` on a shard, and does not wait.

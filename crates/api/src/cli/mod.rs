@@ -4,6 +4,7 @@ mod channels;
 mod cluster;
 mod money;
 mod output;
+mod payments;
 mod session;
 mod shared;
 
@@ -48,6 +49,12 @@ pub enum Command {
     Wallet(With<money::Wallet>),
     /// List settled forwards
     Forwards(With<money::Forwards>),
+    /// Make an invoice
+    Invoice(With<payments::NewInvoice>),
+    /// List invoices
+    Invoices(With<payments::List>),
+    /// List the node's own payments, and how they ended
+    Payments(With<payments::List>),
     /// Show or change the settings that all hosts share. picket.toml gives only their first values
     Settings(With<shared::Settings>),
     /// List, replace or revoke the API's tokens. Editing a token file does none of that. Needs the seed
@@ -121,6 +128,10 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         | Command::Open(With { common, .. })
         | Command::Vouch(With { common, .. })
         | Command::Close(With { common, .. }) => (common, Access::Admin),
+        Command::Invoice(With { common, .. }) => (common, Access::Admin),
+        Command::Invoices(With { common, .. }) | Command::Payments(With { common, .. }) => {
+            (common, Access::Read)
+        }
         Command::Fees(With { common, own }) => (common, own.access()),
         Command::Wallet(With { common, own }) => (common, own.access()),
         Command::Settings(With { common, own }) => (common, own.access()),
@@ -143,6 +154,9 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Fees(with) => with.own.run(session, printer).await,
         Command::Wallet(with) => with.own.run(session, printer).await,
         Command::Forwards(with) => with.own.run(session, printer).await,
+        Command::Invoice(with) => with.own.run(session, printer).await,
+        Command::Invoices(with) => with.own.invoices(session, printer).await,
+        Command::Payments(with) => with.own.payments(session, printer).await,
         Command::Settings(with) => with.own.run(session, printer).await,
         Command::Token(with) => with.own.run(session, printer).await,
     }

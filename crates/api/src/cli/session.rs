@@ -22,6 +22,7 @@ use crate::access::{Access, TOKEN_HEADER, keyholder_token};
 use crate::dispatch::endpoint;
 use crate::proto::lnrpc::lightning_client::LightningClient;
 use crate::proto::picket::operator_client::OperatorClient;
+use crate::proto::routerrpc::router_client::RouterClient;
 use crate::resend::{never_arrived, rebuild};
 
 /// How long this host's own instance has to answer before the others are tried too.
@@ -34,6 +35,7 @@ type Link = BoxCloneService<http::Request<Body>, http::Response<Body>, BoxError>
 
 pub struct Session {
     pub lnd: LightningClient<Transport>,
+    pub router: RouterClient<Transport>,
     pub operator: OperatorClient<Transport>,
     pub config: Config,
     access: Access,
@@ -64,6 +66,7 @@ impl Session {
         Ok(Self {
             lnd: LightningClient::new(transport.clone())
                 .max_decoding_message_size(MAX_ANSWER_BYTES),
+            router: RouterClient::new(transport.clone()),
             operator: OperatorClient::new(transport),
             config,
             access,

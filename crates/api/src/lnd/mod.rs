@@ -4,8 +4,11 @@ mod acceptor;
 mod channels;
 mod closing;
 mod graph;
+mod invoices;
 mod ledger;
+mod payments;
 mod policy;
+mod routes;
 mod spending;
 mod version;
 
@@ -22,7 +25,10 @@ use crate::model::View;
 use crate::proto::lnrpc::lightning_server::Lightning;
 use crate::proto::lnrpc::*;
 use crate::proto::routerrpc::router_server::Router;
-use crate::proto::routerrpc::{QueryMissionControlRequest, QueryMissionControlResponse};
+use crate::proto::routerrpc::{
+    QueryMissionControlRequest, QueryMissionControlResponse, SendToRouteRequest,
+    SendToRouteResponse, TrackPaymentRequest,
+};
 use crate::proto::routerrpc::{UpdateChanStatusRequest, UpdateChanStatusResponse};
 
 const CONNECT_WITHIN_S: u64 = 30;
@@ -32,6 +38,10 @@ pub type Answer<T> = Result<Response<T>, Status>;
 pub struct Lnd(pub Arc<Instance>);
 
 impl Lnd {
+    fn payments(&self) -> Result<Arc<dyn crate::Payments>, Status> {
+        Ok(self.0.active()?.node.payments())
+    }
+
     async fn view(&self) -> Result<Arc<View>, Status> {
         Ok(self.0.active()?.view().await?)
     }
@@ -39,6 +49,33 @@ impl Lnd {
 
 #[tonic::async_trait]
 impl Lightning for Lnd {
+    async fn add_invoice(&self, request: Request<Invoice>) -> Answer<AddInvoiceResponse> {
+        Ok(invoices::add(self.0.active()?, request.into_inner()).await?.into())
+    }
+
+    async fn lookup_invoice(&self, request: Request<PaymentHash>) -> Answer<Invoice> {
+        Ok(invoices::look_up(&*self.payments()?, request.get_ref()).await?.into())
+    }
+
+    async fn list_invoices(
+        &self,
+        request: Request<ListInvoiceRequest>,
+    ) -> Answer<ListInvoiceResponse> {
+        Ok(invoices::list(&*self.payments()?, request.get_ref()).await?.into())
+    }
+
+    async fn decode_pay_req(&self, request: Request<PayReqString>) -> Answer<PayReq> {
+        let invoice = invoices::parse_request(&request.get_ref().pay_req, &self.0.config)?;
+        Ok(invoices::describe(&invoice).into())
+    }
+
+    async fn list_payments(
+        &self,
+        request: Request<ListPaymentsRequest>,
+    ) -> Answer<ListPaymentsResponse> {
+        Ok(payments::list(&*self.payments()?, request.get_ref()).await?.into())
+    }
+
     async fn get_info(&self, _: Request<GetInfoRequest>) -> Answer<GetInfoResponse> {
         Ok(graph::info(&*self.view().await?, &self.0.config).into())
     }
@@ -175,6 +212,31 @@ impl Lightning for Lnd {
 
 #[tonic::async_trait]
 impl Router for Lnd {
+    async fn send_to_route_v2(&self, request: Request<SendToRouteRequest>) -> Answer<HtlcAttempt> {
+        let attempt = payments::send_to_route(&*self.payments()?, request.get_ref()).await?;
+        Ok(routes::attempt(&attempt).into())
+    }
+
+    async fn send_to_route(
+        &self,
+        request: Request<SendToRouteRequest>,
+    ) -> Answer<SendToRouteResponse> {
+        let HtlcAttempt { preimage, failure, .. } =
+            self.send_to_route_v2(request).await?.into_inner();
+        Ok(SendToRouteResponse { preimage, failure }.into())
+    }
+
+    type TrackPaymentV2Stream = payments::Updates;
+
+    async fn track_payment_v2(
+        &self,
+        request: Request<TrackPaymentRequest>,
+    ) -> Answer<payments::Updates> {
+        let TrackPaymentRequest { payment_hash, no_inflight_updates } = request.into_inner();
+        let hash = payments::parse_hash(&payment_hash)?;
+        Ok(payments::track(self.payments()?, hash, no_inflight_updates).await?.into())
+    }
+
     async fn update_chan_status(
         &self,
         request: Request<UpdateChanStatusRequest>,

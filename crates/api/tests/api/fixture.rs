@@ -299,6 +299,7 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
         },
         scid: (stage != Stage::Opening).then_some(ShortChannelId(scid(index))),
         alias: ShortChannelId(u64::MAX - index),
+        peer_alias: None,
         stage,
         balances: Balances {
             local: Msat(600_000_500),
@@ -351,6 +352,10 @@ impl Node for Scripted {
             alerts: world.alerts.clone(),
             ..Activity::default()
         })
+    }
+
+    fn payments(&self) -> Arc<dyn picket_api::Payments> {
+        unimplemented!("the lab tests payments, on a running cluster")
     }
 
     fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure> {

@@ -4,6 +4,7 @@
 mod activity;
 mod control;
 mod member;
+mod payments;
 mod snapshot;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use picket_onchain::Feerates;
 use picket_router::{Applicant, OpenRequest, Shard};
 
 pub use self::member::Member;
+pub use self::payments::Cashier;
 use crate::active::Active;
 use crate::instance::Instance;
 
@@ -34,7 +36,7 @@ const COMMIT_WITHIN: Duration = Duration::from_secs(5);
 const CHANNELS_PER_TURN: usize = 128;
 
 /// The active instance as the API sees it.
-pub struct Ties(pub Arc<Instance>);
+pub struct Ties(pub Arc<Instance>, pub Arc<Cashier>);
 
 impl Ties {
     fn active(&self) -> &Active {
@@ -78,6 +80,10 @@ impl Node for Ties {
 
     fn activity(&self) -> Result<Activity, Failure> {
         self.committed(activity::measure(&self.0, self.active()))
+    }
+
+    fn payments(&self) -> Arc<dyn picket_api::Payments> {
+        self.1.clone()
     }
 
     fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure> {

@@ -71,6 +71,7 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
         terms: channel.terms().clone(),
         scid: channel.scid(),
         alias: channel.alias(),
+        peer_alias: channel.peer_alias(),
         stage: stage(link),
         balances: channel.balances(),
         counters: channel.counters(),

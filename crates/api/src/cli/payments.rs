@@ -1,0 +1,170 @@
+//! `invoice`, `invoices` and `payments`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::output::{Printer, row, timestamp};
+use super::session::Session;
+use crate::proto::lnrpc::*;
+
+#[derive(clap::Args)]
+pub struct NewInvoice {
+    /// What the payer must send. Without it the payer chooses
+    #[arg(value_parser = clap::value_parser!(i64).range(1..))]
+    amount_sat: Option<i64>,
+    /// What it is for. The payer sees this
+    #[arg(long, value_name = "TEXT", default_value = "")]
+    memo: String,
+    /// For how long it may be paid
+    #[arg(long, value_name = "TIME", value_parser = lifetime, default_value = "1d")]
+    expiry: Duration,
+    /// Tell the payer of private channels
+    #[arg(long)]
+    private: bool,
+}
+
+/// Which invoices or payments to list.
+#[derive(clap::Args)]
+pub struct List {
+    /// Only the one with this payment hash
+    #[arg(value_parser = |text: &str| <[u8; 32] as hex::FromHex>::from_hex(text))]
+    hash: Option<[u8; 32]>,
+    /// The latest so many
+    #[arg(long, value_name = "COUNT", default_value_t = 100, conflicts_with = "hash")]
+    last: u64,
+}
+
+fn lifetime(text: &str) -> Result<Duration> {
+    let lifetime = humantime::parse_duration(text)?;
+    anyhow::ensure!(lifetime.as_secs() > 0, "it must be a second or more");
+    Ok(lifetime)
+}
+
+impl NewInvoice {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let request = Invoice {
+            value: self.amount_sat.unwrap_or(0),
+            memo: self.memo,
+            expiry: self.expiry.as_secs().try_into().unwrap_or(i64::MAX),
+            private: self.private,
+            ..Invoice::default()
+        };
+        let added = session.lnd.add_invoice(request).await?.into_inner();
+        printer.print(["hash", "invoice"], [row![hex::encode(added.r_hash), added.payment_request]])
+    }
+}
+
+impl List {
+    /// Asks for pages, from the newest back, until it has enough. `page` gets the index to stay
+    /// below, or 0, and how many are wanted.
+    async fn latest<T>(
+        &self,
+        index: fn(&T) -> u64,
+        mut page: impl AsyncFnMut(u64, u64) -> Result<Vec<T>>,
+    ) -> Result<Vec<T>> {
+        let mut all = Vec::new();
+        while (all.len() as u64) < self.last {
+            let older = page(all.first().map_or(0, index), self.last - all.len() as u64).await?;
+            if older.is_empty() {
+                break;
+            }
+            all.splice(..0, older);
+        }
+        Ok(all)
+    }
+
+    pub async fn invoices(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let invoices = if let Some(hash) = self.hash {
+            let request = PaymentHash { r_hash: hash.into(), ..PaymentHash::default() };
+            vec![session.lnd.lookup_invoice(request).await?.into_inner()]
+        } else {
+            let page = async |index_offset, num_max_invoices| {
+                let request = ListInvoiceRequest {
+                    index_offset,
+                    num_max_invoices,
+                    reversed: true,
+                    ..Default::default()
+                };
+                Ok(session.lnd.list_invoices(request).await?.into_inner().invoices)
+            };
+            self.latest(|invoice: &Invoice| invoice.add_index, page).await?
+        };
+        let row = |invoice: Invoice| {
+            row![
+                timestamp(invoice.creation_date as u64 * 1000),
+                hex::encode(&invoice.r_hash),
+                match invoice.state() {
+                    invoice::InvoiceState::Open => "open",
+                    invoice::InvoiceState::Settled => "paid",
+                    invoice::InvoiceState::Canceled => "cancelled",
+                },
+                Some(invoice.value_msat).filter(|amount| *amount > 0),
+                invoice.amt_paid_msat,
+                invoice.memo,
+            ]
+        };
+        let columns = ["created", "hash", "state", "amount_msat", "received_msat", "memo"];
+        printer.print(columns, invoices.into_iter().map(row))
+    }
+
+    pub async fn payments(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let payments = if let Some(hash) = self.hash {
+            let (payment_hash, no_inflight_updates) = (hash.into(), false);
+            let request =
+                crate::proto::routerrpc::TrackPaymentRequest { payment_hash, no_inflight_updates };
+            let mut updates = session.router.track_payment_v2(request).await?.into_inner();
+            updates.message().await?.into_iter().collect()
+        } else {
+            let page = async |index_offset, max_payments| {
+                let request = ListPaymentsRequest {
+                    index_offset,
+                    max_payments,
+                    reversed: true,
+                    include_incomplete: true,
+                    ..Default::default()
+                };
+                Ok(session.lnd.list_payments(request).await?.into_inner().payments)
+            };
+            self.latest(|payment: &Payment| payment.payment_index, page).await?
+        };
+        print_payments(printer, payments)
+    }
+}
+
+pub(super) fn print_payments(printer: Printer<'_>, payments: Vec<Payment>) -> Result<()> {
+    let row = |payment: Payment| {
+        let (status, last) = (payment.status(), payment.htlcs.last());
+        row![
+            timestamp(payment.creation_time_ns as u64 / 1_000_000),
+            payment.payment_hash,
+            words(status.as_str_name()),
+            payment.value_msat,
+            payment.fee_msat,
+            payment.htlcs.len(),
+            (status == payment::PaymentStatus::Succeeded).then_some(&payment.payment_preimage),
+            (status == payment::PaymentStatus::Failed).then(|| {
+                let reason = payment.failure_reason().as_str_name();
+                let reason = words(reason.trim_start_matches("FAILURE_REASON_"));
+                last.and_then(failure).map_or(reason.clone(), |last| format!("{reason}: {last}"))
+            }),
+        ]
+    };
+    let columns =
+        ["created", "hash", "status", "amount_msat", "fee_msat", "attempts", "preimage", "failure"];
+    printer.print(columns, payments.into_iter().map(row))
+}
+
+fn failure(attempt: &HtlcAttempt) -> Option<String> {
+    let (failure, route) = (attempt.failure.as_ref()?, attempt.route.as_ref()?);
+    let code = words(failure.code().as_str_name());
+    Some(match route.hops.get(failure.failure_source_index as usize) {
+        _ if failure.code() == failure::FailureCode::UnreadableFailure => code,
+        Some(hop) => format!("{code} at {}", picket_channel::ShortChannelId(hop.chan_id)),
+        None => format!("{code} at the payee"),
+    })
+}
+
+fn words(name: &str) -> String {
+    name.to_lowercase().replace('_', " ")
+}

@@ -1,0 +1,270 @@
+//! The node's invoices, and the reading of anyone's.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use bitcoin::Network;
+use lightning::bolt11_invoice::{self as bolt11, Bolt11Invoice, Bolt11InvoiceDescriptionRef};
+use picket_channel::{Msat, Preimage, Side};
+use picket_config::Config;
+use picket_router::own::{self, Description, InvoiceState, NewInvoice};
+use tonic::{Request, Status};
+
+use super::payments::{page, parse_hash};
+use super::routes::either_unit;
+use super::{Answer, Lnd, signed, whole_sat};
+use crate::active::Active;
+use crate::input::parse_node_id;
+use crate::model::{Channel, Stage, View};
+use crate::proto::invoicesrpc::invoices_server::Invoices;
+use crate::proto::invoicesrpc::{CancelInvoiceMsg, CancelInvoiceResp};
+use crate::proto::lnrpc::*;
+use crate::{Only, Payments};
+
+const DEFAULT_PAGE: u64 = 100;
+const MAX_OWN_HINTS: usize = 8;
+
+pub async fn add(active: &Active, request: Invoice) -> Result<AddInvoiceResponse, Status> {
+    let invalid = Status::invalid_argument;
+    if request.is_amp || request.is_keysend || request.is_blinded {
+        return Err(Status::unimplemented("Picket has no AMP, keysend or blinded invoices"));
+    }
+    if !request.fallback_addr.is_empty() {
+        return Err(Status::unimplemented("Picket's invoices have no fallback address"));
+    }
+    let bytes32 = |bytes: &[u8]| {
+        let whole = (!bytes.is_empty()).then(|| <[u8; 32]>::try_from(bytes));
+        whole.transpose().map_err(|_| invalid("a preimage or a description's hash has 32 bytes"))
+    };
+    let mut new = NewInvoice {
+        amount: Some(either_unit(request.value, request.value_msat)?),
+        description: bytes32(&request.description_hash)?
+            .map_or(Description::Text(request.memo), Description::Hash),
+        preimage: bytes32(&request.r_preimage)?.map(Preimage),
+        hints: request.route_hints.iter().map(parse_hint).collect::<Result<_, _>>()?,
+        ..NewInvoice::default()
+    };
+    if !request.r_hash.is_empty() && new.preimage.is_none_or(|p| p.hash().0[..] != request.r_hash) {
+        return Err(Status::unimplemented("Picket has no hold invoices: give the hash's preimage"));
+    }
+    if request.expiry != 0 {
+        new.lifetime = Duration::from_secs(request.expiry.try_into().unwrap_or(0));
+    }
+    if request.cltv_expiry != 0 {
+        let blocks = request.cltv_expiry.try_into();
+        new.final_blocks = blocks.map_err(|_| invalid("the CLTV expiry is at most 65535"))?;
+    }
+    if request.private {
+        new.hints.extend(own_hints(&*active.view().await?));
+    }
+    let added = active.node.payments().add_invoice(new).await?;
+    Ok(AddInvoiceResponse {
+        r_hash: added.hash.0.into(),
+        payment_request: added.request,
+        add_index: added.index,
+        payment_addr: added.secret.into(),
+    })
+}
+
+/// The private channels that can bring the most.
+fn own_hints(view: &View) -> Vec<bolt11::RouteHint> {
+    let is_usable = |channel: &&Channel| channel.stage == Stage::Active && !channel.terms.public;
+    let mut channels: Vec<_> = view.open_channels().filter(is_usable).collect();
+    channels.sort_by_key(|channel| std::cmp::Reverse(channel.spendable(Side::Remote)));
+    let hint = |channel: &Channel| {
+        let fees = channel.peer_policy?.fees;
+        let real = channel.scid.filter(|_| !channel.terms.alias_only);
+        Some(bolt11::RouteHint(vec![bolt11::RouteHintHop {
+            src_node_id: channel.peer.key(),
+            short_channel_id: channel.peer_alias.or(real)?.0,
+            fees: bolt11::RoutingFees {
+                base_msat: fees.base_msat,
+                proportional_millionths: fees.rate_ppm,
+            },
+            cltv_expiry_delta: fees.expiry_delta,
+            htlc_minimum_msat: None,
+            htlc_maximum_msat: None,
+        }]))
+    };
+    channels.into_iter().filter_map(hint).take(MAX_OWN_HINTS).collect()
+}
+
+pub fn parse_hint(hint: &RouteHint) -> Result<bolt11::RouteHint, Status> {
+    let hop = |hop: &HopHint| {
+        Ok(bolt11::RouteHintHop {
+            src_node_id: parse_node_id(&hop.node_id)?.key(),
+            short_channel_id: hop.chan_id,
+            fees: bolt11::RoutingFees {
+                base_msat: hop.fee_base_msat,
+                proportional_millionths: hop.fee_proportional_millionths,
+            },
+            cltv_expiry_delta: (hop.cltv_expiry_delta.try_into())
+                .map_err(|_| Status::invalid_argument("an expiry delta is at most 65535"))?,
+            htlc_minimum_msat: None,
+            htlc_maximum_msat: None,
+        })
+    };
+    hint.hop_hints.iter().map(hop).collect::<Result<_, _>>().map(bolt11::RouteHint)
+}
+
+fn unknown() -> Status {
+    Status::not_found("unable to locate invoice")
+}
+
+pub async fn look_up(payments: &dyn Payments, request: &PaymentHash) -> Result<Invoice, Status> {
+    let hash = match request.r_hash_str.as_str() {
+        "" => parse_hash(&request.r_hash)?,
+        text => parse_hash(&hex::decode(text).unwrap_or_default())?,
+    };
+    Ok(invoice(&payments.invoice(hash).await?.ok_or_else(unknown)?))
+}
+
+pub async fn list(
+    payments: &dyn Payments,
+    request: &ListInvoiceRequest,
+) -> Result<ListInvoiceResponse, Status> {
+    let only = if request.pending_only { Only::Open } else { Only::Any };
+    let limit = if request.num_max_invoices == 0 { DEFAULT_PAGE } else { request.num_max_invoices };
+    let unix_s = (request.creation_date_start, request.creation_date_end);
+    let found =
+        payments.invoices(page(request.index_offset, limit, request.reversed, unix_s, only));
+    let found = found.await?;
+    // Reading an invoice's text checks its signature, which takes a while.
+    let answer = tokio::task::spawn_blocking(move || ListInvoiceResponse {
+        first_index_offset: found.first().map_or(0, |invoice| invoice.index),
+        last_index_offset: found.last().map_or(0, |invoice| invoice.index),
+        invoices: found.iter().map(invoice).collect(),
+    });
+    answer.await.map_err(|error| Status::internal(error.to_string()))
+}
+
+#[tonic::async_trait]
+impl Invoices for Lnd {
+    async fn cancel_invoice(
+        &self,
+        request: Request<CancelInvoiceMsg>,
+    ) -> Answer<CancelInvoiceResp> {
+        let hash = parse_hash(&request.get_ref().payment_hash)?;
+        match self.payments()?.cancel_invoice(hash).await?.ok_or_else(unknown)?.state {
+            InvoiceState::Paid(_) => Err(Status::failed_precondition("invoice already settled")),
+            _ => Ok(CancelInvoiceResp {}.into()),
+        }
+    }
+}
+
+fn invoice(own: &own::Invoice) -> Invoice {
+    let text = describe(&own.request.parse().expect("this node wrote the invoice"));
+    let (amount, received) = (own.amount.unwrap_or_default(), own.received());
+    let mut invoice = Invoice {
+        add_index: own.index,
+        r_hash: own.hash.0.into(),
+        payment_addr: own.secret.into(),
+        payment_request: own.request.clone(),
+        value: whole_sat(amount),
+        value_msat: signed(amount.0),
+        amt_paid: signed(received.0),
+        amt_paid_sat: whole_sat(received),
+        amt_paid_msat: signed(received.0),
+        creation_date: text.timestamp,
+        expiry: text.expiry,
+        cltv_expiry: own.final_blocks.into(),
+        memo: text.description,
+        description_hash: hex::decode(text.description_hash).unwrap_or_default(),
+        private: !text.route_hints.is_empty(),
+        route_hints: text.route_hints,
+        features: text.features,
+        ..Invoice::default()
+    };
+    match &own.state {
+        InvoiceState::Open => {}
+        InvoiceState::Cancelled => invoice.set_state(invoice::InvoiceState::Canceled),
+        InvoiceState::Paid(receipt) => {
+            let unix_s = signed(receipt.unix_ms / 1000);
+            let htlc = |part: &own::Part| InvoiceHtlc {
+                chan_id: part.scid.0,
+                htlc_index: part.source.htlc.0,
+                amt_msat: part.amount.0,
+                accept_height: receipt.height.0 as i32,
+                accept_time: unix_s,
+                resolve_time: unix_s,
+                expiry_height: part.expiry.0 as i32,
+                state: InvoiceHtlcState::Settled.into(),
+                mpp_total_amt_msat: part.total.0,
+            };
+            invoice.set_state(invoice::InvoiceState::Settled);
+            (invoice.settled, invoice.settle_date) = (true, unix_s);
+            invoice.settle_index = receipt.index;
+            invoice.htlcs = receipt.parts.iter().map(htlc).collect();
+            // Any sooner, a node on the route that knew it could keep the payment.
+            invoice.r_preimage = own.preimage.0.into();
+        }
+    }
+    invoice
+}
+
+/// Reads an invoice for this node's network, as people paste it.
+pub fn parse_request(text: &str, config: &Config) -> Result<Bolt11Invoice, Status> {
+    let text = text.trim().to_ascii_lowercase();
+    let invoice: Bolt11Invoice = (text.strip_prefix("lightning:").unwrap_or(&text).parse())
+        .map_err(|why| Status::invalid_argument(format!("that is not a BOLT 11 invoice: {why}")))?;
+    let network: Network = config.network.name().parse().expect("the names agree");
+    if invoice.currency() != network.into() {
+        let theirs = invoice.network();
+        return Err(Status::invalid_argument(format!(
+            "the invoice is for {theirs}, not {network}"
+        )));
+    }
+    Ok(invoice)
+}
+
+pub fn describe(invoice: &Bolt11Invoice) -> PayReq {
+    let amount = Msat(invoice.amount_milli_satoshis().unwrap_or(0));
+    let (description, description_hash) = match invoice.description() {
+        Bolt11InvoiceDescriptionRef::Direct(text) => (text.as_inner().0.clone(), String::new()),
+        Bolt11InvoiceDescriptionRef::Hash(hash) => (String::new(), hash.0.to_string()),
+    };
+    let hop = |hop: &bolt11::RouteHintHop| HopHint {
+        node_id: hop.src_node_id.to_string(),
+        chan_id: hop.short_channel_id,
+        fee_base_msat: hop.fees.base_msat,
+        fee_proportional_millionths: hop.fees.proportional_millionths,
+        cltv_expiry_delta: hop.cltv_expiry_delta.into(),
+    };
+    let hint = |hint: &bolt11::RouteHint| RouteHint { hop_hints: hint.0.iter().map(hop).collect() };
+    PayReq {
+        destination: invoice.get_payee_pub_key().to_string(),
+        payment_hash: invoice.payment_hash().to_string(),
+        num_satoshis: whole_sat(amount),
+        num_msat: signed(amount.0),
+        timestamp: signed(invoice.duration_since_epoch().as_secs()),
+        expiry: signed(invoice.expiry_time().as_secs()),
+        description,
+        description_hash,
+        fallback_addr: invoice
+            .fallback_addresses()
+            .first()
+            .map(|a| a.to_string())
+            .unwrap_or_default(),
+        cltv_expiry: signed(invoice.min_final_cltv_expiry_delta()),
+        route_hints: invoice.route_hints().iter().map(hint).collect(),
+        payment_addr: invoice.payment_secret().0.into(),
+        features: invoice.features().map(|f| features(f.le_flags())).unwrap_or_default(),
+    }
+}
+
+/// The bits that are set, with LND's names for those that Picket knows in an invoice.
+fn features(flags: &[u8]) -> HashMap<u32, Feature> {
+    let feature = |bit: u32| {
+        let name = match bit & !1 {
+            8 => "tlv-onion",
+            14 => "payment-addr",
+            16 => "multi-path-payments",
+            48 => "payment-metadata",
+            _ => "unknown",
+        };
+        let (is_required, is_known) = (bit.is_multiple_of(2), name != "unknown");
+        (bit, Feature { name: name.into(), is_required, is_known })
+    };
+    let is_set = |bit: &u32| flags[*bit as usize / 8] >> (bit % 8) & 1 == 1;
+    (0..flags.len() as u32 * 8).filter(is_set).map(feature).collect()
+}

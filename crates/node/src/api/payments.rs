@@ -1,0 +1,221 @@
+//! The node's own invoices and payments. One shard has those that are open, and the history the
+//! rest. Each passes to the history within one record, so a look at the shard and then at the
+//! history misses none.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use picket_api::{Changes, Failure, Only, Page, PaymentError, Payments};
+use picket_channel::{Keys, PaymentHash};
+use picket_history::{Archive, History, Own, OwnKind, OwnMark};
+use picket_router::Shard;
+use picket_router::own::{
+    Attempt, HOME, Invoice, InvoiceState, NewInvoice, Order, Path, Payment, Reason, Refused,
+};
+use tokio::sync::{Mutex, MutexGuard};
+
+use super::{COMMIT_WITHIN, refused};
+use crate::active::Active;
+use crate::history::Historian;
+use crate::instance::Instance;
+
+pub struct Cashier {
+    active: Active,
+    history: Arc<Historian>,
+    keys: Keys,
+    network: bitcoin::Network,
+    /// Held from the look at a hash's past until the shard has acted on it, so that no payment for
+    /// that hash begins and ends in between.
+    turns: [Mutex<()>; 256],
+}
+
+impl Cashier {
+    pub fn new(instance: &Instance, keys: Keys, network: bitcoin::Network) -> Self {
+        let (active, history) = (instance.active.wait().clone(), instance.history.clone());
+        Self { active, history, keys, network, turns: std::array::from_fn(|_| Mutex::new(())) }
+    }
+
+    async fn turn(&self, hash: PaymentHash) -> MutexGuard<'_, ()> {
+        self.turns[usize::from(hash.0[0])].lock().await
+    }
+
+    async fn home<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Shard) -> T + Send + 'static,
+    ) -> T {
+        self.active.workers.ask(HOME, job).await
+    }
+
+    async fn past<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Archive, &History) -> Result<T, picket_history::Error> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let history = self.history.clone();
+        let answer =
+            tokio::task::spawn_blocking(move || query(&history.archive, &history.snapshot()));
+        answer.await.map_err(refused)?.map_err(refused)
+    }
+
+    async fn confirmed<T>(&self, answer: T) -> Result<T, Failure> {
+        let confirmed = tokio::time::timeout(COMMIT_WITHIN, self.active.journal.confirm(answer));
+        confirmed.await.map_err(|_| Failure::Uncommitted)
+    }
+
+    async fn ended<T: From<Own>>(
+        &self,
+        kind: OwnKind,
+        hash: PaymentHash,
+        index: Option<u64>,
+    ) -> Result<Option<T>, Failure> {
+        let entry = self.past(move |archive, past| archive.find_own(past, kind, hash.0, index));
+        Ok(entry.await?.map(T::from))
+    }
+
+    /// The ended items that `page` admits, as many as it has room for.
+    async fn ended_page<T: From<Own>>(&self, kind: OwnKind, page: Page) -> Result<Vec<T>, Failure> {
+        if page.only == Only::Open {
+            return Ok(Vec::new());
+        }
+        let entries = self.past(move |archive, past| {
+            let admits = |m: &OwnMark| page.admits(m.index, m.created_unix_s, Some(m.is_paid));
+            let marks = page.cut(archive.own_marks(past, kind, admits)?, |mark| mark.index);
+            archive.own_entries(past, &marks)
+        });
+        Ok(entries.await?.into_iter().map(T::from).collect())
+    }
+
+    async fn find_invoice(&self, hash: PaymentHash) -> Result<Option<Invoice>, Failure> {
+        match self.home(move |shard| shard.state().own().invoices.get(&hash).cloned()).await {
+            None => self.ended(OwnKind::Invoice, hash, None).await,
+            open => Ok(open),
+        }
+    }
+
+    async fn find_payment(
+        &self,
+        hash: PaymentHash,
+        index: Option<u64>,
+    ) -> Result<Option<Payment>, Failure> {
+        let open = self.home(move |shard| shard.state().own().payments.get(&hash).cloned()).await;
+        match open.filter(|open| index.is_none_or(|index| index == open.index)) {
+            None => self.ended(OwnKind::Payment, hash, index).await,
+            open => Ok(open),
+        }
+    }
+
+    /// Runs `job` unless the history has `hash` as paid, and otherwise gives that payment.
+    async fn unless_paid<T: Send + 'static>(
+        &self,
+        hash: PaymentHash,
+        job: impl FnOnce(&mut Shard) -> T + Clone + Send + 'static,
+    ) -> Result<Result<T, Payment>, Failure> {
+        let _turn = self.turn(hash).await;
+        let is_open = move |shard: &Shard| shard.state().own().payments.contains_key(&hash);
+        let at_once = job.clone();
+        if let Some(done) = self.home(move |shard| is_open(shard).then(|| at_once(shard))).await {
+            return Ok(Ok(done));
+        }
+        // Nothing follows a payment that succeeded, so it is the last.
+        match self.ended::<Payment>(OwnKind::Payment, hash, None).await? {
+            Some(last) if last.preimage().is_some() => Ok(Err(last)),
+            _ => Ok(Ok(self.home(job).await)),
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl Payments for Cashier {
+    async fn add_invoice(&self, invoice: NewInvoice) -> Result<Invoice, PaymentError> {
+        let unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let may_be_old = invoice.preimage.is_some();
+        let invoice = invoice.sign(&self.keys, self.network, unix_s, rand::random())?;
+        let turn = self.turn(invoice.hash).await;
+        let added = match may_be_old && self.find_invoice(invoice.hash).await?.is_some() {
+            true => Err(Refused::Exists),
+            false => self.home(|shard| shard.add_invoice(invoice)).await,
+        };
+        drop(turn);
+        Ok(self.confirmed(added).await??)
+    }
+
+    async fn cancel_invoice(&self, hash: PaymentHash) -> Result<Option<Invoice>, Failure> {
+        self.home(move |shard| shard.cancel_invoice(hash)).await;
+        self.invoice(hash).await
+    }
+
+    async fn invoice(&self, hash: PaymentHash) -> Result<Option<Invoice>, Failure> {
+        self.confirmed(self.find_invoice(hash).await?).await
+    }
+
+    async fn invoices(&self, page: Page) -> Result<Vec<Invoice>, Failure> {
+        let wanted = page.clone();
+        let open = self.home(move |shard| {
+            let open = shard.state().own().invoices.values().filter(|invoice| {
+                invoice.state == InvoiceState::Open
+                    && wanted.admits(invoice.index, invoice.created_unix_s, None)
+            });
+            wanted.cut(open.collect(), |invoice| invoice.index).into_iter().cloned().collect()
+        });
+        let open: Vec<_> = open.await;
+        let all = [self.ended_page(OwnKind::Invoice, page.clone()).await?, open].concat();
+        self.confirmed(page.cut(all, |invoice| invoice.index)).await
+    }
+
+    async fn begin(&self, order: Order, patience: Duration) -> Result<(), PaymentError> {
+        let begun = self.unless_paid(order.hash, move |shard| shard.begin_payment(order, patience));
+        Ok(self.confirmed(begun.await?.unwrap_or(Err(Refused::Paid))).await??)
+    }
+
+    async fn send(&self, hash: PaymentHash, path: Path) -> Result<Attempt, PaymentError> {
+        let sealed = path.seal(hash, rand::random()).map_err(|why| Refused::Invalid(why.into()))?;
+        let (mut changes, route) = (self.changes(), path.clone());
+        let sent = self.unless_paid(hash, move |shard| shard.send_attempt(hash, route, sealed));
+        let sent = sent.await?.unwrap_or_else(|paid| {
+            Ok((paid.index, paid.admit(&path)?.expect("a paid payment takes no new attempt")))
+        });
+        let (index, id) = match sent {
+            Ok(sent) => sent,
+            Err(why) => return Err(self.confirmed(why).await?.into()),
+        };
+        loop {
+            let payment = self.find_payment(hash, Some(index)).await?;
+            let mut attempts = payment.into_iter().flat_map(|payment| payment.attempts);
+            match attempts.find(|attempt| attempt.id == id && attempt.end.is_some()) {
+                Some(ended) => return Ok(self.active.journal.confirm(ended).await),
+                None => changes.of(hash).await,
+            }
+        }
+    }
+
+    async fn end(&self, hash: PaymentHash, reason: Reason) -> Result<(), Failure> {
+        self.home(move |shard| shard.give_up_payment(hash, reason)).await;
+        self.confirmed(()).await
+    }
+
+    async fn payment(
+        &self,
+        hash: PaymentHash,
+        index: Option<u64>,
+    ) -> Result<Option<Payment>, Failure> {
+        self.confirmed(self.find_payment(hash, index).await?).await
+    }
+
+    async fn payments(&self, page: Page) -> Result<(Vec<Payment>, u64), Failure> {
+        let wanted = page.clone();
+        let open = self.home(move |shard| {
+            let book = shard.state().own();
+            let open = (book.payments.values()).filter(|payment| {
+                wanted.admits(payment.index, payment.created_unix_ms / 1000, None)
+            });
+            let open = wanted.cut(open.collect(), |payment| payment.index);
+            (open.into_iter().cloned().collect::<Vec<_>>(), book.counters.payments)
+        });
+        let (open, total) = open.await;
+        let all = [self.ended_page(OwnKind::Payment, page.clone()).await?, open].concat();
+        self.confirmed((page.cut(all, |payment| payment.index), total)).await
+    }
+
+    fn changes(&self) -> Changes {
+        Changes(self.active.workers.payments.subscribe())
+    }
+}
