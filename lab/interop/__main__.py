@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import machines
+from race import Race
 from trials import KINDS, MEASUREMENTS, TAKEOVERS, TRIALS, Setup
 
 PROGRAMS = ("picket", "bitcoind", "etcd", *KINDS)
@@ -25,6 +26,8 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--takeovers", type=int, default=34, help="for each trial of takeovers")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--lease-s", type=int, default=90, help="of LND's cluster")
+    parser.add_argument("--pairs", type=int, default=1, help="of nodes of each program, in a race")
+    parser.add_argument("--channels", type=int, default=0, help="in a race; LND peers add the rest")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -48,7 +51,8 @@ def main() -> int:
     if (trial := args.inside) and os.getpid() == 1:
         machines.make_bridge()
         out = args.out.absolute() / trial
-        setup = Setup(programs, out, args.takeovers, args.seed, args.only, args.lease_s)
+        race = Race(args.lease_s, args.pairs, args.channels)
+        setup = Setup(programs, out, args.takeovers, args.seed, args.only, race)
         # A failure leaves the network in an unknown state, so it ends the trial.
         is_good = all((TRIALS | MEASUREMENTS)[trial](setup, trial))
         # Payers may still wait for an answer. The kernel ends every program with this process.

@@ -63,6 +63,16 @@ class Lnd(Peer):
         amounts = {"local_funding_amount": capacity_sat, "push_sat": push_sat}
         self.call("/v1/channels", {"node_pubkey": encode(bytes.fromhex(node))} | amounts)
 
+    def open_private(self, node: str, count: int, capacity_sat: int) -> None:
+        """In one transaction, with half of each pushed."""
+        channel = {
+            "node_pubkey": encode(bytes.fromhex(node)),
+            "local_funding_amount": capacity_sat,
+            "push_sat": capacity_sat // 2,
+            "private": True,
+        }
+        self.call("/v1/channels/batch", {"channels": [channel] * count, "sat_per_vbyte": 2})
+
     def channels(self) -> list[Channel]:
         return [
             Channel(

@@ -25,13 +25,13 @@ def together(work: Callable[[T], U], items: Iterable[T]) -> list[U]:
 
 
 def start_peers(
-    kinds: dict[str, tuple[type[Peer], Path]], chain: Bitcoind, out: Path
+    kinds: dict[str, tuple[type[Peer], Path]], pairs: int, chain: Bitcoind, out: Path
 ) -> list[Peer]:
-    """Two of each kind: the first will dial and fund, and the second will be dialled."""
+    """Of each pair, the first will dial and fund, and the second will be dialled."""
     peers: list[Peer] = []
     for name, (kind, program) in kinds.items():
-        for role in ("in", "out"):
-            machine = Machine(f"{name}-{role}", 10 + len(peers), out / f"{name}-{role}")
+        for label in (f"{name}{n or ''}-{role}" for n in range(pairs) for role in ("in", "out")):
+            machine = Machine(label, 10 + len(peers), out / label)
             machine.raise_firewall()
             peers.append(kind(program, machine, chain))
     together(Peer.start, peers)

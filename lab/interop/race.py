@@ -1,37 +1,82 @@
 """The same peers, load and faults for any hub."""
 
+import math
 import os
 import signal
 import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from hub import Hub
+from lnd import Lnd
 from load import Load
-from machines import Failure, send, until
-from network import Network
+from machines import Failure, Machine, expect, send, until
+from network import CONFIRMATIONS, Network, together
 
 FREEZE_S = 20
 RATE_S = 20
+# Channels that a peer opens at once, and their size.
+BATCH = 25
+SMALL_SAT = 200_000
 
 
-def cpu_s(hub: Hub) -> float:
-    """Of the node and its store, on all three hosts."""
-    pids = [pid for host in hub.hosts for name in host.programs for pid in host.family(name)]
+@dataclass
+class Race:
+    lease_s: int
+    pairs: int
+    channels: int
+
+
+def add_channels(network: Network[Hub], total: int) -> str:
+    """They are private, which spares every program their gossip."""
+    funders = [peer for peer in network.peers if isinstance(peer, Lnd)]
+    expect(funders or total <= len(network.peers), "more channels need LND as a peer")
+    start, count = time.monotonic(), len(network.peers)
+
+    def fund(funder: Lnd, more: int) -> None:
+        funder.open_private(network.hub.id, more, SMALL_SAT)
+
+    def active() -> int:
+        return sum(
+            c.is_active for some in together(lambda p: p.channels(), network.peers) for c in some
+        )
+
+    while count < total:
+        more = min(BATCH, math.ceil((total - count) / len(funders)))
+        together(partial(fund, more=more), funders)
+        count += more * len(funders)
+        network.mine(CONFIRMATIONS)
+        until(f"{count} channels", lambda due=count: active() == due, 300)  # type: ignore[misc]
+        print(f"{count} channels after {time.monotonic() - start:.0f} s")
+    return f"{count} channels"
+
+
+def cpu_s(machines: Iterable[Machine]) -> float:
+    pids = [pid for m in machines for name in m.programs for pid in m.family(name)]
     rows = [Path(f"/proc/{pid}/stat").read_text().rsplit(")")[-1].split() for pid in pids]
     return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
 
 
 def rate(network: Network[Hub]) -> str:
+    """Also says who used the cores, since the peers may be what limits it."""
+
+    def clocks() -> list[float]:
+        peers = cpu_s(peer.machine for peer in network.peers)
+        return [time.monotonic(), cpu_s(network.hub.hosts), peers, time.process_time()]
+
     load = Load(network.peers, lanes=16, pause_s=0)
-    start, used = time.monotonic(), cpu_s(network.hub)
+    before = clocks()
     time.sleep(RATE_S)
     load.stop()
-    took, used = time.monotonic() - start, cpu_s(network.hub) - used
+    took, hub, peers, script = (now - then for now, then in zip(clocks(), before, strict=True))
     load.audit()
     paid = sum(bool(payment.is_paid) for payment in load.payments)
     return (
         f"{paid / took:.1f} payments a second, {len(load.payments) - paid} failed, "
-        f"{1000 * used / paid:.1f} ms of the hub's CPU for each, load {os.getloadavg()[0]:.0f}"
+        f"{1000 * hub / paid:.1f} ms of the hub's CPU for each; cores used: {hub / took:.1f} by "
+        f"the hub, {peers / took:.1f} by the peers, {script / took:.1f} by this script"
     )
 
 

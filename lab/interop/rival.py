@@ -22,7 +22,8 @@ class Instance(Lnd):
         options = f"""listen=0.0.0.0:{PORT} externalip={FLOATING}:{PORT} bitcoin.feerate=0
             db.backend=etcd db.etcd.host=127.0.0.1:2379 db.etcd.disabletls
             cluster.enable-leader-election cluster.id={self.name}
-            cluster.leader-session-ttl={self.lease_s} numgraphsyncpeers=8"""
+            cluster.leader-session-ttl={self.lease_s} numgraphsyncpeers=64
+            healthcheck.leader.interval={max(1, self.lease_s // 3)}s"""
         own = [o for o in super().command() if not str(o).startswith(("--listen", "--externalip"))]
         return [*own, *(f"--{option}" for option in options.split())]
 

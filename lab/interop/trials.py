@@ -20,7 +20,7 @@ from lnd import Lnd
 from machines import Failure, Machine, until
 from network import CAPACITY_SAT, CONFIRMATIONS, Network, mine, start_peers, wait_for_routes
 from peer import Peer
-from race import outage, rate
+from race import Race, add_channels, outage, rate
 from rival import LndCluster
 from takeovers import take_over
 
@@ -39,7 +39,7 @@ class Setup:
     takeovers: int
     seed: int
     only: str
-    lease_s: int
+    race: Race
 
     def chain(self) -> Bitcoind:
         return Bitcoind(self.programs["bitcoind"], self.out / "bitcoind")
@@ -47,12 +47,14 @@ class Setup:
     def picket(self, floats: bool = True, resumes: bool = True) -> Cluster:
         return Cluster(self.programs["picket"], self.out / "picket", floats, resumes)
 
-    def network(self, chain: Bitcoind, hub: H, names: Iterable[str]) -> Network[H]:
+    def network(self, chain: Bitcoind, hub: H, names: Iterable[str], pairs: int = 1) -> Network[H]:
         kinds = {
             name: (KINDS[name], self.programs[name]) for name in names if name in self.programs
         }
-        peers = start_peers(kinds, chain, self.out)
-        print(", ".join([hub.version, chain.version, *(peer.version for peer in peers[::2])]))
+        peers = start_peers(kinds, pairs, chain, self.out)
+        print(
+            ", ".join([hub.version, chain.version, *(peer.version for peer in peers[:: 2 * pairs])])
+        )
         return Network(chain, hub, peers)
 
 
@@ -120,9 +122,10 @@ def race(setup: Setup, name: str) -> Iterator[bool]:
         hub: Hub = setup.picket()
     else:
         lnd, etcd = setup.programs["lnd"], setup.programs["etcd"]
-        hub = LndCluster(lnd, etcd, setup.out / "hub", chain, setup.lease_s)
-    network = setup.network(chain, hub, KINDS)
+        hub = LndCluster(lnd, etcd, setup.out / "hub", chain, setup.race.lease_s)
+    network = setup.network(chain, hub, KINDS, setup.race.pairs)
     yield judge("payments between every pair", partial(pairs, network))
+    yield judge("channels", partial(add_channels, network, setup.race.channels))
     for what in ("rate", "crash", "host loss", "freeze"):
         measure = partial(rate, network) if what == "rate" else partial(outage, network, what)
         for _ in range(REPEATS * (setup.only in what)):
