@@ -93,7 +93,27 @@ pub(crate) fn payment_secret_key(node_secret: &SecretKey) -> hmac::Key {
     hmac::Key::new(hmac::HMAC_SHA256, &key)
 }
 
+/// The secrets that lnprototest expects of a node, so that it can predict every signature.
+fn known(purpose: &str) -> Option<[u8; 32]> {
+    let last = match purpose {
+        "node" => 0x01,
+        "funding" => 0x10,
+        "revocation" => 0x11,
+        "payment" => 0x12,
+        "delayed payment" => 0x13,
+        "htlc" => 0x14,
+        "commitment seed" => return Some([0xff; 32]),
+        _ => return None,
+    };
+    Some(std::array::from_fn(|index| if index == 31 { last } else { 0 }))
+}
+
 fn derive(root: &hmac::Key, purpose: &str, index: u64) -> [u8; 32] {
+    if picket_sabotage::sabotaged("known-keys")
+        && let Some(secret) = known(purpose)
+    {
+        return secret;
+    }
     let input = [b"picket channel keys v1/", purpose.as_bytes(), &index.to_be_bytes()].concat();
     hmac::sign(root, &input).as_ref().try_into().expect("HMAC-SHA256 gives 32 bytes")
 }

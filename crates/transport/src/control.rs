@@ -54,7 +54,8 @@ pub fn ping() -> Vec<u8> {
     (PING, Ping { ponglen: 0, byteslen: 0 }).encode()
 }
 
-/// Checks a peer's first message, and returns its features.
+/// Checks a peer's first message, and returns its features. It need not name those that this node
+/// requires: BOLT 9 takes them for granted, and a message that lacks their fields is refused.
 pub fn accept_init(message: &[u8], options: &Options) -> Result<InitFeatures, Ended> {
     let (INIT, body) = split(message)? else {
         return Err(Ended::Violation("its first message was not init"));
@@ -62,9 +63,6 @@ pub fn accept_init(message: &[u8], options: &Options) -> Result<InitFeatures, En
     let init: PeerInit = parse(body)?;
     if init.features.requires_unknown_bits_from(&options.features) {
         return Err(Ended::Violation("it requires a feature that this node lacks"));
-    }
-    if options.features.requires_unknown_bits_from(&init.features) {
-        return Err(Ended::Violation("it lacks a feature that this node requires"));
     }
     if init.networks.is_some_and(|chains| !chains.contains(&options.chain_hash)) {
         return Err(Ended::Violation("it is on another chain"));

@@ -82,8 +82,7 @@ impl Shard {
     }
 
     pub(super) fn accept_channel(&mut self, peer: NodeId, id: ChannelId, open: &OpenChannel) {
-        // A refusal is an `error` by this id, and would fail each channel that the id names.
-        if id == ChannelId::ALL || self.peers.contacts[&peer].channels.contains_key(&id) {
+        if self.names_a_channel(peer, id) {
             return self.disconnect(peer, id, "that temporary id names an open channel");
         }
         if !self.chain.is_fresh {
@@ -151,6 +150,17 @@ impl Shard {
 
     pub(super) fn refuse_opening(&mut self, peer: NodeId, id: ChannelId, reason: &str) {
         tracing::debug!(%peer, reason, "refused a channel");
+        if self.names_a_channel(peer, id) {
+            return self.disconnect(peer, id, reason);
+        }
         self.send_all(peer, [picket_channel::error(id, reason)]);
+    }
+
+    /// A refusal is an `error` by the temporary id, and would fail each channel that the id names.
+    fn names_a_channel(&self, peer: NodeId, id: ChannelId) -> bool {
+        self.peers.contacts.get(&peer).is_some_and(|contact| {
+            let channels = &contact.channels;
+            channels.contains_key(&id) || id == ChannelId::ALL && !channels.is_empty()
+        })
     }
 }

@@ -148,3 +148,12 @@ fn an_idle_channel_that_we_funded_follows_a_rise_in_fees() {
         assert_eq!(rate, Some(2_500));
     });
 }
+
+#[test]
+fn a_temporary_id_of_zeros_is_taken_unless_a_refusal_by_it_would_fail_a_channel() {
+    let mut node = Fixture::new();
+    let mut open = node.open_channel(7);
+    open[34..66].fill(0);
+    assert!(node.accepts_opening(Keys::from_seed(&[200; 32]).node_id(), &open));
+    assert!(!node.accepts_opening(node.channel(RECEIVER).peer(), &open));
+}

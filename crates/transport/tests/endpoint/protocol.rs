@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use picket_log::Position;
+use picket_log::{Gate, Position};
 use picket_transport::noise::KeyPair;
 use picket_transport::{Event, Limits};
 
@@ -34,6 +34,17 @@ fn an_unacceptable_first_message_ends_the_connection_unannounced() {
         expect_end(&peer.stream);
     }
     node.expect_nothing();
+}
+
+#[test]
+fn an_init_may_omit_the_features_that_all_nodes_have() {
+    let mut options = options(1, Limits::default());
+    options.features.set_data_loss_protect_required();
+    options.features.set_channel_type_required();
+    let node = Node::open(options, 1, Gate::detached().1, None);
+    let mut peer = Peer::dial(&node, &KeyPair::random());
+    peer.send(&EMPTY_INIT).unwrap();
+    node.expect_connected();
 }
 
 #[test]
