@@ -143,6 +143,7 @@ impl Shard {
         let htlc = self.channel(gauge.key).and_then(|channel| channel.incoming_htlc(id));
         let Some(htlc) = htlc.filter(|htlc| !htlc.is_settled()) else { return false };
         let amount = if is_at_stake(htlc) { htlc.amount } else { Msat::ZERO };
+        let code = htlc.route().and_then(Route::refusal);
         match gauge.admit(amount, since) {
             Admission::Wait => return true,
             Admission::Go => {
@@ -151,7 +152,8 @@ impl Shard {
             }
             Admission::Fail => {
                 let source = Source { channel: gauge.key, htlc: id };
-                let outcome = Outcome::Failed(FailureCode::TemporaryChannelFailure.into());
+                let outcome =
+                    Outcome::Failed(code.unwrap_or(FailureCode::TemporaryChannelFailure).into());
                 self.settle(Settle { source, outcome, scid: None, keeper: None });
             }
         }

@@ -1,5 +1,6 @@
 //! A node of two shards between a payer and a receiver, moved one step at a time.
 
+mod own;
 mod resuming;
 
 use std::collections::VecDeque;

@@ -5,6 +5,7 @@ mod endings;
 mod exposure;
 mod fixture;
 mod hostile;
+mod own;
 mod proposals;
 mod resuming;
 mod unclaimable;

@@ -1,0 +1,351 @@
+//! The node's own invoices and payments.
+
+use std::time::Duration;
+
+use picket_channel::{
+    Failure, FailureCode, Fault, Height, Hop, HtlcId, Msat, NewHtlc, Outcome, Path, Preimage,
+    ShortChannelId,
+};
+use picket_history::OwnKind;
+use picket_onchain::Finding;
+use picket_router::own::{self, HOME, Invoice, Order, Reason, Refused, Status};
+
+use crate::fixture::*;
+use crate::take_over_and_reconnect;
+
+const AMOUNT: Msat = Msat(6_000_000);
+const HALF: Msat = Msat(3_000_000);
+const START: Msat = Msat(500_000_000);
+const EXPIRY: Height = TIP.plus(80);
+/// The receiver knows this one, and not the other.
+const KNOWN: Preimage = Preimage([2; 32]);
+const UNKNOWN: Preimage = Preimage([3; 32]);
+const INCORRECT_DETAILS: u16 = 0x400f;
+
+fn to_receiver(node: &Fixture, amount: Msat) -> Path {
+    let node = node.channel(RECEIVER).peer();
+    let hops = vec![Hop { node, scid: scid(RECEIVER), amount, expiry: EXPIRY }];
+    Path { hops, secret: Some([1; 32]), total: AMOUNT, ..Path::default() }
+}
+
+fn to_node(node: &Fixture, invoice: &Invoice, amount: Msat) -> Path {
+    let hops = vec![Hop { node: node.node_id(), scid: scid(PAYER), amount, expiry: EXPIRY }];
+    Path { hops, secret: Some(invoice.secret), total: AMOUNT, ..Path::default() }
+}
+
+fn round_loop(node: &Fixture, invoice: &Invoice) -> Path {
+    let mut path = to_node(node, invoice, AMOUNT);
+    let first = to_receiver(node, AMOUNT + Msat(1_000)).hops[0];
+    path.hops.insert(0, Hop { expiry: EXPIRY.plus(40), ..first });
+    path
+}
+
+fn balances(node: &Fixture) -> [Msat; 2] {
+    [PAYER, RECEIVER].map(|peer| node.channel(peer).balances().local)
+}
+
+fn payments(node: &Fixture) -> Vec<own::Payment> {
+    let ended = node.ended().into_iter().filter(|entry| entry.kind == OwnKind::Payment);
+    ended.map(own::Payment::from).collect()
+}
+
+fn statuses(node: &Fixture) -> Vec<Status> {
+    payments(node).iter().map(own::Payment::status).collect()
+}
+
+fn assert_book_is_empty(node: &Fixture) {
+    let book = node.shards[HOME].state().own();
+    assert!(book.invoices.is_empty() && book.payments.is_empty(), "{book:?}");
+}
+
+/// Runs `start`, and then `finish` after each number of steps with a takeover there, once from the
+/// whole log and once from a checkpoint.
+fn with_a_takeover_at_each_step<T>(start: impl Fn(&mut Fixture) -> T, finish: impl Fn(Fixture, T)) {
+    for steps in 0.. {
+        for is_trimmed in [false, true] {
+            let mut node = Fixture::new();
+            let started = start(&mut node);
+            if !(0..steps).all(|_| node.step_round_loop()) {
+                return assert!(steps > 20, "only {steps} steps");
+            }
+            if is_trimmed {
+                node.checkpoint();
+            }
+            take_over_and_reconnect(&mut node);
+            while node.step_round_loop() {}
+            assert_book_is_empty(&node);
+            assert_eq!(node.ledger(), []);
+            finish(node, started);
+        }
+    }
+}
+
+/// What a peer reads of the failure of one HTLC to the node.
+fn refusal(node: &mut Fixture, invoice: &Invoice, path: &Path, tamper: fn(&mut NewHtlc)) -> Fault {
+    let sealed = node.offer(PAYER, invoice.hash, path, tamper);
+    node.settle();
+    match node.peers[PAYER].outcomes.pop() {
+        Some(Outcome::Failed(failure)) => sealed.read(&failure),
+        other => panic!("not failed: {other:?}"),
+    }
+}
+
+#[test]
+fn a_takeover_after_any_step_sends_each_payment_once() {
+    let start = |node: &mut Fixture| {
+        for preimage in [KNOWN, UNKNOWN] {
+            node.send(preimage.hash(), &to_receiver(node, AMOUNT)).unwrap();
+        }
+    };
+    with_a_takeover_at_each_step(start, |mut node, ()| {
+        assert_eq!(node.peers[RECEIVER].received, [KNOWN.hash(), UNKNOWN.hash()]);
+        assert_eq!(balances(&node), [START, START - AMOUNT]);
+        assert_eq!(statuses(&node), [Status::Succeeded(KNOWN), Status::Failed(Reason::Error)]);
+        let fault = payments(&node)[1].attempts[0].fault().cloned();
+        assert_eq!(fault, Some(Fault { from: Some(1), code: 0x2002, data: Vec::new() }));
+        assert_eq!(node.send(UNKNOWN.hash(), &to_receiver(&node, AMOUNT)), Ok((3, 3)));
+    });
+}
+
+#[test]
+fn a_takeover_after_any_step_receives_both_parts_once() {
+    let start = |node: &mut Fixture| {
+        let invoice = node.invoice(Some(AMOUNT));
+        for peer in [PAYER, RECEIVER] {
+            node.offer(peer, invoice.hash, &to_node(node, &invoice, HALF), |_| ());
+        }
+        invoice
+    };
+    with_a_takeover_at_each_step(start, |node, invoice| {
+        for peer in &node.peers {
+            assert_eq!(peer.outcomes, [Outcome::Fulfilled(invoice.preimage)]);
+        }
+        assert_eq!(balances(&node), [START + HALF; 2]);
+        let amounts: Vec<_> = node.ended().iter().map(|entry| entry.amount_msat).collect();
+        assert_eq!(amounts, [AMOUNT.0]);
+    });
+}
+
+#[test]
+fn a_takeover_after_any_step_of_a_loop_costs_its_fee_once() {
+    let start = |node: &mut Fixture| {
+        node.peers[RECEIVER].holds = true;
+        let invoice = node.invoice(Some(AMOUNT));
+        node.send(invoice.hash, &round_loop(node, &invoice)).unwrap();
+        invoice
+    };
+    with_a_takeover_at_each_step(start, |node, invoice| {
+        assert_eq!(balances(&node), [START + AMOUNT, START - AMOUNT - Msat(1_000)]);
+        assert_eq!(statuses(&node), [Status::Succeeded(invoice.preimage)]);
+        let ended = node.ended().into_iter().map(|e| (e.amount_msat, e.fee_msat, e.is_circular));
+        assert_eq!(ended.collect::<Vec<_>>(), [(AMOUNT.0, 0, true), (AMOUNT.0, 1_000, true)]);
+    });
+}
+
+#[test]
+fn a_repeated_call_gets_the_attempt_that_it_made_and_nothing_exceeds_the_total() {
+    let (mut node, hash) = (Fixture::new(), KNOWN.hash());
+    node.peers[RECEIVER].holds = true;
+    let [most, rest, more] = [4_000_000, 2_000_000, 2_000_001].map(|m| to_receiver(&node, Msat(m)));
+    assert_eq!(node.send(hash, &most), Ok((1, 1)));
+    take_over_and_reconnect(&mut node);
+    assert_eq!(node.send(hash, &most), Ok((1, 1)));
+    assert_eq!(node.send(hash, &more), Err(Refused::InFlight));
+    assert_eq!(
+        node.send(hash, &Path { secret: Some([9; 32]), ..rest.clone() }),
+        Err(Refused::Mismatch)
+    );
+    assert_eq!(node.send(hash, &rest), Ok((1, 2)));
+    assert_eq!(node.send(hash, &rest), Ok((1, 2)));
+    node.settle();
+    assert_eq!(node.channel(RECEIVER).balances().pending, AMOUNT);
+}
+
+#[test]
+fn a_payment_lasts_between_attempts_until_its_caller_its_time_or_its_instance_ends() {
+    let mut node = Fixture::new();
+    let order = Order { hash: UNKNOWN.hash(), amount: AMOUNT, request: String::new() };
+    let begin = |node: &mut Fixture| {
+        node.at_home(|shard| shard.begin_payment(order.clone(), Duration::from_secs(5)))
+    };
+    let endings: [fn(&mut Fixture); 3] = [
+        |node| node.at_home(|shard| shard.give_up_payment(UNKNOWN.hash(), Reason::NoRoute)),
+        |node| node.wait(6),
+        Fixture::take_over,
+    ];
+    for end in endings {
+        begin(&mut node).unwrap();
+        node.send(order.hash, &to_receiver(&node, AMOUNT)).unwrap();
+        node.settle();
+        assert_eq!(begin(&mut node), Err(Refused::InFlight));
+        end(&mut node);
+    }
+    let reasons = [Reason::NoRoute, Reason::Timeout, Reason::Error];
+    assert_eq!(statuses(&node), reasons.map(Status::Failed));
+}
+
+#[test]
+fn a_failure_names_the_node_that_made_it() {
+    let mut node = Fixture::new();
+    let mut unknown_channel = to_receiver(&node, AMOUNT);
+    unknown_channel.hops[0].scid = ShortChannelId(1);
+    let too_much = Path { total: START, ..to_receiver(&node, START) };
+    node.peers[RECEIVER].failure_bytes = Some(292);
+    for path in [unknown_channel, too_much, to_receiver(&node, AMOUNT)] {
+        node.send(UNKNOWN.hash(), &path).unwrap();
+        node.settle();
+    }
+    node.peers[RECEIVER].holds = true;
+    let never_added = node.sign_invoice(None);
+    node.send(never_added.hash, &round_loop(&node, &never_added)).unwrap();
+    while node.step_round_loop() {}
+
+    let said = |payment: own::Payment| payment.attempts[0].fault().map(|f| (f.from, f.code));
+    let said: Vec<_> = payments(&node).into_iter().filter_map(said).collect();
+    assert_eq!(said, [(Some(0), 0x400a), (Some(0), 0x1007), (None, 0), (Some(2), 0x400f)]);
+    assert_eq!(statuses(&node)[3], Status::Failed(Reason::IncorrectDetails));
+}
+
+#[test]
+fn the_chain_decides_a_payment_whose_channel_has_closed() {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].holds = true;
+    for preimage in [KNOWN, UNKNOWN] {
+        node.send(preimage.hash(), &to_receiver(&node, AMOUNT)).unwrap();
+    }
+    node.settle();
+    node.hang_up(RECEIVER);
+    let key = node.key(RECEIVER);
+    node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Spent));
+    node.take_over();
+    node.wait(200);
+    assert_eq!(statuses(&node), []);
+
+    let timeout = Outcome::Failed(Failure::Local(FailureCode::PermanentChannelFailure));
+    for (id, outcome) in [(0, Outcome::Fulfilled(KNOWN)), (1, timeout)] {
+        let finding = Finding::HtlcResolved(HtlcId(id), outcome);
+        node.turn(RECEIVER, |shard| shard.handle_finding(key, finding));
+    }
+    node.take_over();
+    node.settle();
+    assert_eq!(statuses(&node), [Status::Succeeded(KNOWN), Status::Failed(Reason::Error)]);
+    node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Resolved));
+    assert_eq!(node.shards[RECEIVER].state().links().len(), 0);
+}
+
+#[test]
+fn a_receipt_is_claimed_though_its_channel_closes_before_the_preimage_gets_there() {
+    let mut node = Fixture::new();
+    let invoice = node.invoice(Some(AMOUNT));
+    node.offer(RECEIVER, invoice.hash, &to_node(&node, &invoice, AMOUNT), |_| ());
+    while node.ended().is_empty() {
+        assert!(node.step());
+    }
+    let preimage = |node: &Fixture| node.channel(RECEIVER).incoming().next().unwrap().preimage();
+    assert_eq!(preimage(&node), None);
+    let key = node.key(RECEIVER);
+    node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Spent));
+    node.take_over();
+    node.settle();
+    assert_eq!(preimage(&node), Some(invoice.preimage));
+}
+
+#[test]
+fn every_htlc_that_pays_no_open_invoice_gets_the_same_answer() {
+    let mut node = Fixture::new();
+    let [open, paid, cancelled] = [(); 3].map(|()| node.invoice(Some(AMOUNT)));
+    let never_added = node.sign_invoice(Some(AMOUNT));
+    node.offer(RECEIVER, paid.hash, &to_node(&node, &paid, AMOUNT), |_| ());
+    node.at_home(|shard| shard.cancel_invoice(cancelled.hash));
+    node.settle();
+    let [dear, cheap] = [AMOUNT.0 + 1, HALF.0 - 1].map(|msat| node.invoice(Some(Msat(msat))));
+
+    let good = to_node(&node, &open, AMOUNT);
+    let mut near = good.clone();
+    near.hops[0].expiry = TIP.plus(79);
+    let mut cases = vec![
+        (&open, Path { secret: None, ..good.clone() }),
+        (&open, Path { secret: Some(paid.secret), ..good.clone() }),
+        (&open, near),
+    ];
+    let others = [&paid, &cancelled, &never_added, &dear, &cheap];
+    cases.extend(others.map(|invoice| (invoice, to_node(&node, invoice, AMOUNT))));
+    let data = [&AMOUNT.0.to_be_bytes()[..], &TIP.0.to_be_bytes()].concat();
+    let same = Fault { from: Some(1), code: INCORRECT_DETAILS, data };
+    for (invoice, path) in cases {
+        assert_eq!(refusal(&mut node, invoice, &path, |_| ()), same, "{path:?}");
+    }
+
+    assert_eq!(refusal(&mut node, &open, &good, |htlc| htlc.expiry.0 -= 1).code, 18);
+    assert_eq!(refusal(&mut node, &open, &good, |htlc| htlc.amount.0 -= 1).code, 19);
+    let unknown_field = Path { records: vec![(65_536, vec![1])], ..good.clone() };
+    assert_eq!(refusal(&mut node, &open, &unknown_field, |_| ()).code, 0x4016);
+    node.wait(600);
+    assert_eq!(refusal(&mut node, &open, &good, |_| ()), same, "expired");
+    assert_book_is_empty(&node);
+    assert_eq!(balances(&node), [START, START + AMOUNT]);
+}
+
+#[test]
+fn parts_that_never_add_up_are_failed_and_the_invoice_stays_open() {
+    let mut node = Fixture::new();
+    let invoice = node.invoice(None);
+    let half = to_node(&node, &invoice, HALF);
+    let sealed = node.offer(RECEIVER, invoice.hash, &half, |_| ());
+    node.wait(100);
+    let other_total = Path { total: HALF, ..half.clone() };
+    assert_eq!(refusal(&mut node, &invoice, &other_total, |_| ()).code, INCORRECT_DETAILS);
+    assert_eq!(node.peers[RECEIVER].outcomes, []);
+    node.wait(30);
+    let [Outcome::Failed(failure)] = &node.peers[RECEIVER].outcomes[..] else { panic!() };
+    assert_eq!(sealed.read(failure).code, 23);
+
+    node.offer(PAYER, invoice.hash, &other_total, |_| ());
+    node.settle();
+    assert_eq!(balances(&node), [START + HALF, START]);
+}
+
+#[test]
+fn a_part_on_a_closed_channel_does_not_count() {
+    let mut node = Fixture::new();
+    let invoice = node.invoice(Some(AMOUNT));
+    let half = to_node(&node, &invoice, HALF);
+    node.offer(RECEIVER, invoice.hash, &half, |_| ());
+    node.settle();
+    let key = node.key(RECEIVER);
+    node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Spent));
+    node.offer(PAYER, invoice.hash, &half, |_| ());
+    node.wait(2);
+    assert_eq!((node.ended(), &node.peers[PAYER].outcomes), (vec![], &vec![]));
+}
+
+#[test]
+fn nothing_is_received_on_a_stale_tip_which_may_hide_an_expiry() {
+    for (tip, is_paid) in [(TIP, true), (TIP.plus(1), false)] {
+        let mut node = Fixture::new();
+        let invoice = node.invoice(Some(AMOUNT));
+        node.at_home(|shard| shard.set_chain(view(TIP, false)));
+        node.offer(RECEIVER, invoice.hash, &to_node(&node, &invoice, AMOUNT), |_| ());
+        node.wait(5);
+        assert_eq!(node.peers[RECEIVER].outcomes, []);
+        node.at_home(|shard| shard.set_chain(view(tip, true)));
+        node.wait(1);
+        let [outcome] = &node.peers[RECEIVER].outcomes[..] else { panic!("still pending") };
+        assert_eq!(*outcome == Outcome::Fulfilled(invoice.preimage), is_paid);
+    }
+}
+
+#[test]
+fn open_invoices_and_pending_payments_have_a_bound() {
+    let mut node = Fixture::configured(|settings| settings.state_bytes = 256 << 10);
+    let refused = (0..100).find_map(|_| {
+        let invoice = node.sign_invoice(None);
+        node.at_home(|shard| shard.add_invoice(invoice)).err()
+    });
+    assert_eq!(refused, Some(Refused::NoRoom("invoices")));
+    let path = to_receiver(&node, AMOUNT);
+    let refused = (0..100).find_map(|n| node.send(Preimage([n; 32]).hash(), &path).err());
+    assert_eq!(refused, Some(Refused::NoRoom("payments")));
+    node.wait(601);
+    assert_book_is_empty(&node);
+}
