@@ -29,7 +29,7 @@ pub type Retired = HashMap<ChannelKey, Vec<RetiredHtlc>>;
 pub trait Node: Send + Sync {
     /// Appends one record to the log. Every replica must pass it to [`State::apply`].
     fn append(&self, record: &[u8]);
-    /// Asks the log to commit now, and returns the position of its last record, whoever wrote it.
+    /// Asks the log to commit now, even into a full store, and returns the position of its last record, whoever wrote it.
     fn flush(&self) -> Position;
     /// Tells every shard.
     fn show(&self, view: View);

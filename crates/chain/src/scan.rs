@@ -110,9 +110,9 @@ impl Scanner {
 /// The attempts that a block with these spends confirms or makes invalid.
 fn ended(state: &State, spenders: &HashMap<OutPoint, Txid>) -> Vec<Txid> {
     let attempts = state.live_attempts().filter(|(_, attempt)| {
-        let lost_parent = matches!(&attempt.package[..], [parent, _] if spenders
-            .get(&parent.input[0].previous_output)
-            .is_some_and(|spender| *spender != parent.compute_txid()));
+        let lost_parent = matches!(&attempt.package[..], [parent, _] if (parent.input.iter())
+            .filter_map(|input| spenders.get(&input.previous_output))
+            .any(|spender| *spender != parent.compute_txid()));
         lost_parent || attempt.inputs().any(|outpoint| spenders.contains_key(&outpoint))
     });
     attempts.map(|(txid, _)| *txid).collect()

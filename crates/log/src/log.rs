@@ -54,7 +54,8 @@ impl Log {
     pub(crate) fn with_queue<T>(&self, action: impl FnOnce(&mut Queue) -> T) -> T {
         let mut queue = self.0.queue.lock();
         let result = action(&mut queue);
-        self.0.congested.store(queue.waiting_bytes() >= self.0.congested_from_bytes, SeqCst);
+        let is_long = queue.waiting_bytes() >= self.0.congested_from_bytes;
+        self.0.congested.store(is_long || queue.is_full, SeqCst);
         result
     }
 
@@ -92,12 +93,23 @@ impl Log {
         }
     }
 
+    /// As [`hurry`](Self::hurry), and lets what was appended use the room that a full store keeps
+    /// back. Only for records that protect funds. Returns the position of the last one.
+    pub fn insist(&self) -> Position {
+        let tail = self.with_queue(|queue| {
+            queue.vital_to = queue.tail();
+            queue.vital_to
+        });
+        self.hurry();
+        tail
+    }
+
     /// The position of the last append.
     pub fn tail(&self) -> Position {
         self.0.queue.lock().tail()
     }
 
-    /// Whether the store is falling behind. Stop taking in work while it is: nothing else bounds
+    /// Whether the store is falling behind, or full. Stop taking in work while it is: nothing else bounds
     /// the queue. The gate's subscribers are woken when it ends.
     pub fn is_congested(&self) -> bool {
         self.0.congested.load(SeqCst)

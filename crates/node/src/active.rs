@@ -1,8 +1,11 @@
 //! What the threads of the active instance share.
 
+use std::sync::Arc;
+
 use picket_log::Cause;
 use picket_transport::floating::Floating;
 
+use crate::health::Disks;
 use crate::journal::Journal;
 use crate::workers::Workers;
 
@@ -13,6 +16,7 @@ pub struct Active {
     pub workers: Workers,
     pub chain: picket_chain::Handle,
     pub floating: Option<Floating>,
+    pub disks: Arc<Disks>,
 }
 
 impl Active {

@@ -42,9 +42,7 @@ impl picket_chain::Node for Ties {
     }
 
     fn flush(&self) -> Position {
-        let tail = self.journal.log.tail();
-        self.journal.log.hurry();
-        tail
+        self.journal.log.insist()
     }
 
     fn show(&self, view: View) {

@@ -96,7 +96,8 @@ impl Standing {
         let network = chain.network;
         let service = picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);
         let view = service.last_view();
-        let active = Active { journal, workers, chain: service.handle(), floating };
+        let disks = instance.health.disks.clone();
+        let active = Active { journal, workers, chain: service.handle(), disks, floating };
 
         // All listen before any worker runs: a connection that is being resumed blocks the port.
         let open = |each: Prepared| each.open(active.journal.log.gate(), active.floating.clone());

@@ -10,6 +10,7 @@ use picket_transport::{ConnId, Endpoint, Event};
 use slotmap::{Key, KeyData};
 
 use crate::active::Active;
+use crate::health::Space;
 use crate::workers::Task;
 
 /// How often a worker that has stopped reading looks again.
@@ -41,11 +42,11 @@ impl Worker {
         self.endpoint.resume(&mut events);
         loop {
             self.advance_time();
-            let log = &self.active.journal.log;
+            let (log, space) = (&self.active.journal.log, self.active.disks.of_quorum());
             self.shard.set_store(Store {
                 is_slow: log.is_store_slow(),
                 is_congested: log.is_congested(),
-                is_short_of_room: log.is_short_of_room(),
+                is_short_of_room: log.is_short_of_room() || space >= Space::Scarce,
             });
             events.drain(..).for_each(|event| self.handle_event(event));
             while let Ok(task) = self.inbox.try_recv() {
@@ -75,8 +76,9 @@ impl Worker {
             replies.drain(..).for_each(|reply| reply());
 
             sleep(self.shard.shortest_turn().saturating_sub(self.last_turn.elapsed()));
-            let read =
-                !self.active.journal.log.is_congested() && !self.active.workers.are_backed_up();
+            let read = !self.active.journal.log.is_congested()
+                && !self.active.workers.are_backed_up()
+                && space != Space::Spent;
             self.endpoint.poll(
                 if read { self.shard.patience() } else { HELD_BACK },
                 read,

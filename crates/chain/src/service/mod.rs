@@ -2,6 +2,7 @@
 
 mod batches;
 mod following;
+mod stranded;
 mod treasury;
 
 use std::collections::{HashMap, HashSet};
@@ -268,6 +269,7 @@ impl Running {
         for (key, finding) in self.fundings.review(&self.journal, height) {
             self.journal.node.report(key, finding);
         }
+        self.cancel_stranded_payments(height);
         let mempools = self.follower.mempools();
         let mut review = Review { vacated: std::mem::take(&mut self.vacated), ..Review::default() };
         self.closes.review(&self.fundings, &self.wallet, &mempools, height, &mut review);

@@ -126,10 +126,13 @@ impl Running {
             let is_reserved = reserved.contains(&coin.outpoint);
             *if is_reserved { &mut balance.reserved } else { &mut balance.confirmed } += coin.value;
         }
-        let state = self.journal.state();
+        let (stranded, state) = (self.stranded_payments(), self.journal.state());
         // A child that raises a payment takes the place of that payment's change.
         let raised: HashSet<_> = reserved.iter().map(|outpoint| outpoint.txid).collect();
         let last = state.live_attempts().filter(|(txid, _)| !raised.contains(*txid));
+        let last = last.filter(|(_, it)| {
+            stranded.is_empty() || !stranded.contains(&it.package[0].compute_txid())
+        });
         balance.unconfirmed = last.map(|(_, attempt)| self.wallet.received(attempt.tx())).sum();
         balance
     }

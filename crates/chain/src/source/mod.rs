@@ -28,6 +28,9 @@ pub use self::rpc::{ChainInfo, Rpc};
 pub(crate) const NEAR: u32 = 2;
 /// A source whose newest block is older than this has probably lost the network.
 const MAX_TIP_AGE: Duration = Duration::from_secs(3 * 3600);
+/// Whoever surrounds a source can keep its tip young by mining a block now and then, but not six
+/// in this time without a fifth of all mining power. The network fails to once in 40 million tries.
+const MAX_MEDIAN_AGE: Duration = Duration::from_secs(5 * 3600);
 /// Packages that may wait for one source. Whatever is dropped is sent again at the next block.
 const MAX_QUEUED: usize = 50_000;
 
@@ -48,7 +51,9 @@ pub fn probe(endpoints: &[ChainEndpoint], network: Network) -> Result<Height> {
 /// Whether a source has no reason to think that it is cut off or still loading the chain.
 fn is_synced(info: &ChainInfo, network: Network) -> bool {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let is_recent = now.saturating_sub(Duration::from_secs(info.time)) < MAX_TIP_AGE;
+    let age = |time| now.saturating_sub(Duration::from_secs(time));
+    let is_recent = age(info.time) < MAX_TIP_AGE
+        && info.mediantime.is_none_or(|median| age(median) < MAX_MEDIAN_AGE);
     // A private chain may stand still for days.
     (network == Network::Regtest || is_recent && !info.initialblockdownload)
         && info.headers.saturating_sub(info.blocks) <= NEAR
@@ -130,5 +135,24 @@ impl Source {
         }
         queue.push_back(package);
         self.thread.unpark();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_source_whose_blocks_come_late_or_too_seldom_is_not_trusted() {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let verdicts = [(10, 60), (170, 290), (190, 240), (10, 310)].map(|(tip, median)| {
+            let info = serde_json::json!({
+                "chain": "main", "blocks": 9, "headers": 9, "bestblockhash": "00".repeat(32),
+                "initialblockdownload": false,
+                "time": now - 60 * tip, "mediantime": now - 60 * median,
+            });
+            is_synced(&serde_json::from_value(info).unwrap(), Network::Bitcoin)
+        });
+        assert_eq!(verdicts, [true, true, false, false]);
     }
 }

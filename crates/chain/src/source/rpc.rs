@@ -41,6 +41,8 @@ pub struct ChainInfo {
     pub initialblockdownload: bool,
     /// The tip's time, in Unix seconds.
     pub time: u64,
+    /// The median time of the last eleven blocks.
+    pub mediantime: Option<u64>,
 }
 
 /// bitcoind's verdict on a call. After any other error, the same call may yet succeed.

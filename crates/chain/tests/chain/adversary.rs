@@ -1,9 +1,10 @@
 //! A seeded peer that mixes every trick with fee spikes, a mempool that evicts, reorganisations and
 //! takeovers. `PICKET_SEEDS` sets how many are run.
 
-use bitcoin::{Transaction, Weight};
-use picket_channel::{Height, Outcome};
+use bitcoin::{Amount, Transaction, Weight};
+use picket_channel::{Height, Limits, Outcome};
 use picket_onchain::deadlines::must_close;
+use picket_onchain::exposure::{Burden, Exposure};
 use picket_simchain::Room;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -32,18 +33,32 @@ struct Game {
 }
 
 impl Game {
-    fn new(seed: u64) -> Game {
-        let (mut world, mut rng) = (World::open(false), ChaCha8Rng::seed_from_u64(seed));
+    fn new(seed: u64, limits: Limits) -> Game {
+        let mut world = World::new(false);
+        world.hosts.iter_mut().for_each(|host| host.limits = limits.clone());
+        let (mut world, mut rng) = (world.with_channel(), ChaCha8Rng::seed_from_u64(seed));
         (0..rng.random_range(0..30)).for_each(|_| world.deposit(US, 294));
         let coins = (0..8).map(|_| world.peers_coin()).collect();
         let revoked = world.commitment_of(PEER);
         let (mut small_sat, mut small) = (0, Vec::new());
-        for _ in 0..rng.random_range(0..40) {
-            let (from, sat) = (rng.random_range(US..=PEER), rng.random_range(600..3_000));
+        // Under the defaults the peer tries for every slot, with the most that it could take.
+        let is_default = limits == Limits::default();
+        let (count, most) =
+            if is_default { (140, 15_000) } else { (rng.random_range(0..40), 3_000) };
+        let (view, dust_limit) = (world.hosts[US].view().unwrap(), world.channel(US).dust_limit());
+        let mut exposures =
+            [Exposure::new(Amount::from_sat(CAPACITY), dust_limit, &limits, &view); 2];
+        for _ in 0..count {
+            let (from, sat) = (rng.random_range(US..=PEER), rng.random_range(600..most));
+            if exposures[from].check(Amount::from_sat(sat), Burden::default()).is_err() {
+                continue;
+            }
+            exposures[from].add(Amount::from_sat(sat));
             let payment = world.lock_in(from, sat, rng.random_range(18..24));
             small_sat += sat;
             small.extend((from == PEER).then_some(payment));
         }
+        assert!(!is_default || (100_000..=2 * 74_000).contains(&small_sat), "{small_sat}");
         let mut large = |from, count| {
             Vec::from_iter((0..count).map(|n| {
                 let sat = rng.random_range(150..300) * 1_000 + 10 * n + from as u64;
@@ -155,8 +170,8 @@ impl Game {
     }
 }
 
-fn play(seed: u64) {
-    let mut game = Game::new(seed);
+fn play(seed: u64, limits: Limits) {
+    let mut game = Game::new(seed, limits);
     while !must_close(game.world.channel(US), game.world.height()) {
         game.world.mine(1);
     }
@@ -188,5 +203,10 @@ fn play(seed: u64) {
 
 #[test]
 fn no_mix_of_tricks_costs_more_than_fees() {
-    for_each_seed(12, play);
+    for_each_seed(12, |seed| play(seed, Limits::uniform()));
+}
+
+#[test]
+fn under_the_default_limits_small_htlcs_add_no_more_than_their_budget() {
+    for_each_seed(6, |seed| play(seed, Limits::default()));
 }

@@ -17,16 +17,22 @@ const WORTH_CLAIMING_SAT: u64 = 3 * 290 * SPIKE_SAT_VB;
 
 #[test]
 fn forty_channels_with_fifty_htlcs_each_lose_none_that_is_worth_claiming() {
-    flood(40);
+    flood(40, 100);
+}
+
+/// Forwards are limited only below this.
+#[test]
+fn half_the_reserve_still_loses_none() {
+    flood(20, 50);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn five_hundred_channels_with_fifty_htlcs_each_lose_none_that_is_worth_claiming() {
-    flood(500);
+    flood(500, 100);
 }
 
-fn flood(channels: u64) {
+fn flood(channels: u64, percent_of_reserve: u64) {
     let mut world = World::new(false);
     world.push = Amount::from_sat(30_000_000);
     let keys = world.open_others(channels, Amount::from_sat(60_000_000));
@@ -51,12 +57,12 @@ fn flood(channels: u64) {
     world.hosts[PEER].crash();
     let close_at = world.height().plus(10 + GRACE);
 
-    // The wallet holds what the node asks for before the spike, in two coins.
+    // The wallet holds its share of what the node asks for before the spike, in two coins.
     let fees = world.hosts[US].ties.htlc_fees(picket_onchain::reserve::rate(&Default::default()));
     world.until("the reserve", |world| world.hosts[US].service().needs().reserve == fees);
     world.set_fees(20, SPIKE_SAT_VB, SPIKE_SAT_VB / 2);
     world.mine(1);
-    world.deposit(US, fees.to_sat() - DEPOSIT);
+    world.deposit(US, fees.to_sat() * percent_of_reserve / 100 - DEPOSIT);
     let room = Room { block: Weight::from_wu(2_000_000), mempool: Weight::from_wu(20_000_000) };
     world.chain.set_room(room).unwrap();
     world.mine_to(close_at);

@@ -66,6 +66,7 @@ impl Node for Ties {
 
 pub struct Host {
     pub keys: Keys,
+    pub limits: Limits,
     pub ties: Arc<Ties>,
     /// The channel that the host's methods act on, its key, and all the others.
     pub channel: Option<Channel>,
@@ -95,6 +96,7 @@ impl Host {
         let (gate, keeper) = Gate::detached();
         let mut host = Host {
             keys: Keys::from_seed(&[seed; 32]),
+            limits: Limits::uniform(),
             ties: Arc::new(Ties {
                 keeper: keeper.into(),
                 log: Mutex::default(),
@@ -176,7 +178,7 @@ impl Host {
         let view = crate::world::eventually("a view", || self.view());
         let env = Env {
             keys: &self.keys,
-            limits: &Limits::uniform(),
+            limits: &self.limits,
             chain_hash: ChainHash::REGTEST,
             height: view.height,
             feerate: Feerate::FLOOR,

@@ -1,11 +1,12 @@
 //! A wallet that is short, or that a peer tries to tie up.
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
+use picket_chain::Balance;
 use picket_channel::ChannelKey;
 use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, GRACE};
 use picket_onchain::{ToChain, Watch};
 
-use crate::world::{PEER, US, World};
+use crate::world::{DEPOSIT, PEER, US, World};
 
 /// The peer has us claim `small` HTLCs of 2,000 sat, while blocks need 10 sat/vB.
 fn timeout_behind_small_claims(coins: usize, small: u64, estimate_sat_vb: u64) {
@@ -221,4 +222,29 @@ fn raising_a_payment_after_a_reorganisation_does_not_replace_the_one_that_spends
     let sent = world.chain.broadcasts().unwrap().into_iter().map(|sent| sent.tx);
     let mut spends = sent.filter(|tx| tx.input[0].previous_output == change);
     assert!(spends.all(|tx| tx.compute_txid() == second), "the payment was double-spent");
+}
+
+#[test]
+fn a_payment_that_loses_a_coin_to_a_reorganisation_gives_the_others_back() {
+    let mut world = World::new(true);
+    let [ours, theirs] = [US, PEER].map(|host| world.hosts[host].service().new_address().unwrap());
+    let value = Amount::from_sat(DEPOSIT);
+    let deposit = world.chain.fund(vec![TxOut { value, script_pubkey: ours.script_pubkey() }]);
+    world.mine(1);
+    let payment = world.hosts[US].service().withdraw(&theirs, value * 3 / 2, None).unwrap();
+    world.settle();
+    let mut rival = deposit.unwrap();
+    rival.output[0].script_pubkey = theirs.script_pubkey();
+    world.chain.reorg(1, vec![rival]).unwrap();
+    world.set_fees(1, 2, 2);
+    world.mine(142);
+    world.settle();
+    let balance = |world: &World| world.hosts[US].service().with_state(|state| state.balance());
+    assert_eq!(balance(&world), Balance { reserved: value, ..Balance::default() });
+
+    (0..3).for_each(|_| world.block());
+    let Balance { confirmed, reserved, unconfirmed, .. } = balance(&world);
+    assert!((DEPOSIT - 300..DEPOSIT).contains(&confirmed.to_sat()), "{confirmed}");
+    assert_eq!((reserved, unconfirmed), (Amount::ZERO, Amount::ZERO));
+    assert!(world.chain.transaction(payment).unwrap().is_none());
 }

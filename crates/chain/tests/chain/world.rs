@@ -87,7 +87,7 @@ impl World {
         let mut world = self;
         world.fund();
         world.confirm(world.funding_input());
-        world.mine(2);
+        world.mine(world.channel(US).terms().minimum_depth - 1);
         world.until("both sides to confirm", |world| {
             world.hosts.iter().all(|host| host.channel.as_ref().unwrap().scid().is_some())
         });

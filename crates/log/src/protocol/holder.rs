@@ -140,6 +140,7 @@ impl Holder {
     pub fn set_room(&mut self, room: Room) {
         let was_short = self.log.is_short_of_room();
         self.log.with_queue(|queue| queue.room = Some(room));
+        self.note_fullness();
         let (size_mb, quota_mb) = (room.size_bytes >> 20, room.quota_bytes >> 20);
         match (was_short, self.log.is_short_of_room()) {
             (false, true) => tracing::error!(
@@ -150,6 +151,14 @@ impl Holder {
             (true, false) => tracing::info!(size_mb, quota_mb, "the store has room again"),
             _ => {}
         }
+    }
+
+    /// Vital records commit into a full store, and that must not let others in after them.
+    fn note_fullness(&self) {
+        self.log.with_queue(|queue| {
+            queue.is_full &= queue.room.is_some_and(|room| !room.fits(0));
+            queue.is_full |= self.turned_down.is_some();
+        });
     }
 
     fn head(&self) -> &Head {
@@ -184,10 +193,13 @@ impl Holder {
         let InFlight { write, term, batch } = self.in_flight.take().expect("one was in flight");
         self.displaced = None;
         self.turned_down.take_if(|_| batch.is_some());
+        let committed = self.log.gate().committed();
         self.log.with_queue(|queue| {
             queue.is_writing = false;
+            queue.is_full &= batch.is_none() || committed < queue.vital_to;
             queue.room.iter_mut().for_each(|room| room.size_bytes += write.size_bytes() as u64);
         });
+        self.note_fullness();
         let (took, bytes) = (now.since(write.first_sent), write.size_bytes());
         tracing::trace!(?took, bytes, lease_ms = term.length_ms, "committed");
         self.counters.commits += 1;
@@ -242,6 +254,7 @@ impl Holder {
         if let Some(stuck) = self.in_flight.take_if(is_stuck) {
             self.turned_down = stuck.batch.clone().map(|batch| (batch, now + FULL_RETRY));
             self.displaced = Some(stuck);
+            self.note_fullness();
             self.batcher.trim_afresh();
             self.write(now, None);
         }
@@ -320,12 +333,13 @@ impl Holder {
         let puts = batch.iter().map(Sealed::pair).chain(halt).collect();
         let mut txn = Txn::swap(Some(self.head()), &next, puts);
         txn.delete = self.batcher.trim(self.head().start);
-        let room = self.log.with_queue(|queue| {
+        let (room, vital_to) = self.log.with_queue(|queue| {
             (queue.size, queue.is_writing) = (self.batcher.size(), true);
-            queue.room
+            (queue.room, queue.vital_to)
         });
-        txn.may_use_reserve =
-            batch.is_none() || room.is_some_and(|room| room.fits(txn.size_bytes() as u64));
+        let (bytes, is_vital) = (txn.size_bytes() as u64, self.log.gate().committed() < vital_to);
+        let fits = |room: Room| room.fits(bytes) || is_vital && room.fits_vital(bytes);
+        txn.may_use_reserve = batch.is_none() || room.is_some_and(fits);
         let heads = (self.committed.head.as_ref(), next);
         let write = HedgedWrite::send(now, heads, txn, self.member, &self.config, &mut self.outbox)
             .not_before(self.lease.unhurried_until(now));
@@ -358,7 +372,8 @@ impl Holder {
         let gate = self.lease.state();
         let obstacle =
             self.in_flight.as_ref().and_then(|in_flight| in_flight.write.obstacle.clone());
-        let obstacle = obstacle.or(self.turned_down.as_ref().map(|_| Offline::StoreFull));
+        let is_full = self.log.with_queue(|queue| queue.is_full);
+        let obstacle = obstacle.or(is_full.then_some(Offline::StoreFull));
         let offline = (self.halt().map(|halt| Offline::Halted(halt.reason)))
             .or(obstacle.clone())
             .or((self.lease.is_long_parked && self.ended.is_none()).then_some(Offline::NoQuorum));

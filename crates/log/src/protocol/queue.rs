@@ -27,6 +27,10 @@ pub(crate) struct Queue {
     pub batch_bytes: Option<usize>,
     /// As the store last reported it, with what was written since.
     pub room: Option<Room>,
+    /// The store has turned a batch down, and has had no room for ordinary records since.
+    pub is_full: bool,
+    /// The records up to here may use the room that a full store keeps back.
+    pub vital_to: Position,
     pub leave: Option<Leave>,
     stream: BytesMut,
     taken: Position,

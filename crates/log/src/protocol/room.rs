@@ -4,7 +4,10 @@
 //! |---|---|
 //! | 7/8 | New payments |
 //! | 31/32 | All other records: settlements, on-chain work and checkpoints |
+//! | All but 16 KiB | What an on-chain broadcast waits for |
 //! | The quota | Renewals, takeovers and halts |
+
+const LEASE_BYTES: u64 = 16 << 10;
 
 /// What the store holds, and may hold.
 #[derive(Clone, Copy, Debug)]
@@ -16,7 +19,12 @@ pub struct Room {
 }
 
 impl Room {
-    /// Whether records of so many bytes leave room for the lease.
+    /// Whether records that cannot wait leave room for the lease.
+    pub(super) fn fits_vital(self, bytes: u64) -> bool {
+        self.size_bytes + bytes + LEASE_BYTES <= self.quota_bytes
+    }
+
+    /// Whether records of so many bytes leave room for those.
     pub(super) fn fits(self, bytes: u64) -> bool {
         self.size_bytes + bytes <= self.quota_bytes - self.quota_bytes / 32
     }

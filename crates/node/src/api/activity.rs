@@ -32,7 +32,11 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
         needs.reserve.to_sat().saturating_sub((wallet.confirmed + wallet.unconfirmed).to_sat());
     let unsaved = instance.history.state.lock().as_ref().map_or(0, |all| all.unsaved_segments());
     let alerts = [
-        (blocked, 1, "channels in doubt have an HTLC past its deadline; see `picket channels`"),
+        (
+            blocked,
+            1,
+            "channels in doubt have an HTLC near or past its deadline; see `picket channels`",
+        ),
         (starved, 1, "on-chain claims need a coin for fees; pay one to `picket wallet address`"),
         (
             activity.wallet_shortfall_sat as usize,
@@ -44,6 +48,11 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
             1,
             "forwards have lately failed because the wallet could not pay to claim them on chain; \
              deposit to `picket wallet address`",
+        ),
+        (
+            instance.health.disks.short_hosts(),
+            1,
+            "hosts are short of disk space under `data_dir`; with two, new forwards fail",
         ),
         (overdue, 1, "on-chain claims are past their deadline; the log has bitcoind's refusals"),
         (unsaved, MANY_UNSAVED_SEGMENTS, "history segments wait in the store for a missing host"),

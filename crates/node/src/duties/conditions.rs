@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use picket_channel::Height;
 use serde::{Deserialize, Serialize};
 
+use crate::health::{Disks, Space};
 use crate::instance::Instance;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -20,6 +21,7 @@ pub struct Condition {
     source_height: Option<Height>,
     /// Only from the active.
     fresh_for: Option<Duration>,
+    space: Space,
 }
 
 pub fn own(instance: &Instance) -> Condition {
@@ -30,11 +32,19 @@ pub fn own(instance: &Instance) -> Condition {
         good_run: health.reach.lock().good_run(),
         source_height: health.source_height.lock().filter(|_| !is_active),
         fresh_for: is_active.then(|| health.fresh_until.lock().map(left).unwrap_or_default()),
+        space: health.disks.get(Disks::OWN),
     }
 }
 
 /// Keeps up with the other hosts' conditions.
 pub fn start(instance: &Arc<Instance>) {
+    instance.spawn("disk", |instance| {
+        loop {
+            let space = Space::measure(&instance.config.data_dir, instance.config.store.quota_mb);
+            instance.health.disks.set(Disks::OWN, space);
+            std::thread::sleep(ASK_EVERY);
+        }
+    });
     for other in 0..2 {
         instance.runtime.spawn(listen(instance.clone(), other));
     }
@@ -47,6 +57,7 @@ async fn listen(instance: Arc<Instance>, other: usize) {
         let condition: Condition =
             instance.hosts.ask(other, "/condition").await.unwrap_or_default();
         instance.health.others_heights.lock()[other] = condition.source_height;
+        instance.health.disks.set(other, condition.space);
         if let Some(left) = condition.fresh_for.filter(|_| instance.active.get().is_none()) {
             *instance.health.fresh_until.lock() = asked.checked_add(left);
         }

@@ -2,14 +2,17 @@
 //!
 //! No judge here waits for the part that it judges, so one that has hung cannot hide it.
 
+mod disks;
 mod following;
 mod workers;
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use picket_channel::Height;
 
+pub use self::disks::{Disks, Space};
 pub use self::following::{Following, Screen};
 pub use self::workers::{Watch, cpu_trial};
 use crate::reach::Record;
@@ -27,6 +30,7 @@ pub struct Health {
     /// Until when the active, whichever host that is, may forward without news of the chain.
     pub fresh_until: Mutex<Option<Instant>>,
     pub others_heights: Mutex<[Option<Height>; 2]>,
+    pub disks: Arc<Disks>,
 }
 
 impl Health {

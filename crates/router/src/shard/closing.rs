@@ -21,7 +21,7 @@ impl Shard {
             .retain(|key| self.state.link(*key).is_some_and(|link| link.has_htlcs()));
         let is_overdue = |key: &ChannelKey| must_close(&self.state.links[key].channel, tip);
         let overdue: Vec<_> = self.deadlines.busy.iter().copied().filter(is_overdue).collect();
-        self.note_blocked(&overdue);
+        self.note_blocked();
         overdue.into_iter().for_each(|key| self.close_if_overdue(key));
         let is_left = |key: &ChannelKey| is_abandoned(&self.state.links[key].channel, tip);
         for key in self.deadlines.busy.iter().copied().filter(is_left).collect::<Vec<_>>() {

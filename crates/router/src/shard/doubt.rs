@@ -5,9 +5,13 @@
 //! later takeovers too, until its peer's `channel_reestablish` agrees or the operator vouches for it.
 
 use picket_channel::ChannelKey;
+use picket_onchain::deadlines::must_close;
 
 use super::Shard;
-use crate::Item;
+use crate::{Item, Link};
+
+/// The operator gets about six hours to reach the peer or to vouch.
+const NOTICE_BLOCKS: u32 = 36;
 
 impl Shard {
     /// Takes the operator's word that the channel's state is the latest, whatever its peer claims.
@@ -17,7 +21,7 @@ impl Shard {
         self.lift_doubt(key);
     }
 
-    /// Channels with an HTLC past its deadline that stay open because they are in doubt. Each is
+    /// Channels with an HTLC near or past its deadline that stay open because they are in doubt. Each is
     /// an alert: the HTLC is lost if the state is the latest, and the channel if it is not.
     pub fn blocked_closes(&self) -> impl Iterator<Item = ChannelKey> {
         self.deadlines.blocked.iter().copied()
@@ -49,14 +53,17 @@ impl Shard {
         }
     }
 
-    /// Raises the alert for those of the `overdue` channels that cannot be closed.
-    pub(super) fn note_blocked(&mut self, overdue: &[ChannelKey]) {
-        let before = std::mem::take(&mut self.deadlines.blocked);
-        self.deadlines.blocked.extend(overdue.iter().filter(|key| self.state.links[key].in_doubt));
+    /// Raises the alert for the channels that could not be closed for a deadline that is near.
+    pub(super) fn note_blocked(&mut self) {
+        let (before, soon) =
+            (std::mem::take(&mut self.deadlines.blocked), self.chain.height.plus(NOTICE_BLOCKS));
+        let is_blocked = |link: &Link| link.in_doubt && must_close(&link.channel, soon);
+        let busy = self.deadlines.busy.iter();
+        self.deadlines.blocked.extend(busy.filter(|key| is_blocked(&self.state.links[key])));
         for key in self.deadlines.blocked.difference(&before) {
             tracing::error!(
                 channel = %self.state.links[key].channel.terms().funding,
-                "an HTLC is past its deadline, but this channel's state may be old and its peer \
+                "an HTLC is near or past its deadline, but this channel's state may be old and its peer \
                  has not confirmed it; reach the peer, or vouch for the state if it is the latest"
             );
         }

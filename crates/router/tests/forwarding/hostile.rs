@@ -52,6 +52,23 @@ fn a_node_that_has_its_own_doubts_heeds_the_claim_past_the_deadline() {
 }
 
 #[test]
+fn a_channel_in_doubt_raises_its_alert_36_blocks_before_an_htlcs_deadline() {
+    let mut node = with_an_htlc();
+    node.log.push(Record::of(&Item::Doubt).bytes().to_vec());
+    node.take_over();
+    let deadline = TIP.0 + Payment::new(2).final_blocks + GRACE;
+    for (ahead, alerts) in [(37, 0), (36, 1)] {
+        let tip = picket_channel::Height(deadline - ahead);
+        node.turn(RECEIVER, |shard| shard.set_chain(view(tip, true)));
+        assert_eq!(node.shards[RECEIVER].blocked_closes().count(), alerts);
+    }
+    node.connect(RECEIVER);
+    node.settle();
+    assert_eq!(node.shards[RECEIVER].blocked_closes().count(), 0);
+    assert!(node.channel(RECEIVER).is_live());
+}
+
+#[test]
 fn a_peer_that_leaves_a_signature_unanswered_gets_a_new_connection_and_keeps_its_channel() {
     let mut node = with_an_htlc();
     node.overlook_messages(RECEIVER);

@@ -7,6 +7,7 @@ mod fixture;
 mod hostile;
 mod own;
 mod proposals;
+mod queries;
 mod resuming;
 mod unclaimable;
 

@@ -5,6 +5,7 @@ mod leadership;
 mod reconnecting;
 mod resumed_boundaries;
 mod retransmission;
+mod small_store;
 mod store_trouble;
 
 use picket_lab::Scenario;

@@ -1,16 +1,15 @@
 //! A store that stalls, fills or goes back in time stops the node, and harms no channel.
 
-use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use picket_kv::{Request, Response, Txn};
 use picket_lab::{Scenario, Setup};
 use picket_peers::{ChannelIndex, Cheat, Content, Event, Outcome};
 use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 
 use crate::assert_no_error_sent;
 use crate::retransmission::{PEERS, Stopped, stop_at_every_boundary};
+use crate::small_store::{delete_junk, fill_to, shrink};
 
 fn wait_for_log(scenario: &Scenario, service: Service, text: &str) {
     let says = |host| scenario.testbed.log(host, service).contains(text);
@@ -48,42 +47,10 @@ fn a_failed_write_at_every_step_of_a_payment_sends_no_error() {
     });
 }
 
-/// A cluster with a quota of 16 MB.
 fn with_small_store() -> Scenario {
     let scenario = Scenario::with_peers(3);
-    for host in Host::ALL {
-        let path = scenario.testbed.config_path(host);
-        let config = fs::read_to_string(&path).unwrap();
-        assert!(config.contains("#quota_mb = 2048"));
-        fs::write(path, config.replace("#quota_mb = 2048", "quota_mb = 16")).unwrap();
-        scenario.testbed.restart(host, Service::Store, None).unwrap();
-        scenario.testbed.wait_for_members(Scenario::PATIENCE).unwrap();
-    }
+    shrink(&scenario);
     scenario
-}
-
-fn write(scenario: &Scenario, txn: Txn) -> Response {
-    scenario.eventually("the store to decide", || {
-        let response = scenario.testbed.ask_store(Host::ALL[0], Request::Write(txn.clone()));
-        response.ok().filter(|response| *response != Response::Failed)
-    })
-}
-
-/// Adds junk until the store holds `kib` KiB.
-fn fill_to(scenario: &Scenario, kib: u64) {
-    for key in (0..).map(|n| format!("junk/{n}")) {
-        let status = scenario.testbed.ask_store(Host::ALL[0], Request::Status).unwrap();
-        let Response::Status(status) = status else { panic!("{status:?}") };
-        let Some(missing) = (kib << 10).checked_sub(status.size_bytes) else { return };
-        let puts = vec![(key, vec![0; missing.min(1 << 20) as usize].into())];
-        let junk = Txn { puts, may_use_reserve: true, ..Txn::default() };
-        assert_eq!(write(scenario, junk), Response::Committed);
-    }
-}
-
-fn delete_junk(scenario: &Scenario) {
-    let delete = Txn { delete: Some("junk/".into().."junk0".into()), ..Txn::default() };
-    assert_eq!(write(scenario, delete), Response::Committed);
 }
 
 #[test]

@@ -7,7 +7,10 @@ mod closes;
 mod doubt;
 mod expiry;
 mod flood;
+mod full_store;
 mod mass_close;
 mod opening;
 mod penalties;
+#[path = "../field_reports/small_store.rs"]
+mod small_store;
 mod stage;

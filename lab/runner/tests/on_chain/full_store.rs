@@ -1,0 +1,57 @@
+//! A store so full that the node reads no peer still takes what the chain needs.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use picket_peers::{Answer, ChannelIndex, Cheat, Outcome, Presence, Step};
+
+use crate::small_store::{delete_junk, fill_to, shrink};
+use crate::stage::{DELTA, output, with_fee, with_peers};
+
+#[test]
+fn a_full_store_stops_no_penalty_no_close_and_no_claim_with_a_preimage() {
+    with_peers(5, |stage| {
+        shrink(stage);
+        (0..2).for_each(|_| stage.pay(0, 2, 10_000));
+        let payment = stage.hold_for(0, 1, 50_000, 60, Answer::Settle);
+        fill_to(stage, (16 << 10) - 256);
+        stage.eventually("the store to turn a record down", || {
+            stage.mine(1);
+            sleep(Duration::from_millis(300));
+            stage.try_picket(&["status"]).err().filter(|text| text.contains("store is full"))
+        });
+
+        let channel = ChannelIndex(2);
+        let cheat = Cheat { channel, states_back: 1, with_htlcs: false, second_stage: false };
+        stage.swarm.cheat(cheat).unwrap();
+        stage.eventually("the penalty", || {
+            stage.mine(1);
+            sleep(Duration::from_millis(500));
+            stage.swarm.channels()[2].cheat.as_ref()?.is_punished().then_some(())
+        });
+
+        // The receiver's answer is not read, so it claims on chain. The payer has left.
+        stage.set_presence(0, Presence::Offline);
+        stage.swarm.release(payment.id);
+        stage.wait_for_step(payment.id, Step::Answered { settled: true });
+        stage.peer_closes(1);
+        let commitment = stage.await_spend(stage.funding(1));
+        stage.mine(1);
+        stage.await_spend(output(&commitment, 50_000));
+        stage.mine_to(payment.expiry + DELTA - 17);
+        let commitment = stage.eventually("the close for the preimage's sake", || {
+            stage.mine(1);
+            sleep(Duration::from_millis(500));
+            Some(stage.spender(stage.funding(0))?.tx)
+        });
+        stage.mine(1);
+        stage.await_spend(output(&commitment, with_fee(50_000)));
+        stage.mine(1);
+        assert_eq!(stage.outcome(payment.id), Outcome::Settled);
+        assert!(stage.height() < payment.expiry + DELTA);
+
+        delete_junk(stage);
+        stage.wait_for_log("store has room again");
+        stage.pay(3, 4, 10_000);
+    });
+}
