@@ -3,7 +3,7 @@
 SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
-.PHONY: build deb demo test check interop simulate bench lint tools test-tools
+.PHONY: build deb demo test check interop protocol-tests simulate bench lint tools test-tools
 .PHONY: build-test-node build-test-lab build-test-sim build-ldk-peer
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
@@ -72,6 +72,17 @@ interop: tools build-ldk-peer $(BITCOIND)
 		--picket $(TARGET)/node/release/picket --ldk $(TARGET)/ldk/debug/ldk-peer \
 		--bitcoind $(BITCOIND) $(LND:%=--lnd %) $(CLN:%=--cln %) $(ECLAIR:%=--eclair %) \
 		$(ETCD:%=--etcd %) $(OPTIONS)
+
+# LNPROTOTEST is a checkout of that suite. It needs a node whose keys it knows.
+protocol-tests: tools $(BITCOIND)
+	$(if $(LNPROTOTEST),,$(error give the folder of lnprototest as LNPROTOTEST))
+	cargo build $(NODE) --features sabotage
+	python3 -m venv $(TARGET)/lnprototest
+	$(TARGET)/lnprototest/bin/pip install --quiet $(abspath $(LNPROTOTEST)) 'pytest<8' pytest-xdist
+	PICKET=$(TARGET)/node/release/picket BITCOIND=$(abspath $(BITCOIND)) \
+		PYTHONPATH=lab/interop/protocol unshare --map-root-user --net --pid --kill-child \
+		--mount-proc sh -c 'ip link set lo up && "$$@"' - $(TARGET)/lnprototest/bin/pytest \
+		-p picket_runner --runner=picket_runner.Runner -n 4 -rfxs $(LNPROTOTEST)/tests
 
 build-ldk-peer:
 	cargo build --locked $(LDK) --target-dir $(TARGET)/ldk

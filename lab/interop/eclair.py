@@ -5,16 +5,37 @@ from pathlib import Path
 
 import bitcoind
 import web
+from ldk import LdkNode
 from machines import Failure, expect, until
-from peer import PORT, Channel, Invoice, Peer
+from peer import PORT, Channel, Hop, Invoice, Peer, position
 from web import Json
 
 FORM = "application/x-www-form-urlencoded"
+# It describes a failure, and gives neither its name nor its number.
+FAILURES = {
+    "HMAC": "invalid_onion_hmac",
+    "currently unavailable": "temporary_channel_failure",
+    "permanently unavailable": "permanent_channel_failure",
+    "next peer": "unknown_next_peer",
+    "amount was below": "amount_below_minimum",
+    "fee was below": "fee_insufficient",
+    "expiry doesn't match": "incorrect_cltv_expiry",
+    "too close": "expiry_too_soon",
+    "incorrect payment details": "incorrect_or_unknown_payment_details",
+    "disabled": "channel_disabled",
+    "too far": "expiry_too_far",
+    "per-hop payload is invalid": "invalid_onion_payload",
+}
+
+
+def describe(text: str, node: str, route: list[Hop]) -> str:
+    name = next((name for words, name in FAILURES.items() if words in text), text)
+    return f"{name} from hop {position(node, route)}"
 
 
 class Eclair(Peer):
     # It cannot hold an HTLC, but it can forward one to a node that does.
-    holder: Peer | None = None
+    holder: LdkNode | None = None
 
     def command(self) -> list[str | Path]:
         if self.name not in self.chain.call("listwallets"):
@@ -32,6 +53,8 @@ class Eclair(Peer):
             }}
             # On regtest it asks bitcoind for no estimate.
             on-chain-fees.default-feerates {{ minimum = 1, slow = 1, medium = 2 }}
+            # Or it could not be made to send an expiry that is too soon.
+            send.recipient-final-expiry {{ min-delta = 0, max-delta = 0 }}
             blockchain-watchdog.sources = []
             router.broadcast-interval = 2 seconds
             }}"""
@@ -107,6 +130,28 @@ class Eclair(Peer):
     def was_paid(self, invoice: Invoice) -> bool:
         status = self.call("getreceivedinfo", paymentHash=invoice.hash)["status"]
         return bool(status["type"] == "received")
+
+    def send_along(self, route: list[Hop]) -> str:
+        if self.holder is None:
+            raise NotImplementedError("it needs ldk-node to write its invoices")
+        invoice = self.holder.forge(route)
+        said = self.call("payinvoice", invoice=invoice.text, blocking="true", maxAttempts=1)
+        if not (read := said["failures"][0].get("e")):
+            return str(said["failures"])
+        return describe(read["failureMessage"], read["originNode"], route)
+
+    def keysend(self, hop: Hop) -> str:
+        sent = self.call("sendtonode", nodeId=hop.node, amountMsat=hop.amount_msat, maxAttempts=1)
+
+        def failures() -> Json:
+            return [
+                f
+                for p in self.call("getsentinfo", id=sent)
+                for f in p["status"].get("failures", [])
+            ]
+
+        read = until("the keysend to fail", failures)[0]
+        return describe(read["failureMessage"], read["failedNode"], [hop])
 
     def hold(self, amount_msat: int, preimage: bytes) -> Invoice:
         if self.holder is None:

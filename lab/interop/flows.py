@@ -7,12 +7,14 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 
+import failures
 import mempool
 from cluster import Cluster
 from machines import SUBNET, expect, run, send, until
-from network import CAPACITY_SAT, Network, wait_for_routes
-from peer import Channel, Hop, Peer
+from network import Network, wait_for_routes
+from peer import Channel, Peer
 
 HTLC_SAT = 60_000
 # What a close may cost us in fees: less than one HTLC, so that the loss of one shows.
@@ -61,34 +63,14 @@ class Flows:
         return ""
 
     def failures(self) -> str:
-        first, second = (channel.short_id for channel in self.ready())
-        msat = 5_000_000
-
-        def across(
-            fee: int = 1000, delta: int = 80, expiry: int = 100, to: str = second, msat: int = msat
-        ) -> list[Hop]:
-            ours = Hop(self.picket.id, first, msat + fee, expiry + delta)
-            return [ours, Hop(self.b.id, to, msat, expiry)]
-
-        def check(route: list[Hop], due: str) -> None:
-            read = self.a.send_along(route)
-            expect(read == due, f"it read {read}, not {due}")
-
-        check(across(), "incorrect_or_unknown_payment_details from hop 2")
-        check(across()[:1], "incorrect_or_unknown_payment_details from hop 1")
-        check(across(to="1x1x1"), "unknown_next_peer from hop 1")
-        check(across(fee=999), "fee_insufficient from hop 1")
-        check(across(delta=79), "incorrect_cltv_expiry from hop 1")
-        check(across(expiry=1), "expiry_too_soon from hop 1")
-        self.picket.ask("settings", "set", "fees.max_expiry=500")
-        check(across(expiry=600), "expiry_too_far from hop 1")
-        self.picket.ask("settings", "reset", "fees.max_expiry")
-        check(across(msat=CAPACITY_SAT * 600), "temporary_channel_failure from hop 1")
-        self.b.stop()
-        disabled = "channel_disabled from hop 1"
-        until(disabled, lambda: self.a.send_along(across()) == disabled)
-        self.b.start()
-        return "9 cases"
+        channel, before = self.ready()[1], self.wealth()
+        for htlc in self.hold([(self.a, self.b)]):
+            htlc.payee.release(htlc.preimage, False)
+            expect(not htlc.is_paid.result(), "a failure from the payee was not passed on")
+        close = partial(self.close, self.b, channel, by_us=True, force=True)
+        cases = failures.provoke(self.picket, self.a, self.b, close)
+        self.settle_on_chain([channel], "force_close", before - FEES_SAT)
+        return f"{cases} cases"
 
     def hold(self, ways: list[tuple[Peer, Peer]]) -> list[Held]:
         """Returns none if the program cannot hold an HTLC."""

@@ -12,6 +12,8 @@ from machines import expect
 from peer import PORT, Channel, Hop, Invoice, Peer
 from web import Json
 
+KEYSEND = 5_482_373_484
+
 
 def encode(data: bytes) -> str:
     return base64.b64encode(data).decode()
@@ -105,7 +107,7 @@ class Lnd(Peer):
     def was_paid(self, invoice: Invoice) -> bool:
         return bool(self.call(f"/v1/invoice/{invoice.hash}")["state"] == "SETTLED")
 
-    def send_along(self, route: list[Hop]) -> str:
+    def send_along(self, route: list[Hop], records: Json = None) -> str:
         height = self.chain.height()
         hops: list[Json] = [
             {
@@ -117,7 +119,7 @@ class Lnd(Peer):
             for hop, onward in zip(route, [*route[1:], route[-1]], strict=True)
         ]
         secret = {"payment_addr": encode(os.urandom(32)), "total_amt_msat": route[-1].amount_msat}
-        hops[-1]["mpp_record"] = secret
+        hops[-1] |= {"custom_records": records} if records else {"mpp_record": secret}
         first = {
             "total_time_lock": height + route[0].expiry,
             "total_amt_msat": route[0].amount_msat,
@@ -126,6 +128,9 @@ class Lnd(Peer):
         failure = self.call("/v2/router/route/send", body)["failure"]
         self.call("/v2/router/mc/reset", {})
         return f"{failure['code'].lower()} from hop {failure['failure_source_index']}"
+
+    def keysend(self, hop: Hop) -> str:
+        return self.send_along([hop], {KEYSEND: encode(os.urandom(32))})
 
     def hold(self, amount_msat: int, preimage: bytes) -> Invoice:
         digest = hashlib.sha256(preimage).digest()

@@ -27,6 +27,12 @@ class Hop:
     amount_msat: int
     # Blocks from now.
     expiry: int
+    # The last node's secret key, for a payer that takes a route only as an invoice's hint.
+    key: str = ""
+
+
+def position(node: str, route: list[Hop]) -> int:
+    return [hop.node for hop in route].index(node) + 1
 
 
 @dataclass
@@ -87,9 +93,13 @@ class Peer(ABC):
     @abstractmethod
     def was_paid(self, invoice: Invoice) -> bool: ...
 
+    @abstractmethod
     def send_along(self, route: list[Hop]) -> str:
         """Sends an HTLC that nobody can settle, and returns the failure that the payer read."""
-        raise NotImplementedError("it takes no route from its caller")
+
+    def keysend(self, hop: Hop) -> str:
+        """Pays a neighbour with no invoice, and returns the failure that the payer read."""
+        raise NotImplementedError("it does not say why a keysend failed")
 
     def hold(self, amount_msat: int, preimage: bytes) -> Invoice:
         """An invoice whose HTLC waits for `release`."""

@@ -17,8 +17,8 @@ from network import CONFIRMATIONS, Network, together
 
 FREEZE_S = 20
 RATE_S = 20
-# Channels that a peer opens at once, and their size.
-BATCH = 25
+# Channels that open at once, and their size. With a hundred, LND's cluster drops its peers.
+BATCH = 36
 SMALL_SAT = 200_000
 
 
@@ -44,13 +44,20 @@ def add_channels(network: Network[Hub], total: int) -> str:
         )
 
     while count < total:
-        more = min(BATCH, math.ceil((total - count) / len(funders)))
+        more = math.ceil(min(BATCH, total - count) / len(funders))
         together(partial(fund, more=more), funders)
         count += more * len(funders)
         network.mine(CONFIRMATIONS)
         until(f"{count} channels", lambda due=count: active() == due, 300)  # type: ignore[misc]
         print(f"{count} channels after {time.monotonic() - start:.0f} s")
+    until("the hub to be idle", partial(is_idle, network.hub), 600)
     return f"{count} channels"
+
+
+def is_idle(hub: Hub) -> bool:
+    before = cpu_s(hub.hosts)
+    time.sleep(3)
+    return cpu_s(hub.hosts) - before < 1.5
 
 
 def cpu_s(machines: Iterable[Machine]) -> float:

@@ -7,9 +7,15 @@ use std::{env, thread};
 
 use anyhow::{Context, Result, anyhow, bail};
 use ldk_node::bitcoin::Network;
+use ldk_node::bitcoin::hashes::sha256::Hash;
 use ldk_node::bitcoin::hex::FromHex;
+use ldk_node::bitcoin::secp256k1::{Secp256k1, SecretKey};
 use ldk_node::lightning::ln::channelmanager::PaymentId;
-use ldk_node::lightning_invoice::{Bolt11InvoiceDescription, Description};
+use ldk_node::lightning::routing::router::RouteParametersConfig;
+use ldk_node::lightning_invoice::{
+    Bolt11InvoiceDescription, Currency, Description, InvoiceBuilder, PaymentSecret, RouteHint,
+    RouteHintHop, RoutingFees,
+};
 use ldk_node::lightning_types::payment::{PaymentHash, PaymentPreimage};
 use ldk_node::{Builder, ChannelDetails, LightningBalance, Node};
 use serde_json::{Value, json};
@@ -81,6 +87,19 @@ fn answer(node: &Node, call: &[&str]) -> Result<Value> {
                 bolt11.send(&invoice.parse().map_err(|error| anyhow!("{error:?}"))?, None).is_ok()
             )
         }
+        ["pay", invoice, most_blocks] => {
+            // With no room left, LDK adds nothing to the last hop's expiry.
+            let limits = RouteParametersConfig::default()
+                .with_max_total_cltv_expiry_delta(most_blocks.parse()?);
+            let invoice = invoice.parse().map_err(|error| anyhow!("{error:?}"))?;
+            json!(bolt11.send(&invoice, Some(limits)).is_ok())
+        }
+        ["keysend", payee, msat] => {
+            json!(node.spontaneous_payment().send(msat.parse()?, payee.parse()?, None)?.to_string())
+        }
+        ["forge", key, hash, msat, expiry, ref hint @ ..] => {
+            json!(forge(&key.parse()?, hash.parse()?, msat.parse()?, expiry.parse()?, hint)?)
+        }
         ["status", hash] => {
             json!(node.payment(&PaymentId(bytes(hash)?)).map(|paid| format!("{:?}", paid.status)))
         }
@@ -95,6 +114,28 @@ fn answer(node: &Node, call: &[&str]) -> Result<Value> {
         ["cancel", hash] => json!(bolt11.fail_for_hash(PaymentHash(bytes(hash)?))?),
         _ => bail!("no such call"),
     })
+}
+
+/// An invoice of the node with this key. Its hint, if any, is a node, a channel, a fee and a delta.
+fn forge(key: &SecretKey, hash: Hash, msat: u64, expiry: u64, hint: &[&str]) -> Result<String> {
+    let mut invoice = InvoiceBuilder::new(Currency::Regtest)
+        .description(String::new())
+        .payment_hash(hash)
+        .payment_secret(PaymentSecret([1; 32]))
+        .current_timestamp()
+        .min_final_cltv_expiry_delta(expiry)
+        .amount_milli_satoshis(msat);
+    if let [node, channel, fee_msat, delta] = hint {
+        invoice = invoice.private_route(RouteHint(vec![RouteHintHop {
+            src_node_id: node.parse()?,
+            short_channel_id: channel.parse()?,
+            fees: RoutingFees { base_msat: fee_msat.parse()?, proportional_millionths: 0 },
+            cltv_expiry_delta: delta.parse()?,
+            htlc_minimum_msat: None,
+            htlc_maximum_msat: None,
+        }]));
+    }
+    Ok(invoice.build_signed(|hash| Secp256k1::new().sign_ecdsa_recoverable(hash, key))?.to_string())
 }
 
 fn describe(node: &Node, channel: &ChannelDetails) -> Option<Value> {
