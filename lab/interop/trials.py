@@ -126,7 +126,8 @@ def race(setup: Setup, name: str) -> Iterator[bool]:
     network = setup.network(chain, hub, KINDS, setup.race.pairs)
     yield judge("payments between every pair", partial(pairs, network))
     yield judge("channels", partial(add_channels, network, setup.race.channels))
-    for what in ("rate", "crash", "host loss", "freeze"):
+    # The rate comes last, because each recent forward makes LND slower to start.
+    for what in ("crash", "host loss", "freeze", "rate"):
         measure = partial(rate, network) if what == "rate" else partial(outage, network, what)
         for _ in range(REPEATS * (setup.only in what)):
             yield judge(what, measure)
