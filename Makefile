@@ -66,11 +66,11 @@ check: build
 # Other Lightning programs as peers. One whose path is not given is reported as not run.
 BITCOIND := $(TARGET)/tools/bin/bitcoind
 LDK := --manifest-path lab/interop/ldk/Cargo.toml
-interop: tools build-ldk-peer $(BITCOIND)
+interop: test-tools build-ldk-peer $(BITCOIND)
 	cargo build $(NODE)
 	python3 lab/interop $(TARGET)/interop/$(shell date +%FT%H%M%S) --seed $(SEED) \
 		--picket $(TARGET)/node/release/picket --ldk $(TARGET)/ldk/debug/ldk-peer \
-		--bitcoind $(BITCOIND) $(LND:%=--lnd %) $(CLN:%=--cln %) $(ECLAIR:%=--eclair %) \
+		--bos "$$(command -v bos)" --bitcoind $(BITCOIND) $(LND:%=--lnd %) $(CLN:%=--cln %) $(ECLAIR:%=--eclair %) \
 		$(ETCD:%=--etcd %) $(OPTIONS)
 
 # LNPROTOTEST is a checkout of that suite. It needs a node whose keys it knows.

@@ -10,7 +10,7 @@ import machines
 from race import Race
 from trials import KINDS, MEASUREMENTS, TAKEOVERS, TRIALS, Setup
 
-PROGRAMS = ("picket", "bitcoind", "etcd", *KINDS)
+PROGRAMS = ("picket", "bitcoind", "etcd", "bos", *KINDS)
 NAMESPACES = ("--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc")
 
 
@@ -40,6 +40,8 @@ def program(text: str) -> Path:
 
 def lacking(trial: str, programs: dict[str, Path]) -> list[str]:
     peers = [trial] if trial in KINDS else [] if programs.keys() & KINDS else ["any peer"]
+    if trial == "rebalancing":
+        peers = ["ldk", "bos"]
     hub = ["lnd", "etcd"] if trial == "race-lnd" else ["picket"]
     return [name for name in (*hub, "bitcoind", *peers) if name not in programs]
 

@@ -21,6 +21,7 @@ from machines import Failure, Machine, until
 from network import CAPACITY_SAT, CONFIRMATIONS, Network, mine, start_peers, wait_for_routes
 from peer import Peer
 from race import Race, add_channels, outage, rate
+from rebalancing import Loop
 from rival import LndCluster
 from takeovers import take_over
 
@@ -103,6 +104,18 @@ def flows(setup: Setup, kind: str) -> Iterator[bool]:
             yield judge(what, flow)
 
 
+def rebalancing(setup: Setup, _: str) -> Iterator[bool]:
+    network = setup.network(setup.chain(), setup.picket(), ["ldk"])
+    middle = LdkNode(
+        setup.programs["ldk"], Machine("middle", 99, setup.out / "middle"), network.chain
+    )
+    middle.start()
+    network.chain.pay([middle.new_address()], 0.5)
+    mine(network.chain, [middle, *network.peers], 1)
+    for what, flow in Loop(network, middle, setup.programs["bos"], setup.out / "bos").all().items():
+        yield judge(what, flow)
+
+
 def takeovers(setup: Setup, way: str) -> Iterator[bool]:
     network = setup.network(setup.chain(), setup.picket(*TAKEOVERS[way]), KINDS)
     yield judge("payments between every pair", partial(pairs, network))
@@ -133,6 +146,10 @@ def race(setup: Setup, name: str) -> Iterator[bool]:
             yield judge(what, measure)
 
 
-TRIALS = dict.fromkeys(KINDS, flows) | dict.fromkeys(TAKEOVERS, takeovers)
+TRIALS: dict[str, Callable[[Setup, str], Iterator[bool]]] = {
+    **dict.fromkeys(KINDS, flows),
+    **dict.fromkeys(TAKEOVERS, takeovers),
+    "rebalancing": rebalancing,
+}
 # These only measure, so they run when they are named.
 MEASUREMENTS = {"connections": connections, "race-picket": race, "race-lnd": race}

@@ -90,6 +90,10 @@ impl Call {
             ("lnrpc.Lightning", "AddInvoice")
             | ("invoicesrpc.Invoices", "CancelInvoice")
             | ("routerrpc.Router", "SendToRoute" | "SendToRouteV2") => Self::Pay,
+            ("lnrpc.Lightning", "GetNetworkInfo" | "QueryRoutes")
+            | ("routerrpc.Router", "BuildRoute") => Self::Read,
+            ("routerrpc.Router", "ResetMissionControl") => Self::Set,
+            ("routerrpc.Router", "SendPaymentV2") => Self::SpendStream,
             ("picket.Operator", "Status") => Self::Status,
             _ => return Err(Status::unimplemented(format!("Picket does not implement {path}"))),
         })

@@ -59,6 +59,14 @@ impl Active {
         answer.unwrap_or(Err(Failure::Uncommitted))
     }
 
+    /// Runs a call that may wait for the graph.
+    pub async fn with_network<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&picket_graph::Network) -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.read(|node| Ok(call(&node.network()))).await
+    }
+
     pub async fn change<T: Send + 'static>(
         &self,
         call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,

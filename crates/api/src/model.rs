@@ -98,6 +98,8 @@ pub struct Policy {
     pub max_htlc: Msat,
     /// Whether payers are told to avoid it.
     pub disabled: bool,
+    /// LND's base fee and rate for what comes in. This node charges none.
+    pub inbound: (i32, i32),
     /// When it was last announced.
     pub updated_unix_s: u32,
 }

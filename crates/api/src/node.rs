@@ -70,6 +70,8 @@ pub trait Node: Send + Sync {
     fn payments(&self) -> Arc<dyn crate::Payments>;
     /// The settings and tokens.
     fn choices(&self) -> Result<Arc<Choices>, Failure>;
+    /// The graph of other nodes' channels, which is not in the log.
+    fn network(&self) -> Arc<picket_graph::Network>;
 
     /// Changes the settings or tokens of every host, and returns the result.
     fn choose(&self, change: Change) -> Result<Arc<Choices>, Failure>;

@@ -1,12 +1,12 @@
 //! Announces a node and its own channels (BOLT 7), with no I/O and no clock.
 //!
-//! The node forwards payments and makes none, so it keeps no graph of the network. It keeps a
-//! [`Catalog`] of its own announced channels, and one [`Reader`] for each connection works through
-//! it at the caller's pace. Nothing is signed until somebody reads it, so a takeover pays for no
-//! gossip.
+//! The node keeps a [`Catalog`] of its own announced channels, and one [`Reader`] for each
+//! connection works through it at the caller's pace. Nothing is signed until somebody reads it, so
+//! a takeover pays for no gossip. Other nodes' gossip is not relayed: a [`Feed`] takes it to the graph.
 
 mod announcement;
 mod catalog;
+mod feed;
 mod message;
 mod node;
 mod reader;
@@ -15,10 +15,12 @@ mod update;
 
 pub use announcement::{Announcement, is_announceable};
 pub use catalog::{Catalog, Listing, Revision};
+pub use feed::{Feed, Heard, Tap};
 pub use message::{Message, Request, decode};
-pub use node::{PeerProfile, Profile};
+pub use node::{COLOR, PeerProfile, Profile};
 pub use reader::Reader;
-pub use update::{PeerUpdate, Update};
+pub use signed::verify;
+pub use update::{PeerUpdate, Update, inbound_fee};
 
 /// Other nodes forget what is two weeks old, so ours is renewed after one.
 const RENEW_AFTER_S: u32 = 7 * 24 * 3600;

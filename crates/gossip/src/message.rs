@@ -16,6 +16,7 @@ pub enum Message {
     /// For [`Reader::request`](crate::Reader::request).
     Request(Request),
     /// A `channel_announcement`, the answer to a query, or gossip with a value that LDK refuses.
+    /// Only the graph has a use for it.
     Unused,
 }
 

@@ -9,7 +9,8 @@ use crate::announcement::name;
 use crate::signed;
 
 const ALIAS_BYTES: usize = 32;
-const COLOUR: [u8; 3] = [0x2f, 0x6f, 0x4f];
+/// The colour that this node announces.
+pub const COLOR: [u8; 3] = [0x2f, 0x6f, 0x4f];
 /// Each one is dialled, so a peer may not name many.
 const MAX_PEER_ADDRESSES: usize = 4;
 
@@ -34,7 +35,7 @@ impl Profile {
             features,
             timestamp,
             node_id: name(keys.node_id()),
-            rgb: COLOUR,
+            rgb: COLOR,
             alias: NodeAlias(alias),
             addresses: addresses.into_iter().map(SocketAddress::from).collect(),
             excess_address_data: Vec::new(),

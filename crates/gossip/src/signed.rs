@@ -14,6 +14,7 @@ pub fn sign(contents: &impl Writeable, secret: &SecretKey) -> Signature {
     curve::sign(digest(contents), secret)
 }
 
+/// Whether `signer` made `signature` for a message with these `contents`.
 pub fn verify(contents: &impl Writeable, signature: &Signature, signer: &Point) -> bool {
     signer.parse().is_some_and(|key| curve::verify(digest(contents), signature, &key))
 }

@@ -1,7 +1,7 @@
 //! `channel_update`: the terms on which one end of a channel forwards over it.
 
 use bitcoin::constants::ChainHash;
-use lightning::ln::msgs::{ChannelUpdate, UnsignedChannelUpdate};
+use lightning::ln::msgs::{ChannelUpdate, DecodeError, UnsignedChannelUpdate};
 use picket_channel::{Channel, Keys, Msat, NodeId, ShortChannelId, encode, read};
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,35 @@ impl Update {
     }
 }
 
+impl From<&UnsignedChannelUpdate> for Update {
+    fn from(contents: &UnsignedChannelUpdate) -> Self {
+        Update {
+            scid: ShortChannelId(contents.short_channel_id),
+            timestamp: contents.timestamp,
+            public: contents.message_flags & DONT_FORWARD == 0,
+            disabled: contents.channel_flags & DISABLED != 0,
+            expiry_delta: contents.cltv_expiry_delta,
+            htlc_minimum: Msat(contents.htlc_minimum_msat),
+            htlc_maximum: Msat(contents.htlc_maximum_msat),
+            base_msat: contents.fee_base_msat,
+            rate_ppm: contents.fee_proportional_millionths,
+        }
+    }
+}
+
+/// LND's base fee and rate for what comes in over the channel, or zeros.
+pub fn inbound_fee(contents: &UnsignedChannelUpdate) -> (i32, i32) {
+    let read = |records: &mut &[u8]| -> Result<_, DecodeError> {
+        let mut fee: Option<(i32, i32)> = None;
+        #[expect(clippy::drop_non_drop, reason = "it is inside the macro")]
+        {
+            lightning::decode_tlv_stream!(records, { (55555, fee, option) });
+        }
+        Ok(fee)
+    };
+    read(&mut &contents.excess_data[..]).ok().flatten().unwrap_or_default()
+}
+
 /// A verified `channel_update` of a peer's, as it came.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerUpdate(#[serde(with = "serde_bytes")] Vec<u8>);
@@ -100,18 +129,16 @@ impl PeerUpdate {
 
     /// What it says.
     pub fn update(&self) -> Update {
-        let contents = read::<ChannelUpdate>(&self.0[2..]).expect("it parsed before").contents;
-        Update {
-            scid: ShortChannelId(contents.short_channel_id),
-            timestamp: contents.timestamp,
-            public: contents.message_flags & DONT_FORWARD == 0,
-            disabled: contents.channel_flags & DISABLED != 0,
-            expiry_delta: contents.cltv_expiry_delta,
-            htlc_minimum: Msat(contents.htlc_minimum_msat),
-            htlc_maximum: Msat(contents.htlc_maximum_msat),
-            base_msat: contents.fee_base_msat,
-            rate_ppm: contents.fee_proportional_millionths,
-        }
+        Update::from(&self.contents())
+    }
+
+    /// Its [`inbound_fee`].
+    pub fn inbound_fee(&self) -> (i32, i32) {
+        inbound_fee(&self.contents())
+    }
+
+    fn contents(&self) -> UnsignedChannelUpdate {
+        read::<ChannelUpdate>(&self.0[2..]).expect("it parsed before").contents
     }
 
     pub(crate) fn message(&self) -> &[u8] {

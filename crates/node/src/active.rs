@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use picket_graph::Network;
 use picket_log::Cause;
 use picket_transport::floating::Floating;
 
@@ -15,6 +16,7 @@ pub struct Active {
     pub journal: Journal,
     pub workers: Workers,
     pub chain: picket_chain::Handle,
+    pub network: Arc<Network>,
     pub floating: Option<Floating>,
     pub disks: Arc<Disks>,
 }

@@ -45,6 +45,12 @@ impl Hosts {
         client.get_json(*address, path, SMALL_ANSWER).await.ok()
     }
 
+    /// A file of the first or the second of them, if it gives it.
+    pub fn download(&self, other: usize, path: &str) -> Option<picket_mesh::Bytes> {
+        let Host { client, address } = &self.others[other];
+        self.runtime.block_on(client.get(*address, path, LARGE_ANSWER)).ok()
+    }
+
     /// How much history each holds on its disk, if it answers.
     pub fn history_held(&self) -> [Option<Tip>; 2] {
         [0, 1].map(|other| self.runtime.block_on(self.ask(other, "/history")))

@@ -91,6 +91,7 @@ fn live(args: Args) -> Result<()> {
 
     duties::answers::serve(&instance)?;
     instance.spawn("history", duties::history::keep);
+    instance.spawn("graph-copy", duties::graph::copy);
     instance.spawn("shared", duties::shared::keep);
     duties::conditions::start(&instance);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use bitcoin::constants::ChainHash;
 use picket_channel::Keys;
 use picket_config::Config;
+use picket_graph::Network;
 use picket_log::Log;
 use picket_router::{Backlog, Directory, Item, Profile, Record, Settings};
 use picket_transport::Prepared;
@@ -97,7 +98,10 @@ impl Standing {
         let service = picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);
         let view = service.last_view();
         let disks = instance.health.disks.clone();
-        let active = Active { journal, workers, chain: service.handle(), disks, floating };
+        let file = duties::graph::file(&instance.config);
+        let graph = Arc::new(Network::new(settings.keys.node_id(), settings.chain_hash, file));
+        let active =
+            Active { network: graph, journal, workers, chain: service.handle(), disks, floating };
 
         // All listen before any worker runs: a connection that is being resumed blocks the port.
         let open = |each: Prepared| each.open(active.journal.log.gate(), active.floating.clone());
@@ -119,6 +123,7 @@ impl Standing {
         duties::shared::found(instance, instance.active.wait());
         let cashier = Cashier::new(instance, settings.keys.clone(), network);
         instance.api.attach(Arc::new(crate::api::Ties(instance.clone(), Arc::new(cashier))));
+        instance.spawn("gossip", duties::graph::sync);
         instance.spawn("checkpoints", duties::checkpoints::keep);
         Ok(())
     }

@@ -25,7 +25,7 @@ pub use directory::{Directory, ShardId};
 pub use mail::Mail;
 pub use output::{Connection, Output};
 pub use peer::{Peer, Reach};
-pub use picket_gossip::{Profile, Update};
+pub use picket_gossip::{COLOR, Profile, Update};
 pub use policy::{Bounds, Policy};
 pub use record::{Item, Record, RecordError};
 pub use replays::Replays;

@@ -67,6 +67,11 @@ impl Link {
         self.peer_update.as_ref().map(PeerUpdate::update)
     }
 
+    /// The base fee and rate that the peer adds for what comes in from us.
+    pub fn peer_inbound_fee(&self) -> (i32, i32) {
+        self.peer_update.as_ref().map(PeerUpdate::inbound_fee).unwrap_or_default()
+    }
+
     /// Whether the channel's state may be old, so that the node will not broadcast its commitment.
     pub fn is_in_doubt(&self) -> bool {
         (self.in_doubt || self.channel.is_stopped()) && !self.channel.is_closed()

@@ -32,6 +32,7 @@ pub fn most_connected(open_files: u64) -> usize {
 
 pub(crate) struct Identity {
     pub node_id: PublicKey,
+    pub node_secret: bitcoin::secp256k1::SecretKey,
     pub address: Option<SocketAddr>,
     /// Lets a payer make the secret that the receiver's invoice would carry.
     pub invoice_key: ExpandedKey,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::secp256k1::PublicKey;
+use lightning::ln::msgs::RoutingMessageHandler;
 use rand::RngCore;
 
 /// A peer, by its position in the list that the swarm was started with.
@@ -108,6 +109,8 @@ pub struct PeerSpec {
     pub keeps_revoked_states: bool,
     /// Whether it asks the node for gossip and builds a graph from it.
     pub follows_gossip: bool,
+    /// Takes its gossip and queries, in place of a graph of its own.
+    pub routing: Option<Arc<dyn RoutingMessageHandler + Send + Sync>>,
     /// Whether it goes offline as soon as the channels that it opens are ready.
     pub leaves_after_opening: bool,
     /// How busy it is expected to be, beside the others. Threads get equal sums of this.
@@ -126,6 +129,7 @@ impl Default for PeerSpec {
             second_connection: SecondConnection::Replace,
             keeps_revoked_states: false,
             follows_gossip: false,
+            routing: None,
             leaves_after_opening: false,
             load: 1.0,
         }

@@ -173,6 +173,11 @@ impl Swarm {
         (identity.node_id, identity.address)
     }
 
+    /// A peer's node key, for gossip in its name.
+    pub fn node_secret(&self, peer: PeerIndex) -> bitcoin::secp256k1::SecretKey {
+        self.shared.identity(peer).node_secret
+    }
+
     /// Starts a payment and returns at once.
     pub fn pay(&self, payment: Payment) {
         let (now, hash) = (Instant::now(), payment.id.hash());

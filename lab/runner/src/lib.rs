@@ -7,6 +7,7 @@
 pub mod bench;
 mod cluster;
 mod demo;
+pub mod gossip;
 mod judge;
 mod load;
 mod machine;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use axum::http::StatusCode;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
-use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Transaction};
+use bitcoin::{Block, BlockHash, FeeRate, OutPoint, Transaction, TxOut};
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 
@@ -83,7 +83,18 @@ impl Session<'_> {
             "getblock" if params[1] == 0 || params[1] == false => {
                 Ok(json!(serialize_hex(self.block(param(params, 0)?, height)?)))
             }
-            "getblock" => Err(error(INVALID_PARAMETER, "only verbosity 0 is simulated")),
+            "getblock" if params[1] == 1 => {
+                let txs = self.block(param(params, 0)?, height)?.txdata.iter();
+                Ok(json!({ "tx": Vec::from_iter(txs.map(Transaction::compute_txid)) }))
+            }
+            "getblock" => Err(error(INVALID_PARAMETER, "only verbosities 0 and 1 are simulated")),
+            "gettxout" => {
+                let coin = ledger.coin(&OutPoint::new(param(params, 0)?, param(params, 1)?));
+                Ok(coin.map_or(Value::Null, |coin| {
+                    let TxOut { value, script_pubkey } = coin.output;
+                    json!({ "value": value.to_btc(), "scriptPubKey": { "hex": script_pubkey } })
+                }))
+            }
             "getmempoolinfo" => Ok(json!({
                 "loaded": true,
                 "mempoolminfee": btc_per_kvb(floor),

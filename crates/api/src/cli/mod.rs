@@ -4,6 +4,7 @@ mod channels;
 mod cluster;
 mod money;
 mod output;
+mod paying;
 mod payments;
 mod session;
 mod shared;
@@ -49,6 +50,12 @@ pub enum Command {
     Wallet(With<money::Wallet>),
     /// List settled forwards
     Forwards(With<money::Forwards>),
+    /// Pay an invoice
+    Pay(With<paying::Pay>),
+    /// Move balance from one channel to another, by paying ourselves round a loop
+    Rebalance(With<paying::Rebalance>),
+    /// Show the size of the network's graph, and whether it is up to date
+    Graph(Common),
     /// Make an invoice
     Invoice(With<payments::NewInvoice>),
     /// List invoices
@@ -128,7 +135,10 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         | Command::Open(With { common, .. })
         | Command::Vouch(With { common, .. })
         | Command::Close(With { common, .. }) => (common, Access::Admin),
-        Command::Invoice(With { common, .. }) => (common, Access::Admin),
+        Command::Graph(common) => (common, Access::Read),
+        Command::Pay(With { common, .. })
+        | Command::Rebalance(With { common, .. })
+        | Command::Invoice(With { common, .. }) => (common, Access::Admin),
         Command::Invoices(With { common, .. }) | Command::Payments(With { common, .. }) => {
             (common, Access::Read)
         }
@@ -154,6 +164,9 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Fees(with) => with.own.run(session, printer).await,
         Command::Wallet(with) => with.own.run(session, printer).await,
         Command::Forwards(with) => with.own.run(session, printer).await,
+        Command::Pay(with) => with.own.run(session, printer).await,
+        Command::Rebalance(with) => with.own.run(session, printer).await,
+        Command::Graph(_) => paying::graph(session, printer).await,
         Command::Invoice(with) => with.own.run(session, printer).await,
         Command::Invoices(with) => with.own.invoices(session, printer).await,
         Command::Payments(with) => with.own.payments(session, printer).await,

@@ -118,7 +118,9 @@ impl Fees {
 
 async fn list_fees(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let us = session.lnd.get_info(GetInfoRequest {}).await?.into_inner().identity_pubkey;
-    let graph = session.lnd.describe_graph(ChannelGraphRequest { include_unannounced: true });
+    let graph = session
+        .lnd
+        .describe_graph(ChannelGraphRequest { include_unannounced: true, own_only: true });
     let row = |edge: ChannelEdge| {
         let (ours, theirs, peer) = match edge.node1_pub == us {
             true => (edge.node1_policy, edge.node2_policy, edge.node2_pub),

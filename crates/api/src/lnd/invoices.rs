@@ -1,6 +1,5 @@
 //! The node's invoices, and the reading of anyone's.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use bitcoin::Network;
@@ -12,7 +11,7 @@ use tonic::{Request, Status};
 
 use super::payments::{page, parse_hash};
 use super::routes::either_unit;
-use super::{Answer, Lnd, signed, whole_sat};
+use super::{Answer, Lnd, features, signed, whole_sat};
 use crate::active::Active;
 use crate::input::parse_node_id;
 use crate::model::{Channel, Stage, View};
@@ -20,6 +19,7 @@ use crate::proto::invoicesrpc::invoices_server::Invoices;
 use crate::proto::invoicesrpc::{CancelInvoiceMsg, CancelInvoiceResp};
 use crate::proto::lnrpc::*;
 use crate::{Only, Payments};
+use picket_graph::feature_bits;
 
 const DEFAULT_PAGE: u64 = 100;
 const MAX_OWN_HINTS: usize = 8;
@@ -248,23 +248,9 @@ pub fn describe(invoice: &Bolt11Invoice) -> PayReq {
         cltv_expiry: signed(invoice.min_final_cltv_expiry_delta()),
         route_hints: invoice.route_hints().iter().map(hint).collect(),
         payment_addr: invoice.payment_secret().0.into(),
-        features: invoice.features().map(|f| features(f.le_flags())).unwrap_or_default(),
+        features: invoice
+            .features()
+            .map(|f| features::described(feature_bits(f.le_flags())))
+            .unwrap_or_default(),
     }
-}
-
-/// The bits that are set, with LND's names for those that Picket knows in an invoice.
-fn features(flags: &[u8]) -> HashMap<u32, Feature> {
-    let feature = |bit: u32| {
-        let name = match bit & !1 {
-            8 => "tlv-onion",
-            14 => "payment-addr",
-            16 => "multi-path-payments",
-            48 => "payment-metadata",
-            _ => "unknown",
-        };
-        let (is_required, is_known) = (bit.is_multiple_of(2), name != "unknown");
-        (bit, Feature { name: name.into(), is_required, is_known })
-    };
-    let is_set = |bit: &u32| flags[*bit as usize / 8] >> (bit % 8) & 1 == 1;
-    (0..flags.len() as u32 * 8).filter(is_set).map(feature).collect()
 }

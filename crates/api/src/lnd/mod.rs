@@ -3,12 +3,15 @@
 mod acceptor;
 mod channels;
 mod closing;
+mod features;
 mod graph;
 mod invoices;
 mod ledger;
+mod pathfinding;
 mod payments;
 mod policy;
 mod routes;
+mod sending;
 mod spending;
 mod version;
 
@@ -26,8 +29,9 @@ use crate::proto::lnrpc::lightning_server::Lightning;
 use crate::proto::lnrpc::*;
 use crate::proto::routerrpc::router_server::Router;
 use crate::proto::routerrpc::{
-    QueryMissionControlRequest, QueryMissionControlResponse, SendToRouteRequest,
-    SendToRouteResponse, TrackPaymentRequest,
+    BuildRouteRequest, BuildRouteResponse, QueryMissionControlRequest, QueryMissionControlResponse,
+    ResetMissionControlRequest, ResetMissionControlResponse, SendPaymentRequest,
+    SendToRouteRequest, SendToRouteResponse, TrackPaymentRequest,
 };
 use crate::proto::routerrpc::{UpdateChanStatusRequest, UpdateChanStatusResponse};
 
@@ -40,6 +44,18 @@ pub struct Lnd(pub Arc<Instance>);
 impl Lnd {
     fn payments(&self) -> Result<Arc<dyn crate::Payments>, Status> {
         Ok(self.0.active()?.node.payments())
+    }
+
+    async fn with_graph<T: Send + 'static>(
+        &self,
+        answer: impl FnOnce(graph::Whole) -> T + Send + 'static,
+    ) -> Result<T, Status> {
+        let (view, instance) = (self.view().await?, self.0.clone());
+        let answer = self.0.active()?.with_network(move |network| {
+            network
+                .read(|graph| answer(graph::Whole { view: &view, graph, config: &instance.config }))
+        });
+        Ok(answer.await?)
     }
 
     async fn view(&self) -> Result<Arc<View>, Status> {
@@ -77,7 +93,8 @@ impl Lightning for Lnd {
     }
 
     async fn get_info(&self, _: Request<GetInfoRequest>) -> Answer<GetInfoResponse> {
-        Ok(graph::info(&*self.view().await?, &self.0.config).into())
+        let is_synced = self.0.active()?.node.network().is_synced();
+        Ok(graph::info(&*self.view().await?, &self.0.config, is_synced).into())
     }
 
     async fn list_channels(
@@ -191,15 +208,26 @@ impl Lightning for Lnd {
     }
 
     async fn get_chan_info(&self, request: Request<ChanInfoRequest>) -> Answer<ChannelEdge> {
-        Ok(graph::channel(&*self.view().await?, request.get_ref())?.into())
+        Ok(self.with_graph(move |all| all.channel(request.get_ref())).await??.into())
     }
 
     async fn get_node_info(&self, request: Request<NodeInfoRequest>) -> Answer<NodeInfo> {
-        Ok(graph::node(&*self.view().await?, request.get_ref(), &self.0.config)?.into())
+        Ok(self.with_graph(move |all| all.node(request.get_ref())).await??.into())
     }
 
     async fn describe_graph(&self, request: Request<ChannelGraphRequest>) -> Answer<ChannelGraph> {
-        Ok(graph::whole(&*self.view().await?, request.get_ref(), &self.0.config).into())
+        Ok(self.with_graph(move |all| all.describe(request.get_ref())).await?.into())
+    }
+
+    async fn get_network_info(&self, _: Request<NetworkInfoRequest>) -> Answer<NetworkInfo> {
+        Ok(self.with_graph(|all| all.summary()).await?.into())
+    }
+
+    async fn query_routes(
+        &self,
+        request: Request<QueryRoutesRequest>,
+    ) -> Answer<QueryRoutesResponse> {
+        Ok(pathfinding::query(self.0.active()?, request.into_inner()).await?.into())
     }
 
     async fn update_channel_policy(
@@ -213,7 +241,7 @@ impl Lightning for Lnd {
 #[tonic::async_trait]
 impl Router for Lnd {
     async fn send_to_route_v2(&self, request: Request<SendToRouteRequest>) -> Answer<HtlcAttempt> {
-        let attempt = payments::send_to_route(&*self.payments()?, request.get_ref()).await?;
+        let attempt = payments::send_to_route(self.0.active()?, request.get_ref()).await?;
         Ok(routes::attempt(&attempt).into())
     }
 
@@ -249,7 +277,28 @@ impl Router for Lnd {
         &self,
         _: Request<QueryMissionControlRequest>,
     ) -> Answer<QueryMissionControlResponse> {
-        Ok(QueryMissionControlResponse {}.into())
+        Ok(self.0.active()?.with_network(pathfinding::history).await?.into())
+    }
+
+    async fn reset_mission_control(
+        &self,
+        _: Request<ResetMissionControlRequest>,
+    ) -> Answer<ResetMissionControlResponse> {
+        self.0.active()?.with_network(picket_graph::Network::forget).await?;
+        Ok(ResetMissionControlResponse {}.into())
+    }
+
+    async fn build_route(&self, request: Request<BuildRouteRequest>) -> Answer<BuildRouteResponse> {
+        Ok(pathfinding::build(self.0.active()?, request.into_inner()).await?.into())
+    }
+
+    type SendPaymentV2Stream = payments::Updates;
+
+    async fn send_payment_v2(
+        &self,
+        request: Request<SendPaymentRequest>,
+    ) -> Answer<payments::Updates> {
+        Ok(sending::send(self.0.clone(), request.into_inner()).await?.into())
     }
 }
 

@@ -7,7 +7,8 @@ use picket_channel::PaymentHash;
 use picket_router::own::{self, Attempt, Reason};
 use tonic::Status;
 
-use super::{routes, signed, whole_sat};
+use super::{routes, sending, signed, whole_sat};
+use crate::active::Active;
 use crate::proto::lnrpc::payment::PaymentStatus;
 use crate::proto::lnrpc::*;
 use crate::proto::routerrpc::SendToRouteRequest;
@@ -23,11 +24,11 @@ pub fn parse_hash(bytes: &[u8]) -> Result<PaymentHash, Status> {
 }
 
 pub async fn send_to_route(
-    payments: &dyn Payments,
+    active: &Active,
     request: &SendToRouteRequest,
 ) -> Result<Attempt, Status> {
     let path = routes::parse_route(&request.route.clone().unwrap_or_default())?;
-    Ok(payments.send(parse_hash(&request.payment_hash)?, path).await?)
+    Ok(sending::attempt(active, parse_hash(&request.payment_hash)?, path).await?)
 }
 
 /// The last payment for `hash` as it is and after each change, until it has ended.

@@ -21,6 +21,7 @@ use picket_api::{Api, Change, Failure, Health, Member, Node};
 use picket_chain::{Balance, Close};
 use picket_channel::*;
 use picket_config::{Config, HostId, Service, init};
+use picket_graph::Network;
 use picket_history::Forward;
 use picket_log::{Cause, Epoch, Head, Offline, Role, Status, Takeover};
 use picket_onchain::Feerates;
@@ -49,6 +50,7 @@ pub struct World {
     pub closes: BTreeMap<ChannelKey, Close>,
     pub forwards: Vec<Forward>,
     pub alerts: Vec<String>,
+    pub network: Option<Arc<Network>>,
     /// A host whose node never answers.
     pub stuck: Option<HostId>,
     /// The hosts that reach no peer.
@@ -126,6 +128,9 @@ impl Cluster {
         let configs = init::write(&args).unwrap();
         let world = Arc::new(Mutex::new(World { stages: stages.to_vec(), ..World::default() }));
         world.lock().take_over(HostId::ALL[0], Cause::FirstStart);
+        let file = picket_graph::File(folder.path().join("graph"));
+        world.lock().network =
+            Some(Network::new(node_id(0), bitcoin::constants::ChainHash::REGTEST, file).into());
         world.lock().choices = Choices::from_files(&configs[0]).unwrap().into();
 
         let runtime = Runtime::new().unwrap();
@@ -281,7 +286,14 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
         upfront_script: None,
     };
     let (min_htlc, max_htlc) = (Msat(1), Msat(990_000_000));
-    let policy = |fees| Policy { fees, min_htlc, max_htlc, disabled: false, updated_unix_s: 7 };
+    let policy = |fees| Policy {
+        fees,
+        min_htlc,
+        max_htlc,
+        disabled: false,
+        inbound: (0, 0),
+        updated_unix_s: 7,
+    };
     let (amount, hash) = (Msat(10_000_000), PaymentHash([9; 32]));
     Channel {
         key: ChannelKey(index),
@@ -352,6 +364,10 @@ impl Node for Scripted {
             alerts: world.alerts.clone(),
             ..Activity::default()
         })
+    }
+
+    fn network(&self) -> Arc<Network> {
+        self.1.lock().network.clone().expect("the cluster has made it")
     }
 
     fn payments(&self) -> Arc<dyn picket_api::Payments> {

@@ -4,6 +4,7 @@ mod commands;
 mod crowding;
 mod dispatch;
 mod fixture;
+mod graph;
 mod handover;
 mod lnd;
 mod watch;

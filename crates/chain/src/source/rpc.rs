@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
-use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Transaction, Txid};
+use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Transaction, TxOut, Txid};
 use picket_config::ChainEndpoint;
 use picket_log::{Gate, Released};
 use serde::Deserialize;
@@ -150,6 +150,29 @@ impl Rpc {
             Ok(block)
         };
         hashes.into_iter().zip(texts).map(check).collect()
+    }
+
+    /// The transactions of the block at `height`, or `None` if that block has been pruned.
+    pub fn txids(&self, height: u32) -> Result<Option<Vec<Txid>>> {
+        let hash: BlockHash = self.call("getblockhash", json!([height]))?;
+        match self.call::<Value>("getblock", json!([hash, 1])) {
+            Err(error) if error.is::<Refused>() && format!("{error:#}").contains("pruned") => {
+                Ok(None)
+            }
+            block => Ok(Some(serde_json::from_value(block?["tx"].take())?)),
+        }
+    }
+
+    /// Each of `outputs` that is in a block and that no block spends. There must be at least one.
+    pub fn unspent(&self, outputs: &[OutPoint]) -> Result<Vec<Option<TxOut>>> {
+        let params = outputs.iter().map(|output| json!([output.txid, output.vout, false]));
+        let read = |mut reply: Value| {
+            let value = reply["value"].as_f64().context("gettxout gave no value")?;
+            let script_pubkey = serde_json::from_value(reply["scriptPubKey"]["hex"].take())?;
+            Ok(TxOut { value: bitcoin::Amount::from_btc(value)?, script_pubkey })
+        };
+        let replies: Vec<Option<Value>> = self.batch("gettxout", params.collect())?;
+        replies.into_iter().map(|reply| reply.map(read).transpose()).collect()
     }
 
     /// The least that the mempool accepts.

@@ -112,6 +112,10 @@ impl Node for Ties {
         self.committed(async { self.0.shared.choices() })
     }
 
+    fn network(&self) -> Arc<picket_graph::Network> {
+        self.active().network.clone()
+    }
+
     fn choose(&self, change: Change) -> Result<Arc<Choices>, Failure> {
         crate::duties::shared::found(&self.0, self.active());
         let choices = self.0.shared.change(self.active(), change).map_err(refused)?;

@@ -9,7 +9,7 @@ use axum::{Json, Router};
 use picket_config::Service;
 use picket_mesh::StatusCode;
 
-use super::conditions;
+use super::{conditions, graph};
 use crate::health;
 use crate::instance::Instance;
 
@@ -26,6 +26,19 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
             }),
         )
         .route("/files", get(async |State(node): Shared| Json(node.shared.from_files.clone())))
+        .route(
+            "/graph/stamp",
+            get(async |State(node): Shared| {
+                Json(tokio::task::block_in_place(|| graph::file(&node.config).stamp()))
+            }),
+        )
+        .route(
+            "/graph",
+            get(async |State(node): Shared| {
+                let file = tokio::fs::read(graph::file(&node.config).0).await;
+                file.map_err(|error| (StatusCode::NOT_FOUND, error.to_string()))
+            }),
+        )
         .route("/history", get(async |State(node): Shared| Json(node.history.archive.held())))
         .route(
             "/history/{number}",

@@ -1,12 +1,12 @@
 //! BOLT 7 on a connection: what a peer announces, and answering its requests between payments.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use lightning::ln::msgs::{GossipTimestampFilter, NodeAnnouncement};
 use picket_channel::{DecodeError, NodeId};
-use picket_gossip::{Message, PeerProfile, Revision};
+use picket_gossip::{Heard, Message, PeerProfile, Revision, Tap};
 
 use super::Shard;
 use crate::Item;
@@ -23,7 +23,7 @@ const PROFILE_LIFE_S: u32 = 14 * 24 * 3600;
 /// its whole graph.
 const GOSSIP_SINCE_S: u32 = 600;
 
-/// The connections that are owed gossip.
+/// The connections that are owed gossip, and those whose gossip is wanted.
 #[derive(Default)]
 pub(super) struct Audience {
     waiting: BTreeSet<NodeId>,
@@ -32,6 +32,7 @@ pub(super) struct Audience {
     next_slice: Duration,
     /// This shard's latest record follows, in the log, every change up to this one.
     logged_after: Revision,
+    pub(super) sources: BTreeMap<NodeId, Tap>,
 }
 
 impl Audience {
@@ -50,7 +51,11 @@ impl Shard {
         kind: u16,
         body: &[u8],
     ) -> Result<(), DecodeError> {
-        match picket_gossip::decode(kind, body)? {
+        let message = picket_gossip::decode(kind, body)?;
+        if matches!(message, Message::Node(_) | Message::Update(_) | Message::Unused) {
+            self.tell_tap(peer, || Heard::Message(kind, body.to_vec()));
+        }
+        match message {
             Message::Signatures(signatures) => self.learn_signatures(peer, &signatures),
             Message::Node(announcement) => self.learn_profile(peer, &announcement),
             Message::Update(update) => self.learn_update(peer, &update),
@@ -66,8 +71,12 @@ impl Shard {
     }
 
     /// LDK announces itself only to those who ask for gossip, and then relays the network's too.
-    /// So a peer is asked only while we lack a recent announcement of its own.
+    /// So a peer is asked only while we lack a recent announcement of its own. A source of the
+    /// graph is asked by whoever taps it.
     pub(super) fn ask_for_profile(&mut self, peer: NodeId) {
+        if self.tell_tap(peer, || Heard::Connected) {
+            return;
+        }
         if self.is_outdated(self.state.peers.get(&peer).map_or(0, |known| known.announced_at)) {
             self.filter_gossip(peer, self.now.unix_s().saturating_sub(GOSSIP_SINCE_S), u32::MAX);
         }
@@ -93,7 +102,8 @@ impl Shard {
             known.set_announced(&profile.addresses);
         });
         self.keep_connected(peer);
-        if self.is_outdated(last) && !self.is_outdated(profile.timestamp) {
+        let is_source = self.audience.sources.contains_key(&peer);
+        if !is_source && self.is_outdated(last) && !self.is_outdated(profile.timestamp) {
             // BOLT 7's way to ask for no more.
             self.filter_gossip(peer, u32::MAX, 0);
         }

@@ -19,6 +19,7 @@ mod receiving;
 mod resting;
 mod room;
 mod screening;
+mod sources;
 mod stakes;
 mod stalls;
 mod turn;

@@ -123,6 +123,7 @@ impl Peer {
         }
         context.shared.identities[index.0].get_or_init(|| Identity {
             node_id: ldk.manager.get_our_node_id(),
+            node_secret: ldk.keys.get_node_secret_key(),
             address: port.map(|port| SocketAddr::from((address, port))),
             invoice_key: ldk.keys.get_expanded_key(),
         });

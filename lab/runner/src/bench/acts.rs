@@ -33,6 +33,8 @@ pub enum Act {
     Openings,
     /// Ten empty blocks come at once, and then ten full ones
     Blocks,
+    /// New peers tell of 15,000 nodes and 50,000 channels, and rebalances run meanwhile
+    Graph,
 }
 
 impl Act {
@@ -46,6 +48,7 @@ impl Act {
                 Self::GossipFlood => flood_gossip(cluster, end),
                 Self::Openings => open_channels(cluster),
                 Self::Blocks => mine_blocks(cluster),
+                Self::Graph => super::graph::sync_and_rebalance(cluster, end),
             });
         });
         match outcome {

@@ -26,6 +26,10 @@ pub struct Guests {
 
 impl Guests {
     pub fn join(cluster: &Cluster, count: usize) -> Result<Self> {
+        Self::join_as(cluster, vec![PeerSpec { dialable: false, ..PeerSpec::default() }; count])
+    }
+
+    pub fn join_as(cluster: &Cluster, peers: Vec<PeerSpec>) -> Result<Self> {
         let testbed = &cluster.testbed;
         let addressing = Addressing::PortEach { address: LAB_ADDRESS };
         let options = Options {
@@ -34,7 +38,6 @@ impl Guests {
             threads: 4,
             ..Options::new(testbed.node_id(), testbed.node_addresses(), addressing)
         };
-        let peers = vec![PeerSpec { dialable: false, ..PeerSpec::default() }; count];
         let (swarm, seen) = Swarm::start(options, peers, cluster.chain.clone())?;
         Ok(Self { swarm, seen, payments: 0 })
     }

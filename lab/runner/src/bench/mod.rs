@@ -2,6 +2,7 @@
 
 mod acts;
 mod all;
+mod graph;
 mod guests;
 mod paths;
 mod rate;

@@ -1,0 +1,218 @@
+//! `pay`, `rebalance` and `graph`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use tonic::{Code, Status, Streaming};
+
+use super::channels::open_channels;
+use super::output::{Printer, row};
+use super::payments::print_payments;
+use super::session::Session;
+use crate::proto::lnrpc::payment::PaymentStatus;
+use crate::proto::lnrpc::*;
+use crate::proto::routerrpc::{SendPaymentRequest, TrackPaymentRequest};
+use crate::short_id;
+
+/// LDK's default limit on fees is 1% and this.
+const DEFAULT_FEE_MSAT: u64 = 50_000;
+const DEFAULT_FEE_PPM: u64 = 10_000;
+const MAX_SAT: u64 = 21_000_000 * 100_000_000;
+/// How many times in a row the hosts may fail to say what became of a payment.
+const LOOKS: usize = 6;
+
+#[derive(clap::Args)]
+pub struct Pay {
+    /// A BOLT 11 invoice
+    invoice: String,
+    /// The amount, for an invoice that has none
+    #[arg(long, value_name = "SAT", value_parser = 1..=MAX_SAT as i64)]
+    amount_sat: Option<i64>,
+    /// Leave only by these channels
+    #[arg(long, value_name = "CHANNEL")]
+    from: Vec<String>,
+    #[command(flatten)]
+    limits: Limits,
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("fee").args(["max_fee_sat", "max_fee_ppm"]).required(true).multiple(true))]
+pub struct Rebalance {
+    /// How much to move
+    #[arg(value_parser = 1..=MAX_SAT as i64)]
+    amount_sat: i64,
+    /// The channel to take it from: a short channel id or a channel point. Repeat it for a choice
+    #[arg(long, value_name = "CHANNEL", required = true)]
+    from: Vec<String>,
+    /// The channel to fill. If its peer has several with us, the peer chooses
+    #[arg(long, value_name = "CHANNEL")]
+    to: String,
+    #[command(flatten)]
+    limits: Limits,
+}
+
+#[derive(clap::Args)]
+struct Limits {
+    /// Pay at most this in fees. With neither limit, `pay` allows 1% and 50 sat
+    #[arg(long, value_name = "SAT")]
+    max_fee_sat: Option<u64>,
+    /// Pay at most this many millionths of the amount in fees
+    #[arg(long, value_name = "PPM")]
+    max_fee_ppm: Option<u64>,
+    /// Start no attempt after this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = 1..=86_400)]
+    timeout_s: i64,
+}
+
+impl Limits {
+    fn request(&self, invoice: String, amount_msat: i64) -> SendPaymentRequest {
+        let share = |ppm| u128::from(ppm) * amount_msat.unsigned_abs() as u128 / 1_000_000;
+        let limits =
+            [self.max_fee_sat.map(|sat| u128::from(sat) * 1000), self.max_fee_ppm.map(share)];
+        let default = share(DEFAULT_FEE_PPM) + u128::from(DEFAULT_FEE_MSAT);
+        let limit = limits.into_iter().flatten().min().unwrap_or(default);
+        SendPaymentRequest {
+            payment_request: invoice,
+            fee_limit_msat: limit.try_into().unwrap_or(i64::MAX),
+            timeout_seconds: self.timeout_s as i32,
+            no_inflight_updates: true,
+            ..Default::default()
+        }
+    }
+}
+
+impl Pay {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let asked = PayReqString { pay_req: self.invoice.trim().to_owned() };
+        let invoice = session.lnd.decode_pay_req(asked.clone()).await?.into_inner();
+        let amt = self.amount_sat.unwrap_or_default();
+        ensure!(amt != 0 || invoice.num_msat != 0, "the invoice has no amount; give --amount-sat");
+        let channels =
+            if self.from.is_empty() { Vec::new() } else { open_channels(&mut session).await? };
+        let request = SendPaymentRequest {
+            amt,
+            outgoing_chan_ids: ids(&channels, &self.from)?,
+            ..self.limits.request(asked.pay_req, invoice.num_msat.max(amt * 1000))
+        };
+        print(printer, pay(&mut session, request, hex::decode(invoice.payment_hash)?).await?)
+    }
+}
+
+impl Rebalance {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let channels = open_channels(&mut session).await?;
+        let (from, to) = (ids(&channels, &self.from)?, find(&channels, &self.to)?);
+        ensure!(!from.contains(&to.chan_id), "--from and --to name the same channel");
+        let invoice = Invoice {
+            memo: format!("Rebalance to {}", short_id::format(to.chan_id)),
+            value: self.amount_sat,
+            expiry: self.limits.timeout_s + 600,
+            ..Default::default()
+        };
+        let invoice = session.lnd.add_invoice(invoice).await?.into_inner();
+        let request = SendPaymentRequest {
+            outgoing_chan_ids: from,
+            last_hop_pubkey: hex::decode(&to.remote_pubkey)?,
+            allow_self_payment: true,
+            ..self.limits.request(invoice.payment_request, self.amount_sat * 1000)
+        };
+        print(printer, pay(&mut session, request, invoice.r_hash).await?)
+    }
+}
+
+pub async fn graph(mut session: Session, printer: Printer<'_>) -> Result<()> {
+    let is_synced = session.lnd.get_info(GetInfoRequest {}).await?.into_inner().synced_to_graph;
+    let all = session.lnd.get_network_info(NetworkInfoRequest {}).await?.into_inner();
+    let row = row![all.num_nodes, all.num_channels, all.total_network_capacity, is_synced];
+    printer.print(["nodes", "channels", "capacity_sat", "synced"], [row])
+}
+
+fn find<'a>(channels: &'a [Channel], name: &str) -> Result<&'a Channel> {
+    let id = short_id::parse(name);
+    let found = channels.iter().find(|it| Some(it.chan_id) == id || it.channel_point == name);
+    found.with_context(|| format!("there is no open channel {name:?}; see `picket channels`"))
+}
+
+fn ids(channels: &[Channel], names: &[String]) -> Result<Vec<u64>> {
+    names.iter().map(|name| Ok(find(channels, name)?.chan_id)).collect()
+}
+
+/// Sees a payment through a takeover. The node refuses a hash that is in flight or paid, so
+/// sending again cannot pay twice.
+async fn pay(session: &mut Session, request: SendPaymentRequest, hash: Vec<u8>) -> Result<Payment> {
+    let deadline = Instant::now() + Duration::from_secs(request.timeout_seconds as u64);
+    let mut was_cut_off = false;
+    loop {
+        let timeout_seconds =
+            deadline.saturating_duration_since(Instant::now()).as_secs_f32().ceil();
+        let request = SendPaymentRequest {
+            timeout_seconds: timeout_seconds.max(1.0) as i32,
+            ..request.clone()
+        };
+        match outcome(session.router.send_payment_v2(request).await).await {
+            Ok(payment) => return Ok(payment),
+            Err(status) if is_cut_off(&status) => was_cut_off = true,
+            Err(status) if was_cut_off && status.code() == Code::AlreadyExists => {}
+            Err(status) => bail!(status),
+        }
+        let has_time = || Instant::now() < deadline;
+        match track(session, &hash).await {
+            Ok(it)
+                if it.failure_reason() == PaymentFailureReason::FailureReasonError
+                    && has_time() => {}
+            Ok(payment) => return Ok(payment),
+            Err(status) if status.code() == Code::NotFound && has_time() => {}
+            Err(status) => bail!(
+                "cannot tell whether payment {} was made ({}); see `picket payments`",
+                hex::encode(hash),
+                status.message()
+            ),
+        }
+    }
+}
+
+async fn track(session: &mut Session, hash: &[u8]) -> Result<Payment, Status> {
+    let request = TrackPaymentRequest { payment_hash: hash.into(), no_inflight_updates: true };
+    let mut looks = 1..LOOKS;
+    loop {
+        match outcome(session.router.track_payment_v2(request.clone()).await).await {
+            Err(status) if is_cut_off(&status) && looks.next().is_some() => {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            answer => return answer,
+        }
+    }
+}
+
+async fn outcome(
+    answer: Result<tonic::Response<Streaming<Payment>>, Status>,
+) -> Result<Payment, Status> {
+    let mut updates = answer?.into_inner();
+    while let Some(payment) = updates.message().await? {
+        if payment.status() != PaymentStatus::InFlight {
+            return Ok(payment);
+        }
+    }
+    Err(Status::unavailable("the host stopped answering"))
+}
+
+/// Only an error made on this side has a source.
+fn is_cut_off(status: &Status) -> bool {
+    status.code() == Code::Unavailable || std::error::Error::source(status).is_some()
+}
+
+fn print(printer: Printer<'_>, payment: Payment) -> Result<()> {
+    use PaymentFailureReason::*;
+    let (attempts, reason) = (payment.htlcs.len(), payment.failure_reason());
+    if payment.status() != PaymentStatus::Succeeded {
+        let why = match reason {
+            FailureReasonTimeout => "the time ran out",
+            FailureReasonNoRoute => "no route is left within the fee limit; see `picket graph`",
+            FailureReasonIncorrectPaymentDetails => "the payee refused the payment",
+            FailureReasonInsufficientBalance => "the channels that may be used cannot send so much",
+            FailureReasonNone | FailureReasonError => "the payment failed",
+        };
+        bail!("nothing was paid in {attempts} attempts: {why}");
+    }
+    print_payments(printer, vec![payment])
+}

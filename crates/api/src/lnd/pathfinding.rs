@@ -1,0 +1,293 @@
+//! `QueryRoutes`, `BuildRoute`, and what attempts have taught.
+
+use std::collections::HashMap;
+use std::time::{Duration, UNIX_EPOCH};
+
+use picket_channel::{Msat, NodeId, Path, Point, ShortChannelId, Side};
+use picket_graph::{Edge, Mark, Network, Policy, Query};
+use tonic::Status;
+
+use super::routes::either_unit;
+use super::{graph, routes, signed, whole_sat};
+use crate::active::Active;
+use crate::input::parse_node_id;
+use crate::model::{Channel, Stage, View};
+use crate::proto::lnrpc::fee_limit::Limit;
+use crate::proto::lnrpc::{QueryRoutesRequest, QueryRoutesResponse, RouteHint};
+use crate::proto::routerrpc::*;
+
+// Clients look for these texts.
+const NO_ROUTE: &str = "unable to find a path to destination";
+const NO_CHANNEL: &str = "no matching outgoing channel available for node";
+
+/// LND's default.
+pub const FINAL_BLOCKS: u32 = 80;
+/// Other nodes refuse an HTLC that expires later than this.
+const MAX_BLOCKS: u32 = 2016;
+const MAX_HINTS: usize = 400;
+/// The weight that an HTLC adds to a commitment.
+const HTLC_WEIGHT: u64 = 172;
+
+/// The part that every request for a route has.
+pub struct Wish {
+    pub target: NodeId,
+    pub final_blocks: u32,
+    /// 0 for no limit.
+    pub cltv_limit: u32,
+    pub first_hops: Vec<u64>,
+    pub last_hop: Option<NodeId>,
+    pub hints: Vec<Edge>,
+}
+
+impl Wish {
+    /// The query for a route from this node, by its channels' present balances.
+    pub fn query(&self, view: &View, amount: Msat) -> Query {
+        let (us, tip) = (view.snapshot.node_id, view.snapshot.tip.height);
+        let limit = if self.cltv_limit == 0 { MAX_BLOCKS } else { self.cltv_limit.min(MAX_BLOCKS) };
+        let usable = view.open_channels().filter(|channel| channel.stage == Stage::Active);
+        let own = usable.flat_map(|channel| edges(us, channel, self.target == us));
+        let hints = self.hints.iter().filter(|hint| !hint.pair.contains(&us)).copied();
+        let name = |id: &u64| view.with_scid(*id).map_or(ShortChannelId(*id), name);
+        Query {
+            max_expiry: tip.plus(limit),
+            edges: own.chain(hints).collect(),
+            first_hops: self.first_hops.iter().filter(|id| **id != 0).map(name).collect(),
+            last_hop: self.last_hop,
+            ..Query::new(us, self.target, amount, tip.plus(self.final_blocks))
+        }
+    }
+}
+
+fn name(channel: &Channel) -> ShortChannelId {
+    channel.scid.filter(|_| !channel.terms.alias_only).unwrap_or(channel.alias)
+}
+
+/// Our direction of a channel and, for a loop, the peer's, each for as much as it can carry now.
+fn edges(us: NodeId, channel: &Channel, is_loop: bool) -> impl Iterator<Item = Edge> {
+    let (terms, scid) = (&channel.terms, name(channel));
+    let within_means = |side, policy: Policy| {
+        let (sender, receiver) = match side {
+            Side::Local => (&terms.local, &terms.remote),
+            Side::Remote => (&terms.remote, &terms.local),
+        };
+        // BOLT 2 has the funder keep enough for this HTLC and another, at twice the fee rate.
+        let balances = channel.balances;
+        let buffer = balances.funder_cost + balances.feerate.fee(4 * HTLC_WEIGHT);
+        let kept = sender.reserve + if side == terms.funder { buffer } else { Default::default() };
+        let most = channel.spendable(side).saturating_sub(kept.into()).min(receiver.max_in_flight);
+        Policy { max_htlc: policy.max_htlc.min(most), ..policy }
+    };
+    // The operator's bounds are for forwards.
+    let unbound = Policy {
+        disabled: false,
+        min_htlc: terms.remote.htlc_minimum,
+        max_htlc: terms.capacity.into(),
+        ..graph::policy(channel.policy)
+    };
+    let ours = Edge {
+        pair: [us, channel.peer],
+        scid,
+        policy: within_means(Side::Local, unbound),
+        inbound: channel.peer_policy.map(|policy| policy.inbound).unwrap_or_default(),
+    };
+    let theirs = channel.peer_policy.filter(|_| is_loop).map(|policy| Edge {
+        pair: [channel.peer, us],
+        scid,
+        policy: within_means(Side::Remote, graph::policy(policy)),
+        inbound: (0, 0),
+    });
+    [ours].into_iter().chain(theirs)
+}
+
+pub fn hints(routes: &[RouteHint], target: NodeId) -> Result<Vec<Edge>, Status> {
+    if routes.iter().map(|route| route.hop_hints.len()).sum::<usize>() > MAX_HINTS {
+        return Err(Status::invalid_argument(format!("there may be {MAX_HINTS} hop hints")));
+    }
+    let mut edges = Vec::new();
+    for route in routes {
+        let mut to = target;
+        for hop in route.hop_hints.iter().rev() {
+            let from = parse_node_id(&hop.node_id)?;
+            let policy = Policy {
+                expiry_delta: hop.cltv_expiry_delta.try_into().unwrap_or(u16::MAX),
+                max_htlc: bitcoin::Amount::MAX_MONEY.into(),
+                base_msat: hop.fee_base_msat,
+                rate_ppm: hop.fee_proportional_millionths,
+                ..Policy::default()
+            };
+            let scid = ShortChannelId(hop.chan_id);
+            edges.push(Edge { pair: [from, to], scid, policy, inbound: (0, 0) });
+            to = from;
+        }
+    }
+    Ok(edges)
+}
+
+pub fn node_id(bytes: &[u8]) -> Result<NodeId, Status> {
+    let id = bytes.try_into().map_err(|_| Status::invalid_argument("a node id has 33 bytes"));
+    id.map(Point)
+}
+
+/// `None` if the field is empty.
+pub fn optional<T>(
+    bytes: &[u8],
+    parse: impl FnOnce(&[u8]) -> Result<T, Status>,
+) -> Result<Option<T>, Status> {
+    (!bytes.is_empty()).then(|| parse(bytes)).transpose()
+}
+
+pub fn secret(bytes: &[u8]) -> Result<[u8; 32], Status> {
+    bytes.try_into().map_err(|_| Status::invalid_argument("a payment address has 32 bytes"))
+}
+
+pub fn final_blocks(delta: i32) -> Result<u32, Status> {
+    match u32::try_from(delta) {
+        Ok(0) => Ok(FINAL_BLOCKS),
+        Ok(blocks @ ..=MAX_BLOCKS) => Ok(blocks),
+        _ => Err(Status::invalid_argument(format!("final_cltv_delta is at most {MAX_BLOCKS}"))),
+    }
+}
+
+pub fn records(records: HashMap<u64, Vec<u8>>) -> Vec<(u64, Vec<u8>)> {
+    let mut records = Vec::from_iter(records);
+    records.sort();
+    records
+}
+
+pub fn now() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+pub async fn query(
+    active: &Active,
+    request: QueryRoutesRequest,
+) -> Result<QueryRoutesResponse, Status> {
+    if !request.blinded_payment_paths.is_empty() {
+        return Err(Status::unimplemented("Picket does not pay along blinded paths"));
+    }
+    let (target, amount) =
+        (parse_node_id(&request.pub_key)?, either_unit(request.amt, request.amt_msat)?);
+    if amount == Msat::ZERO {
+        return Err(Status::invalid_argument("the amount is missing"));
+    }
+    let wish = Wish {
+        target,
+        final_blocks: final_blocks(request.final_cltv_delta)?,
+        cltv_limit: request.cltv_limit,
+        first_hops: [&request.outgoing_chan_ids[..], &[request.outgoing_chan_id]].concat(),
+        last_hop: optional(&request.last_hop_pubkey, node_id)?,
+        hints: hints(&request.route_hints, target)?,
+    };
+    let view = active.view().await?;
+    let mut query = wish.query(&view, amount);
+    query.uses_history = request.use_mission_control;
+    query.fee_limit = match request.fee_limit.and_then(|limit| limit.limit) {
+        Some(Limit::Fixed(sat)) => either_unit(sat, 0)?,
+        Some(Limit::FixedMsat(limit)) => either_unit(0, limit)?,
+        Some(Limit::Percent(percent)) => {
+            Msat(amount.0.saturating_mul(percent.try_into().unwrap_or_default()) / 100)
+        }
+        // LND's default.
+        None => Msat(if amount.0 <= 1_000_000 { amount.0 } else { amount.0 / 20 }),
+    };
+    if !request.source_pub_key.is_empty() {
+        let (us, source) = (query.source, parse_node_id(&request.source_pub_key)?);
+        if source != us {
+            let public = view.open_channels().filter(|it| it.terms.public);
+            let announced = public.flat_map(|it| {
+                let (ours, theirs) = (Some(it.policy), it.peer_policy);
+                let sides = [([us, it.peer], ours, theirs), ([it.peer, us], theirs, ours)];
+                sides.into_iter().filter_map(|(pair, policy, opposite)| {
+                    let inbound = opposite.map(|it| it.inbound).unwrap_or_default();
+                    Some(Edge { pair, scid: it.scid?, policy: graph::policy(policy?), inbound })
+                })
+            });
+            query.edges = announced.chain(wish.hints).collect();
+            query.source = source;
+        }
+    }
+    for id in &request.ignored_nodes {
+        query.ignored_nodes.insert(node_id(id)?);
+    }
+    for pair in &request.ignored_pairs {
+        query.ignored_pairs.insert([node_id(&pair.from)?, node_id(&pair.to)?]);
+    }
+    active
+        .with_network(move |network| {
+            for edge in &request.ignored_edges {
+                let scid = ShortChannelId(edge.channel_id);
+                let own = view.with_scid(scid.0).map(|it| [view.snapshot.node_id, it.peer]);
+                let ends = own.or_else(|| network.read(|it| Some(it.channel(scid)?.ends)));
+                let Some(mut ends) = ends else { continue };
+                ends.sort_by(|a, b| if edge.direction_reverse { b.cmp(a) } else { a.cmp(b) });
+                query.ignored_pairs.insert(ends);
+            }
+            let found = network.find_route(&query, now()).ok_or(Status::unknown(NO_ROUTE))?;
+            let records = records(request.dest_custom_records);
+            let path = Path { hops: found.hops, total: amount, records, ..Path::default() };
+            let routes = vec![described(&path, &view, network)];
+            Ok(QueryRoutesResponse { routes, success_prob: found.chance })
+        })
+        .await?
+}
+
+pub async fn build(
+    active: &Active,
+    request: BuildRouteRequest,
+) -> Result<BuildRouteResponse, Status> {
+    let nodes = request.hop_pubkeys.iter().map(|id| node_id(id)).collect::<Result<Vec<_>, _>>()?;
+    let target = *nodes.last().ok_or(Status::invalid_argument("hop_pubkeys is empty"))?;
+    let amount = either_unit(0, request.amt_msat)?;
+    if amount == Msat::ZERO {
+        return Err(Status::invalid_argument("amt_msat is missing"));
+    }
+    let (secret, view) = (optional(&request.payment_addr, secret)?, active.view().await?);
+    let wish = Wish {
+        target,
+        final_blocks: final_blocks(request.final_cltv_delta)?,
+        cltv_limit: 0,
+        first_hops: vec![request.outgoing_chan_id],
+        last_hop: None,
+        hints: Vec::new(),
+    };
+    let query = Query { uses_history: false, ..wish.query(&view, amount) };
+    active
+        .with_network(move |network| {
+            let found = network.build_route(&query, &nodes, now()).map_err(|position| {
+                let from = position.checked_sub(1).map_or(query.source, |before| nodes[before]);
+                Status::unknown(format!("{NO_CHANNEL} {position} ({from})"))
+            })?;
+            let path = Path { hops: found.hops, secret, total: amount, ..Path::default() };
+            Ok(BuildRouteResponse { route: Some(described(&path, &view, network)) })
+        })
+        .await?
+}
+
+/// With each channel's capacity, by which tools size their probes.
+fn described(path: &Path, view: &View, network: &Network) -> crate::proto::lnrpc::Route {
+    let mut route = routes::route(path);
+    for hop in &mut route.hops {
+        let own = view.with_scid(hop.chan_id).map(|channel| channel.terms.capacity);
+        let other = || network.read(|graph| graph.channel(ShortChannelId(hop.chan_id))?.capacity());
+        // As in LND, a channel of unknown size is said to hold the HTLC.
+        hop.chan_capacity = own.or_else(other).map_or(hop.amt_to_forward + hop.fee, super::sat);
+    }
+    route
+}
+
+pub fn history(network: &Network) -> QueryMissionControlResponse {
+    let describe = |([from, to], history): ([NodeId; 2], picket_graph::PairHistory)| {
+        let none = Mark { at: Duration::ZERO, amount: Msat::ZERO };
+        let (failure, success) = (history.failure.unwrap_or(none), history.success.unwrap_or(none));
+        let history = PairData {
+            fail_time: signed(failure.at.as_secs()),
+            fail_amt_sat: whole_sat(failure.amount),
+            fail_amt_msat: signed(failure.amount.0),
+            success_time: signed(success.at.as_secs()),
+            success_amt_sat: whole_sat(success.amount),
+            success_amt_msat: signed(success.amount.0),
+        };
+        PairHistory { node_from: from.0.into(), node_to: to.0.into(), history: Some(history) }
+    };
+    QueryMissionControlResponse { pairs: network.history().into_iter().map(describe).collect() }
+}

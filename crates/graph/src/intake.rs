@@ -1,0 +1,113 @@
+//! Takes gossip into the graph. Signatures are checked last, and with no lock held.
+
+use bitcoin::secp256k1::PublicKey;
+use lightning::ln::chan_utils::make_funding_redeemscript;
+use lightning::ln::msgs::{ChannelAnnouncement, ChannelUpdate, NodeAnnouncement};
+use lightning::routing::gossip;
+use picket_channel::{NodeId, PeerAddress, Point, ShortChannelId};
+use picket_gossip::verify;
+
+use crate::graph::STALE_AFTER_S;
+use crate::{Channel, Funding, Network, Policy, Profile};
+
+/// An update from further in the future would block its successors for that long.
+const MAX_CLOCK_LEAD_S: u32 = 24 * 3600;
+const MAX_ADDRESSES: usize = 5;
+const MAX_FEATURES: usize = 64;
+
+/// A message's signature is wrong. No honest peer relays such a message.
+pub(crate) struct Forged;
+
+impl Network {
+    pub(crate) fn learn_channel(
+        &self,
+        announcement: &ChannelAnnouncement,
+        unix_s: u32,
+    ) -> Result<(), Forged> {
+        let contents = &announcement.contents;
+        let scid = ShortChannelId(contents.short_channel_id);
+        let ends = [contents.node_id_1, contents.node_id_2].map(point);
+        let keys = [contents.bitcoin_key_1, contents.bitcoin_key_2].map(point);
+        let is_wanted = contents.chain_hash == self.chain_hash
+            && ends[0] < ends[1]
+            && !ends.contains(&self.node_id)
+            && !contents.features.requires_unknown_bits()
+            && self.read(|graph| graph.has_room() && graph.lacks(scid));
+        if !is_wanted {
+            return Ok(());
+        }
+        let signatures = [
+            (announcement.node_signature_1, ends[0]),
+            (announcement.node_signature_2, ends[1]),
+            (announcement.bitcoin_signature_1, keys[0]),
+            (announcement.bitcoin_signature_2, keys[1]),
+        ];
+        if !signatures.iter().all(|(signature, signer)| verify(contents, signature, signer)) {
+            return Err(Forged);
+        }
+        let [first, second]: [PublicKey; 2] = keys.map(|key| key.key());
+        let funding = Funding::Claimed(make_funding_redeemscript(&first, &second).wscript_hash());
+        let channel = Channel { ends, policies: [None; 2], funding, heard_at: unix_s };
+        self.write(|graph| graph.insert(scid, channel));
+        Ok(())
+    }
+
+    pub(crate) fn learn_update(&self, update: &ChannelUpdate, unix_s: u32) -> Result<(), Forged> {
+        let contents = &update.contents;
+        let (scid, end) =
+            (ShortChannelId(contents.short_channel_id), usize::from(contents.channel_flags & 1));
+        let recent = unix_s.saturating_sub(STALE_AFTER_S)..unix_s.saturating_add(MAX_CLOCK_LEAD_S);
+        let signer = self.read(|graph| {
+            let channel = graph.all_channels().get(&scid)?;
+            let is_new = channel.policies[end].is_none_or(|old| old.timestamp < contents.timestamp);
+            (is_new && recent.contains(&contents.timestamp)).then_some(channel.ends[end])
+        });
+        let Some(signer) = signer.filter(|_| contents.chain_hash == self.chain_hash) else {
+            return Ok(());
+        };
+        if !verify(contents, &update.signature, &signer) {
+            return Err(Forged);
+        }
+        self.write(|graph| graph.set_policy(scid, end, Policy::of(contents)));
+        Ok(())
+    }
+
+    pub(crate) fn learn_node(&self, announcement: &NodeAnnouncement) -> Result<(), Forged> {
+        let (contents, id) = (&announcement.contents, point(announcement.contents.node_id));
+        let is_new = self.read(|graph| {
+            graph.all_nodes().get(&id).is_some_and(|node| {
+                node.profile.as_ref().is_none_or(|old| old.timestamp < contents.timestamp)
+            })
+        });
+        if !is_new {
+            return Ok(());
+        }
+        if !verify(contents, &announcement.signature, &id) {
+            return Err(Forged);
+        }
+        // BOLT 7 allows one name, and names are the only long addresses.
+        let mut has_name = false;
+        let addresses = contents.addresses.iter().cloned().filter_map(PeerAddress::new);
+        let addresses =
+            addresses.filter(|it| !it.is_name() || !std::mem::replace(&mut has_name, true));
+        let profile = Profile {
+            timestamp: contents.timestamp,
+            alias: contents.alias.to_string(),
+            color: contents.rgb,
+            addresses: addresses.take(MAX_ADDRESSES).collect(),
+            features: feature_bits(contents.features.le_flags()).take(MAX_FEATURES).collect(),
+        };
+        self.write(|graph| graph.set_profile(&id, profile));
+        Ok(())
+    }
+}
+
+/// The numbers of the bits that are set in little-endian `flags`.
+pub fn feature_bits(flags: &[u8]) -> impl Iterator<Item = u16> {
+    let bits = (0..=u16::MAX).take(8 * flags.len());
+    bits.filter(|bit| flags[usize::from(bit / 8)] >> (bit % 8) & 1 == 1)
+}
+
+fn point(id: gossip::NodeId) -> NodeId {
+    Point(*id.as_array())
+}

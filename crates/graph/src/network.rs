@@ -1,0 +1,115 @@
+//! The graph and the scores, as threads share them.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bitcoin::constants::ChainHash;
+use parking_lot::{Mutex, RwLock};
+use picket_channel::{Fault, Hop};
+use picket_channel::{NodeId, Preimage};
+
+use crate::scores::Scores;
+use crate::search::Search;
+use crate::{File, Graph, PairHistory, Query, Route};
+
+/// What the node knows of the network. Methods may block, and times are since the Unix epoch.
+pub struct Network {
+    pub(crate) node_id: NodeId,
+    pub(crate) chain_hash: ChainHash,
+    pub(crate) file: File,
+    /// Read at first use, so that a takeover does not wait for it.
+    loaded: OnceLock<Loaded>,
+    is_synced: AtomicBool,
+}
+
+struct Loaded {
+    graph: RwLock<Graph>,
+    /// A search holds this, so searches take one core at most. Lock it before the graph.
+    scores: Mutex<Scores>,
+    former_sources: Vec<NodeId>,
+}
+
+impl Network {
+    /// The network as `file` has it, for the node with this id.
+    pub fn new(node_id: NodeId, chain_hash: ChainHash, file: File) -> Self {
+        Self { node_id, chain_hash, file, loaded: OnceLock::new(), is_synced: false.into() }
+    }
+
+    fn loaded(&self) -> &Loaded {
+        self.loaded.get_or_init(|| {
+            let (graph, former_sources) = self.file.load(self.chain_hash);
+            Loaded { graph: graph.into(), scores: Scores::new().into(), former_sources }
+        })
+    }
+
+    /// Looks at the graph.
+    pub fn read<T>(&self, look: impl FnOnce(&Graph) -> T) -> T {
+        look(&self.loaded().graph.read())
+    }
+
+    /// Changes the graph.
+    pub fn write<T>(&self, change: impl FnOnce(&mut Graph) -> T) -> T {
+        change(&mut self.loaded().graph.write())
+    }
+
+    /// Whether the graph has all that one of its sources has, checked against the chain. It never
+    /// blocks.
+    pub fn is_synced(&self) -> bool {
+        self.is_synced.load(Relaxed)
+    }
+
+    pub(crate) fn set_synced(&self, is_synced: bool) {
+        self.is_synced.store(is_synced, Relaxed);
+    }
+
+    pub(crate) fn former_sources(&self) -> &[NodeId] {
+        &self.loaded().former_sources
+    }
+
+    /// The best route, by its fees and its chance of success.
+    pub fn find_route(&self, query: &Query, now: Duration) -> Option<Route> {
+        self.search(query, now, |search| search.best())
+    }
+
+    /// The cheapest route through exactly these nodes, the last of which is the query's target.
+    /// The error is the index of a node that no channel reaches with the amount.
+    pub fn build_route(
+        &self,
+        query: &Query,
+        nodes: &[NodeId],
+        now: Duration,
+    ) -> Result<Route, usize> {
+        self.search(query, now, |search| search.through(nodes))
+    }
+
+    fn search<T>(&self, query: &Query, now: Duration, run: impl FnOnce(Search) -> T) -> T {
+        let mut scores = self.loaded().scores.lock();
+        scores.advance(now);
+        self.read(|graph| run(Search::new(graph, &scores, query)))
+    }
+
+    /// Learns from how an attempt along `hops` ended.
+    pub fn learn(&self, hops: &[Hop], result: &Result<Preimage, Fault>, now: Duration) {
+        let is_news = result.as_ref().err().and_then(Fault::update).is_some_and(|update| {
+            let before = self.read(Graph::revision);
+            self.learn_update(&update, now.as_secs() as u32).is_ok()
+                && self.read(Graph::revision) != before
+        });
+        let mut scores = self.loaded().scores.lock();
+        scores.advance(now);
+        self.read(|graph| {
+            scores.learn(graph, (self.node_id, hops), result.as_ref().err(), is_news)
+        });
+    }
+
+    /// What attempts have shown of each pair of nodes, from the first to the second.
+    pub fn history(&self) -> Vec<([NodeId; 2], PairHistory)> {
+        self.loaded().scores.lock().history().collect()
+    }
+
+    /// Forgets what attempts have shown.
+    pub fn forget(&self) {
+        *self.loaded().scores.lock() = Scores::new();
+    }
+}

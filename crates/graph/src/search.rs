@@ -1,0 +1,266 @@
+//! Finding a route: Dijkstra's search from the payee back to the payer, since each node's fee
+//! depends on what it must pass on. The two may be the same node.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap, HashSet};
+
+use picket_channel::Hop;
+use picket_channel::{Height, Msat, NodeId, ShortChannelId};
+
+use crate::policy::with_fees;
+use crate::scores::Scores;
+use crate::{Graph, Policy};
+
+/// As many as always fit in an onion.
+const MAX_HOPS: usize = 20;
+// LDK's default prices, as a fixed part in msat and a share of the amount: of each hop, and of
+// making success ten times less likely.
+const PER_HOP: (f64, f64) = (1_024.0, 0.000_122);
+const PER_TENFOLD_RISK: (f64, f64) = (10_000.0, 0.001_19);
+/// LND's price of locking up one msat for one block.
+const PER_BLOCK: f64 = 15e-9;
+
+/// One direction of a channel that is not in the graph: the node's own, or from a route hint.
+#[derive(Clone, Copy, Debug)]
+pub struct Edge {
+    /// The sender and the receiver.
+    pub pair: [NodeId; 2],
+    /// The id by which the sender knows it.
+    pub scid: ShortChannelId,
+    /// The sender's terms. The largest HTLC is taken to be certain to pass.
+    pub policy: Policy,
+    /// The receiver's [`Policy::inbound`].
+    pub inbound: (i32, i32),
+}
+
+/// What a route must do.
+#[derive(Clone, Debug)]
+pub struct Query {
+    /// The payer.
+    pub source: NodeId,
+    /// The payee.
+    pub target: NodeId,
+    /// What the payee gets.
+    pub amount: Msat,
+    /// The expiry of the payee's HTLC.
+    pub final_expiry: Height,
+    /// The latest expiry of the payer's.
+    pub max_expiry: Height,
+    /// The most that all fees may come to.
+    pub fee_limit: Msat,
+    /// Channels beyond the graph's.
+    pub edges: Vec<Edge>,
+    /// If not empty, the channels by which the route may leave.
+    pub first_hops: HashSet<ShortChannelId>,
+    /// The node before the payee, if it is prescribed.
+    pub last_hop: Option<NodeId>,
+    /// Nodes that must not send or forward.
+    pub ignored_nodes: HashSet<NodeId>,
+    /// Senders and receivers that must not follow each other.
+    pub ignored_pairs: HashSet<[NodeId; 2]>,
+    /// Whether to go by what earlier attempts have shown.
+    pub uses_history: bool,
+}
+
+/// A way to pay.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Route {
+    /// Its HTLCs, from the payer's on.
+    pub hops: Vec<Hop>,
+    /// The estimated chance that it succeeds.
+    pub chance: f64,
+}
+
+impl Query {
+    /// With no limits, and no channels but the graph's.
+    pub fn new(source: NodeId, target: NodeId, amount: Msat, final_expiry: Height) -> Self {
+        Self {
+            source,
+            target,
+            amount,
+            final_expiry,
+            max_expiry: Height(u32::MAX),
+            fee_limit: Msat(u64::MAX),
+            edges: Vec::new(),
+            first_hops: HashSet::new(),
+            last_hop: None,
+            ignored_nodes: HashSet::new(),
+            ignored_pairs: HashSet::new(),
+            uses_history: true,
+        }
+    }
+}
+
+pub(crate) struct Search<'a> {
+    graph: &'a Graph,
+    scores: &'a Scores,
+    query: &'a Query,
+    edges_to: HashMap<NodeId, Vec<&'a Edge>>,
+}
+
+/// A way into a node.
+struct Way {
+    edge: Edge,
+    /// `None` if the balance is not in question.
+    capacity: Option<Msat>,
+}
+
+/// A way from `node` to the payee.
+#[derive(Clone, Copy)]
+struct Tail {
+    node: NodeId,
+    /// The HTLC that `node` sends, and the index of the tail that follows it.
+    next: Option<(Hop, usize)>,
+    /// What `node` passes on, and its fee for that.
+    amount: Msat,
+    fee: Msat,
+    /// Of the HTLC that `node` must be sent.
+    expiry: Height,
+    hops: usize,
+    chance: f64,
+    /// In msat, what it costs beyond fees.
+    penalty: f64,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(graph: &'a Graph, scores: &'a Scores, query: &'a Query) -> Self {
+        let mut edges_to = HashMap::<_, Vec<_>>::new();
+        query.edges.iter().for_each(|edge| edges_to.entry(edge.pair[1]).or_default().push(edge));
+        Self { graph, scores, query, edges_to }
+    }
+
+    /// The likeliest way from a node may cost too much where a cheaper one would do. So if the
+    /// search fails, it is repeated by fees alone.
+    pub fn best(&self) -> Option<Route> {
+        self.cheapest(1.0).or_else(|| self.cheapest(0.0))
+    }
+
+    fn cheapest(&self, penalty_weight: f64) -> Option<Route> {
+        let Query { source, target, .. } = *self.query;
+        let mut tails = vec![self.arrival()];
+        let mut queue = BinaryHeap::from([Reverse((0, 0))]);
+        // The least cost so far from each node, or zero once it is final.
+        let mut costs = HashMap::new();
+        while let Some(Reverse((_, index))) = queue.pop() {
+            let tail = tails[index];
+            if index > 0 && tail.node == source {
+                return Some(route(&tails, index));
+            }
+            if index > 0 && costs.insert(tail.node, 0) == Some(0) {
+                continue;
+            }
+            for way in self.ways_into(tail.node) {
+                let from = way.edge.pair[0];
+                let known = costs.get(&from).copied().unwrap_or(u64::MAX);
+                if known == 0 || from == target && from != source {
+                    continue;
+                }
+                let Some(longer) = self.extend(&tail, index, &way) else { continue };
+                let cost = longer.total().saturating_add((penalty_weight * longer.penalty) as u64);
+                if cost < known {
+                    costs.insert(from, cost);
+                    queue.push(Reverse((cost, tails.len())));
+                    tails.push(longer);
+                }
+            }
+        }
+        None
+    }
+
+    pub fn through(&self, nodes: &[NodeId]) -> Result<Route, usize> {
+        let mut tails = vec![self.arrival()];
+        for (position, to) in nodes.iter().enumerate().rev() {
+            let from = position.checked_sub(1).map_or(self.query.source, |before| nodes[before]);
+            let index = tails.len() - 1;
+            let ways = self.ways_into(*to).filter(|way| way.edge.pair[0] == from);
+            let longer = ways.filter_map(|way| self.extend(&tails[index], index, &way));
+            tails.push(longer.min_by_key(Tail::total).ok_or(position)?);
+        }
+        Ok(route(&tails, tails.len() - 1))
+    }
+
+    fn arrival(&self) -> Tail {
+        let Query { target: node, amount, final_expiry: expiry, .. } = *self.query;
+        Tail {
+            node,
+            next: None,
+            amount,
+            fee: Msat::ZERO,
+            expiry,
+            hops: 0,
+            chance: 1.0,
+            penalty: 0.0,
+        }
+    }
+
+    fn ways_into(&self, to: NodeId) -> impl Iterator<Item = Way> {
+        let given = self.edges_to.get(&to).into_iter().flatten();
+        let given = given.map(|&&edge| Way { edge, capacity: None });
+        given.chain(self.graph.channels_of(&to).filter_map(move |(scid, channel)| {
+            let from = usize::from(channel.ends[0] == to);
+            let policy = channel.policies[from]?;
+            let inbound = channel.policies[1 - from].map(|it| it.inbound).unwrap_or_default();
+            Some(Way {
+                edge: Edge { pair: [channel.ends[from], to], scid, policy, inbound },
+                capacity: Some(channel.capacity().map_or(policy.max_htlc, Msat::from)),
+            })
+        }))
+    }
+
+    /// `tail`, which is at `index`, with `way` put before it, if the query allows that.
+    fn extend(&self, tail: &Tail, index: usize, way: &Way) -> Option<Tail> {
+        let (query, Edge { pair: pair @ [from, to], scid, policy, inbound }) =
+            (self.query, way.edge);
+        let (is_first, is_last) = (from == query.source, tail.next.is_none());
+        let amount = if is_last { tail.amount } else { with_fees(tail.amount, tail.fee, inbound) };
+        let (fee, delta) = match is_first {
+            true => (Msat::ZERO, 0),
+            false => (policy.fee(amount), policy.expiry_delta),
+        };
+        let expiry = tail.expiry.plus(delta.into());
+        let is_allowed = policy.carries(amount)
+            && way.capacity.is_none_or(|capacity| amount <= capacity)
+            && Msat(amount.0.saturating_add(fee.0)) - query.amount <= query.fee_limit
+            && expiry <= query.max_expiry
+            && tail.hops < MAX_HOPS
+            && tail.next.is_none_or(|(next, _)| next.scid != scid)
+            && (!is_last || query.last_hop.is_none_or(|last| last == from))
+            // A loop may not come back by a channel that it is to leave by.
+            && (query.first_hops.is_empty() || query.first_hops.contains(&scid) == is_first)
+            && !query.ignored_nodes.contains(&from)
+            && !query.ignored_pairs.contains(&pair)
+            && !(query.uses_history && self.scores.shuns(pair, amount, is_first));
+        if !is_allowed {
+            return None;
+        }
+        let chance = way.capacity.map_or(1.0, |capacity| match query.uses_history {
+            true => self.scores.chance(scid, pair, amount, capacity),
+            false => self.scores.prior(amount, capacity),
+        });
+        let price = |(fixed, share): (f64, f64)| fixed + share * amount.0 as f64;
+        let penalty = price(PER_HOP) - price(PER_TENFOLD_RISK) * chance.log10()
+            + PER_BLOCK * f64::from(delta) * amount.0 as f64;
+        (chance > 0.0).then_some(Tail {
+            node: from,
+            next: Some((Hop { node: to, scid, amount, expiry: tail.expiry }, index)),
+            amount,
+            fee,
+            expiry,
+            hops: tail.hops + 1,
+            chance: tail.chance * chance,
+            penalty: tail.penalty + penalty,
+        })
+    }
+}
+
+impl Tail {
+    /// In msat, with its node's fee.
+    fn total(&self) -> u64 {
+        self.amount.0.saturating_add(self.fee.0)
+    }
+}
+
+fn route(tails: &[Tail], first: usize) -> Route {
+    let steps = std::iter::successors(tails[first].next, |(_, index)| tails[*index].next);
+    Route { hops: steps.map(|(hop, _)| hop).collect(), chance: tails[first].chance }
+}

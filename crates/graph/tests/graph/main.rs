@@ -1,0 +1,5 @@
+//! The graph against made-up peers and a made-up chain, in virtual time.
+
+mod fixture;
+mod routes;
+mod syncing;

@@ -1,0 +1,150 @@
+//! Keeps the network's graph: the active syncs and checks it, and a standby copies its file.
+
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::Result;
+use bitcoin::{Amount, OutPoint, TxOut, Txid};
+use picket_chain::Rpc;
+use picket_channel::{Height, NodeId, ShortChannelId};
+use picket_config::Config;
+use picket_graph::{Auditor, Chain, File, Peers, Syncer, Tap};
+
+use crate::instance::Instance;
+
+/// After a takeover, payments have the cores and the connections to themselves for this long.
+const START_AFTER: Duration = Duration::from_secs(5);
+const IDLE: Duration = Duration::from_millis(50);
+/// A sweep is of 250 channels, so a close is seen within half an hour among 50,000.
+const SWEEP_EVERY: Duration = Duration::from_secs(8);
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+const COPY_EVERY: Duration = Duration::from_secs(2);
+const NICENESS: i32 = 19;
+
+pub fn file(config: &Config) -> File {
+    File(config.node_dir().join("graph"))
+}
+
+/// Copies another host's file whenever that is newer, until this instance is active.
+pub fn copy(instance: &Arc<Instance>) {
+    give_way();
+    let (file, hosts) = (file(&instance.config), &instance.hosts);
+    let mut seen = 0;
+    while instance.active.get().is_none() {
+        for other in [0, 1] {
+            let stamp = instance.runtime.block_on(hosts.ask(other, "/graph/stamp"));
+            if let Some(stamp) = stamp.filter(|stamp| *stamp > file.stamp().max(seen))
+                && let Some(bytes) = hosts.download(other, "/graph")
+            {
+                seen = stamp;
+                if let Err(error) = file.adopt(&bytes) {
+                    tracing::warn!(%error, "cannot copy another host's graph");
+                }
+            }
+        }
+        sleep(COPY_EVERY);
+    }
+}
+
+/// The active's part.
+pub fn sync(instance: &Arc<Instance>) {
+    sleep(START_AFTER);
+    give_way();
+    instance.spawn("funding", audit);
+    let (mut syncer, began) = (Syncer::new(instance.active.wait().network.clone()), Instant::now());
+    loop {
+        let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as u32;
+        if !syncer.step(&Connections(instance), began.elapsed(), unix_s) {
+            sleep(IDLE);
+        }
+    }
+}
+
+fn audit(instance: &Arc<Instance>) {
+    let active = instance.active.wait();
+    let gated = |endpoint: &_| Rpc::gated(Clone::clone(endpoint), active.journal.log.gate());
+    let network = instance.config.network.name().parse().expect("the chain service has read it");
+    let sources = instance.config.chain.iter().map(|endpoint| Source(gated(endpoint), network));
+    let (mut auditor, mut swept) = (Auditor::default(), Instant::now());
+    for source in Vec::from_iter(sources).iter().cycle() {
+        let mut step = || {
+            if swept.elapsed() >= SWEEP_EVERY {
+                swept = Instant::now();
+                auditor.sweep(&active.network, source)?;
+            }
+            auditor.check_new(&active.network, source)
+        };
+        let error = loop {
+            match step() {
+                Ok(true) => {}
+                Ok(false) => sleep(4 * IDLE),
+                Err(error) => break error,
+            }
+        };
+        // The chain service reports a source that fails.
+        tracing::debug!(error = format!("{error:#}"), "cannot check the graph against the chain");
+        sleep(RETRY_AFTER);
+    }
+}
+
+/// Lets every other thread go first. Threads that this one starts inherit that.
+fn give_way() {
+    if let Err(error) =
+        rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS)
+    {
+        tracing::warn!(%error, "cannot lower the priority of the graph's work");
+    }
+}
+
+struct Connections<'a>(&'a Instance);
+
+impl Connections<'_> {
+    fn on_owner<T: Send + 'static>(
+        &self,
+        peer: NodeId,
+        job: impl FnOnce(&mut picket_router::Shard) -> T + Send + 'static,
+    ) -> T {
+        let workers = &self.0.active.wait().workers;
+        self.0.runtime.block_on(workers.ask(workers.directory.shard_of_peer(&peer), job))
+    }
+}
+
+impl Peers for Connections<'_> {
+    fn candidates(&self) -> Vec<(NodeId, Amount)> {
+        let asked = self.0.active.wait().workers.ask_each(|shard| shard.gossip_candidates());
+        self.0.runtime.block_on(asked).concat()
+    }
+
+    fn listen(&self, peer: NodeId, tap: Option<Tap>) {
+        self.on_owner(peer, move |shard| shard.tap_gossip(peer, tap));
+    }
+
+    fn send(&self, peer: NodeId, message: Vec<u8>) {
+        self.on_owner(peer, move |shard| shard.ask_for_gossip(peer, message));
+    }
+
+    fn reconnect(&self, peer: NodeId) -> bool {
+        self.on_owner(peer, move |shard| shard.reconnect_if_idle(peer))
+    }
+
+    fn is_own(&self, scid: ShortChannelId) -> bool {
+        self.0.active.wait().workers.directory.find(scid).is_some()
+    }
+}
+
+struct Source(Rpc, bitcoin::Network);
+
+impl Chain for Source {
+    fn height(&self) -> Result<Height> {
+        Ok(Height(self.0.chain_info(self.1)?.blocks))
+    }
+
+    fn txids(&self, block: Height) -> Result<Option<Vec<Txid>>> {
+        self.0.txids(block.0)
+    }
+
+    fn unspent(&self, outputs: &[OutPoint]) -> Result<Vec<Option<TxOut>>> {
+        self.0.unspent(outputs)
+    }
+}
