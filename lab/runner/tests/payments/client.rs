@@ -1,0 +1,74 @@
+//! LND's API, called as a rebalancing tool does.
+
+use picket_api::proto::invoicesrpc::CancelInvoiceMsg;
+use picket_api::proto::invoicesrpc::invoices_client::InvoicesClient;
+use picket_api::proto::lnrpc::lightning_client::LightningClient;
+use picket_api::proto::lnrpc::*;
+use picket_api::proto::routerrpc::router_client::RouterClient;
+use picket_api::proto::routerrpc::{SendToRouteRequest, TrackPaymentRequest};
+use picket_config::{Config, Service};
+use picket_lab::Scenario;
+use picket_testbed::Host;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::{Request, Result};
+
+#[derive(Clone)]
+pub struct Macaroon(AsciiMetadataValue);
+
+impl Interceptor for Macaroon {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>> {
+        request.metadata_mut().insert("macaroon", self.0.clone());
+        Ok(request)
+    }
+}
+
+type Transport = InterceptedService<Channel, Macaroon>;
+
+/// A connection to one host.
+#[derive(Clone)]
+pub struct Client(Transport);
+
+impl Client {
+    pub fn new(scenario: &Scenario, host: Host) -> Self {
+        let config = Config::load(&scenario.testbed.config_path(host)).unwrap();
+        let ca = Certificate::from_pem(config.tls().unwrap().ca_pem);
+        let endpoint = Endpoint::from_shared(config.url(config.host, Service::Api)).unwrap();
+        let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(ca)).unwrap();
+        let token = hex::encode(config.admin_token().unwrap().expose()).parse().unwrap();
+        Self(InterceptedService::new(endpoint.connect_lazy(), Macaroon(token)))
+    }
+
+    pub fn lnd(&self) -> LightningClient<Transport> {
+        LightningClient::new(self.0.clone())
+    }
+
+    pub async fn invoice(&self, sat: i64) -> AddInvoiceResponse {
+        let request = Invoice { value: sat, memo: "rebalance".into(), ..Invoice::default() };
+        self.lnd().add_invoice(request).await.unwrap().into_inner()
+    }
+
+    pub async fn look_up(&self, hash: &[u8]) -> Invoice {
+        let request = PaymentHash { r_hash: hash.into(), ..PaymentHash::default() };
+        self.lnd().lookup_invoice(request).await.unwrap().into_inner()
+    }
+
+    pub async fn cancel(&self, hash: &[u8]) -> Result<()> {
+        let request = CancelInvoiceMsg { payment_hash: hash.into() };
+        InvoicesClient::new(self.0.clone()).cancel_invoice(request).await.map(drop)
+    }
+
+    pub async fn send(self, payment_hash: Vec<u8>, route: Route) -> Result<HtlcAttempt> {
+        let request = SendToRouteRequest { payment_hash, route: Some(route) };
+        Ok(RouterClient::new(self.0).send_to_route_v2(request).await?.into_inner())
+    }
+
+    /// The payment as it is, or as it has ended.
+    pub async fn track(&self, hash: &[u8], no_inflight_updates: bool) -> Result<Payment> {
+        let request = TrackPaymentRequest { payment_hash: hash.into(), no_inflight_updates };
+        let updates = RouterClient::new(self.0.clone()).track_payment_v2(request).await?;
+        Ok(updates.into_inner().message().await?.expect("a payment has a state"))
+    }
+}
