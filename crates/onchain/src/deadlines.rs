@@ -11,8 +11,10 @@
 //! | 24 | a timeout is final, and we fail the incoming HTLC |
 //! | gap − 16 | with the preimage, we close the incoming channel if its peer does not answer |
 
-use bitcoin::Amount;
-use picket_channel::{Channel, Height};
+use bitcoin::{Amount, FeeRate};
+use picket_channel::{Channel, Height, Msat};
+
+use crate::exposure::BREAK_EVEN;
 
 /// Blocks past an outgoing HTLC's expiry in which the peer may still remove it by message.
 pub const GRACE: u32 = 2;
@@ -39,11 +41,14 @@ pub fn must_close(channel: &Channel, height: Height) -> bool {
 
 /// When a commitment should have confirmed, and the value of the HTLCs that wait for that. They
 /// count whichever commitment holds them, because the peer chooses the one that confirms.
-pub(crate) fn for_commitment(channel: &Channel) -> Option<(Height, Amount)> {
+/// Each counts less what claiming it costs at `rate`, or we would pay to let the peer take small ones.
+pub(crate) fn for_commitment(channel: &Channel, rate: FeeRate) -> Option<(Height, Amount)> {
+    let cost = Msat::from(rate * BREAK_EVEN);
     let unanswered = channel.outgoing().filter(|htlc| !htlc.is_resolved());
     let unpaid = channel.incoming().filter(|htlc| htlc.preimage().is_some());
     (unanswered.map(|htlc| (htlc.expiry.plus(GRACE + CONFIRM), htlc.amount)))
         .chain(unpaid.map(|htlc| (Height(htlc.expiry.0.saturating_sub(CONFIRM)), htlc.amount)))
+        .map(|(by, amount)| (by, amount.saturating_sub(cost)))
         .reduce(|(first, sum), (by, amount)| (first.min(by), sum + amount))
         .map(|(by, sum)| (by, sum.floor()))
 }

@@ -11,7 +11,7 @@ use crate::{View, reserve};
 
 /// An HTLC below the fee for this is not claimed: a transaction of its own with a coin and change
 /// may cost three quarters of it.
-const BREAK_EVEN: Weight = Weight::from_wu(1_480);
+pub(crate) const BREAK_EVEN: Weight = Weight::from_wu(1_480);
 /// At the going rate, the capacity is divided by this.
 const USUAL_DIVISOR: u64 = 400;
 /// An HTLC can be held for two weeks, into a spike. Each rate, with its divisor.

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::{Amount, Transaction};
+use bitcoin::{Amount, FeeRate, Transaction};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage};
 use picket_onchain::deadlines::COOPERATIVE;
 use picket_onchain::{Claim, CloseKind, Enforcer, Finding, Parent, Plan, Progress, Trail};
@@ -63,7 +63,13 @@ impl Case {
             None => {
                 let (displaced, is_slow) =
                     (state.displaced.get(&key), since.plus(COOPERATIVE) <= height);
-                let (tx, child) = self.closing_transaction(displaced, wallet, mempools, is_slow);
+                let (tx, child) = self.closing_transaction(
+                    displaced,
+                    wallet,
+                    mempools,
+                    is_slow,
+                    state.market.normal,
+                );
                 let is_funded = state.fundings.contains_key(&key);
                 if is_funded {
                     let funding = self.enforcer.channel().terms().funding;
@@ -109,6 +115,7 @@ impl Case {
         wallet: &Wallet,
         mempools: &Mempools,
         is_slow: bool,
+        rate: FeeRate,
     ) -> (Option<Transaction>, Option<Claim>) {
         let own = match self.enforcer.channel().closure() {
             Some(Closure::Forced) => Some(self.enforcer.commitment().clone()),
@@ -121,7 +128,7 @@ impl Case {
             (self.enforcer.channel().terms(), own.as_ref().map(|tx| tx.compute_txid()));
         let rivals = mempools.spenders(&terms.funding).filter(|(rival, _)| Some(*rival) != txid);
         let mut candidates = rivals.map(|(_, tx)| tx).chain(&own);
-        let child = candidates.find_map(|tx| self.enforcer.raise(tx)).or_else(|| {
+        let child = candidates.find_map(|tx| self.enforcer.raise(tx, rate)).or_else(|| {
             let tx = own.as_ref().filter(|_| is_slow)?;
             let (parent, share) =
                 (Parent::closing(tx.clone(), terms.capacity), wallet.coin_in(tx)?);

@@ -96,6 +96,24 @@ fn an_htlc_that_is_worth_less_than_its_fee_is_not_claimed() {
 }
 
 #[test]
+fn the_wallet_does_not_pay_for_a_commitment_that_only_lets_the_peer_take_small_htlcs() {
+    let mut world = World::open(false);
+    let payments = world.offer_all(US, &Vec::from_iter((0..30).map(|n| (30_000 + n, 20))));
+    world.exchange();
+    world.hosts[PEER].crash();
+    world.set_fees(1, 100, 100);
+    world.mine_to(payments[0].expiry.plus(GRACE));
+    let before = world.hosts[US].wallet();
+    world.hosts[US].force_close();
+    (0..CONFIRM + 2).for_each(|_| world.block());
+    assert!(!world.is_mined(world.funding));
+    world.set_fees(1, 5, 5);
+    world.confirm_by([world.funding], world.height().plus(2));
+    let balance = world.hosts[US].service().with_state(|state| state.balance());
+    assert!(before - balance.confirmed - balance.reserved < Amount::from_sat(60_000));
+}
+
+#[test]
 fn dust_sent_to_the_wallet_does_not_stop_it_splitting_change() {
     let mut world = World::open(false);
     (0..15).for_each(|_| world.deposit(US, 294));

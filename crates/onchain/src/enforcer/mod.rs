@@ -4,7 +4,7 @@ mod rights;
 
 use std::collections::HashMap;
 
-use bitcoin::{Amount, OutPoint, Script, Sequence, Transaction};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Sequence, Transaction};
 use picket_channel::commitment::{ANCHOR, anchor_script};
 use picket_channel::{
     Channel, CommitmentNumber, Direction, Failure, FailureCode, Height, HtlcId, Keys,
@@ -80,8 +80,8 @@ impl Enforcer {
     }
 
     /// The child that can pay for the unconfirmed commitment `tx`, be it ours, the peer's or revoked.
-    /// Any of them lets the HTLCs be decided.
-    pub fn raise(&self, tx: &Transaction) -> Option<Claim> {
+    /// Any of them lets the HTLCs be decided, at the going `rate`.
+    pub fn raise(&self, tx: &Transaction, rate: FeeRate) -> Option<Claim> {
         let (channel, terms) = (&self.channel, self.channel.terms());
         let (number, txid) = (terms.commitment_number(tx)?, tx.compute_txid());
         let is_ours = self.commitment.as_ref().is_some_and(|ours| ours.commitment.txid == txid);
@@ -110,7 +110,7 @@ impl Enforcer {
         // it cannot make its commitment too heavy to be worth raising.
         let forfeit = if may_be_revoked { terms.capacity - parent.fee } else { Amount::ZERO };
         let child = Claim::child_of(parent, input, channel.balances().local.floor());
-        Some(match deadlines::for_commitment(channel) {
+        Some(match deadlines::for_commitment(channel, rate) {
             Some((deadline, stake)) => child.due_by(deadline, stake.max(forfeit)),
             None => child,
         })
