@@ -5,6 +5,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from cluster import Cluster
+from ldk import LdkNode
 from machines import expect, until
 from network import CAPACITY_SAT
 from peer import Hop, Peer
@@ -62,4 +63,8 @@ def provoke(picket: Cluster, a: Peer, b: Peer, close: Callable[[], None]) -> int
     b.start()
     close()
     check_soon("permanent_channel_failure")
+    if isinstance(a, LdkNode):
+        # After `expiry_too_far` it shuns the node that sent it, for a week or until it restarts.
+        a.stop()
+        a.start()
     return len(seen)

@@ -5,6 +5,7 @@ import threading
 import time
 from dataclasses import dataclass
 
+import web
 from machines import Failure, expect, until
 from network import together
 from peer import Invoice, Peer
@@ -73,13 +74,16 @@ class Load:
                     first[name] = min(first.get(name, payment.end), payment.end)
         return first
 
-    def stop(self) -> None:
+    def stop(self, patience_s: float = web.TIMEOUT_S) -> None:
         self.is_over.set()
+        deadline = time.monotonic() + patience_s
         for thread in self.threads:
-            thread.join()
+            thread.join(max(0, deadline - time.monotonic()))
 
     def audit(self) -> list[int]:
         """Returns what each peer gained, once payers, payees and balances all agree."""
+        stuck = sum(thread.is_alive() for thread in self.threads)
+        expect(not stuck, f"{stuck} payments are stuck")
         # A payer knows its outcome before the last commitments are signed.
         time.sleep(3)
         after = together(balance, self.peers)

@@ -17,6 +17,8 @@ from network import CONFIRMATIONS, Network, together
 
 FREEZE_S = 20
 RATE_S = 20
+# A payment that is pending for this long after all peers are served again ends the trial.
+STUCK_S = 60
 # Channels that open at once, and their size. With a hundred, LND's cluster drops its peers.
 BATCH = 36
 SMALL_SAT = 200_000
@@ -104,7 +106,7 @@ def outage(network: Network[Hub], fault: str) -> str:
             send(pids, signal.SIGCONT)
         until("payments", lambda: len(load.served(start + 0.25)) == len(peers), 400)
     finally:
-        load.stop()
+        load.stop(STUCK_S)
     if fault == "host loss":
         host.plug_in()
         hub.boot(host)
