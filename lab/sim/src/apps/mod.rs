@@ -1,6 +1,7 @@
 //! What runs on top of the log: a node, and the peers that would notice its mistakes.
 
 mod counters;
+mod own;
 mod payments;
 mod peer;
 

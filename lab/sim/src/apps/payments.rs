@@ -1,4 +1,5 @@
-//! The production router and channels, forwarding payments among three peers.
+//! The production router and channels, forwarding payments among three peers, and paying them
+//! and being paid.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,12 +12,15 @@ use picket_channel::{
     ChannelKey, Effects, Env, FailureCode, Height, HtlcId, Keys, Limits, Msat, NewHtlc, NodeId,
     Notice, Opening, Outcome, PaymentHash, Preimage, Progress, Proposal, ShortChannelId, Source,
 };
+use picket_history::{Change, Entry};
 use picket_onchain::{Finding, View};
+use picket_router::own::HOME;
 use picket_router::{
-    Backlog, Connection, Directory, Mail, Now, Policy, Record, Settings, Shard, State,
+    Backlog, Connection, Directory, Item, Mail, Now, Policy, Record, Settings, Shard, State,
 };
 use rand::Rng;
 
+use super::own::{self, Calls, Own};
 use super::peer::{Peer, onion};
 use super::{App, Input, PEERS};
 use crate::links::LinkId;
@@ -38,6 +42,14 @@ pub struct Payments {
     peers: Vec<Peer>,
     payments: Vec<Payment>,
     by_hash: BTreeMap<[u8; 32], usize>,
+    own: Own,
+}
+
+#[derive(Default)]
+pub struct Replica {
+    router: State,
+    /// The node's own payments and invoices that have ended since the log's start.
+    ended: Vec<picket_history::Own>,
 }
 
 struct Payment {
@@ -55,6 +67,7 @@ pub struct Node {
     workers: Vec<Worker>,
     directory: Arc<Directory>,
     peers: Vec<NodeId>,
+    calls: Calls,
 }
 
 struct Worker {
@@ -144,6 +157,11 @@ impl Payments {
             match notice {
                 Notice::LockedIn(id) => {
                     let hash = channel.incoming_htlc(id).expect("it is locked in").hash;
+                    if let Some(outcome) = self.own.answer(hash) {
+                        schedule.coverage.note("payments sent by the node");
+                        channel.settle(id, outcome?, effects);
+                        continue;
+                    }
                     let payment = &mut self.payments[self.by_hash[&hash.0]];
                     if std::mem::replace(&mut payment.arrived, true)
                         || payment.ended
@@ -158,6 +176,15 @@ impl Payments {
                         false => Outcome::Failed(FailureCode::TemporaryChannelFailure.into()),
                     };
                     channel.settle(id, outcome, effects);
+                }
+                Notice::Resolved { source, outcome, .. } if source.channel == own::PART => {
+                    let is_paid = matches!(outcome, Outcome::Fulfilled(_));
+                    self.own.part_ended(source, is_paid);
+                    schedule.coverage.note(if is_paid {
+                        "parts received"
+                    } else {
+                        "parts refused"
+                    });
                 }
                 Notice::Resolved { source, outcome, .. } => {
                     let payment = &mut self.payments[source.htlc.0 as usize];
@@ -191,7 +218,7 @@ impl Worker {
 }
 
 impl App for Payments {
-    type State = State;
+    type State = Replica;
     type Node = Node;
 
     const BATCH_BYTES: &[usize] = &[700, 4_000, 100_000];
@@ -226,27 +253,32 @@ impl App for Payments {
             peers: Vec::new(),
             payments: Vec::new(),
             by_hash: BTreeMap::new(),
+            own: Own::default(),
         };
         let mut shards = app.shards(State::default(), &Arc::new(Directory::new(1)), schedule);
         (0..PEERS).for_each(|_| app.open_channel(&mut shards[0], schedule));
         app
     }
 
-    fn apply(state: &mut State, record: &[u8]) {
-        Record::decode(record)
-            .expect("records are whole")
-            .into_iter()
-            .for_each(|item| state.apply(item));
+    fn apply(state: &mut Replica, record: &[u8]) {
+        for item in Record::decode(record).expect("records are whole") {
+            match item {
+                Item::History(Change::Add(Entry::Own(entry))) => state.ended.push(*entry),
+                item => state.router.apply(item),
+            }
+        }
     }
 
-    fn summary(state: &State) -> Vec<u8> {
-        let links: Vec<_> = state.links().collect();
-        postcard::to_stdvec(&(links, state.peers())).expect("writing to memory succeeds")
+    fn summary(Replica { router: state, .. }: &Replica) -> Vec<u8> {
+        let (links, book) = (state.links().collect::<Vec<_>>(), state.own());
+        postcard::to_stdvec(&(links, state.peers(), book.counters, &book.invoices, &book.payments))
+            .expect("writing to memory succeeds")
     }
 
-    fn take_over(&self, mut state: State, schedule: &mut Schedule) -> Node {
-        let genesis = (state.links().len() == 0).then(|| self.genesis.bytes().to_vec());
+    fn take_over(&self, mut state: Replica, schedule: &mut Schedule) -> Node {
+        let genesis = (state.router.links().len() == 0).then(|| self.genesis.bytes().to_vec());
         genesis.iter().for_each(|genesis| Self::apply(&mut state, genesis));
+        let state = state.router;
         let directory = Arc::new(Directory::new(schedule.rng.random_range(1..=3)));
         let worker = |shard| Worker {
             shard,
@@ -257,7 +289,7 @@ impl App for Payments {
         };
         let workers = self.shards(state, &directory, schedule).into_iter().map(worker).collect();
         let peers = self.peers.iter().map(|peer| peer.keys.node_id()).collect();
-        Node { genesis, workers, directory, peers }
+        Node { genesis, workers, directory, peers, calls: self.own.calls.clone() }
     }
 
     fn node_handle(node: &mut Node, peer: usize, link: LinkId, input: Input) {
@@ -276,6 +308,7 @@ impl App for Payments {
             let logged = io.append(&genesis);
             node.workers.iter_mut().for_each(|worker| worker.logged = logged);
         }
+        node.workers[HOME].wants_turn |= !node.calls.borrow().is_empty();
         let index = io.schedule.rng.random_range(0..node.workers.len());
         let worker = &mut node.workers[index];
         if std::mem::take(&mut worker.wants_turn) {
@@ -284,6 +317,9 @@ impl App for Payments {
                 .shard
                 .advance(Now { online: now, unix_ms: 1_800_000_000_000 + now.as_millis() as u64 });
             worker.mail.drain(..).for_each(|mail| worker.shard.handle_mail(mail));
+            if index == HOME && !node.calls.borrow().is_empty() {
+                own::make_calls(&node.calls, &mut worker.shard, io.schedule)?;
+            }
             let mail = worker.finish_turn(io)?;
             if worker.shard.patience().is_zero() {
                 io.schedule.coverage.note("turns that left work in line");
@@ -348,6 +384,9 @@ impl App for Payments {
             expiry,
             onion,
         });
+        if schedule.one_in(2) {
+            self.own.add_load(&self.settings.keys, payer, schedule);
+        }
         payer.sign(&env(&self.settings, &self.chain), &mut effects);
         (from, effects.messages)
     }
@@ -373,7 +412,7 @@ impl App for Payments {
         Ok(effects.messages)
     }
 
-    fn check_finished(&self, committed: &State) -> Result<(), String> {
+    fn check_finished(&self, Replica { router: committed, ended }: &Replica) -> Result<(), String> {
         if let Some(index) = self.payments.iter().position(|payment| !payment.ended) {
             return Err(format!("payment {index} has not ended"));
         }
@@ -388,7 +427,9 @@ impl App for Payments {
             node_total += ours.local.0;
         }
         let settled = self.payments.iter().filter(|payment| payment.should_settle);
-        let due = PEERS as u64 * PUSHED.0 + settled.map(|payment| payment.fee.0).sum::<u64>();
+        let fees = settled.map(|payment| payment.fee.0).sum::<u64>();
+        let [received, sent] = self.own.totals(committed.own(), ended)?;
+        let due = PEERS as u64 * PUSHED.0 + fees + received - sent;
         (node_total == due)
             .then_some(())
             .ok_or(format!("the node has {node_total} msat, not {due}"))
