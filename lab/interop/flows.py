@@ -11,6 +11,7 @@ from functools import partial
 
 import failures
 import mempool
+import own
 from cluster import Cluster
 from machines import SUBNET, expect, run, send, until
 from network import Network, wait_for_routes
@@ -42,6 +43,7 @@ class Flows:
         return {
             "opening both ways, and routes from our gossip": self.opening,
             "our failures decoded": self.failures,
+            "our own invoices and payments": self.own_payments,
             "its close by agreement": lambda: self.agreed_close(by_us=False),
             "our close by agreement": lambda: self.agreed_close(by_us=True),
             "its forced close": lambda: self.forced_close(self.a, by_us=False),
@@ -61,6 +63,10 @@ class Flows:
     def opening(self) -> str:
         self.ready()
         return ""
+
+    def own_payments(self) -> str:
+        self.ready()
+        return own.pay_and_be_paid(self.network)
 
     def failures(self) -> str:
         channel, before = self.ready()[1], self.wealth()

@@ -96,7 +96,11 @@ class Lnd(Peer):
         return Invoice(made["payment_request"], base64.b64decode(made["r_hash"]).hex())
 
     def pay(self, invoice: Invoice) -> bool:
+        return self.pay_in_parts(invoice, 0)
+
+    def pay_in_parts(self, invoice: Invoice, part_msat: int) -> bool:
         limits = {"fee_limit_sat": 100, "timeout_seconds": 60, "no_inflight_updates": True}
+        limits["max_shard_size_msat"] = part_msat
         status = self.call("/v2/router/send", {"payment_request": invoice.text} | limits)["status"]
         expect(status in ("SUCCEEDED", "FAILED"), f"{self.name}'s payment is {status}")
         if status == "FAILED":

@@ -94,6 +94,9 @@ class Peer(ABC):
     def was_paid(self, invoice: Invoice) -> bool: ...
 
     @abstractmethod
+    def pay_in_parts(self, invoice: Invoice, part_msat: int) -> bool:
+        raise NotImplementedError("it splits no payment on request")
+
     def send_along(self, route: list[Hop]) -> str:
         """Sends an HTLC that nobody can settle, and returns the failure that the payer read."""
 
