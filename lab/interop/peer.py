@@ -94,15 +94,15 @@ class Peer(ABC):
     def was_paid(self, invoice: Invoice) -> bool: ...
 
     @abstractmethod
-    def pay_in_parts(self, invoice: Invoice, part_msat: int) -> bool:
-        raise NotImplementedError("it splits no payment on request")
-
     def send_along(self, route: list[Hop]) -> str:
         """Sends an HTLC that nobody can settle, and returns the failure that the payer read."""
 
     def keysend(self, hop: Hop) -> str:
         """Pays a neighbour with no invoice, and returns the failure that the payer read."""
         raise NotImplementedError("it does not say why a keysend failed")
+
+    def pay_in_parts(self, invoice: Invoice, part_msat: int) -> bool:
+        raise NotImplementedError("it splits no payment on request")
 
     def hold(self, amount_msat: int, preimage: bytes) -> Invoice:
         """An invoice whose HTLC waits for `release`."""

@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::PathBuf;
 
-use picket_history::{Archive, Change, Entry, Error, Forward, History, OtherHosts, Saving};
+use picket_history::{
+    Archive, Change, Entry, Error, Forward, History, OtherHosts, Own, OwnKind, Saving,
+};
 use tempfile::TempDir;
 
 struct Folders(Vec<PathBuf>);
@@ -176,4 +178,38 @@ fn the_stored_forms_are_those_of_0_1_0() {
             "SHA256:dfdd8d70a6caef12b810dc30ec6865ea6fd76eeeffe120fb367ab044c59c2275",
         ]
     );
+}
+
+#[test]
+fn an_own_payment_is_found_by_hash_and_by_index_in_whichever_segment() {
+    let (root, mut history) = (TempDir::new().unwrap(), Some(History::default()));
+    // Hashes repeat, and differ only past the part that is kept in memory.
+    let hash = |index: u64| std::array::from_fn(|at| if at == 31 { (index % 7) as u8 } else { 9 });
+    let own = |kind, index| Own {
+        kind,
+        index,
+        hash: hash(index),
+        created_unix_s: index,
+        unix_ms: 0,
+        amount_msat: index % 2,
+        fee_msat: 0,
+        is_circular: false,
+        channels: Vec::new(),
+        detail: vec![0; 20_000],
+    };
+    // They end in another order than they began.
+    for index in (1..=100).map(|n| n * 37 % 101) {
+        for kind in [OwnKind::Payment, OwnKind::Invoice] {
+            History::apply(&mut history, Change::Add(Entry::Own(own(kind, index).into())));
+        }
+    }
+    let (history, archive) = (history.unwrap(), archive(&root, 0));
+    assert_eq!(history.tip().number, 3);
+    let find = |hash, index| archive.find_own(&history, OwnKind::Payment, hash, index).unwrap();
+    assert_eq!(find(hash(3), None), Some(own(OwnKind::Payment, 94)));
+    assert_eq!(find(hash(3), Some(10)), Some(own(OwnKind::Payment, 10)));
+    assert_eq!((find(hash(3), Some(11)), find([8; 32], None)), (None, None));
+    let paid = archive.own_marks(&history, OwnKind::Invoice, |mark| mark.is_paid).unwrap();
+    let due: Vec<_> = (1..=100).step_by(2).map(|index| own(OwnKind::Invoice, index)).collect();
+    assert!(archive.own_entries(&history, &paid).unwrap() == due);
 }

@@ -8,12 +8,47 @@ use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_api::proto::routerrpc::{SendToRouteRequest, TrackPaymentRequest};
 use picket_config::{Config, Service};
 use picket_lab::Scenario;
+use picket_peers::PeerIndex;
 use picket_testbed::Host;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Result};
+
+/// The amount of each invoice.
+pub const AMOUNT_SAT: i64 = 100_000;
+/// What LDK charges, and the blocks that it asks for.
+pub const FEE_MSAT: i64 = 1_000;
+const DELTA: u32 = 72;
+
+/// A route that takes `sat` of an invoice to `peer` by one channel, and back by another.
+pub fn round(
+    scenario: &Scenario,
+    peer: usize,
+    [there, back]: [usize; 2],
+    invoice: &AddInvoiceResponse,
+    sat: i64,
+) -> Route {
+    let (expiry, msat) = (scenario.chain.tip().unwrap().height + 83, sat * 1000);
+    let hop = |channel: usize, pub_key: String| Hop {
+        chan_id: scenario.channels[channel].short_channel_id,
+        pub_key,
+        amt_to_forward_msat: msat,
+        expiry,
+        ..Hop::default()
+    };
+    let there = hop(there, scenario.swarm.identity(PeerIndex(peer)).0.to_string());
+    let mut back = hop(back, scenario.testbed.node_id().to_string());
+    let payment_addr = invoice.payment_addr.clone();
+    back.mpp_record = Some(MppRecord { payment_addr, total_amt_msat: AMOUNT_SAT * 1000 });
+    Route {
+        total_amt_msat: msat + FEE_MSAT,
+        total_time_lock: expiry + DELTA,
+        hops: vec![there, back],
+        ..Route::default()
+    }
+}
 
 #[derive(Clone)]
 pub struct Macaroon(AsciiMetadataValue);
@@ -45,8 +80,8 @@ impl Client {
         LightningClient::new(self.0.clone())
     }
 
-    pub async fn invoice(&self, sat: i64) -> AddInvoiceResponse {
-        let request = Invoice { value: sat, memo: "rebalance".into(), ..Invoice::default() };
+    pub async fn invoice(&self) -> AddInvoiceResponse {
+        let request = Invoice { value: AMOUNT_SAT, memo: "rebalance".into(), ..Invoice::default() };
         self.lnd().add_invoice(request).await.unwrap().into_inner()
     }
 

@@ -20,14 +20,10 @@ use serde_json::Value;
 use tokio::runtime::Runtime;
 use tonic::Code;
 
-use crate::client::Client;
+use crate::client::{AMOUNT_SAT, Client, FEE_MSAT};
 
-const AMOUNT_SAT: i64 = 100_000;
 /// What a peer starts with in its two channels. LDK would send an HTLC back by the first if it could.
 const THEIRS_SAT: [i64; 2] = [110_000, 5_000_000];
-/// What LDK charges, and the blocks that it asks for.
-const FEE_MSAT: i64 = 1_000;
-const DELTA: u32 = 72;
 /// The messages of a loop: an update and four to commit it, to add and to remove on each channel.
 const STEPS: usize = 20;
 
@@ -53,24 +49,7 @@ fn standby(scenario: &Scenario, which: usize) -> Client {
 }
 
 fn round(scenario: &Scenario, peer: usize, invoice: &AddInvoiceResponse, sat: i64) -> Route {
-    let (expiry, msat) = (scenario.chain.tip().unwrap().height + 83, sat * 1000);
-    let hop = |channel: usize, pub_key: String| Hop {
-        chan_id: scenario.channels[channel].short_channel_id,
-        pub_key,
-        amt_to_forward_msat: msat,
-        expiry,
-        ..Hop::default()
-    };
-    let there = hop(2 * peer, scenario.swarm.identity(PeerIndex(peer)).0.to_string());
-    let mut back = hop(2 * peer + 1, scenario.testbed.node_id().to_string());
-    let payment_addr = invoice.payment_addr.clone();
-    back.mpp_record = Some(MppRecord { payment_addr, total_amt_msat: AMOUNT_SAT * 1000 });
-    Route {
-        total_amt_msat: msat + FEE_MSAT,
-        total_time_lock: expiry + DELTA,
-        hops: vec![there, back],
-        ..Route::default()
-    }
+    client::round(scenario, peer, [2 * peer, 2 * peer + 1], invoice, sat)
 }
 
 /// Has a peer withhold the first update, signature or revocation that `is_it`, and counts that.
@@ -113,7 +92,7 @@ fn a_takeover_at_each_step(action: Action) {
         let start = |peer: usize| {
             let mut steps = 0..;
             withhold(scenario, peer, &withheld, move |_, _| steps.next() == Some(peer));
-            let invoice = runtime.block_on(hosts[0].invoice(AMOUNT_SAT));
+            let invoice = runtime.block_on(hosts[0].invoice());
             let (route, hash) = (round(scenario, peer, &invoice, AMOUNT_SAT), invoice.r_hash);
             let calls =
                 hosts.clone().map(|host| tokio::spawn(host.send(hash.clone(), route.clone())));
@@ -166,7 +145,7 @@ fn a_handover_at_any_step_sends_and_receives_each_payment_once() {
 fn parts_failures_and_lists_are_as_lnds_clients_expect() {
     with_loops(2, |scenario, runtime| {
         let host = standby(scenario, 0);
-        let [paid, cancelled, open] = [(); 3].map(|()| runtime.block_on(host.invoice(AMOUNT_SAT)));
+        let [paid, cancelled, open] = [(); 3].map(|()| runtime.block_on(host.invoice()));
         let send = |invoice: &AddInvoiceResponse, route| {
             tokio::spawn(host.clone().send(invoice.r_hash.clone(), route))
         };
@@ -254,7 +233,7 @@ fn the_chain_decides_payments_whose_peers_fall_silent() {
         });
         withhold(scenario, 1, &withheld, |_, _| true);
         let calls = [0, 1].map(|peer| {
-            let invoice = runtime.block_on(host.invoice(AMOUNT_SAT));
+            let invoice = runtime.block_on(host.invoice());
             let route = round(scenario, peer, &invoice, AMOUNT_SAT);
             tokio::spawn(host.clone().send(invoice.r_hash, route))
         });

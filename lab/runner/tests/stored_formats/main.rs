@@ -4,6 +4,9 @@
 //! answered before it was stopped. Its seed, keys and tokens are throwaways of a simulated regtest.
 
 mod age;
+#[allow(dead_code, reason = "the tests of payments use the rest")]
+#[path = "../payments/client.rs"]
+mod client;
 mod make;
 mod migration;
 mod open;

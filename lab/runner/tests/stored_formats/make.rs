@@ -9,12 +9,15 @@ use picket_lab::{Scenario, Setup, executable};
 use picket_peers::{ChannelIndex, PeerIndex, Presence};
 use picket_testbed::{Action, Fault, Host, Target, isolated};
 
+use crate::client::{AMOUNT_SAT, Client, round};
 use crate::{BLOCKS, RECORDED, Recorded, Rows, age, ask, fixture, run};
 
-const QUESTIONS: [&str; 6] = [
+const QUESTIONS: [&str; 8] = [
     "channels",
     "channels --pending",
     "channels --closed",
+    "invoices",
+    "payments",
     "fees",
     "wallet",
     "forwards --since 2020-01-01",
@@ -56,6 +59,8 @@ fn make() {
     for from in 0..5 {
         scenario.pay(from, (from + 1) % 5, 10_000 * (from as u64 + 1));
     }
+    pay_ourselves(&scenario);
+    picket("invoice 1234 --memo open --expiry 365d");
     scenario.assert_safe();
 
     scenario.swarm.close(ChannelIndex(3)).unwrap();
@@ -79,6 +84,9 @@ fn make() {
     let mut answers = QUESTIONS.map(|line| (line.to_owned(), picket(line)));
     // Whether a peer is connected is not stored.
     answers[0].1.iter_mut().for_each(|channel| drop(channel.remove("state")));
+    // The open invoice will expire.
+    let (_, invoices) = answers.iter_mut().find(|(line, _)| line == "invoices").unwrap();
+    invoices[1].remove("state");
     assert!(answers.iter().all(|(_, rows)| !rows.is_empty()), "{answers:?}");
     let recorded = Recorded {
         node_id: scenario.testbed.node_id().to_string(),
@@ -99,4 +107,18 @@ fn make() {
     tar.args(["--create", "--use-compress-program=xz -9", "--sparse", "--owner=0", "--group=0"]);
     tar.args(["--exclude=node.log", "--exclude=store.log", "--file"]).arg(&archive);
     run(tar.arg("--directory").arg(&sparse).arg("."));
+}
+
+/// Leaves a failed payment, one that succeeded, and a paid invoice.
+fn pay_ourselves(scenario: &Scenario) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(scenario, scenario.testbed.active());
+        let invoice = client.invoice().await;
+        for short_msat in [1, 0] {
+            let mut route = round(scenario, 0, [0, 0], &invoice, AMOUNT_SAT);
+            route.total_amt_msat -= short_msat;
+            let attempt = client.clone().send(invoice.r_hash.clone(), route).await.unwrap();
+            assert_eq!(attempt.failure.is_some(), short_msat > 0);
+        }
+    });
 }
