@@ -21,7 +21,7 @@ use tower::ServiceExt;
 
 use crate::access::{Call, TOKEN_HEADER, Tokens};
 use crate::instance::Instance;
-use crate::resend::{is_unstarted, never_arrived, rebuild, unstarted};
+use crate::resend::{CALL_NUMBER, is_unstarted, never_arrived, rebuild, unstarted};
 use crate::stamp::Stamp;
 use crate::streams::until;
 
@@ -115,6 +115,9 @@ impl Dispatcher {
             Status::resource_exhausted(format!("a request has at most {MAX_REQUEST_BYTES} bytes"))
         })?;
         let passed_on = parts.headers.remove(PASSED_ON);
+        if call == Call::Pay && passed_on.is_none() {
+            parts.headers.insert(CALL_NUMBER, rand::random::<u64>().into());
+        }
         let stamp = passed_on.as_ref().and_then(Stamp::from_header).filter(|_| !call.is_read());
         let mut copy = || match stream.take() {
             Some(stream) => rebuild(&parts, &body).map(|_| tonic::body::Body::new(stream)),

@@ -27,9 +27,10 @@ pub trait Payments: Send + Sync {
     /// attempts, until [`end`](Self::end), a takeover, or the end of `patience`.
     async fn begin(&self, order: Order, patience: Duration) -> Result<(), PaymentError>;
     /// Sends one HTLC, with or without [`begin`](Self::begin), and waits until it has ended. The
-    /// attempts that have not failed never carry more than the total, so a call may be repeated:
-    /// it then gets the attempt that it made before.
-    async fn send(&self, hash: PaymentHash, path: Path) -> Result<Attempt, PaymentError>;
+    /// attempts that have not failed never carry more than the total, so a call may be repeated.
+    /// `call` is a random number. With the same one and the same route, it gets the same attempt.
+    async fn send(&self, hash: PaymentHash, call: u64, path: Path)
+    -> Result<Attempt, PaymentError>;
     /// Says that no more attempts follow.
     async fn end(&self, hash: PaymentHash, reason: Reason) -> Result<(), Failure>;
     /// The payment for `hash` with this index, or else the last one.

@@ -9,6 +9,9 @@ use axum::http::request::Parts;
 use tonic::body::Body;
 use tonic::{ConnectError, Status};
 
+/// Holds a random number that is the same in every copy of a call that pays.
+pub const CALL_NUMBER: &str = "picket-call";
+
 /// Marks the answer of a host that turned a call away without starting it.
 const UNSTARTED: &str = "picket-unstarted";
 

@@ -241,7 +241,7 @@ impl Lightning for Lnd {
 #[tonic::async_trait]
 impl Router for Lnd {
     async fn send_to_route_v2(&self, request: Request<SendToRouteRequest>) -> Answer<HtlcAttempt> {
-        let attempt = payments::send_to_route(self.0.active()?, request.get_ref()).await?;
+        let attempt = payments::send_to_route(self.0.active()?, request).await?;
         Ok(routes::attempt(&attempt).into())
     }
 

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use picket_channel::PaymentHash;
 use picket_router::own::{self, Attempt, Reason};
-use tonic::Status;
+use tonic::{Request, Status};
 
 use super::{routes, sending, signed, whole_sat};
 use crate::active::Active;
 use crate::proto::lnrpc::payment::PaymentStatus;
 use crate::proto::lnrpc::*;
 use crate::proto::routerrpc::SendToRouteRequest;
+use crate::resend::CALL_NUMBER;
 use crate::{Only, Page, Payments};
 
 const LARGEST_PAGE: u64 = 10_000;
@@ -25,10 +26,12 @@ pub fn parse_hash(bytes: &[u8]) -> Result<PaymentHash, Status> {
 
 pub async fn send_to_route(
     active: &Active,
-    request: &SendToRouteRequest,
+    request: Request<SendToRouteRequest>,
 ) -> Result<Attempt, Status> {
-    let path = routes::parse_route(&request.route.clone().unwrap_or_default())?;
-    Ok(sending::attempt(active, parse_hash(&request.payment_hash)?, path).await?)
+    let call = request.metadata().get(CALL_NUMBER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let (call, request) = (call.unwrap_or_else(rand::random), request.into_inner());
+    let path = routes::parse_route(&request.route.unwrap_or_default())?;
+    Ok(sending::attempt(active, parse_hash(&request.payment_hash)?, call, path).await?)
 }
 
 /// The last payment for `hash` as it is and after each change, until it has ended.

@@ -68,9 +68,10 @@ pub async fn send(instance: Arc<Instance>, request: SendPaymentRequest) -> Resul
 pub async fn attempt(
     active: &Active,
     hash: PaymentHash,
+    call: u64,
     path: Path,
 ) -> Result<Attempt, PaymentError> {
-    let attempt = active.node.payments().send(hash, path).await?;
+    let attempt = active.node.payments().send(hash, call, path).await?;
     let (hops, end) = (attempt.path.hops.clone(), attempt.end.clone());
     let learn = move |node: &dyn crate::Node| {
         end.inspect(|end| node.network().learn(&hops, &end.result, now()));
@@ -205,7 +206,9 @@ impl Plan {
                 pending.truncate(parts.len());
             }
             for path in pending[parts.len()..].iter().cloned() {
-                parts.push(async { (path.clone(), attempt(active, self.order.hash, path).await) });
+                parts.push(async {
+                    (path.clone(), attempt(active, self.order.hash, rand::random(), path).await)
+                });
             }
             let Some((path, ended)) = parts.next().await else {
                 return verdict.expect("a payment with nothing pending has been given up or paid");

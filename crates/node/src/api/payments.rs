@@ -103,10 +103,12 @@ impl Cashier {
         }
     }
 
-    /// Runs `job` unless the history has `hash` as paid, and otherwise gives that payment.
-    async fn unless_paid<T: Send + 'static>(
+    /// Runs `job`, unless the last payment for `hash` has ended and was paid, or `is_answer`. Then
+    /// it gives that payment.
+    async fn unless_ended<T: Send + 'static>(
         &self,
         hash: PaymentHash,
+        is_answer: impl Fn(&Payment) -> bool,
         job: impl FnOnce(&mut Shard) -> T + Clone + Send + 'static,
     ) -> Result<Result<T, Payment>, Failure> {
         let _turn = self.turn(hash).await;
@@ -117,7 +119,7 @@ impl Cashier {
         }
         // Nothing follows a payment that succeeded, so it is the last.
         match self.ended::<Payment>(OwnKind::Payment, hash, None).await? {
-            Some(last) if last.preimage().is_some() => Ok(Err(last)),
+            Some(last) if last.preimage().is_some() || is_answer(&last) => Ok(Err(last)),
             _ => Ok(Ok(self.home(job).await)),
         }
     }
@@ -162,16 +164,24 @@ impl Payments for Cashier {
     }
 
     async fn begin(&self, order: Order, patience: Duration) -> Result<(), PaymentError> {
-        let begun = self.unless_paid(order.hash, move |shard| shard.begin_payment(order, patience));
+        let hash = order.hash;
+        let begun =
+            self.unless_ended(hash, |_| false, move |shard| shard.begin_payment(order, patience));
         Ok(self.confirmed(begun.await?.unwrap_or(Err(Refused::Paid))).await??)
     }
 
-    async fn send(&self, hash: PaymentHash, path: Path) -> Result<Attempt, PaymentError> {
+    async fn send(
+        &self,
+        hash: PaymentHash,
+        call: u64,
+        path: Path,
+    ) -> Result<Attempt, PaymentError> {
         let sealed = path.seal(hash, rand::random()).map_err(|why| Refused::Invalid(why.into()))?;
         let (mut changes, route) = (self.changes(), path.clone());
-        let sent = self.unless_paid(hash, move |shard| shard.send_attempt(hash, route, sealed));
-        let sent = sent.await?.unwrap_or_else(|paid| {
-            Ok((paid.index, paid.admit(&path)?.expect("a paid payment takes no new attempt")))
+        let is_answer = |last: &Payment| last.made_by(call, &path).is_some();
+        let send = move |shard: &mut Shard| shard.send_attempt(hash, call, route, sealed);
+        let sent = self.unless_ended(hash, is_answer, send).await?.unwrap_or_else(|last| {
+            Ok((last.index, last.admit(call, &path)?.expect("it is paid, or has this call")))
         });
         let (index, id) = match sent {
             Ok(sent) => sent,

@@ -38,6 +38,8 @@ pub struct Payment {
 pub struct Attempt {
     /// No other attempt of any payment has it.
     pub id: u64,
+    /// A random number that every copy of the call that asked for it has.
+    pub call: u64,
     /// Its route.
     pub path: Path,
     /// When it was logged.
@@ -114,9 +116,17 @@ impl Payment {
         self.attempts.iter().filter(|attempt| attempt.fault().is_none())
     }
 
-    /// Decides on an attempt along `path`. It gets `None` if it may be sent. If the payment needs
-    /// no more, and has that very attempt, the call is a repeat and gets that attempt's id.
-    pub fn admit(&self, path: &Path) -> Result<Option<u64>, Refused> {
+    /// The attempt that another copy of this call has made.
+    pub fn made_by(&self, call: u64, path: &Path) -> Option<&Attempt> {
+        self.attempts.iter().find(|attempt| attempt.call == call && attempt.path == *path)
+    }
+
+    /// Decides on an attempt along `path`: `None` if it may be sent, or the id of the one that it
+    /// repeats. A new call is taken for a repeat only if the payment has no room for it.
+    pub fn admit(&self, call: u64, path: &Path) -> Result<Option<u64>, Refused> {
+        if let Some(made) = self.made_by(call, path) {
+            return Ok(Some(made.id));
+        }
         let is_paid = self.preimage().is_some();
         let carried: Msat = self.standing().map(|attempt| attempt.path.amount()).sum();
         let differs = |a: &Attempt| (a.path.payee(), a.path.secret) != (path.payee(), path.secret);

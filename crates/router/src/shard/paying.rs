@@ -46,6 +46,7 @@ impl Shard {
     pub fn send_attempt(
         &mut self,
         hash: PaymentHash,
+        call: u64,
         path: Path,
         sealed: Sealed,
     ) -> Result<(u64, u64), Refused> {
@@ -53,13 +54,13 @@ impl Shard {
             None => {
                 self.open_payment(Order { hash, amount: path.total, request: String::new() })?
             }
-            Some(payment) => match payment.admit(&path)? {
+            Some(payment) => match payment.admit(call, &path)? {
                 Some(id) => return Ok((payment.index, id)),
                 None => self.check_room_for_payments()?,
             },
         }
         let (id, index) = (self.count(|c| &mut c.attempts), self.state.own.payments[&hash].index);
-        let attempt = Attempt { id, path, sent_unix_ms: self.now.unix_ms, end: None };
+        let attempt = Attempt { id, call, path, sent_unix_ms: self.now.unix_ms, end: None };
         self.change_own(Change::Attempt(hash, attempt.into()));
         self.change_own(Change::Onion(id, Some((hash, sealed))));
         self.turn.output.payments.push(hash);

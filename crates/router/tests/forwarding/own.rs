@@ -162,6 +162,16 @@ fn a_repeated_call_gets_the_attempt_that_it_made_and_nothing_exceeds_the_total()
 }
 
 #[test]
+fn a_copy_of_a_call_is_no_second_part_and_a_new_call_on_the_same_route_is() {
+    let mut node = Fixture::new();
+    let half = to_receiver(&node, HALF);
+    assert_eq!(node.send_as(7, KNOWN.hash(), &half), Ok((1, 1)));
+    node.take_over();
+    assert_eq!(node.send_as(7, KNOWN.hash(), &half), Ok((1, 1)));
+    assert_eq!(node.send_as(8, KNOWN.hash(), &half), Ok((1, 2)));
+}
+
+#[test]
 fn a_payment_lasts_between_attempts_until_its_caller_its_time_or_its_instance_ends() {
     let mut node = Fixture::new();
     let order = Order { hash: UNKNOWN.hash(), amount: AMOUNT, request: String::new() };
@@ -284,6 +294,24 @@ fn every_htlc_that_pays_no_open_invoice_gets_the_same_answer() {
     assert_eq!(refusal(&mut node, &open, &good, |_| ()), same, "expired");
     assert_book_is_empty(&node);
     assert_eq!(balances(&node), [START, START + AMOUNT]);
+}
+
+/// CVE-2020-26896: LND answered such an HTLC from its invoices, on chain.
+#[test]
+fn a_forward_with_the_hash_of_an_invoice_never_gets_its_preimage() {
+    let mut node = Fixture::new();
+    let invoice = Invoice { hash: UNKNOWN.hash(), preimage: UNKNOWN, ..node.sign_invoice(None) };
+    node.at_home(|shard| shard.add_invoice(invoice)).unwrap();
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(3));
+    node.settle();
+    let key = node.key(PAYER);
+    node.turn(PAYER, |shard| shard.handle_finding(key, Finding::Spent));
+    node.take_over();
+    node.wait(2);
+    assert_eq!(node.peers[RECEIVER].received, [UNKNOWN.hash()]);
+    assert_eq!(node.channel(PAYER).incoming().next().unwrap().preimage(), None);
+    assert_eq!(node.ended(), []);
 }
 
 #[test]

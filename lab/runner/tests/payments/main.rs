@@ -167,12 +167,12 @@ fn parts_failures_and_lists_are_as_lnds_clients_expect() {
             (FailureCode::FeeInsufficient, 1)
         );
 
-        let first = send(&paid, round(scenario, 0, &paid, 70_000));
+        let first = send(&paid, round(scenario, 0, &paid, 30_000));
         let is_held = |rows: Vec<Value>| rows.iter().filter(|row| row["htlcs"] == 1).count() == 2;
         scenario.eventually("the part", || is_held(picket(scenario, "channels")).then_some(()));
         scenario.take_over();
         assert!(runtime.block_on(host.look_up(&paid.r_hash)).r_preimage.is_empty());
-        let second = send(&paid, round(scenario, 1, &paid, 30_000));
+        let second = send(&paid, round(scenario, 1, &paid, 70_000));
         for part in [first, second] {
             assert_eq!(end(part).unwrap().status(), HtlcStatus::Succeeded);
         }

@@ -55,7 +55,7 @@ pub fn make_calls(calls: &Calls, home: &mut Shard, schedule: &mut Schedule) -> R
         match call {
             Call::Send(hash, path) => {
                 let sealed = path.seal(hash, schedule.rng.random())?;
-                home.send_attempt(hash, path, sealed).map(drop)
+                home.send_attempt(hash, schedule.rng.random(), path, sealed).map(drop)
             }
             Call::AddInvoice(invoice) => home.add_invoice(invoice).map(drop),
         }
