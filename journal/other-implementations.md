@@ -88,3 +88,74 @@ and again, over a list of channels that was out of order, which has nothing to d
 
 The highest rate, and the most channels that LND's cluster carries, were not measured: the machine was never
 quiet.
+
+## The rival on idle machines
+
+Each run had a virtual machine of 8 cores to itself. Picket was `4f661ef`. The peers were twelve LND nodes,
+unless a row says otherwise. A row may join runs from several machines. Seconds until the first payment, and until
+every peer was served:
+
+| Hub, channels | Crash | Host loss | Freeze of 20 s |
+|---|---|---|---|
+| Picket, 48 | 0.6/1.5, 0.6/1.0, 0.6/1.9; 0.4/0.8, 0.3/0.6, 0.4/0.8; 0.4/0.7, 0.5/0.8, 0.7/1.3 | 0.6/1.2, 0.7/1.2, 0.5/1.1; 0.5/1.1, 0.6/1.1, 0.4/0.9 | 0.8/1.5, 1.3/1.9, 2.0/2.5; 1.1/1.4, 0.5/1.6, 1.9/3.2 |
+| LND 90 s, 48 | 109/110, 89/91, 107/116 | 84/84, 109/110, stuck; 114/120, 130/131 | 21/22, 21/22, 22/24 |
+| LND 15 s, 48 | 31/33, 33/34, 45/46 | 43/44, 36/47, 98/102 and stuck; hung | 38/40, payment lost |
+| LND 10 s, 48 | 22/22, 27/28, 26/26 | 30/31, 47/48, 32/42 | 80/82, two leaders, payment lost; 29/31, payment lost |
+| LND 5 s, 48 | stuck; 29/31 and stuck; 32/34, 32/34, 35/36 | 20/20, 29/117 with two leaders, and a third that is void | 16/20, and then a new leader every 10 s |
+| LND 2 s, 48 | stuck; 22/23, 16/17 | 15/17, 35/36 and two leaders, 31/111 and two leaders | not run |
+| LND 15 s, 204 | 60/75, 68/76, 81/89 | 101/102 | not run |
+| LND 5, 10 and 15 s, 48, after the rate | 366/369, 353/354, 352/365 | | |
+| LND 5 and 90 s, 204, after the rate | Stopped after 10 minutes with not all peers served | | |
+| LND 2 s, 200, after the rate, four LND and four LDK peers | 285/317, 144/147, 90/123 and stuck | | |
+| Picket, the same, on that machine | 0.7/2.5, 0.4/1.1, 0.7/1.9 | 0.7/1.4, 0.8/1.1, 0.5/1.4 | 1.1/2.8, 0.9/1.3, 1.1/1.9 |
+| Picket, 1,000, those peers | 0.6/10, 0.5/11, 0.6/1.1; 1.0/15, 0.7/13, 0.8/12 | 0.5/1.3, 0.6/10, 1.1/11; 0.6/1.5 | 0.9/10 |
+| Picket, 4,000, those peers | 0.5/133 | | |
+
+"Stuck" means that an HTLC was still pending minutes later. Hub and peers were all LND, and we did not find
+which held it up. "Hung" gave no result in six minutes, and we did not look why.
+
+Payments a second, in turn on one machine with 12 channels: Picket 187, 137, 145; LND 34, 39, 35; Picket 204, 164,
+183; LND 29, 26, 25; Picket 172, 136, 143; LND 33, 32, 32. With four LND and four LDK peers Picket made 83 to 93
+with 200 channels against LND's 5, 29 and 37; and 59 to 77 with 4,000, for which the peers used about 6 cores.
+
+What we got wrong at first:
+
+- **We aimed at 4,000 channels.** Picket opened them in 308 s. LND's cluster dropped a peer while opening its second
+  hundred at once, and with 36 at a time each round took longer than the last.
+- **We measured the rate before the faults,** and took LND's six minutes for the cost of its channels. It was the
+  same with 48, and a tenth of that without the 2,000 or so forwards before. The rate now comes last, which favours LND.
+- **Picket's 10 s with 1,000 channels looked like a timer of ours.** It was LND reading 250 repeated `channel_ready`
+  at 23 a second, on sessions that were not resumed. BOLT 2 demands them for channels that were never used. With 1,000
+  to a peer it read 6 a second, missed a pong, and began again. Sending them behind other traffic might help; we have
+  not tried.
+- **LND checked its lease once a minute** in the first race. Three times a term did not stop the loss in a freeze.
+
+## lnprototest
+
+The suite predicts every signature, so it must know the node's keys. Ours come from a random number for each
+channel. Working them out in the runner would not do, since some tests name the points outright. So the test
+build, which has the deliberate faults, takes the suite's keys with `PICKET_SABOTAGE=known-keys`.
+
+The suite's own runner lets a hang-up or a silence pass at the end of a test. Ours ends each connection with a
+ping, which is how the first fault showed.
+
+| Seen | Cause | Now |
+|---|---|---|
+| We hung up on an empty `init` | We wanted the features that BOLT 9 now assumes, for safety. But the messages that need them are refused without their fields anyway | Accepted |
+| We refused a temporary channel id of zeros | A refusal by that id would fail all of the peer's channels | Refused only if the peer has one |
+
+## Failures read by Eclair and LDK
+
+Neither takes a route with fees and expiries from its caller. Each is given an invoice from a node that nobody
+runs, whose hint has the wrong fee, delta or channel. Both read all twelve kinds. LDK then found no route through us
+at all: `expiry_too_far` has no flag, and it takes that for a permanent failure of the node. We still send it, as
+BOLT 4 says, since LDK's own limit is half of ours.
+
+## The lab's peers
+
+The workload format fixes a second connection, the redial and the silence, or leaves them to the file. So the
+recorded habits went into a file, `lab/peers/recorded.toml`, and the code stayed. It passed on a loaded machine,
+with 99% of channels back within 0.52 s, less their allowances. Three differences remain. The lab's peers dial all
+three hosts, as the format says. They keep a replaced connection to another host open, which is harder on us. And
+they ping five times in each timeout: fewer pings would make them give up sooner, and counting from the ping would
+make them outlast the format's allowance. The file lengthens each silence to make up for that.
