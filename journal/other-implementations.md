@@ -105,7 +105,7 @@ every peer was served:
 | LND 2 s, 48 | stuck; 22/23, 16/17 | 15/17, 35/36 and two leaders, 31/111 and two leaders | not run |
 | LND 15 s, 204 | 60/75, 68/76, 81/89 | 101/102 | not run |
 | LND 5, 10 and 15 s, 48, after the rate | 366/369, 353/354, 352/365 | | |
-| LND 5 and 90 s, 204, after the rate | Stopped after 10 minutes with not all peers served | | |
+| LND 5 and 90 s, 204, after the rate | No result after 10 minutes, and stopped | | |
 | LND 2 s, 200, after the rate, four LND and four LDK peers | 285/317, 144/147, 90/123 and stuck | | |
 | Picket, the same, on that machine | 0.7/2.5, 0.4/1.1, 0.7/1.9 | 0.7/1.4, 0.8/1.1, 0.5/1.4 | 1.1/2.8, 0.9/1.3, 1.1/1.9 |
 | Picket, 1,000, those peers | 0.6/10, 0.5/11, 0.6/1.1; 1.0/15, 0.7/13, 0.8/12 | 0.5/1.3, 0.6/10, 1.1/11; 0.6/1.5 | 0.9/10 |
