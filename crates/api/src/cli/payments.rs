@@ -144,9 +144,14 @@ pub(super) fn print_payments(printer: Printer<'_>, payments: Vec<Payment>) -> Re
             payment.htlcs.len(),
             (status == payment::PaymentStatus::Succeeded).then_some(&payment.payment_preimage),
             (status == payment::PaymentStatus::Failed).then(|| {
-                let reason = payment.failure_reason().as_str_name();
-                let reason = words(reason.trim_start_matches("FAILURE_REASON_"));
-                last.and_then(failure).map_or(reason.clone(), |last| format!("{reason}: {last}"))
+                use PaymentFailureReason::*;
+                let reason = payment.failure_reason();
+                let name = words(reason.as_str_name().trim_start_matches("FAILURE_REASON_"));
+                match (reason, last.and_then(failure)) {
+                    (_, None) => name,
+                    (FailureReasonError | FailureReasonIncorrectPaymentDetails, Some(last)) => last,
+                    (_, Some(last)) => format!("{name}: {last}"),
+                }
             }),
         ]
     };

@@ -261,6 +261,22 @@ fn a_receipt_is_claimed_though_its_channel_closes_before_the_preimage_gets_there
 }
 
 #[test]
+fn a_receipt_holds_under_a_successor_that_would_not_have_taken_the_htlc() {
+    let mut node = Fixture::new();
+    let [first, second] = [(); 2].map(|()| node.invoice(Some(AMOUNT)));
+    node.offer(RECEIVER, first.hash, &to_node(&node, &first, AMOUNT), |_| ());
+    while node.ended().is_empty() {
+        assert!(node.step());
+    }
+    node.reconfigure(|settings| settings.limits.max_unclaimable_sat = Some(0));
+    take_over_and_reconnect(&mut node);
+    node.settle();
+    assert_eq!(node.peers[RECEIVER].outcomes, [Outcome::Fulfilled(first.preimage)]);
+    let path = to_node(&node, &second, AMOUNT);
+    assert_eq!(refusal(&mut node, &second, &path, |_| ()).code, 0x2002);
+}
+
+#[test]
 fn every_htlc_that_pays_no_open_invoice_gets_the_same_answer() {
     let mut node = Fixture::new();
     let [open, paid, cancelled] = [(); 3].map(|()| node.invoice(Some(AMOUNT)));
