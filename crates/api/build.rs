@@ -2,7 +2,9 @@
 
 fn main() -> std::io::Result<()> {
     let serde = "#[derive(serde::Serialize, serde::Deserialize)]";
+    let out = std::env::var("OUT_DIR").expect("Cargo sets it");
     tonic_prost_build::configure()
+        .file_descriptor_set_path(format!("{out}/protos.bin"))
         .type_attribute(".picket", serde)
         // Hosts of different releases exchange these during an upgrade.
         .message_attribute(".picket", "#[serde(default)]")
@@ -12,6 +14,7 @@ fn main() -> std::io::Result<()> {
                 "proto/invoicesrpc.proto",
                 "proto/routerrpc.proto",
                 "proto/picket.proto",
+                "proto/books.proto",
                 "proto/verrpc.proto",
                 "proto/walletrpc.proto",
             ],

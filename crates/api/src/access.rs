@@ -34,7 +34,7 @@ pub enum Call {
 }
 
 /// The changes that the fees token may make.
-const PRICING: [&str; 3] = [
+pub const PRICING: [&str; 3] = [
     "/lnrpc.Lightning/UpdateChannelPolicy",
     "/routerrpc.Router/UpdateChanStatus",
     "/picket.Operator/SetFees",
@@ -94,6 +94,10 @@ impl Call {
             | ("routerrpc.Router", "BuildRoute") => Self::Read,
             ("routerrpc.Router", "ResetMissionControl") => Self::Set,
             ("routerrpc.Router", "SendPaymentV2") => Self::SpendStream,
+            ("picket.Books", "Export" | "ListActions" | "ListFailures" | "ListCoins")
+            | ("lnrpc.Lightning", "GetTransactions" | "ListUnspent")
+            | ("walletrpc.WalletKit", "ListUnspent") => Self::Read,
+            ("routerrpc.Router", "SubscribeHtlcEvents") => Self::Stream,
             ("picket.Operator", "Status") => Self::Status,
             _ => return Err(Status::unimplemented(format!("Picket does not implement {path}"))),
         })
@@ -116,6 +120,12 @@ pub fn keyholder_token(config: &Config) -> anyhow::Result<String> {
     Ok(hex::encode(config.seed()?.derive("api keyholder")))
 }
 
+fn hash_of(headers: &HeaderMap) -> Option<sha256::Hash> {
+    let file = hex::decode(headers.get(TOKEN_HEADER)?).ok()?;
+    let presented = file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&file).trim_ascii();
+    Some(sha256::Hash::hash(presented))
+}
+
 pub struct Tokens {
     keyholder: sha256::Hash,
     instance: Arc<Instance>,
@@ -127,11 +137,19 @@ impl Tokens {
         Ok(Self { keyholder, instance })
     }
 
+    /// The kind and the id of the token in `headers`, which has been admitted.
+    pub fn name(&self, headers: &HeaderMap) -> String {
+        let (hash, choices) = (hash_of(headers), self.instance.member.choices());
+        match choices.tokens.iter().find(|token| Some(token.sha256) == hash) {
+            Some(token) => format!("{}:{}", token.kind, token.id()),
+            None if hash == Some(self.keyholder) => "seed".to_owned(),
+            None => "revoked".to_owned(),
+        }
+    }
+
     /// What the token in `headers` allows. Only hashes are compared, so timing shows nothing.
     pub fn access(&self, headers: &HeaderMap) -> Option<Access> {
-        let file = hex::decode(headers.get(TOKEN_HEADER)?).ok()?;
-        let presented = file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&file).trim_ascii();
-        let hash = sha256::Hash::hash(presented);
+        let hash = hash_of(headers)?;
         let choices = self.instance.member.choices();
         let is =
             |kind| choices.tokens.iter().any(|token| token.sha256 == hash && token.kind == kind);

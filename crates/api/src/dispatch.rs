@@ -9,6 +9,7 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
+use futures_util::TryFutureExt;
 use http_body_util::BodyExt;
 use picket_config::{Config, HostId, Service};
 use picket_log::{Epoch, Head, Role};
@@ -20,6 +21,7 @@ use tonic::{Code, Status};
 use tower::ServiceExt;
 
 use crate::access::{Call, TOKEN_HEADER, Tokens};
+use crate::books::actions::Begun;
 use crate::instance::Instance;
 use crate::resend::{CALL_NUMBER, is_unstarted, never_arrived, rebuild, unstarted};
 use crate::stamp::Stamp;
@@ -137,7 +139,12 @@ impl Dispatcher {
             if call == Call::Status || self.instance.is_serving(&status) {
                 // This host may have gone by its files, or by an older log, when the call came.
                 self.tokens.admit(parts.uri.path(), &parts.headers)?;
-                return self.answer_here(call, copy()).await;
+                let action =
+                    self.instance.attached.get().filter(|_| !call.is_read()).map(|active| {
+                        let token = self.tokens.name(&parts.headers);
+                        Begun::new(active.node.clone(), token, parts.uri.path(), &body)
+                    });
+                return self.answer_here(call, copy(), action).await;
             }
             if let Some(head) = head.filter(|_| passed_on.is_none())
                 && let Some(host) = self.other_holder(head)
@@ -196,8 +203,14 @@ impl Dispatcher {
         &self,
         call: Call,
         request: Request<tonic::body::Body>,
+        action: Option<Begun>,
     ) -> Result<Response, Status> {
-        let answer = self.local.clone().oneshot(request);
+        let answer = self.local.clone().oneshot(request).and_then(async |response| {
+            if let Some(action) = action {
+                action.end(Status::from_header_map(response.headers())).await;
+            }
+            Ok(response)
+        });
         let Ok(response) = if call == Call::Set {
             let turn = self.setting.clone().lock_owned().await;
             // The turn lasts until the change is made, even if the caller hangs up.

@@ -5,6 +5,7 @@
 
 mod access;
 mod active;
+pub mod books;
 pub mod cli;
 mod dispatch;
 mod input;

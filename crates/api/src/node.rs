@@ -14,6 +14,7 @@ use picket_log::{Status, Takeover};
 use picket_onchain::Feerates;
 use picket_router::{Applicant, OpenRequest};
 
+use crate::books::Accounts;
 use crate::model::{PolicyChange, PolicyInForce, Snapshot};
 use crate::proto::picket::Activity;
 use crate::shared::{Choices, Outage};
@@ -68,6 +69,8 @@ pub trait Node: Send + Sync {
     fn wallet(&self) -> Result<(Balance, Amount), Failure>;
     /// The node's own invoices and payments. It never blocks.
     fn payments(&self) -> Arc<dyn crate::Payments>;
+    /// The books, the record of actions and the failed forwards.
+    fn accounts(&self) -> &dyn Accounts;
     /// The settings and tokens.
     fn choices(&self) -> Result<Arc<Choices>, Failure>;
     /// The graph of other nodes' channels, which is not in the log.

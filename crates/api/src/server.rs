@@ -11,12 +11,14 @@ use tokio::runtime::Runtime;
 use tonic::service::Routes;
 
 use crate::active::Active;
+use crate::books::Bookkeeper;
 use crate::dispatch::{Dispatcher, dispatch};
 use crate::instance::{HOST_PATH, Instance};
 use crate::lnd::Lnd;
 use crate::operator::Operations;
 use crate::proto::invoicesrpc::invoices_server::InvoicesServer;
 use crate::proto::lnrpc::lightning_server::LightningServer;
+use crate::proto::picket::books_server::BooksServer;
 use crate::proto::picket::operator_server::OperatorServer;
 use crate::proto::routerrpc::router_server::RouterServer;
 use crate::proto::verrpc::versioner_server::VersionerServer;
@@ -62,6 +64,7 @@ impl Api {
             .add_service(RouterServer::new(Lnd(instance.clone())))
             .add_service(WalletKitServer::new(Lnd(instance.clone())))
             .add_service(VersionerServer::new(Lnd(instance.clone())))
+            .add_service(BooksServer::new(Bookkeeper::new(instance.clone())))
             .add_service(OperatorServer::new(Operations(instance.clone())));
         let dispatcher = Dispatcher::new(instance.clone(), services.prepare(), &tls.ca_pem)?;
         let dispatcher = Arc::new(dispatcher);

@@ -67,6 +67,10 @@ impl Fundings {
         self.all.contains_key(&key)
     }
 
+    pub fn get(&self, key: ChannelKey) -> Option<&Watch> {
+        self.all.get(&key).map(|funding| &funding.watch)
+    }
+
     /// The channels that name an output of the transaction `txid`.
     pub fn naming(&self, txid: &Txid) -> impl Iterator<Item = &Watch> {
         self.by_txid.get(txid).into_iter().flatten().map(|key| &self.all[key].watch)

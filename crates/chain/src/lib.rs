@@ -6,6 +6,7 @@
 //! Every byte that it sends passes the gate, and a broadcast also waits for the log to commit.
 
 mod bidder;
+mod books;
 mod closes;
 mod follower;
 mod fundings;
@@ -17,6 +18,7 @@ mod source;
 mod state;
 mod wallet;
 
+pub use books::{Coin, Purse, Worth};
 pub use node::{Breaches, Handle, Needs, Node, Retired};
 pub use pulse::Pulse;
 pub use service::{Options, Service};

@@ -9,13 +9,15 @@ use anyhow::{Context, Result};
 use bitcoin::{Address, Amount, FeeRate, TxOut, Txid};
 use parking_lot::{Mutex, MutexGuard};
 use picket_channel::{ChannelKey, CommitmentNumber, RetiredHtlc};
+use picket_history::Booking;
 use picket_log::Position;
-use picket_onchain::{Finding, ToChain, View};
+use picket_onchain::{Finding, Holdings, ToChain, View};
 
+use crate::books::Step;
 use crate::follower::GRACE;
 use crate::source::Source;
 use crate::state::Record;
-use crate::{Pulse, State};
+use crate::{Pulse, Purse, State, Worth};
 
 /// A successor has heard from no source yet. For this long, that does not mean that none answers.
 const FIRST_READING_WITHIN: Duration = Duration::from_secs(2);
@@ -25,10 +27,14 @@ pub type Breaches = HashMap<ChannelKey, CommitmentNumber>;
 /// The retired HTLCs of those commitments.
 pub type Retired = HashMap<ChannelKey, Vec<RetiredHtlc>>;
 
-/// What the service needs from the node. Only [`Node::retired_htlcs`] may block.
+/// What the service needs from the node. Only [`Node::retired_htlcs`] may block for long.
 pub trait Node: Send + Sync {
     /// Appends one record to the log. Every replica must pass it to [`State::apply`].
     fn append(&self, record: &[u8]);
+    /// The same, with steps of the books in the same record of the log.
+    fn book(&self, record: &[u8], bookings: Vec<Booking>);
+    /// Calls `count` while no channel changes, unless the shards are too busy to stop for it.
+    fn hold_channels(&self, count: &mut dyn FnMut(&Holdings));
     /// Asks the log to commit now, even into a full store, and returns the position of its last record, whoever wrote it.
     fn flush(&self) -> Position;
     /// Tells every shard.
@@ -52,7 +58,11 @@ pub struct Needs {
     pub overdue_claims: u32,
 }
 
+pub(crate) type Audit = Box<dyn FnOnce(Worth, &Holdings) + Send>;
+
 pub(crate) enum Command {
+    Audit(Audit),
+    Purse(Sender<Option<Purse>>),
     Shard(ToChain),
     NewAddress(Sender<Address>),
     Withdraw {
@@ -94,6 +104,12 @@ impl Journal {
         self.node.append(&record.encode());
         state.change(record);
     }
+
+    pub fn book(&self, record: Record, bookings: Vec<Booking>) {
+        let mut state = self.state();
+        self.node.book(&record.encode(), bookings);
+        state.change(record);
+    }
 }
 
 /// Reaches a running service from other threads.
@@ -118,6 +134,9 @@ impl Handle {
         let state = self.journal.state();
         let image = Record::Checkpoint(Box::new(state.clone()), state.awaited.clone()).encode();
         self.journal.node.append(&image);
+        if state.books.is_open {
+            self.journal.node.append(&Record::Books(Step::Image(state.books.clone())).encode());
+        }
         image.len() as u64
     }
 
@@ -173,6 +192,27 @@ impl Handle {
         {
             std::thread::sleep(Duration::from_millis(10));
         }
+    }
+
+    /// Counts what the node owns, and calls `then` before anything that the books record changes.
+    /// `None` if the shards were too busy, or the node has never reached the chain.
+    pub fn audit<T: Send + 'static>(
+        &self,
+        then: impl FnOnce(Worth, &Holdings) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, answer) = mpsc::channel();
+        self.command(Command::Audit(Box::new(move |worth, all| {
+            drop(reply.send(then(worth, all)))
+        })));
+        answer.recv().ok()
+    }
+
+    /// The wallet's coins, and our unconfirmed transactions.
+    pub fn purse(&self) -> Result<Purse> {
+        let (reply, purse) = mpsc::channel();
+        self.command(Command::Purse(reply));
+        let purse = purse.recv().ok().flatten();
+        purse.context("the node has not reached a chain source yet; check `[[chain]]`")
     }
 
     /// Returns once the service has acted on all that it has been sent, and has logged the result.

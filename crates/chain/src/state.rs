@@ -11,6 +11,8 @@ use picket_onchain::deadlines::{FINAL, is_buried};
 use picket_onchain::{Bid, CloseKind, Feerates, Progress, Spend, Trail, View};
 use serde::{Deserialize, Serialize};
 
+use crate::books::pruning::Pruning;
+use crate::books::{Books, Step};
 use crate::fundings::Fundings;
 
 /// The deepest reorganisation that can be followed.
@@ -30,7 +32,7 @@ pub struct State {
     pub(crate) closes: BTreeMap<ChannelKey, Close>,
     /// By the id of each one's last transaction. The live ones are the wallet's coin reservations.
     pub(crate) attempts: BTreeMap<Txid, Attempt>,
-    /// The blocks that touch the wallet, with only those transactions.
+    /// The blocks that touch the wallet, with only those transactions, until they are pruned.
     pub(crate) wallet: Vec<(Height, Block)>,
     /// The index of the last address given out.
     pub(crate) revealed: Option<u32>,
@@ -43,6 +45,9 @@ pub struct State {
     /// [`Record::Checkpoint`] holds it beside the rest, which is stored as 0.1.0 stored it.
     #[serde(skip)]
     pub(crate) awaited: BTreeMap<ChannelKey, Height>,
+    /// [`Step::Image`] holds it, after each checkpoint.
+    #[serde(skip)]
+    pub(crate) books: Books,
 }
 
 /// The wallet's money.
@@ -169,6 +174,8 @@ pub(crate) enum Record {
     Checkpoint(Box<State>, BTreeMap<ChannelKey, Height>),
     /// These funding outputs are missing at the tip.
     Awaited(Vec<ChannelKey>),
+    Books(Step),
+    Pruned(Pruning),
 }
 
 impl Record {
@@ -224,7 +231,9 @@ impl State {
     pub(crate) fn change(&mut self, record: Record) {
         match record {
             Record::Image(image) => *self = *image,
-            Record::Checkpoint(image, awaited) => *self = State { awaited, ..*image },
+            Record::Checkpoint(image, awaited) => {
+                *self = State { awaited, books: std::mem::take(&mut self.books), ..*image };
+            }
             // A load that starts at a checkpoint meets these before the image that includes them.
             _ if self.recent.is_empty() => {}
             Record::Connected(digest) => self.connect(digest),
@@ -244,8 +253,11 @@ impl State {
                 }
                 self.trails.remove(&key);
                 self.displaced.remove(&key);
+                self.books.settled.remove(&key);
                 self.attempts.retain(|_, attempt| attempt.key != Some(key));
             }
+            Record::Books(step) => self.books.change(step),
+            Record::Pruned(pruning) => pruning.apply(self),
             Record::Revealed(index) => self.revealed = Some(index),
             Record::Balance(balance) => self.balance = balance,
             Record::Market(market) => self.market = market,

@@ -19,6 +19,8 @@ use picket_onchain::Input;
 
 use crate::State;
 
+const KEYCHAINS: [KeychainKind; 2] = [KeychainKind::External, KeychainKind::Internal];
+
 pub(crate) struct Wallet {
     master: Xpriv,
     bdk: bdk_wallet::Wallet,
@@ -51,6 +53,11 @@ impl Wallet {
         if let Some(index) = state.revealed {
             wallet.bdk.reveal_addresses_to(KeychainKind::External, index).for_each(drop);
         }
+        for (keychain, last) in KEYCHAINS.into_iter().zip(state.books.used) {
+            let Some(last) = last else { continue };
+            wallet.bdk.reveal_addresses_to(keychain, last).for_each(drop);
+            (0..=last).for_each(|index| _ = wallet.bdk.mark_used(keychain, index));
+        }
         wallet.connect(state.wallet.iter().map(|(height, block)| (*height, block)));
         wallet
     }
@@ -77,8 +84,33 @@ impl Wallet {
 
     /// What `tx` pays the wallet.
     pub fn received(&self, tx: &Transaction) -> Amount {
-        let ours = tx.output.iter().filter(|output| self.bdk.is_mine(output.script_pubkey.clone()));
-        ours.map(|output| output.value).sum()
+        tx.output.iter().filter(|output| self.owns(output)).map(|output| output.value).sum()
+    }
+
+    pub fn owns(&self, output: &TxOut) -> bool {
+        self.bdk.is_mine(output.script_pubkey.clone())
+    }
+
+    /// The value of a confirmed output of the wallet's, spent or not.
+    pub fn value_of(&self, outpoint: &OutPoint) -> Option<Amount> {
+        self.bdk.spk_index().txout(*outpoint).map(|(_, output)| output.value)
+    }
+
+    /// Its coins, each with its block.
+    pub fn unspent(&self) -> impl Iterator<Item = (OutPoint, TxOut, Option<Height>)> {
+        self.bdk.list_unspent().map(|coin| {
+            let height = coin.chain_position.confirmation_height_upper_bound();
+            (coin.outpoint, coin.txout, height.map(Height))
+        })
+    }
+
+    /// The last address for deposits, and for change, that a transaction of this wallet's pays.
+    pub fn last_used(&self) -> [Option<u32>; 2] {
+        KEYCHAINS.map(|keychain| self.bdk.spk_index().last_used_index(keychain))
+    }
+
+    pub fn address_of(&self, output: &TxOut) -> Option<Address> {
+        Address::from_script(&output.script_pubkey, self.bdk.network()).ok()
     }
 
     /// The first output of `tx` that pays the wallet.

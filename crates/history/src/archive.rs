@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::entry;
+use crate::entry::{self, Entry};
 use crate::own::{self, OwnMark};
 use crate::segment::{Segment, Tip};
 use crate::state::History;
+use crate::{Action, Answer, Booking};
 
 /// Where to get a segment that this host lacks.
 pub trait OtherHosts: Send + Sync {
@@ -46,19 +47,34 @@ pub(crate) struct Summary {
     pub(crate) fees_msat: u64,
     pub(crate) unix_ms: RangeInclusive<u64>,
     pub(crate) own: Arc<[OwnMark]>,
+    pub(crate) actions_unix_ms: RangeInclusive<u64>,
+    /// Every question to the books needs all of these, and they are few beside the forwards.
+    pub(crate) bookings: Arc<[Booking]>,
 }
 
 impl Summary {
     fn of(segment: &Segment) -> Self {
-        let (forwards, first, last) = entry::forwards(segment.entries()).fold(
-            (0, u64::MAX, 0),
-            |(count, first, last), forward| {
-                (count + 1, forward.unix_ms.min(first), forward.unix_ms.max(last))
-            },
-        );
-        let fees_msat = entry::forwards(segment.entries()).map(|forward| forward.fee_msat).sum();
-        let own = own::marks(segment.entries(), segment.tip().number - 1).collect();
-        Self { tip: segment.tip(), own, forwards, fees_msat, unix_ms: first..=last }
+        let (mut forwards, mut fees_msat, mut bookings) = (0, 0, Vec::new());
+        let (mut times, mut action_times) = ((u64::MAX, 0), (u64::MAX, 0));
+        let widen =
+            |span: &mut (u64, u64), unix_ms| *span = (span.0.min(unix_ms), span.1.max(unix_ms));
+        for entry in entry::decode(segment.entries()) {
+            match entry {
+                Entry::Forward(forward) => {
+                    (forwards, fees_msat) = (forwards + 1, fees_msat + forward.fee_msat);
+                    widen(&mut times, forward.unix_ms);
+                }
+                Entry::Action(Action { unix_ms, .. }) | Entry::Answer(Answer { unix_ms, .. }) => {
+                    widen(&mut action_times, unix_ms);
+                }
+                Entry::Booking(booking) => bookings.push(booking),
+                _ => {}
+            }
+        }
+        let (unix_ms, actions_unix_ms) = (times.0..=times.1, action_times.0..=action_times.1);
+        let (tip, bookings) = (segment.tip(), bookings.into());
+        let own = own::marks(segment.entries(), tip.number - 1).collect();
+        Self { tip, own, forwards, fees_msat, unix_ms, actions_unix_ms, bookings }
     }
 }
 

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Action, Answer, Booking};
+
 /// One settled forward: a line of the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Forward {
@@ -34,6 +36,12 @@ pub enum Entry {
     },
     /// A payment or an invoice of the node's own that has ended.
     Own(Box<crate::Own>),
+    /// A step of the books.
+    Booking(Booking),
+    /// An operator's call began.
+    Action(Action),
+    /// It ended.
+    Answer(Answer),
 }
 
 /// The entries in `bytes`, which this crate encoded and a hash or the log has vouched for.
@@ -51,6 +59,14 @@ pub(crate) fn decode(mut bytes: &[u8]) -> impl Iterator<Item = Entry> {
 pub(crate) fn forwards(bytes: &[u8]) -> impl Iterator<Item = Forward> {
     decode(bytes).filter_map(|entry| match entry {
         Entry::Forward(forward) => Some(forward),
+        _ => None,
+    })
+}
+
+/// The steps of the books among the entries in `bytes`.
+pub(crate) fn bookings(bytes: &[u8]) -> impl Iterator<Item = Booking> {
+    decode(bytes).filter_map(|entry| match entry {
+        Entry::Booking(booking) => Some(booking),
         _ => None,
     })
 }

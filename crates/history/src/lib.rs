@@ -1,19 +1,28 @@
-//! What grows for ever: the forwarding ledger, and what a penalty needs for revoked HTLC outputs.
+//! What grows for ever: the forwarding ledger, the books, what operators did, and what a penalty
+//! needs for revoked HTLC outputs.
 //!
 //! [`Entry`]s reach every host through the log and collect in [`History`]. About once a megabyte
 //! they are sealed into a segment, which names the hash of the one before it. The [`Archive`] keeps
 //! segments on a host's disk. Once the hosts hold a segment, the log keeps only the [`Tip`] of that
 //! chain, so the store does not grow with the past.
 
+mod action;
 mod archive;
+mod booking;
+mod books;
 mod entry;
+mod failures;
 mod own;
 mod query;
 mod segment;
 mod state;
 
+pub use action::{Action, Answer};
 pub use archive::{Archive, Error, OtherHosts};
+pub use booking::{Block, Booking, Incoming, Kind, Line, Transaction};
+pub use books::Books;
 pub use entry::{Entry, Forward};
+pub use failures::{FAILURES_KEPT, Failed, FailureId, Failures, Reason};
 pub use own::{Own, OwnKind, OwnMark};
 pub use segment::Tip;
 pub use state::{Change, History, Saving};

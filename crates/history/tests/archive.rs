@@ -4,7 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use picket_history::{
-    Archive, Change, Entry, Error, Forward, History, OtherHosts, Own, OwnKind, Saving,
+    Action, Answer, Archive, Booking, Change, Entry, Error, Forward, History, Kind, Line,
+    OtherHosts, Own, OwnKind, Saving,
 };
 use tempfile::TempDir;
 
@@ -212,4 +213,54 @@ fn an_own_payment_is_found_by_hash_and_by_index_in_whichever_segment() {
     let paid = archive.own_marks(&history, OwnKind::Invoice, |mark| mark.is_paid).unwrap();
     let due: Vec<_> = (1..=100).step_by(2).map(|index| own(OwnKind::Invoice, index)).collect();
     assert!(archive.own_entries(&history, &paid).unwrap() == due);
+}
+
+/// 200,000 forwards, one a second, with the books opened at the 50,000th and an action every 10,000.
+fn with_books() -> History {
+    let mut history = Some(History::default());
+    let mut add = |entry| History::apply(&mut history, Change::Add(entry));
+    for second in 0..200_000 {
+        let (id, unix_ms) = (second, second * 1000);
+        if second == 50_000 {
+            add(Entry::Booking(Booking::Opening(Line::new(unix_ms, Kind::OpeningBalance, 5))));
+        }
+        if second % 10_000 == 0 {
+            add(Entry::Booking(Booking::Line(Line::new(unix_ms, Kind::Deposit, 7))));
+            let (token, call, request) = Default::default();
+            add(Entry::Action(Action { id, unix_ms, token, call, request }));
+        } else if second % 10_000 == 9_999 && second < 190_000 {
+            add(Entry::Answer(Answer {
+                id: id - 9_999,
+                unix_ms: unix_ms - 9_999_000,
+                error: None,
+            }));
+        }
+        add(Entry::Forward(forward(unix_ms)));
+    }
+    history.unwrap()
+}
+
+#[test]
+fn the_books_begin_at_their_opening_and_no_line_spans_a_midnight_or_an_end_of_the_period() {
+    let (root, history) = (TempDir::new().unwrap(), with_books());
+    assert!(history.tip().number > 4);
+    let books = archive(&root, 0).books(&history, 100_000_000..100_010_000).unwrap();
+    assert_eq!(books.total_msat(), 5 + 15 * 7 + 150_000 * 1000);
+    let fees = books.lines.iter().filter(|line| line.kind == Kind::ForwardFees);
+    let forwards: Vec<_> = fees.map(|line| line.change_msat / 1000).collect();
+    assert_eq!(forwards, [36_400, 13_600, 10, 72_790, 27_200]);
+    assert!(books.lines.is_sorted_by_key(|line| line.unix_ms));
+}
+
+#[test]
+fn an_action_is_found_with_its_answer_in_a_later_segment() {
+    let (root, history) = (TempDir::new().unwrap(), with_books());
+    let find = |unix_ms, limit| {
+        let found = archive(&root, 0).actions(&history, unix_ms, limit, |_| true).unwrap();
+        Vec::from_iter(found.into_iter().map(|(action, answer)| (action.id, answer.is_some())))
+    };
+    assert_eq!(find(0..u64::MAX, 2), [(180_000, true), (190_000, false)]);
+    for id in (0..190_000).step_by(10_000) {
+        assert_eq!(find(id * 1000..id * 1000 + 1, 5), [(id, true)]);
+    }
 }

@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use picket_chain::{Breaches, Retired};
 use picket_channel::{ChannelKey, RetiredHtlc};
 use picket_config::Config;
+use picket_history::{Booking, Entry};
 use picket_log::Position;
-use picket_onchain::{Finding, View, reserve};
-use picket_router::{Item, ShardId};
+use picket_onchain::{Finding, Holdings, View, reserve};
+use picket_router::{Item, Record, ShardId};
 
 use crate::health::Screen;
 use crate::history::Historian;
@@ -39,6 +40,15 @@ pub struct Ties {
 impl picket_chain::Node for Ties {
     fn append(&self, record: &[u8]) {
         self.journal.append(&Item::Chain(record.to_vec()));
+    }
+
+    fn book(&self, record: &[u8], bookings: Vec<Booking>) {
+        let entries = bookings.into_iter().map(Entry::Booking).collect();
+        self.journal.append_with(Record::of(&Item::Chain(record.to_vec())), entries);
+    }
+
+    fn hold_channels(&self, count: &mut dyn FnMut(&Holdings)) {
+        crate::holdings::hold(&self.workers, count);
     }
 
     fn flush(&self) -> Position {

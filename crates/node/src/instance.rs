@@ -7,6 +7,7 @@ use picket_config::Config;
 use tokio::runtime::Runtime;
 
 use crate::active::Active;
+use crate::feed::Feed;
 use crate::health::Health;
 use crate::history::Historian;
 use crate::hosts::Hosts;
@@ -19,6 +20,7 @@ pub struct Instance {
     pub hosts: Hosts,
     pub api: picket_api::Api,
     pub history: Arc<Historian>,
+    pub feed: Arc<Feed>,
     pub health: Arc<Health>,
     pub shared: Arc<shared::Keeper>,
     /// Set when this process has won its epoch.

@@ -35,6 +35,12 @@ impl Journal {
         self.log.append(record)
     }
 
+    /// Appends `record` with `entries` added to it.
+    pub fn append_with(&self, mut record: Record, entries: Vec<Entry>) {
+        entries.iter().for_each(|entry| record.push(&Item::History(Change::Add(entry.clone()))));
+        self.append_turn(record.bytes(), entries);
+    }
+
     /// Appends one item that its caller has applied.
     pub fn append(&self, item: &Item) -> Position {
         self.log.append(Record::of(item).bytes())

@@ -83,6 +83,7 @@ fn live(args: Args) -> Result<()> {
         hosts,
         api,
         history,
+        feed: Arc::default(),
         health,
         shared,
         active,
@@ -92,6 +93,7 @@ fn live(args: Args) -> Result<()> {
     duties::answers::serve(&instance)?;
     instance.spawn("history", duties::history::keep);
     instance.spawn("graph-copy", duties::graph::copy);
+    instance.spawn("feed", duties::feed::keep);
     instance.spawn("shared", duties::shared::keep);
     duties::conditions::start(&instance);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));

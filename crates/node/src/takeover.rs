@@ -109,8 +109,9 @@ impl Standing {
         let endpoints = endpoints.context("cannot listen for peers")?;
         for ((share, endpoint), inbox) in shares.into_iter().zip(endpoints).zip(inboxes) {
             let (settings, view, active) = (settings.clone(), view.clone(), active.clone());
-            instance.spawn("worker", move |_| {
-                Worker::new(share.start(settings, view), endpoint, inbox, active).run();
+            instance.spawn("worker", move |instance| {
+                let feed = instance.feed.clone();
+                Worker::new(share.start(settings, view), endpoint, inbox, active, feed).run();
             });
         }
         let active = instance.active.get_or_init(|| active).clone();

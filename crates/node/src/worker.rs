@@ -1,5 +1,6 @@
 //! A worker thread: it gives one shard its sockets, its mail, the time and the log.
 
+use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
@@ -10,6 +11,7 @@ use picket_transport::{ConnId, Endpoint, Event};
 use slotmap::{Key, KeyData};
 
 use crate::active::Active;
+use crate::feed::Feed;
 use crate::health::Space;
 use crate::workers::Task;
 
@@ -21,6 +23,7 @@ pub struct Worker {
     endpoint: Endpoint,
     inbox: Receiver<Task>,
     active: Active,
+    feed: Arc<Feed>,
     gate: Gate,
     /// This shard's latest record. All that the shard says follows from records up to it.
     logged: Position,
@@ -29,15 +32,21 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn new(shard: Shard, endpoint: Endpoint, inbox: Receiver<Task>, active: Active) -> Self {
+    pub fn new(
+        shard: Shard,
+        endpoint: Endpoint,
+        inbox: Receiver<Task>,
+        active: Active,
+        feed: Arc<Feed>,
+    ) -> Self {
         let gate = active.journal.log.gate();
         let (logged, online, last_turn) = (Position::default(), Duration::ZERO, Instant::now());
-        Self { shard, endpoint, inbox, active, gate, logged, online, last_turn }
+        Self { shard, endpoint, inbox, active, feed, gate, logged, online, last_turn }
     }
 
     pub fn run(mut self) -> ! {
         let mut events = Vec::new();
-        let mut replies = Vec::new();
+        let (mut replies, mut looks) = (Vec::new(), Vec::new());
         let mut has_halted = false;
         self.endpoint.resume(&mut events);
         loop {
@@ -56,6 +65,7 @@ impl Worker {
                         mail.into_iter().for_each(|mail| self.shard.handle_mail(mail));
                     }
                     Task::Job(job) => replies.push(job(&mut self.shard)),
+                    Task::Look(look) => looks.push(look),
                     Task::UplinkReturned => self.endpoint.uplink_returned(),
                 }
             }
@@ -74,6 +84,7 @@ impl Worker {
             self.endpoint
                 .rest(|peer| self.shard.memo_if_at_rest((*peer).into()).filter(|_| !has_halted));
             replies.drain(..).for_each(|reply| reply());
+            looks.drain(..).for_each(|look| look(&self.shard));
 
             sleep(self.shard.shortest_turn().saturating_sub(self.last_turn.elapsed()));
             let read = !self.active.journal.log.is_congested()
@@ -134,6 +145,9 @@ impl Worker {
             log.hurry();
         }
         self.active.workers.post(output.mail);
+        if !output.events.is_empty() {
+            self.feed.uncommitted.lock().push((self.logged, output.events));
+        }
         output.payments.into_iter().for_each(|hash| drop(self.active.workers.payments.send(hash)));
         output.chain.into_iter().for_each(|request| self.active.chain.send(request));
         for (connection, message) in output.messages {

@@ -23,6 +23,8 @@ pub type Job = Box<dyn FnOnce(&mut Shard) -> Box<dyn FnOnce()> + Send>;
 pub enum Task {
     Mail(Vec<Mail>),
     Job(Job),
+    /// Runs between two turns, when the shard is just what the log says.
+    Look(Box<dyn FnOnce(&Shard) + Send>),
     /// Peers can be reached again after an outage.
     UplinkReturned,
 }
@@ -61,6 +63,11 @@ impl Workers {
             Box::new(|| ()) as Box<dyn FnOnce()>
         };
         self.send(shard, Task::Job(Box::new(job)));
+    }
+
+    /// Runs `look` on a shard after its next turn, and does not wait.
+    pub fn look(&self, shard: ShardId, look: impl FnOnce(&Shard) + Send + 'static) {
+        self.send(shard, Task::Look(Box::new(look)));
     }
 
     /// Starts `job` on a shard now. The answer comes when its changes are in the log, perhaps

@@ -11,6 +11,7 @@ mod claim;
 pub mod deadlines;
 mod enforcer;
 pub mod exposure;
+mod holdings;
 mod layout;
 mod link;
 pub mod reserve;
@@ -18,6 +19,7 @@ mod trail;
 
 pub use bid::Bid;
 pub use claim::{Claim, Input, Parent};
-pub use enforcer::{Enforcer, Plan};
+pub use enforcer::{Enforcer, Plan, Settlement};
+pub use holdings::Holdings;
 pub use link::{Batch, CloseKind, Feerates, Finding, Progress, ToChain, View, Watch};
 pub use trail::{Spend, Trail, preimage_in};

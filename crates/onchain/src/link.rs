@@ -5,7 +5,7 @@
 //! events behind a message to the log before it sends the message.
 
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut};
-use picket_channel::{Channel, ChannelKey, Feerate, Height, HtlcId, Outcome, ShortChannelId};
+use picket_channel::{Channel, ChannelKey, Feerate, Height, HtlcId, Msat, Outcome, ShortChannelId};
 use serde::{Deserialize, Serialize};
 
 /// From a shard to the chain service.
@@ -51,6 +51,8 @@ pub struct Watch {
     pub outpoint: OutPoint,
     /// What it must hold.
     pub output: TxOut,
+    /// Our share of it at the start.
+    pub worth: Msat,
     /// Confirmations before the channel may be used.
     pub depth: u32,
     /// Where the shard already knows it to be.
@@ -65,6 +67,7 @@ impl ToChain {
             key: channel.key(),
             outpoint: terms.funding,
             output: terms.funding_output(),
+            worth: channel.first_worth(),
             depth: terms.minimum_depth,
             scid: channel.scid(),
         };

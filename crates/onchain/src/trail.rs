@@ -28,7 +28,7 @@ pub struct Spend {
     pub preimage: Option<Preimage>,
     /// The output with the input's index, which is where an HTLC transaction pays.
     pub paired: Option<(OutPoint, TxOut)>,
-    /// Whether the transaction pays our wallet.
+    /// Whether the transaction is ours.
     pub pays_us: bool,
 }
 

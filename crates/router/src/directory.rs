@@ -35,6 +35,7 @@ pub struct Directory {
 struct Entries {
     owners: HashMap<ChannelKey, ShardId>,
     names: HashMap<ShortChannelId, ChannelKey>,
+    scids: HashMap<ChannelKey, ShortChannelId>,
     open: HashSet<ChannelKey>,
 }
 
@@ -42,7 +43,7 @@ impl Default for Entries {
     /// The node's own payments come from a channel that never closes.
     fn default() -> Self {
         let (owners, open) = ([(Source::OWN, own::HOME)].into(), [Source::OWN].into());
-        Self { owners, names: HashMap::new(), open }
+        Self { owners, names: HashMap::new(), scids: HashMap::new(), open }
     }
 }
 
@@ -83,6 +84,11 @@ impl Directory {
         Some((*entries.owners.get(&key)?, key))
     }
 
+    /// Where a channel is in the chain.
+    pub fn scid_of(&self, key: ChannelKey) -> Option<ShortChannelId> {
+        self.entries.read().scids.get(&key).copied()
+    }
+
     /// Takes the size of one shard's state, and gives that of all.
     pub(crate) fn report_bytes(&self, shard: ShardId, own: usize) -> usize {
         let mut bytes = self.bytes.lock();
@@ -99,6 +105,7 @@ impl Directory {
     pub(crate) fn insert(&self, channel: &Channel) {
         let mut entries = self.entries.write();
         entries.owners.insert(channel.key(), self.shard_of_peer(&channel.peer()));
+        entries.scids.extend(channel.scid().map(|scid| (channel.key(), scid)));
         entries.names.extend(names(channel).map(|scid| (scid, channel.key())));
         if channel.is_closed() {
             entries.open.remove(&channel.key());
@@ -119,6 +126,7 @@ impl Directory {
     pub(crate) fn remove(&self, channel: &Channel) {
         let mut entries = self.entries.write();
         entries.owners.remove(&channel.key());
+        entries.scids.remove(&channel.key());
         for scid in names(channel) {
             entries.names.remove(&scid);
         }

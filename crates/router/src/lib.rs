@@ -31,5 +31,7 @@ pub use record::{Item, Record, RecordError};
 pub use replays::Replays;
 pub use resume::{Share, resume};
 pub use settings::{Backlog, Now, Settings, Store, features};
-pub use shard::{Applicant, OpenRequest, SCREENING_WITHIN, Shard, Stats};
+pub use shard::{
+    Applicant, HtlcEvent, HtlcStep, Legs, OpenRequest, SCREENING_WITHIN, Shard, Stats, Stock,
+};
 pub use state::{Link, State};

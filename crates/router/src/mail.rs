@@ -2,6 +2,7 @@
 //! works out from the state whatever was still on its way.
 
 use picket_channel::{ChannelKey, Height, NewHtlc, Outcome, PaymentHash, ShortChannelId, Source};
+use picket_history::Reason;
 
 use crate::ShardId;
 use crate::own::Part;
@@ -24,6 +25,8 @@ pub(crate) enum Letter {
     Forward(ChannelKey, Forward),
     /// To the incoming side.
     Settle(Settle),
+    /// The same for a forward that was never offered, with more of a reason than its payer gets.
+    Refuse(Settle, Reason),
     /// To the outgoing side: the outcome that it kept is now logged on the incoming side.
     Acknowledge(ChannelKey, Source),
     /// To the shard with the invoices, which from now on is the only one that may fail the HTLC.

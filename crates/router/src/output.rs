@@ -3,7 +3,7 @@
 use picket_channel::{NodeId, PaymentHash, PeerAddress};
 use picket_onchain::ToChain;
 
-use crate::{Mail, ShardId};
+use crate::{HtlcEvent, Mail, ShardId};
 
 /// The caller's name for one connection. It must never name a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub struct Output {
     pub chain: Vec<ToChain>,
     /// Payments of the node's own that have changed.
     pub payments: Vec<PaymentHash>,
+    /// For operators, once the shard's latest record has committed.
+    pub events: Vec<HtlcEvent>,
     /// A peer proved that the state is stale: send nothing more, and halt the cluster.
     pub halt: Option<String>,
 }

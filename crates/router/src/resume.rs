@@ -17,6 +17,7 @@ pub struct Share {
     state: State,
     directory: Arc<Directory>,
     forwarded: Arc<HashSet<Source>>,
+    ended_ahead: Arc<HashSet<Source>>,
     rng: ChaCha20Rng,
 }
 
@@ -29,11 +30,13 @@ pub fn resume(
     restore_onions(&mut state);
     *directory.replays.lock() = std::mem::take(&mut state.replays);
     let forwarded = Arc::new(state.links().flat_map(sources).chain(state.own.received()).collect());
+    let ended_ahead = Arc::new(crate::shard::ended_ahead(&state));
     let share = |id| Share {
         id,
         state: State::default(),
         directory: directory.clone(),
         forwarded: Arc::clone(&forwarded),
+        ended_ahead: Arc::clone(&ended_ahead),
         rng: ChaCha20Rng::from_rng(entropy),
     };
     let mut shares: Vec<Share> = (0..directory.shards()).map(share).collect();
@@ -53,6 +56,7 @@ impl Share {
     pub fn start(self, settings: Arc<Settings>, chain: View) -> Shard {
         let dial_order = dial_order(&self.state);
         let mut shard = Shard::new(self.id, self.state, settings, self.directory, chain, self.rng);
+        shard.resume_books(&self.ended_ahead);
         shard.resume_payments(&self.forwarded);
         shard.resume_attempts(&self.forwarded);
         shard.resume_receipts();

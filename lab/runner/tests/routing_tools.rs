@@ -247,3 +247,47 @@ fn charge_lnd_reprices_4000_channels_one_at_a_time() {
         assert_eq!(rows.iter().filter(|row| row["rate_ppm"] == 321).count(), 4_000);
     });
 }
+
+#[test]
+fn bos_reads_transactions_coins_and_htlc_events_through_a_standby() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(3);
+        let tools = Tools::new(&scenario, scenario.testbed.active().others()[0]);
+        let address = picket(&scenario, "wallet address").remove(0)["address"].clone();
+        let to: bitcoin::Address<_> = address.as_str().unwrap().parse().unwrap();
+        let (value, script_pubkey) =
+            (bitcoin::Amount::from_sat(3_000_000), to.assume_checked().script_pubkey());
+        let deposit = scenario.chain.fund(vec![bitcoin::TxOut { value, script_pubkey }]).unwrap();
+        let txid = deposit.compute_txid().to_string();
+        scenario.eventually("the deposit", || {
+            scenario.chain.mine(1).unwrap();
+            picket(&scenario, "coins").pop()
+        });
+        tools.expect(
+            "bos call getChainTransactions --param after=0 --param before=9999",
+            &[&txid, "3000000", "deposit"],
+        );
+        tools.expect("bos utxos", &[&txid, "0.03000000"]);
+
+        let printed = tempfile::NamedTempFile::new().unwrap();
+        let mut bos = tools.command("bos call subscribeToForwards");
+        let mut bos = bos.stdout(printed.reopen().unwrap()).spawn().unwrap();
+        scenario.pay(0, 1, 4_000_000);
+        let parts = [
+            "fee_mtokens: 2000",
+            "is_confirmed: true",
+            "INSUFFICIENT_BALANCE",
+            "mtokens: 2000000000",
+        ];
+        scenario.eventually("the events", || {
+            scenario.pay(0, 2, 10_000);
+            scenario.outcome(scenario.send(scenario.payment(2, 1, 2_000_000)));
+            std::thread::sleep(Duration::from_millis(200));
+            let text = fs::read_to_string(printed.path()).unwrap();
+            let text = text.split_whitespace().collect::<Vec<_>>().join(" ");
+            parts.iter().all(|part| text.contains(part)).then_some(())
+        });
+        // `timeout` passes this signal on.
+        Command::new("kill").arg(bos.id().to_string()).status().and_then(|_| bos.wait()).unwrap();
+    });
+}

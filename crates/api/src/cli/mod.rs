@@ -1,5 +1,6 @@
 //! The operator's commands. Each is a client of the API, and works against any host.
 
+mod books;
 mod channels;
 mod cluster;
 mod money;
@@ -62,6 +63,18 @@ pub enum Command {
     Invoices(With<payments::List>),
     /// List the node's own payments, and how they ended
     Payments(With<payments::List>),
+    /// List failed forwards, or add them up by channel and reason
+    Failures(With<books::Failures>),
+    /// Count what the node owns, and check the books against it
+    Balance(Common),
+    /// Print the books: every change to the node's balance
+    Export(With<books::Export>),
+    /// List the wallet's transactions, with their fees
+    Transactions(With<books::Span>),
+    /// List the wallet's coins
+    Coins(Common),
+    /// List what operators and their tools have done
+    Actions(With<books::Actions>),
     /// Show or change the settings that all hosts share. picket.toml gives only their first values
     Settings(With<shared::Settings>),
     /// List, replace or revoke the API's tokens. Editing a token file does none of that. Needs the seed
@@ -129,6 +142,12 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Channels(With { common, .. }) | Command::Forwards(With { common, .. }) => {
             (common, Access::Read)
         }
+        Command::Balance(common)
+        | Command::Coins(common)
+        | Command::Failures(With { common, .. })
+        | Command::Export(With { common, .. })
+        | Command::Transactions(With { common, .. })
+        | Command::Actions(With { common, .. }) => (common, Access::Read),
         Command::Handover(With { common, .. })
         | Command::Connect(With { common, .. })
         | Command::Disconnect(With { common, .. })
@@ -170,6 +189,12 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Invoice(with) => with.own.run(session, printer).await,
         Command::Invoices(with) => with.own.invoices(session, printer).await,
         Command::Payments(with) => with.own.payments(session, printer).await,
+        Command::Failures(with) => with.own.run(session, printer).await,
+        Command::Balance(_) => books::balance(session, printer).await,
+        Command::Export(with) => with.own.run(session, printer).await,
+        Command::Transactions(with) => books::transactions(with.own, session, printer).await,
+        Command::Coins(_) => books::coins(session, printer).await,
+        Command::Actions(with) => with.own.run(session, printer).await,
         Command::Settings(with) => with.own.run(session, printer).await,
         Command::Token(with) => with.own.run(session, printer).await,
     }

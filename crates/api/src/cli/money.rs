@@ -240,7 +240,7 @@ impl Forwards {
     }
 }
 
-fn unix_time(text: &str) -> Result<Duration, &'static str> {
+pub(super) fn unix_time(text: &str) -> Result<Duration, &'static str> {
     let moment = humantime::parse_rfc3339_weak(text)
         .or_else(|_| humantime::parse_rfc3339_weak(&format!("{text}T00:00:00")))
         .ok()

@@ -21,6 +21,7 @@ use tower::{BoxError, ServiceExt, service_fn};
 use crate::access::{Access, TOKEN_HEADER, keyholder_token};
 use crate::dispatch::endpoint;
 use crate::proto::lnrpc::lightning_client::LightningClient;
+use crate::proto::picket::books_client::BooksClient;
 use crate::proto::picket::operator_client::OperatorClient;
 use crate::proto::routerrpc::router_client::RouterClient;
 use crate::resend::{never_arrived, rebuild};
@@ -37,6 +38,7 @@ pub struct Session {
     pub lnd: LightningClient<Transport>,
     pub router: RouterClient<Transport>,
     pub operator: OperatorClient<Transport>,
+    pub books: BooksClient<Transport>,
     pub config: Config,
     access: Access,
 }
@@ -67,6 +69,7 @@ impl Session {
             lnd: LightningClient::new(transport.clone())
                 .max_decoding_message_size(MAX_ANSWER_BYTES),
             router: RouterClient::new(transport.clone()),
+            books: BooksClient::new(transport.clone()).max_decoding_message_size(MAX_ANSWER_BYTES),
             operator: OperatorClient::new(transport),
             config,
             access,

@@ -5,6 +5,7 @@ mod channels;
 mod closing;
 mod features;
 mod graph;
+mod htlc_events;
 mod invoices;
 mod ledger;
 mod pathfinding;
@@ -13,6 +14,7 @@ mod policy;
 mod routes;
 mod sending;
 mod spending;
+mod transactions;
 mod version;
 
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use picket_channel::Msat;
 use tonic::{Request, Response, Status, Streaming};
 
 pub use self::channels::IN_DOUBT;
+pub use self::transactions::{address, confirmations};
 use crate::input::{parse_node_id, parse_peer_address};
 use crate::instance::Instance;
 use crate::model::View;
@@ -189,6 +192,23 @@ impl Lightning for Lnd {
         }))
     }
 
+    async fn get_transactions(
+        &self,
+        request: Request<GetTransactionsRequest>,
+    ) -> Answer<TransactionDetails> {
+        Ok(transactions::list(&self.0, request.into_inner()).await?.into())
+    }
+
+    async fn list_unspent(
+        &self,
+        request: Request<ListUnspentRequest>,
+    ) -> Answer<ListUnspentResponse> {
+        Ok(ListUnspentResponse {
+            utxos: transactions::unspent(&self.0, request.into_inner()).await?,
+        }
+        .into())
+    }
+
     async fn channel_balance(
         &self,
         _: Request<ChannelBalanceRequest>,
@@ -263,6 +283,15 @@ impl Router for Lnd {
         let TrackPaymentRequest { payment_hash, no_inflight_updates } = request.into_inner();
         let hash = payments::parse_hash(&payment_hash)?;
         Ok(payments::track(self.payments()?, hash, no_inflight_updates).await?.into())
+    }
+
+    type SubscribeHtlcEventsStream = htlc_events::Events;
+
+    async fn subscribe_htlc_events(
+        &self,
+        _: Request<crate::proto::routerrpc::SubscribeHtlcEventsRequest>,
+    ) -> Answer<htlc_events::Events> {
+        Ok(htlc_events::subscribe(self.0.active()?).into())
     }
 
     async fn update_chan_status(

@@ -95,6 +95,24 @@ impl WalletKit for Lnd {
         Ok(walletrpc::EstimateFeeResponse { sat_per_kw, min_relay_fee_sat_per_kw }.into())
     }
 
+    async fn list_unspent(
+        &self,
+        request: Request<walletrpc::ListUnspentRequest>,
+    ) -> Answer<walletrpc::ListUnspentResponse> {
+        let walletrpc::ListUnspentRequest { min_confs, max_confs, account, unconfirmed_only } =
+            request.into_inner();
+        let is_unbounded = (min_confs, max_confs) == (0, 0);
+        if unconfirmed_only && !is_unbounded {
+            return Err(Status::invalid_argument(
+                "unconfirmed_only takes no min_confs or max_confs",
+            ));
+        }
+        let max_confs = if is_unbounded && !unconfirmed_only { i32::MAX } else { max_confs };
+        let request = crate::proto::lnrpc::ListUnspentRequest { min_confs, max_confs, account };
+        let utxos = super::transactions::unspent(&self.0, request).await?;
+        Ok(walletrpc::ListUnspentResponse { utxos }.into())
+    }
+
     async fn bump_fee(&self, request: Request<BumpFeeRequest>) -> Answer<BumpFeeResponse> {
         let request = request.into_inner();
         if request.budget != 0 {

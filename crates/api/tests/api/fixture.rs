@@ -49,6 +49,7 @@ pub struct World {
     pub fees: BTreeMap<ChannelKey, Fees>,
     pub closes: BTreeMap<ChannelKey, Close>,
     pub forwards: Vec<Forward>,
+    pub accounts: crate::books::Records,
     pub alerts: Vec<String>,
     pub network: Option<Arc<Network>>,
     /// A host whose node never answers.
@@ -72,7 +73,7 @@ pub struct Cluster {
 }
 
 #[derive(Clone)]
-struct Scripted(HostId, Arc<Mutex<World>>);
+pub struct Scripted(HostId, pub Arc<Mutex<World>>);
 
 pub type Lnd = LightningClient<InterceptedService<transport::Channel, Macaroon>>;
 
@@ -336,6 +337,10 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
 }
 
 impl Node for Scripted {
+    fn accounts(&self) -> &dyn picket_api::books::Accounts {
+        self
+    }
+
     fn snapshot(&self) -> Result<Snapshot, Failure> {
         self.call("snapshot", |world| {
             let fees = |index| world.fees.get(&ChannelKey(index)).copied().unwrap_or(DEFAULT_FEES);

@@ -1,5 +1,6 @@
 //! Three hosts' APIs over TLS, in front of a scripted log and node.
 
+mod books;
 mod commands;
 mod crowding;
 mod dispatch;

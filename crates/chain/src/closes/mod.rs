@@ -53,6 +53,10 @@ impl Closes {
         }
     }
 
+    pub fn enforcer(&mut self, key: ChannelKey) -> Option<&mut Enforcer> {
+        self.cases.get_mut(&key).map(|case| &mut case.enforcer)
+    }
+
     pub fn forget(&mut self, key: ChannelKey) {
         self.cases.remove(&key);
     }

@@ -53,6 +53,7 @@ impl Running {
         let state =
             State { recent: [(height, hash)].into(), market: self.market, ..State::default() };
         self.journal.record(Record::Image(Box::new(state)));
+        self.open_books();
         self.tip()
     }
 
@@ -62,7 +63,7 @@ impl Running {
         if let Some(block) = &digest.wallet {
             self.wallet.connect([(height, block)]);
         }
-        self.journal.record(Record::Connected(digest));
+        self.book_connected(digest);
     }
 
     fn disconnect(&mut self, height: Height) -> Result<()> {
@@ -79,7 +80,7 @@ impl Running {
         {
             self.fundings.unsettle(*key);
         }
-        self.journal.record(Record::Disconnected);
+        self.book_disconnected();
         let state = self.journal.state();
         self.scanner = Scanner::new(&state);
         self.wallet.reload(&state);

@@ -1,6 +1,7 @@
 //! The active's chain thread: take the shards' messages, catch up with the chain, then act.
 
 mod batches;
+mod bookkeeping;
 mod following;
 mod stranded;
 mod treasury;
@@ -72,6 +73,7 @@ struct Running {
     needs: Arc<Mutex<Needs>>,
     markers: Vec<Sender<()>>,
     sized_at: Option<Instant>,
+    opening_tried: Option<Instant>,
     last_error: Option<String>,
     pulse: Arc<Mutex<Pulse>>,
     is_stopped: bool,
@@ -140,6 +142,7 @@ impl Service {
             needs,
             markers: Vec::new(),
             sized_at: None,
+            opening_tried: None,
             last_error: None,
             pulse,
             is_stopped: false,
@@ -153,6 +156,7 @@ impl Running {
         self.take_commands();
         self.forget_strays();
         while !self.is_stopped {
+            self.open_books();
             let outcome = self.catch_up();
             let is_behind = matches!(outcome, Ok(false));
             self.complain(outcome.err());
@@ -184,13 +188,14 @@ impl Running {
     }
 
     fn forget(&mut self, key: ChannelKey) {
+        let last_lines = self.write_off(key);
         self.leave_batch(key);
         self.fundings.forget(key);
         self.closes.forget(key);
         if let Some(trail) = self.journal.state().trails.get(&key) {
             self.scanner.forget(trail);
         }
-        self.journal.record(Record::Forgot(key));
+        self.journal.book(Record::Forgot(key), last_lines);
     }
 
     fn take_commands(&mut self) {
@@ -202,6 +207,8 @@ impl Running {
     fn obey(&mut self, command: Command) {
         match command {
             Command::Wake => {}
+            Command::Audit(audit) => self.audit(audit),
+            Command::Purse(reply) => drop(reply.send(self.purse())),
             Command::Marker(marker) => self.markers.push(marker),
             Command::Stop => self.is_stopped = true,
             Command::NewAddress(reply) => {
@@ -279,6 +286,7 @@ impl Running {
         self.add_live_attempts(&mut review, hash);
         self.follower.watch_mempools(&review.watched);
         self.broadcast(&review.broadcasts);
+        self.book_closes();
         self.record_balance(round.starved);
         self.needs.lock().overdue_claims = round.overdue;
 

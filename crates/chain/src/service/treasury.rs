@@ -115,7 +115,7 @@ impl Running {
         }
     }
 
-    fn reserved(&self) -> HashSet<OutPoint> {
+    pub(super) fn reserved(&self) -> HashSet<OutPoint> {
         self.journal.state().live_attempts().flat_map(|(_, attempt)| attempt.inputs()).collect()
     }
 

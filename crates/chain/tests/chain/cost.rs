@@ -21,6 +21,7 @@ fn a_block_costs_the_same_with_50_000_channels_as_with_none() {
         for (tx, key) in fundings.iter().zip(100..) {
             let outpoint = OutPoint::new(tx.compute_txid(), 0);
             let watch = Watch {
+                worth: picket_channel::Msat::ZERO,
                 key: ChannelKey(key),
                 outpoint,
                 output: output.clone(),

@@ -45,8 +45,14 @@ fn a_funding_with_the_wrong_amount_or_script_never_confirms() {
         world.chain.fund(vec![output(99_999, b"agreed"), output(100_000, b"another")]).unwrap();
     for (host, vout) in [(US, 0), (PEER, 1)] {
         let outpoint = OutPoint::new(tx.compute_txid(), vout);
-        let watch =
-            Watch { key: KEY, outpoint, output: output(100_000, b"agreed"), depth: 3, scid: None };
+        let watch = Watch {
+            key: KEY,
+            outpoint,
+            output: output(100_000, b"agreed"),
+            worth: picket_channel::Msat::ZERO,
+            depth: 3,
+            scid: None,
+        };
         world.hosts[host].service().send(ToChain::Watch(Box::new(watch)));
     }
     // Neither host has a channel, so any finding about one would panic.

@@ -11,11 +11,13 @@ use bitcoin::{Amount, FeeRate, Network, OutPoint};
 use parking_lot::Mutex;
 use picket_chain::{Breaches, Handle, Node, Options, Service, State};
 use picket_channel::{
-    Channel, ChannelKey, Effects, Env, Feerate, HtlcId, Keys, Limits, Notice, Outcome, RetiredHtlc,
+    Channel, ChannelKey, Effects, Env, Feerate, HtlcId, Keys, Limits, Msat, Notice, Outcome,
+    RetiredHtlc,
 };
 use picket_config::ChainEndpoint;
+use picket_history::{Booking, Books, Kind, Line};
 use picket_log::{Gate, Gatekeeper, Position};
-use picket_onchain::{Finding, ToChain, View, reserve};
+use picket_onchain::{Finding, Holdings, ToChain, View, reserve};
 use tempfile::NamedTempFile;
 
 pub const KEY: ChannelKey = ChannelKey(7);
@@ -24,6 +26,10 @@ pub const KEY: ChannelKey = ChannelKey(7);
 pub struct Ties {
     pub keeper: Mutex<Gatekeeper>,
     pub log: Mutex<Vec<Vec<u8>>>,
+    /// The service's, and a line for each change to a channel's worth, as a shard would make.
+    pub bookings: Mutex<Vec<Booking>>,
+    /// Each channel's present and first worth.
+    worths: Mutex<HashMap<ChannelKey, (Msat, Msat)>>,
     pub is_store_stalled: Mutex<bool>,
     pub view: Mutex<Option<View>>,
     findings: Mutex<Vec<(ChannelKey, Finding)>>,
@@ -35,6 +41,17 @@ pub struct Ties {
 impl Node for Ties {
     fn append(&self, record: &[u8]) {
         self.log.lock().push(record.to_vec());
+    }
+
+    fn book(&self, record: &[u8], bookings: Vec<Booking>) {
+        self.append(record);
+        self.bookings.lock().extend(bookings);
+    }
+
+    fn hold_channels(&self, count: &mut dyn FnMut(&Holdings)) {
+        let worths = self.worths.lock();
+        let channels = worths.iter().map(|(key, (now, first))| (*key, *now, *first)).collect();
+        count(&Holdings { channels, ..Holdings::default() });
     }
 
     fn flush(&self) -> Position {
@@ -100,6 +117,8 @@ impl Host {
             ties: Arc::new(Ties {
                 keeper: keeper.into(),
                 log: Mutex::default(),
+                bookings: Mutex::default(),
+                worths: Mutex::default(),
                 is_store_stalled: Mutex::default(),
                 view: Mutex::default(),
                 findings: Mutex::default(),
@@ -189,6 +208,7 @@ impl Host {
         let mut effects = Effects::default();
         let result = act(&mut self.channel, &env, &mut effects);
         self.outbox.extend(effects.messages);
+        self.book_payments();
         for notice in effects.notices {
             if let Notice::Retired(htlc) = notice {
                 self.ties.retired.lock().push(htlc);
@@ -204,6 +224,27 @@ impl Host {
                 .for_each(|message| self.service().send(message));
         }
         result
+    }
+
+    pub fn book_payments(&self) {
+        let Some(channel) = &self.channel else { return };
+        let (worth, first) = (channel.worth(), channel.first_worth());
+        let mut worths = self.ties.worths.lock();
+        let (before, _) = worths.insert(self.key, (worth, first)).unwrap_or((first, first));
+        let line = Line::new(0, Kind::Receipt, worth.0 as i64 - before.0 as i64);
+        self.ties.bookings.lock().extend((worth != before).then_some(Booking::Line(line)));
+    }
+
+    /// The books, which must add up to what the service counts in the wallet and the channels.
+    #[track_caller]
+    pub fn books(&self) -> Books {
+        self.book_payments();
+        let ties = self.ties.clone();
+        let audit = self.service().audit(move |worth, _| (worth, ties.bookings.lock().clone()));
+        let Some((worth, bookings)) = audit else { return Books::default() };
+        let books = Books::of(bookings);
+        assert_eq!(books.total_msat(), worth.total_msat(), "{worth:?}: {:#?}", books.lines);
+        books
     }
 
     pub fn act(&mut self, act: impl FnOnce(&mut Channel, &Env, &mut Effects)) {
@@ -234,6 +275,7 @@ impl Host {
                 }
                 Finding::Resolved => {
                     (self.channel, self.is_resolved) = (None, true);
+                    self.ties.worths.lock().remove(&key);
                     self.service().send(ToChain::Forget(key));
                 }
             }

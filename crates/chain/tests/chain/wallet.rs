@@ -177,8 +177,14 @@ fn a_withdrawal_that_pays_too_little_is_raised() {
 fn a_node_with_many_channels_splits_its_only_coin_once() {
     let mut world = World::new(false);
     for key in (100..420).map(ChannelKey) {
-        let watch =
-            Watch { key, outpoint: OutPoint::null(), output: TxOut::NULL, depth: 1, scid: None };
+        let watch = Watch {
+            key,
+            outpoint: OutPoint::null(),
+            output: TxOut::NULL,
+            worth: picket_channel::Msat::ZERO,
+            depth: 1,
+            scid: None,
+        };
         world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
     }
     (0..4).for_each(|_| world.block());
@@ -207,8 +213,14 @@ fn a_withdrawal_leaves_what_the_pending_htlcs_need() {
 fn channels_that_strangers_never_fund_do_not_lock_the_wallet() {
     let mut world = World::open(false);
     for key in (100..1_100).map(ChannelKey) {
-        let watch =
-            Watch { key, outpoint: OutPoint::null(), output: TxOut::NULL, depth: 1, scid: None };
+        let watch = Watch {
+            key,
+            outpoint: OutPoint::null(),
+            output: TxOut::NULL,
+            worth: picket_channel::Msat::ZERO,
+            depth: 1,
+            scid: None,
+        };
         world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
     }
     (0..2).for_each(|_| world.block());

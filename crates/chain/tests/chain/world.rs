@@ -193,6 +193,7 @@ impl World {
             ToChain::introduce(&channel)
                 .for_each(|message| self.hosts[host].service().send(message));
             self.hosts[host].channel = Some(*channel);
+            self.hosts[host].book_payments();
         }
         funding
     }
@@ -323,6 +324,9 @@ impl World {
             host.service().wait_for_review();
             host.pump();
         }
+        if self.hosts[US].is_up() {
+            self.hosts[US].books();
+        }
     }
 
     /// Waits until the hosts have seen the mempool and have sent all that they mean to.
@@ -443,6 +447,7 @@ impl World {
         }
         let wallets = [US, PEER].map(|host| self.hosts[host].wallet());
         assert_eq!((wallets[US] + wallets[PEER] + fees + anchors).to_sat(), 2 * DEPOSIT);
+        assert_eq!(self.hosts[US].books().total_msat(), wallets[US].to_sat() as i64 * 1000);
         let paid = WEALTH[US] as i64 + gain_sat - wallets[US].to_sat() as i64;
         assert!((0..=max_fees_sat as i64).contains(&paid), "we are {paid} sat short of our due");
         paid as u64

@@ -12,6 +12,7 @@ mod rest;
 mod send;
 mod signatures;
 mod view;
+mod worth;
 
 use std::sync::Arc;
 

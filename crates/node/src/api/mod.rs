@@ -2,6 +2,7 @@
 //! and then held until a later write has committed.
 
 mod activity;
+mod books;
 mod control;
 mod member;
 mod payments;
@@ -106,6 +107,10 @@ impl Node for Ties {
     fn wallet(&self) -> Result<(Balance, Amount), Failure> {
         let chain = &self.active().chain;
         self.committed(async { (chain.with_state(|chain| chain.balance()), chain.needs().reserve) })
+    }
+
+    fn accounts(&self) -> &dyn picket_api::books::Accounts {
+        self
     }
 
     fn choices(&self) -> Result<Arc<Choices>, Failure> {

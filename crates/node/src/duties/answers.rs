@@ -25,6 +25,12 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
                 Json(tokio::task::block_in_place(|| health::cpu_trial(node.config.node.workers())))
             }),
         )
+        .route(
+            "/failures/{epoch}/{number}",
+            get(async |State(node): Shared, Path(last)| {
+                tokio::task::block_in_place(|| super::feed::failures_after(&node, last))
+            }),
+        )
         .route("/files", get(async |State(node): Shared| Json(node.shared.from_files.clone())))
         .route(
             "/graph/stamp",

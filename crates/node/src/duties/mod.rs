@@ -4,6 +4,7 @@
 pub mod answers;
 pub mod checkpoints;
 pub mod conditions;
+pub mod feed;
 pub mod graph;
 pub mod history;
 pub mod reach;

@@ -1,6 +1,7 @@
 //! Decides, for one closed channel, what to claim and which of its HTLCs the chain has settled.
 
 mod rights;
+mod settlement;
 
 use std::collections::HashMap;
 
@@ -11,6 +12,7 @@ use picket_channel::{
     LocalCommitment, Outcome, OutgoingHtlc, RetiredHtlc,
 };
 
+pub use self::settlement::Settlement;
 use crate::deadlines::{self, FINAL, FORGET, is_buried};
 use crate::layout::Layout;
 use crate::{Claim, CloseKind, Input, Parent, Progress, Trail};
@@ -124,11 +126,8 @@ impl Enforcer {
         height: Height,
         spender: impl Fn(&OutPoint) -> Option<&'a Transaction>,
     ) -> Plan {
-        self.layout.take_if(|layout| layout.txid != trail.txid);
-        let retired = &self.retired;
-        let layout = &*self
-            .layout
-            .get_or_insert_with(|| Layout::recognise(&self.channel, &self.keys, trail, retired));
+        self.recognise(trail);
+        let layout = self.layout.as_ref().expect("it has just been recognised");
         let is_explained = layout.unexplained.is_none_or(|number| Some(number) == self.explained);
         let rights = rights::of(&self.channel, &self.keys, layout, trail);
 
@@ -171,6 +170,12 @@ impl Enforcer {
             |input: &Input| spender(&input.outpoint).is_some_and(|tx| input.is_rivalled_by(tx));
         let claims = rights::batch(rights, trail, height, is_rivalled);
         Plan { claims, outcomes, progress, is_resolved }
+    }
+
+    fn recognise(&mut self, trail: &Trail) {
+        if self.layout.as_ref().is_none_or(|layout| layout.txid != trail.txid) {
+            self.layout = Some(Layout::recognise(&self.channel, &self.keys, trail, &self.retired));
+        }
     }
 
     /// The plan for a channel whose funding output is given up as never to confirm.

@@ -57,6 +57,7 @@ impl Shard {
         for (source, _) in due.collect::<Vec<_>>() {
             tracing::warn!(?source, "failing an HTLC that the chain has not decided in time");
             let outcome = Outcome::Failed(FailureCode::PermanentChannelFailure.into());
+            self.book_stranded(source);
             self.settle(Settle { source, outcome, scid: None, keeper: None });
         }
     }

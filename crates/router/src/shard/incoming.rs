@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use picket_channel::{
     ChannelKey, Failure, FailureCode, HtlcId, NewHtlc, Outcome, Route, ShortChannelId, Source,
 };
-use picket_history::Entry;
+use picket_history::{Entry, Reason};
 use picket_sabotage::sabotaged;
 
 use super::Shard;
@@ -91,6 +91,11 @@ impl Shard {
     /// Gives an incoming HTLC its outcome, unless it has one. Either way the outcome is then in
     /// the log ahead of the acknowledgement.
     pub(super) fn settle(&mut self, settle: Settle) {
+        self.settle_for(settle, None);
+    }
+
+    pub(super) fn settle_for(&mut self, settle: Settle, reason: Option<Reason>) {
+        self.observe_settling(&settle, reason);
         let Settle { source, outcome, scid, keeper } = settle;
         let key = source.channel;
         let line = self.ledger_line(source, scid);
@@ -102,6 +107,8 @@ impl Shard {
                 if let Some(line) = line {
                     self.stats.settled += 1;
                     self.remember(Entry::Forward(line));
+                } else {
+                    self.book_receipt(source);
                 }
                 self.enforce(key);
             }

@@ -1,6 +1,7 @@
 //! One worker's peers and channels, and the turn in which they change.
 
 mod announcing;
+mod books;
 mod checkpoint;
 mod closing;
 mod connections;
@@ -10,6 +11,7 @@ mod exposure;
 mod gossip;
 mod incoming;
 mod messages;
+mod observing;
 mod opening;
 mod operator;
 mod outgoing;
@@ -25,7 +27,7 @@ mod stalls;
 mod turn;
 mod unread;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,12 +37,15 @@ use picket_onchain::{ToChain, View};
 use rand_chacha::ChaCha20Rng;
 
 use self::announcing::Announcing;
+pub use self::books::Stock;
+pub(crate) use self::books::ended_ahead;
 use self::checkpoint::Checkpoint;
 use self::connections::Peers;
 use self::expiries::Deadlines;
 pub(crate) use self::exposure::Burdens;
 use self::exposure::Exposures;
 use self::gossip::Audience;
+pub use self::observing::{HtlcEvent, HtlcStep, Legs};
 use self::opening::Openings;
 use self::outgoing::Queue;
 use self::paying::Callers;
@@ -85,6 +90,8 @@ pub struct Shard {
     announcing: Announcing,
     audience: Audience,
     checkpoint: Checkpoint,
+    /// Forwards that have been collected upstream, and are not decided here.
+    collected: HashSet<Source>,
     stats: Stats,
     turn: Turn,
 }
@@ -141,6 +148,7 @@ impl Shard {
             announcing: Announcing::default(),
             audience: Audience::default(),
             checkpoint: Checkpoint::default(),
+            collected: HashSet::new(),
             stats: Stats::default(),
             turn: Turn::default(),
         };
@@ -230,6 +238,7 @@ impl Shard {
             Letter::Settle(settle) => self.settle(settle),
             Letter::Receive(hash, part) => self.gather_part(hash, part),
             Letter::Acknowledge(Source::OWN, source) => self.part_acknowledged(source),
+            Letter::Refuse(settle, reason) => self.settle_for(settle, Some(reason)),
             Letter::Acknowledge(key, source) => {
                 self.change(Item::Acknowledged(key, source));
                 self.remove_if_finished(key);
@@ -295,7 +304,11 @@ impl Shard {
             Notice::Ready => self.channel_ready(key),
             Notice::LockedIn(id) => self.route_when_safe(key, id),
             Notice::Preimage { source, preimage } => self.report_preimage(key, source, preimage),
-            Notice::Resolved { source, outcome, .. } => self.report_outcome(key, source, outcome),
+            Notice::Resolved { id, source, outcome, amount, source_amount } => {
+                self.book_resolved((key, id), source, &outcome, (amount, source_amount));
+                self.observe_resolved(key, id, source, &outcome);
+                self.report_outcome(key, source, outcome);
+            }
             Notice::Retired(htlc) => {
                 let htlc = postcard::to_stdvec(&htlc).expect("writing to memory succeeds");
                 self.remember(Entry::RetiredHtlc { channel: key.0, htlc });

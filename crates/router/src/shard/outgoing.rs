@@ -7,9 +7,11 @@ use picket_channel::{
     Channel, ChannelKey, Direction, Failure, FailureCode, Outcome, Preimage, Refusal,
     ShortChannelId, Source,
 };
+use picket_history::Reason;
 
 use super::Shard;
 use super::exposure::Admission;
+use super::observing::Grounds;
 use crate::mail::{Forward, Letter, Settle};
 use crate::policy::check_expiry;
 use crate::schedule::Job;
@@ -36,18 +38,18 @@ impl Shard {
     pub(super) fn enqueue(&mut self, key: ChannelKey, forward: Forward) {
         let is_full = self.queues.get(&key).is_some_and(|queue| queue.len() >= MAX_WAITING);
         let admitted = match self.state.link(key) {
-            None => Err(FailureCode::UnknownNextPeer),
+            None => Err(FailureCode::UnknownNextPeer.into()),
             Some(_) if self.scheduler.store().is_short_of_room => {
-                Err(FailureCode::TemporaryChannelFailure)
+                Err(Grounds::temporarily(Reason::Overload))
             }
             Some(_) if is_full && !self.scheduler.waits_for_room() => {
-                Err(FailureCode::TemporaryChannelFailure)
+                Err(Grounds::temporarily(Reason::NoSlot))
             }
             Some(link) if forward.htlc.source.is_own() => self.check_usable(link),
             Some(link) => self.check_usable(link).and_then(|()| {
                 let (settings, unix_s) = (&self.settings, self.now.unix_s());
-                link.bounds.check(forward.htlc.amount)?;
-                link.policies.check(settings, unix_s, &forward.htlc, forward.source_expiry)
+                link.bounds.check(forward.htlc.amount).map_err(Grounds::by_bounds)?;
+                Ok(link.policies.check(settings, unix_s, &forward.htlc, forward.source_expiry)?)
             }),
         };
         match admitted {
@@ -55,20 +57,20 @@ impl Shard {
                 self.queues.entry(key).or_default().push_back((self.now.online, forward));
                 self.scheduler.touch([key]);
             }
-            Err(code) => self.refuse(key, forward.htlc.source, forward.scid, code),
+            Err(why) => self.refuse(key, forward.htlc.source, forward.scid, why),
         }
     }
 
     /// Whether a forward may hope to leave over this channel.
-    fn check_usable(&self, link: &Link) -> Result<(), FailureCode> {
+    fn check_usable(&self, link: &Link) -> Result<(), Grounds> {
         let channel = &link.channel;
         if channel.is_closed() {
-            Err(FailureCode::PermanentChannelFailure)
+            Err(FailureCode::PermanentChannelFailure.into())
         } else if channel.scid().is_none() {
-            Err(FailureCode::UnknownNextPeer)
+            Err(FailureCode::UnknownNextPeer.into())
         } else if channel.is_shutting_down() || channel.is_stopped() || channel.is_failed_by_peer()
         {
-            Err(FailureCode::ChannelDisabled)
+            Err(FailureCode::ChannelDisabled.into())
         } else {
             Ok(())
         }
@@ -107,6 +109,7 @@ impl Shard {
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
         let (mut offered, mut waited) = (0, Duration::ZERO);
         let (directory, mut refused) = (self.directory.clone(), Vec::new());
+        let mut source_expiries = Vec::new();
         let mut gauge = (!queue.is_empty()).then(|| self.gauge(key, Direction::Outgoing));
         let signing = self.decide(key, |channel, env, effects| {
             while let Some(((since, forward), gauge)) = queue.pop_front().zip(gauge.as_mut()) {
@@ -118,7 +121,7 @@ impl Shard {
                         continue;
                     }
                     Admission::Fail => {
-                        refused.push((htlc.source, scid, FailureCode::TemporaryChannelFailure));
+                        refused.push((htlc.source, scid, Grounds::temporarily(Reason::Exposure)));
                         continue;
                     }
                 }
@@ -128,6 +131,7 @@ impl Shard {
                 match verdict {
                     Ok(Ok(())) => {
                         gauge.add(htlc.amount);
+                        source_expiries.push(source_expiry);
                         (offered, waited) = (offered + 1, waited + (now - since));
                     }
                     Ok(Err(
@@ -138,8 +142,10 @@ impl Shard {
                             waiting.append(&mut queue);
                         }
                     }
-                    Ok(Err(why)) => refused.push((htlc.source, scid, why.code(htlc.amount))),
-                    Err(code) => refused.push((htlc.source, scid, code)),
+                    Ok(Err(why)) => {
+                        refused.push((htlc.source, scid, Grounds::by_channel(why, htlc.amount)))
+                    }
+                    Err(code) => refused.push((htlc.source, scid, code.into())),
                 }
             }
             Some((channel.peer(), channel.begin_signing(env, effects)?))
@@ -149,6 +155,7 @@ impl Shard {
         if !waiting.is_empty() {
             self.queues.insert(key, waiting);
         }
+        self.observe_offers(key, &source_expiries);
         self.stats.offered += offered as u64;
         self.stats.waited += waited;
         if let Some(link) = self.state.link(key)
@@ -159,15 +166,18 @@ impl Shard {
             self.note_burn(key);
         }
         self.scheduler.untouch(key);
-        refused.into_iter().for_each(|(source, scid, code)| self.refuse(key, source, scid, code));
+        refused.into_iter().for_each(|(source, scid, why)| self.refuse(key, source, scid, why));
     }
 
     /// Fails the waiting forwards that have run out of time or of hope.
     pub(super) fn give_up_on_forwards(&mut self) {
         for (key, mut queue) in std::mem::take(&mut self.queues) {
             let link = self.state.link(key);
-            let usable = link.map_or(Err(FailureCode::UnknownNextPeer), |l| self.check_usable(l));
+            let usable =
+                link.map_or(Err(FailureCode::UnknownNextPeer.into()), |l| self.check_usable(l));
             let peer = link.and_then(|link| self.state.peers.get(&link.channel.peer()));
+            let is_live = link.is_some_and(|link| link.channel.is_live());
+            let reason = if is_live { Reason::Overload } else { Reason::PeerOffline };
             let (patience, code) = match peer {
                 Some(peer) if peer.absent => (WAIT_FOR_ABSENT_PEER, FailureCode::ChannelDisabled),
                 _ => (self.settings.reconnect_wait, FailureCode::TemporaryChannelFailure),
@@ -175,14 +185,14 @@ impl Shard {
             queue.retain(|(since, Forward { htlc, source_expiry, scid })| {
                 let verdict = usable.and_then(|()| {
                     if self.now.online - *since >= patience {
-                        return Err(code);
+                        return Err(Grounds(code, reason));
                     }
                     // A stale tip makes every expiry look further off than it is.
                     let limit =
                         if self.chain.is_fresh { self.settings.max_expiry } else { u16::MAX };
-                    check_expiry(self.chain.height, limit, htlc.expiry, *source_expiry)
+                    Ok(check_expiry(self.chain.height, limit, htlc.expiry, *source_expiry)?)
                 });
-                verdict.map_err(|code| self.refuse(key, htlc.source, *scid, code)).is_ok()
+                verdict.map_err(|why| self.refuse(key, htlc.source, *scid, why)).is_ok()
             });
             if !queue.is_empty() {
                 self.queues.insert(key, queue);
@@ -195,8 +205,9 @@ impl Shard {
     }
 
     /// Fails a forward that was never signed. Nothing is logged: a successor would try it afresh.
-    fn refuse(&mut self, key: ChannelKey, source: Source, scid: ShortChannelId, code: FailureCode) {
-        tracing::debug!(?source, ?code, "refused a forward");
+    fn refuse(&mut self, key: ChannelKey, source: Source, scid: ShortChannelId, why: Grounds) {
+        let Grounds(code, reason) = why;
+        tracing::debug!(?source, ?code, ?reason, "refused a forward");
         let with_update = self.state.link(key).filter(|_| code.needs_update()).and_then(|link| {
             // A payer that knows only an alias must not learn where the channel is in the chain.
             let (update, settings) = (Update { scid, ..link.update? }, &self.settings);
@@ -204,11 +215,16 @@ impl Shard {
             Some(Failure::WithUpdate(code, signed))
         });
         let outcome = Outcome::Failed(with_update.unwrap_or(code.into()));
-        self.tell_source(Settle { source, outcome, scid: None, keeper: None });
+        let settle = Settle { source, outcome, scid: None, keeper: None };
+        match self.directory.shard_of_channel(source.channel).filter(|_| !source.is_own()) {
+            Some(shard) => self.post(shard, Letter::Refuse(settle, reason)),
+            None => self.tell_source(settle),
+        }
     }
 
     /// A preimage is money whether or not the peer goes on to sign, so it goes upstream at once.
     pub(super) fn report_preimage(&mut self, key: ChannelKey, source: Source, preimage: Preimage) {
+        self.collected.insert(source);
         let scid = self.channel(key).and_then(|channel| channel.scid());
         let outcome = Outcome::Fulfilled(preimage);
         self.tell_source(Settle { source, outcome, scid, keeper: None });

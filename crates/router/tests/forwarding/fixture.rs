@@ -151,6 +151,8 @@ pub struct Fixture {
     pub shards: Vec<Shard>,
     /// Each record commits as it is appended, and its output is sent in a later step.
     pub log: Vec<Vec<u8>>,
+    pub events: Vec<picket_router::HtlcEvent>,
+    pub books: crate::books::Reader,
     settings: Arc<Settings>,
     directory: Arc<Directory>,
     mail: VecDeque<(ShardId, Mail)>,
@@ -212,6 +214,8 @@ impl Fixture {
             peers: [PAYER, RECEIVER].map(peer),
             shards: Vec::new(),
             log: Vec::new(),
+            events: Vec::new(),
+            books: Default::default(),
             settings: Arc::new(settings),
             last_payment: None,
             directory,
@@ -266,7 +270,7 @@ impl Fixture {
         self.shards = shares.map(|s| s.start(self.settings.clone(), view(TIP, true))).collect();
     }
 
-    fn items(&self) -> Vec<Item> {
+    pub fn items(&self) -> Vec<Item> {
         self.log.iter().flat_map(|record| Record::decode(record).unwrap()).collect()
     }
 
@@ -451,6 +455,8 @@ impl Fixture {
         let output = self.finish_turn(shard);
         assert_eq!(output.halt, None);
         self.mail.extend(output.mail);
+        self.events.extend(output.events);
+        crate::books::check(self);
         let connection = self.peers[shard].connection;
         let current = output.messages.into_iter().filter(|(to, _)| Some(*to) == connection);
         self.peers[shard].inbox.extend(current.map(|(_, bytes)| bytes));

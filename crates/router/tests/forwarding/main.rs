@@ -1,6 +1,7 @@
 //! Forwarding between two channels, with takeovers, absent peers and bad offers.
 
 mod backlog;
+mod books;
 mod endings;
 mod exposure;
 mod fixture;

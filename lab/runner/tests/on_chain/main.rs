@@ -1,6 +1,7 @@
 //! Closes, claims and penalties against stock LDK peers. Blocks are mined on demand, the active is
 //! killed at each step, and the chain's own record must account for every satoshi.
 
+mod accounting;
 mod batches;
 mod books;
 mod closes;

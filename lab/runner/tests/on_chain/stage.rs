@@ -13,6 +13,7 @@ use picket_peers::{
 };
 use picket_simchain::Found;
 use picket_testbed::{Host, Service, isolated};
+use serde_json::Value;
 
 use crate::books::Books;
 
@@ -149,6 +150,7 @@ impl Stage {
         self.take_over();
         self.mine(1);
         self.take_over();
+        self.balance();
         outpoints.map(|outpoint| {
             self.spender(outpoint).filter(|found| found.height.is_some()).unwrap().tx
         })
@@ -166,6 +168,19 @@ impl Stage {
     pub fn picket(&self, arguments: &[&str]) -> String {
         self.eventually("the API", || self.try_picket(&["wallet"]).ok());
         self.try_picket(arguments).unwrap()
+    }
+
+    /// The rows that `picket LINE` prints.
+    #[track_caller]
+    pub fn rows(&self, line: &str) -> Vec<Value> {
+        let arguments: Vec<_> = line.split(' ').chain(["--json"]).collect();
+        serde_json::from_str(&self.picket(&arguments)).unwrap()
+    }
+
+    /// What the node owns. The command fails unless its books add up to that.
+    #[track_caller]
+    pub fn balance(&self) -> Value {
+        self.rows("balance").remove(0)
     }
 
     /// Has a peer force-close, offline, so that the node learns of it from the chain.
@@ -192,6 +207,7 @@ impl Stage {
             due_sat.iter().map(|&(channel, sat)| (self.funding(channel), sat)).collect();
         let mut discrepancy = 0;
         self.take_over();
+        self.balance();
         self.eventually("the books to balance", || {
             self.mine(if self.chain.mempool().unwrap().is_empty() { 20 } else { 1 });
             let last =
@@ -211,6 +227,7 @@ impl Stage {
             };
             (is_reported && due.iter().all(is_listed)).then_some(())
         });
+        assert_eq!(self.balance()["wallet_msat"], held.parse::<u64>().unwrap() * 1000);
     }
 }
 

@@ -123,6 +123,10 @@ fn a_takeover_at_each_step(action: Action) {
         assert_eq!(theirs.collect::<Vec<_>>(), due);
         assert_eq!(picket(scenario, "payments").len(), STEPS);
         assert_eq!(picket(scenario, "forwards").len(), 0);
+        let books = picket(scenario, "export --summary");
+        let total =
+            |kind: &str| &books.iter().find(|row| row["kind"] == kind).unwrap()["change_msat"];
+        assert_eq!([total("rebalance"), total("rebalance-fee")], [0, -FEE_MSAT * STEPS as i64]);
     });
 }
 

@@ -12,7 +12,7 @@ use picket_testbed::{Action, Fault, Host, Target, isolated};
 use crate::client::{AMOUNT_SAT, Client, round};
 use crate::{BLOCKS, RECORDED, Recorded, Rows, age, ask, fixture, run};
 
-const QUESTIONS: [&str; 8] = [
+const QUESTIONS: [&str; 12] = [
     "channels",
     "channels --pending",
     "channels --closed",
@@ -20,6 +20,10 @@ const QUESTIONS: [&str; 8] = [
     "payments",
     "fees",
     "wallet",
+    "export",
+    "transactions",
+    "coins",
+    "actions",
     "forwards --since 2020-01-01",
 ];
 

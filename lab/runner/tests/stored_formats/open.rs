@@ -78,6 +78,10 @@ impl Unpacked {
                 agrees(then, &now).then_some(()).ok_or(format!("{now:?} was {then:?}"))
             });
         }
+        // `export` and `balance` fail unless the books add up to what the node owns.
+        let opening = ask(folder, "export").unwrap().remove(0);
+        assert_eq!(opening["kind"], "opening-balance");
+        assert!(!ask(folder, "transactions").unwrap().is_empty());
         // The chain checks both signatures, so the keys and every term of the commitment are right.
         for &funding in &self.recorded.open {
             insist(folder, "a force close", || {
@@ -86,6 +90,11 @@ impl Unpacked {
                 chain.spender(funding).unwrap().map(drop).ok_or(format!("{said:?}"))
             });
         }
+        chain.mine(1).unwrap();
+        insist(folder, "the closes in the books", || {
+            let now = ask(folder, "balance").unwrap().remove(0);
+            (now["channels_msat"] == 0).then_some(()).ok_or(format!("{now:?}"))
+        });
         insist(folder, "three members", || ask_text(folder, "store status").map(drop));
         for host in Host::ALL {
             assert!(!self.config(host).store_dir().join("etcd").exists());

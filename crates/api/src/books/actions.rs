@@ -1,0 +1,106 @@
+//! Records each call that changes something, whatever the call is.
+
+use std::sync::{Arc, LazyLock};
+use std::time::SystemTime;
+
+use picket_history::{Action, Answer, Entry};
+use prost_reflect::{DescriptorPool, DynamicMessage, FieldDescriptor, Value};
+use tonic::{Code, Status};
+
+use crate::Node;
+use crate::access::PRICING;
+
+/// Of a request, and of an error.
+const MAX_TEXT_BYTES: usize = 2_000;
+/// A flag and a length come before a gRPC message.
+const FRAME_HEADER_BYTES: usize = 5;
+/// Fields whose names hold one of these could be used to take a payment. Any reader sees the record.
+const SECRETS: [&str; 3] = ["preimage", "payment_addr", "custom_records"];
+
+static PROTOS: LazyLock<DescriptorPool> = LazyLock::new(|| {
+    let protos = tonic::include_file_descriptor_set!("protos");
+    DescriptorPool::decode(&protos[..]).expect("the build made it")
+});
+
+/// A call whose start is in the log.
+pub struct Begun {
+    node: Arc<dyn Node>,
+    id: u64,
+    unix_ms: u64,
+    is_pricing: bool,
+}
+
+impl Begun {
+    /// Appends the call to the log. All that the call goes on to do is appended later, and the log
+    /// commits in order, so nothing takes effect without its record.
+    pub fn new(node: Arc<dyn Node>, token: String, path: &str, body: &[u8]) -> Self {
+        let (service, call) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
+        let request = shorten(describe(service, call, body).unwrap_or_default());
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let (id, call) = (rand::random(), call.to_owned());
+        node.accounts().remember(Entry::Action(Action { id, unix_ms, token, call, request }));
+        Self { node, id, unix_ms, is_pricing: PRICING.contains(&path) }
+    }
+
+    /// Appends the call's answer, which has a status in its headers only if it is an error. Tools set
+    /// thousands of fees one by one, so only other calls wait for that to commit.
+    pub async fn end(self, status: Option<Status>) {
+        let is_stalled = status.as_ref().is_some_and(|status| status.code() == Code::Unavailable);
+        let error = status.filter(|status| status.code() != Code::Ok);
+        let error = error.map(|status| shorten(status.message().to_owned()));
+        let Self { node, id, unix_ms, is_pricing } = self;
+        node.accounts().remember(Entry::Answer(Answer { id, unix_ms, error }));
+        if !is_pricing && !is_stalled {
+            tokio::task::spawn_blocking(move || node.accounts().commit()).await.ok();
+        }
+    }
+}
+
+fn shorten(mut text: String) -> String {
+    if let Some((end, _)) = text.char_indices().find(|(at, _)| *at >= MAX_TEXT_BYTES) {
+        text.replace_range(end.., "...");
+    }
+    text
+}
+
+fn describe(service: &str, call: &str, body: &[u8]) -> Option<String> {
+    let method = PROTOS.get_service_by_name(service)?.methods().find(|it| it.name() == call)?;
+    Some(fields(&DynamicMessage::decode(method.input(), body.get(FRAME_HEADER_BYTES..)?).ok()?))
+}
+
+fn fields(message: &DynamicMessage) -> String {
+    let field = |(field, value): (FieldDescriptor, &Value)| {
+        let is_secret = SECRETS.iter().any(|secret| field.name().contains(secret));
+        let value = if is_secret { "(hidden)".to_owned() } else { text(&field, value) };
+        format!("{}={value}", field.name())
+    };
+    message.fields().map(field).collect::<Vec<_>>().join(" ")
+}
+
+fn text(field: &FieldDescriptor, value: &Value) -> String {
+    match value {
+        Value::Bool(flag) => flag.to_string(),
+        Value::I32(number) => number.to_string(),
+        Value::I64(number) => number.to_string(),
+        Value::U32(number) => number.to_string(),
+        Value::U64(number) => number.to_string(),
+        Value::F32(number) => number.to_string(),
+        Value::F64(number) => number.to_string(),
+        Value::String(text) if text.contains([' ', '"']) => format!("{text:?}"),
+        Value::String(text) => text.clone(),
+        // LND gives a transaction's id in the reverse of the order in which people write it.
+        Value::Bytes(bytes) if field.name().contains("txid") => {
+            hex::encode(bytes.iter().rev().copied().collect::<Vec<_>>())
+        }
+        Value::Bytes(bytes) => hex::encode(bytes),
+        Value::EnumNumber(number) => {
+            let known = field.kind().as_enum().and_then(|all| all.get_value(*number));
+            known.map_or(number.to_string(), |value| value.name().to_owned())
+        }
+        Value::Message(message) => format!("{{{}}}", fields(message)),
+        Value::List(values) => {
+            format!("[{}]", values.iter().map(|it| text(field, it)).collect::<Vec<_>>().join(" "))
+        }
+        Value::Map(map) => format!("({} entries)", map.len()),
+    }
+}

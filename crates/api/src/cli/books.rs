@@ -1,0 +1,300 @@
+//! `balance`, `export`, `transactions`, `coins`, `actions` and `failures`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use super::money::unix_time;
+use super::output::{Printer, row, timestamp};
+use super::session::Session;
+use crate::proto::lnrpc::{GetTransactionsRequest, Transaction};
+use crate::proto::picket::*;
+use crate::short_id;
+
+#[derive(clap::Args)]
+pub struct Span {
+    /// From this UTC date or time (2026-01-31, 2026-01-31T12:00:00), or this long ago (7d)
+    #[arg(long, value_name = "WHEN", value_parser = unix_time)]
+    since: Option<Duration>,
+    /// Up to, and not including, this moment
+    #[arg(long, value_name = "WHEN", value_parser = unix_time)]
+    until: Option<Duration>,
+}
+
+#[derive(clap::Args)]
+pub struct Export {
+    #[command(flatten)]
+    span: Span,
+    /// Print one total for each kind of line
+    #[arg(long)]
+    summary: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Actions {
+    #[command(flatten)]
+    span: Span,
+    /// Only those made with a token of this kind or id
+    #[arg(long)]
+    token: Option<String>,
+    /// Only this call, such as Withdraw or UpdateChannelPolicy
+    #[arg(long)]
+    call: Option<String>,
+    /// Show the newest so many
+    #[arg(long, default_value_t = 1000)]
+    limit: u32,
+}
+
+#[derive(clap::Args)]
+pub struct Failures {
+    #[command(flatten)]
+    span: Span,
+    /// Only those that came in on this channel
+    #[arg(long, value_name = "CHANNEL", value_parser = scid)]
+    from: Option<u64>,
+    /// Only those that were to leave on this channel
+    #[arg(long, value_name = "CHANNEL", value_parser = scid)]
+    to: Option<u64>,
+    /// Only for these reasons, such as no-balance or downstream. `ours` is all that this node refused
+    #[arg(long, value_delimiter = ',')]
+    reason: Vec<String>,
+    /// Add them up by reason and channel, with the most fees missed first
+    #[arg(long, value_name = "BY", num_args = 0..=1, default_missing_value = "to")]
+    summary: Option<By>,
+    /// Show the newest so many
+    #[arg(long, default_value_t = 1000, conflicts_with = "summary")]
+    limit: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum By {
+    /// The outgoing channel
+    To,
+    /// The incoming channel
+    From,
+    /// Both
+    Pair,
+}
+
+fn scid(text: &str) -> Result<u64, &'static str> {
+    short_id::parse(text).ok_or("expected a short channel id, such as 103x1x0")
+}
+
+impl Span {
+    fn period(&self) -> Result<Period> {
+        let since = self.since.unwrap_or_default();
+        ensure!(self.until.is_none_or(|until| until > since), "--until must be after --since");
+        let ms = |time: Duration| time.as_millis() as u64;
+        Ok(Period { since_unix_ms: ms(since), until_unix_ms: self.until.map(ms) })
+    }
+}
+
+impl Statement {
+    fn owned_msat(&self) -> i64 {
+        self.wallet_msat + self.channels_msat + self.unswept_msat + self.in_transit_msat
+    }
+
+    fn check(&self) -> Result<()> {
+        let (books, owned) = (self.books_msat, self.owned_msat());
+        ensure!(
+            books == owned,
+            "the books add up to {books} msat, but the wallet and the channels hold {owned}; \
+             this is a fault in Picket, so please report it with `picket export --json`"
+        );
+        Ok(())
+    }
+}
+
+pub async fn balance(mut session: Session, printer: Printer<'_>) -> Result<()> {
+    let no_lines = Period { since_unix_ms: u64::MAX, until_unix_ms: None };
+    let now = session.books.export(no_lines).await?.into_inner();
+    let columns = [
+        "wallet_msat",
+        "channels_msat",
+        "unswept_msat",
+        "in_transit_msat",
+        "balance_msat",
+        "books_msat",
+    ];
+    let row = row![
+        now.wallet_msat,
+        now.channels_msat,
+        now.unswept_msat,
+        now.in_transit_msat,
+        now.owned_msat(),
+        now.books_msat
+    ];
+    printer.print(columns, [row])?;
+    now.check()
+}
+
+impl Export {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let statement = session.books.export(self.span.period()?).await?.into_inner();
+        let mut balance_msat = statement.before_msat;
+        if self.summary {
+            let mut kinds = BTreeMap::<&str, (u64, i64, i64)>::new();
+            for line in &statement.lines {
+                let sum = kinds.entry(&line.kind).or_default();
+                *sum = (sum.0 + 1, sum.1 + line.change_msat, sum.2 + line.moved_msat);
+            }
+            let rows = kinds.into_iter().map(|(kind, (lines, change_msat, moved_msat))| {
+                balance_msat += change_msat;
+                row![kind, lines, change_msat, moved_msat, balance_msat]
+            });
+            printer.print(["kind", "lines", "change_msat", "moved_msat", "balance_msat"], rows)?;
+        } else {
+            let rows = statement.lines.iter().map(|line| {
+                balance_msat += line.change_msat;
+                let (channel, note) = (
+                    line.channel.map(short_id::format),
+                    Some(&line.note).filter(|it| !it.is_empty()),
+                );
+                row![
+                    timestamp(line.unix_ms),
+                    line.kind,
+                    line.change_msat,
+                    line.moved_msat,
+                    balance_msat,
+                    channel,
+                    line.reference,
+                    note
+                ]
+            });
+            let columns = [
+                "time",
+                "kind",
+                "change_msat",
+                "moved_msat",
+                "balance_msat",
+                "channel",
+                "reference",
+                "note",
+            ];
+            printer.print(columns, rows)?;
+        }
+        statement.check()
+    }
+}
+
+pub async fn transactions(span: Span, mut session: Session, printer: Printer<'_>) -> Result<()> {
+    let Period { since_unix_ms, until_unix_ms } = span.period()?;
+    let all = session.lnd.get_transactions(GetTransactionsRequest::default()).await?.into_inner();
+    let unix_ms = |tx: &Transaction| tx.time_stamp as u64 * 1000;
+    let period = since_unix_ms..until_unix_ms.unwrap_or(u64::MAX);
+    let rows = all.transactions.iter().rev().filter(|tx| period.contains(&unix_ms(tx))).map(|tx| {
+        let block = (tx.num_confirmations > 0).then(|| (timestamp(unix_ms(tx)), tx.block_height));
+        let ((time, height), fee) = (block.unzip(), Some(tx.total_fees).filter(|fee| *fee > 0));
+        row![time, height, tx.label, tx.amount, fee, tx.tx_hash]
+    });
+    printer.print(["time", "height", "kind", "amount_sat", "fee_sat", "txid"], rows)
+}
+
+pub async fn coins(mut session: Session, printer: Printer<'_>) -> Result<()> {
+    let coins = session.books.list_coins(CoinQuery {}).await?.into_inner().coins.into_iter();
+    let rows =
+        coins.map(|it| row![it.outpoint, it.amount_sat, it.confirmations, it.reserved, it.address]);
+    printer.print(["outpoint", "amount_sat", "confirmations", "reserved", "address"], rows)
+}
+
+impl Actions {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let Self { span, token, call, limit } = self;
+        let query = ActionQuery { period: Some(span.period()?), limit, token, call };
+        let actions = session.books.list_actions(query).await?.into_inner().actions;
+        let rows = actions.into_iter().map(|action| {
+            let outcome = match (action.answered, &action.error) {
+                (false, _) => "unknown",
+                (true, None) => "ok",
+                (true, Some(_)) => "error",
+            };
+            row![
+                timestamp(action.unix_ms),
+                action.token,
+                action.call,
+                outcome,
+                action.request,
+                action.error
+            ]
+        });
+        printer.print(["time", "token", "call", "outcome", "request", "error"], rows)
+    }
+}
+
+impl Failures {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let Self { span, from, to, reason: reasons, summary, limit } = self;
+        let [by_from, by_to] =
+            [By::To, By::From].map(|other| summary.is_some_and(|by| by != other));
+        let query =
+            FailureQuery { period: Some(span.period()?), limit, from, to, reasons, by_from, by_to };
+        let list = session.books.list_failures(query).await?.into_inner();
+        if let Some(unix_ms) = list.kept_since_unix_ms {
+            eprintln!("failures before {} are no longer kept", timestamp(unix_ms));
+        }
+        let rows = list.rows.into_iter();
+        let channels =
+            |it: &FailedForwards| [it.from, it.to].map(|scid| scid.map(short_id::format));
+        if summary.is_some() {
+            let rows = rows.map(|it| {
+                let ([from, to], [first, last]) =
+                    (channels(&it), [it.first_unix_ms, it.last_unix_ms].map(timestamp));
+                row![
+                    from,
+                    to,
+                    it.reason,
+                    it.count,
+                    it.amount_msat,
+                    it.largest_msat,
+                    it.fee_msat,
+                    first,
+                    last,
+                    it.from_alias,
+                    it.to_alias
+                ]
+            });
+            let columns = [
+                "from",
+                "to",
+                "reason",
+                "count",
+                "amount_msat",
+                "largest_msat",
+                "fee_msat",
+                "first",
+                "last",
+                "from_alias",
+                "to_alias",
+            ];
+            printer.print(columns, rows)
+        } else {
+            let rows = rows.map(|it| {
+                let [from, to] = channels(&it);
+                row![
+                    timestamp(it.last_unix_ms),
+                    from,
+                    to,
+                    it.amount_msat,
+                    it.fee_msat,
+                    it.ours,
+                    it.reason,
+                    it.from_alias,
+                    it.to_alias
+                ]
+            });
+            let columns = [
+                "time",
+                "from",
+                "to",
+                "amount_msat",
+                "fee_msat",
+                "ours",
+                "reason",
+                "from_alias",
+                "to_alias",
+            ];
+            printer.print(columns, rows)
+        }
+    }
+}

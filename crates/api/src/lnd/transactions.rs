@@ -1,0 +1,152 @@
+//! The wallet's transactions and coins.
+
+use std::collections::HashSet;
+use std::time::SystemTime;
+
+use bitcoin::hashes::Hash;
+use bitcoin::{Address, Network, Script, TxOut};
+use picket_chain::Purse;
+use picket_config::Config;
+use picket_history::Block;
+use tonic::Status;
+
+use super::sat;
+use crate::books::names::name;
+use crate::instance::Instance;
+use crate::proto::lnrpc::*;
+
+/// Empty if the script has none.
+pub fn address(output: &TxOut, config: &Config) -> String {
+    let network: Network = config.network.name().parse().expect("the names agree");
+    Address::from_script(&output.script_pubkey, network)
+        .map(|it| it.to_string())
+        .unwrap_or_default()
+}
+
+pub fn confirmations(height: Option<u32>, purse: &Purse) -> u32 {
+    height.map_or(0, |height| purse.height.0.saturating_sub(height) + 1)
+}
+
+fn check_account(account: &str) -> Result<(), Status> {
+    match account {
+        "" | "default" => Ok(()),
+        _ => Err(Status::not_found("the wallet has only the account `default`")),
+    }
+}
+
+/// As in LND, the newest come first, and an end of 0 or -1 takes in the unconfirmed ones.
+pub async fn list(
+    instance: &Instance,
+    request: GetTransactionsRequest,
+) -> Result<TransactionDetails, Status> {
+    check_account(&request.account)?;
+    let config = instance.config.clone();
+    let list = move |node: &dyn crate::Node| {
+        // One that confirms between these two reads is in both, rather than in neither.
+        let (purse, blocks) = (node.accounts().purse()?, node.accounts().blocks()?);
+        let GetTransactionsRequest { start_height, end_height, index_offset, .. } = request;
+        let bound = |height: i32| u32::try_from(height).unwrap_or(u32::MAX);
+        let ends =
+            [bound(start_height), if end_height == 0 { u32::MAX } else { bound(end_height) }];
+        let heights = ends[0].min(ends[1])..=ends[0].max(ends[1]);
+
+        let confirmed = blocks
+            .iter()
+            .flat_map(|block| block.transactions.iter().map(move |tx| (tx, Some(block))));
+        let known: HashSet<_> = confirmed.clone().map(|(tx, _)| &tx.raw).collect();
+        let unconfirmed = purse.unconfirmed.iter().filter(|tx| !known.contains(&tx.raw));
+        let all = confirmed.chain(unconfirmed.map(|tx| (tx, None)));
+        let wanted =
+            all.filter(|(_, block)| heights.contains(&block.map_or(u32::MAX, |it| it.height)));
+        let limit = if request.max_transactions == 0 { u32::MAX } else { request.max_transactions };
+        let page = wanted.skip(index_offset as usize).take(limit as usize);
+        let mut transactions: Vec<_> =
+            page.map(|(tx, block)| transaction(tx, block, &purse, &config)).collect();
+        transactions.reverse();
+        let first_index = index_offset.into();
+        let last_index = first_index + (transactions.len() as u64).saturating_sub(1);
+        Ok(TransactionDetails { transactions, first_index, last_index })
+    };
+    Ok(instance.active()?.read(list).await?)
+}
+
+fn transaction(
+    record: &picket_history::Transaction,
+    block: Option<&Block>,
+    purse: &Purse,
+    config: &Config,
+) -> Transaction {
+    let tx: bitcoin::Transaction =
+        bitcoin::consensus::deserialize(&record.raw).expect("the node encoded it");
+    let output = |(index, output): (u32, &TxOut)| OutputDetail {
+        output_type: script_type(&output.script_pubkey).into(),
+        address: address(output, config),
+        pk_script: output.script_pubkey.to_hex_string(),
+        output_index: index.into(),
+        amount: sat(output.value),
+        is_our_address: record.own_outputs.binary_search(&index).is_ok(),
+    };
+    let input = |(index, input): (u32, &bitcoin::TxIn)| PreviousOutPoint {
+        outpoint: input.previous_output.to_string(),
+        is_our_output: record.own_inputs.binary_search(&index).is_ok(),
+    };
+    let output_details: Vec<_> = (0..).zip(&tx.output).map(output).collect();
+    let addresses = output_details.iter().map(|output| output.address.clone());
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+    Transaction {
+        tx_hash: tx.compute_txid().to_string(),
+        amount: record.amount_sat,
+        num_confirmations: confirmations(block.map(|block| block.height), purse) as i32,
+        block_hash: block.map(|block| hex::encode(block.hash)).unwrap_or_default(),
+        block_height: block.map_or(0, |block| block.height as i32),
+        time_stamp: block.map_or(now_s, |block| block.unix_s.into()),
+        total_fees: record.fee_sat.unwrap_or(0) as i64,
+        dest_addresses: addresses.filter(|address| !address.is_empty()).collect(),
+        raw_tx_hex: hex::encode(&record.raw),
+        label: name(record.kind).trim_end_matches("-fee").to_owned(),
+        previous_outpoints: (0..).zip(&tx.input).map(input).collect(),
+        output_details,
+    }
+}
+
+fn script_type(script: &Script) -> OutputScriptType {
+    use OutputScriptType::*;
+    let types = [
+        (script.is_p2wpkh(), ScriptTypeWitnessV0PubkeyHash),
+        (script.is_p2wsh(), ScriptTypeWitnessV0ScriptHash),
+        (script.is_p2tr(), ScriptTypeWitnessV1Taproot),
+        (script.is_witness_program(), ScriptTypeWitnessUnknown),
+        (script.is_p2pkh(), ScriptTypePubkeyHash),
+        (script.is_p2sh(), ScriptTypeScriptHash),
+        (script.is_p2pk(), ScriptTypePubkey),
+        (script.is_multisig(), ScriptTypeMultisig),
+        (script.is_op_return(), ScriptTypeNulldata),
+    ];
+    types.into_iter().find(|(is, _)| *is).map_or(ScriptTypeNonStandard, |(_, kind)| kind)
+}
+
+/// The coins that no transaction of ours spends.
+pub async fn unspent(
+    instance: &Instance,
+    request: ListUnspentRequest,
+) -> Result<Vec<Utxo>, Status> {
+    let ListUnspentRequest { min_confs, max_confs, account } = request;
+    check_account(&account)?;
+    if min_confs < 0 || min_confs > max_confs {
+        return Err(Status::invalid_argument("min_confs must be from 0 to max_confs"));
+    }
+    let purse = instance.active()?.read(|node| node.accounts().purse()).await?;
+    let utxos = purse.coins.iter().filter(|coin| !coin.is_reserved).map(|coin| Utxo {
+        address: address(&coin.output, &instance.config),
+        amount_sat: sat(coin.output.value),
+        pk_script: coin.output.script_pubkey.to_hex_string(),
+        outpoint: Some(OutPoint {
+            txid_bytes: coin.outpoint.txid.to_byte_array().into(),
+            txid_str: coin.outpoint.txid.to_string(),
+            output_index: coin.outpoint.vout,
+        }),
+        confirmations: confirmations(coin.height.map(|height| height.0), &purse).into(),
+    });
+    let wanted = i64::from(min_confs)..=i64::from(max_confs);
+    Ok(utxos.filter(|utxo| wanted.contains(&utxo.confirmations)).collect())
+}

@@ -1,0 +1,200 @@
+//! Opens the books, books closed channels, and counts what the node owns.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::{Duration, Instant, SystemTime};
+
+use bitcoin::Amount;
+use picket_channel::ChannelKey;
+use picket_history::{Booking, Kind, Line};
+use picket_onchain::Holdings;
+
+use super::Running;
+use crate::books::pruning::{self, Pruning};
+use crate::books::{Classifier, Step, msat, outputs, swept, written};
+use crate::node::Audit;
+use crate::state::{Digest, Record};
+use crate::{Coin, Purse, Worth};
+
+/// A node whose workers are too busy to be counted is not asked again sooner.
+const OPEN_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+impl Running {
+    /// Books the opening balance, once in the node's life.
+    pub(super) fn open_books(&mut self) {
+        let is_due = self.opening_tried.is_none_or(|at| at.elapsed() >= OPEN_AGAIN_AFTER);
+        if self.journal.state().books.is_open || self.tip().is_none() || !is_due {
+            return;
+        }
+        self.opening_tried = Some(Instant::now());
+        let past = self.classified(|classifier| classifier.past());
+        let mut bookings: Vec<_> = past.into_iter().map(Booking::Connected).collect();
+        self.journal.node.hold_channels(&mut |holdings| {
+            let worth = self.worth(holdings, &HashMap::new());
+            let balance_msat = worth.total_msat() + holdings.in_transit_msat(|_| false);
+            bookings.push(Booking::Opening(Line::new(
+                unix_ms(),
+                Kind::OpeningBalance,
+                balance_msat,
+            )));
+            self.journal.book(Record::Books(Step::Opened), std::mem::take(&mut bookings));
+        });
+    }
+
+    fn classified<T>(&self, read: impl FnOnce(Classifier) -> T) -> T {
+        read(Classifier::new(&self.journal.state(), &self.fundings, &self.wallet, unix_ms()))
+    }
+
+    /// Logs a block that the wallet has seen, with its lines.
+    pub(super) fn book_connected(&mut self, mut digest: Digest) {
+        let may_prune = digest.height.0.is_multiple_of(pruning::EVERY_BLOCKS);
+        let is_idle = digest.wallet.is_none() && digest.sightings.is_empty();
+        let block = (!is_idle).then(|| self.classified(|it| it.connect(&mut digest)));
+        let block = block.filter(|block| !block.lines.is_empty());
+        let block = block.filter(|_| self.journal.state().books.is_open);
+        self.journal.book(Record::Connected(digest), Vec::from_iter(block.map(Booking::Connected)));
+        if may_prune {
+            self.prune();
+        }
+    }
+
+    fn prune(&mut self) {
+        let state = self.journal.state();
+        let pruning = Pruning::plan(&state, &self.wallet).filter(|_| state.books.is_open);
+        drop(state);
+        if let Some(pruning) = pruning {
+            self.journal.record(Record::Pruned(pruning));
+            self.wallet.reload(&self.journal.state());
+        }
+    }
+
+    /// Logs that the tip has left the chain.
+    pub(super) fn book_disconnected(&self) {
+        let tip = self.tip().filter(|_| self.journal.state().books.is_open);
+        let booking = tip.map(|(height, _)| Booking::Disconnected(height.0, unix_ms()));
+        self.journal.book(Record::Disconnected, Vec::from_iter(booking));
+    }
+
+    /// Brings the lines of every closed channel up to date. Returns, for those whose outputs are
+    /// known, what is unswept and what the channel was worth.
+    pub(super) fn book_closes(&mut self) -> HashMap<ChannelKey, (Amount, i64)> {
+        let state = self.journal.state();
+        let keys: BTreeSet<_> =
+            state.trails.keys().chain(state.books.settled.keys()).copied().collect();
+        drop(state);
+        keys.into_iter().filter_map(|key| Some((key, self.book_close(key)?))).collect()
+    }
+
+    fn book_close(&mut self, key: ChannelKey) -> Option<(Amount, i64)> {
+        let state = self.journal.state();
+        let enforcer = self.closes.enforcer(key).filter(|_| state.books.is_open)?;
+        let (items, unswept) = match state.trails.get(&key) {
+            Some(trail) => {
+                let settlement = enforcer.settlement(trail, |output| self.wallet.owns(output))?;
+                (settlement.items, Some(settlement.unswept))
+            }
+            None => (BTreeMap::new(), None),
+        };
+        let worth_msat = msat(enforcer.channel().worth());
+        let before = state.books.settled.get(&key).cloned().unwrap_or_default();
+        drop(state);
+        if items != before {
+            let kinds: BTreeSet<_> = items.keys().chain(before.keys()).collect();
+            let of = |items: &BTreeMap<Kind, i64>, kind| items.get(kind).copied().unwrap_or(0);
+            let changes =
+                kinds.into_iter().map(|kind| (*kind, of(&items, kind) - of(&before, kind)));
+            let lines = self.close_lines(key, changes);
+            self.journal.book(Record::Books(Step::Settled(key, items)), lines);
+        }
+        Some((unswept?, worth_msat))
+    }
+
+    fn close_lines(
+        &self,
+        key: ChannelKey,
+        changes: impl Iterator<Item = (Kind, i64)>,
+    ) -> Vec<Booking> {
+        let state = self.journal.state();
+        let scid = state.closes.get(&key).and_then(|close| close.scid);
+        let scid = scid.or(state.fundings.get(&key).copied()).map(|scid| scid.0);
+        let reference = state.trails.get(&key).map(|trail| written(trail.txid));
+        let line = |(kind, change_msat)| Line {
+            scid,
+            reference,
+            ..Line::new(unix_ms(), kind, change_msat)
+        };
+        changes.filter(|(_, change_msat)| *change_msat != 0).map(line).map(Booking::Line).collect()
+    }
+
+    /// The last lines of a channel that is about to be forgotten: what was given up.
+    pub(super) fn write_off(&mut self, key: ChannelKey) -> Vec<Booking> {
+        let unswept = self.book_close(key).map_or(0, |(unswept, _)| msat(unswept));
+        let state = self.journal.state();
+        let is_unfunded = state.books.is_open && !state.fundings.contains_key(&key);
+        drop(state);
+        let channel = self.closes.enforcer(key).filter(|_| is_unfunded).map(|it| it.channel());
+        let earned =
+            channel.map_or(0, |channel| msat(channel.worth()) - msat(channel.first_worth()));
+        self.close_lines(key, [(Kind::Dust, -unswept), (Kind::Lost, -earned)].into_iter())
+    }
+
+    /// Counts the wallet's coins, the channels' balances and the outputs of closed channels.
+    fn worth(&self, holdings: &Holdings, closes: &HashMap<ChannelKey, (Amount, i64)>) -> Worth {
+        let state = self.journal.state();
+        let wallet_msat = self.wallet.coins().iter().map(|coin| msat(coin.value)).sum();
+        let mut total = Worth { wallet_msat, ..Worth::default() };
+        for &(key, worth, first_worth) in &holdings.channels {
+            let worth_msat = msat(worth);
+            if let Some((unswept, reviewed_msat)) = closes.get(&key) {
+                // A preimage may be on its way here from the shard.
+                total.unswept_msat += msat(*unswept) + worth_msat - reviewed_msat;
+            } else if let Some(trail) = state.trails.get(&key) {
+                // Which outputs are ours is not known yet, so it stays at its value in the books.
+                let booked: i64 =
+                    state.books.settled.get(&key).iter().flat_map(|it| it.values()).sum();
+                total.unswept_msat += worth_msat + booked - msat(swept(trail, &self.wallet));
+            } else if state.fundings.contains_key(&key) {
+                total.channels_msat += worth_msat;
+            } else {
+                total.channels_msat += worth_msat - msat(first_worth);
+            }
+        }
+        total
+    }
+
+    pub(super) fn audit(&mut self, audit: Audit) {
+        self.open_books();
+        if self.journal.state().books.is_open {
+            let (closes, mut audit) = (self.book_closes(), Some(audit));
+            self.journal.node.hold_channels(&mut |holdings| {
+                audit
+                    .take()
+                    .into_iter()
+                    .for_each(|audit| audit(self.worth(holdings, &closes), holdings));
+            });
+        }
+    }
+
+    pub(super) fn purse(&self) -> Option<Purse> {
+        let reserved = self.reserved();
+        let state = self.journal.state();
+        let live = state.live_attempts().map(|(_, attempt)| attempt);
+        let due: Vec<_> = live.filter(|attempt| attempt.is_due(&self.fundings)).collect();
+        let change = due.iter().flat_map(|attempt| outputs(attempt.tx()));
+        let change = change.filter(|(_, output)| self.wallet.owns(output));
+        let coin = |(outpoint, output, height)| Coin {
+            outpoint,
+            output,
+            height,
+            is_reserved: reserved.contains(&outpoint),
+        };
+        let all =
+            self.wallet.unspent().chain(change.map(|(at, output)| (at, output.clone(), None)));
+        let classifier = Classifier::new(&state, &self.fundings, &self.wallet, unix_ms());
+        let (coins, unconfirmed) = (all.map(coin).collect(), classifier.unconfirmed(&due));
+        Some(Purse { height: state.tip()?.0, coins, unconfirmed })
+    }
+}

@@ -1,0 +1,93 @@
+//! What the books call things. That they add up is checked at every block of every test.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Address, Amount, Network, Script};
+use picket_history::Kind;
+
+use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
+
+fn totals_sat(world: &World) -> BTreeMap<Kind, i64> {
+    let mut totals = BTreeMap::new();
+    for line in world.hosts[US].books().lines {
+        *totals.entry(line.kind).or_default() += line.change_msat / 1000;
+    }
+    totals
+}
+
+fn withdraw(world: &mut World, sat: u64) -> i64 {
+    let to = Address::p2wsh(Script::new(), Network::Regtest);
+    let txid = world.hosts[US].service().withdraw(&to, Amount::from_sat(sat), None).unwrap();
+    world.until("the withdrawal", |world| world.chain.transaction(txid).unwrap().is_some());
+    world.mine(1);
+    world.chain.transaction(txid).unwrap().unwrap().fee.to_sat() as i64
+}
+
+#[test]
+fn a_force_close_is_booked_item_by_item() {
+    let mut world = World::open(true);
+    let [_dust, lost] = [100, 50_000].map(|sat| world.lock_in(US, sat, 100));
+    let _never_ours = world.lock_in(PEER, 70_000, 100);
+    world.hosts[US].force_close();
+    let commitment = world.confirm(world.funding);
+    world.reveal(&lost);
+    world.confirm(World::output(&commitment, 50_000));
+
+    let fee = |txid| world.chain.transaction(txid).unwrap().unwrap().fee.to_sat() as i64;
+    let totals = totals_sat(&world);
+    assert_eq!(totals[&Kind::Deposit], DEPOSIT as i64);
+    assert_eq!(totals[&Kind::OpenFee], -fee(world.funding.txid));
+    assert_eq!(totals[&Kind::Push], -(CAPACITY as i64) / 2);
+    assert_eq!(totals[&Kind::CloseFee], -(fee(commitment.compute_txid()) - 100 + 660));
+    assert_eq!((totals[&Kind::Dust], totals[&Kind::HtlcLost]), (-100, -50_000));
+    assert!(!totals.contains_key(&Kind::HtlcWon));
+}
+
+#[test]
+fn a_reorganisation_reverses_a_blocks_lines_until_its_transactions_confirm_again() {
+    let mut world = World::new(true);
+    let fee = withdraw(&mut world, 30_000);
+    world.chain.reorg(1, Vec::new()).unwrap();
+    world.mine(0);
+    assert_eq!(totals_sat(&world)[&Kind::Withdrawal], 0);
+    assert_eq!(world.hosts[US].service().purse().unwrap().unconfirmed.len(), 1);
+    world.block();
+    let totals = totals_sat(&world);
+    assert_eq!((totals[&Kind::Withdrawal], totals[&Kind::WithdrawalFee]), (-30_000, -fee));
+    let blocks = world.hosts[US].books().blocks;
+    assert_eq!(blocks.iter().flat_map(|block| &block.transactions).count(), 2);
+}
+
+/// One deposit pays two coins, and only one is ever spent. More change addresses are used than a
+/// wallet looks ahead.
+#[test]
+fn spent_transactions_leave_the_state_and_the_coins_stay() {
+    let mut world = World::new(false);
+    let output = |sat| {
+        let script_pubkey = world.hosts[US].service().new_address().unwrap().script_pubkey();
+        bitcoin::TxOut { value: Amount::from_sat(sat), script_pubkey }
+    };
+    world.chain.fund(vec![output(4 * DEPOSIT), output(1)]).unwrap();
+    world.mine(1);
+    withdraw(&mut world, 4 * DEPOSIT);
+    (0..30).for_each(|_| _ = withdraw(&mut world, 10_000));
+    let coins = |world: &World| {
+        let coins = world.hosts[US].service().purse().unwrap().coins.into_iter();
+        coins.map(|coin| (coin.outpoint, coin.height)).collect::<BTreeMap<_, _>>()
+    };
+    for _ in 0..2 {
+        let (coins_before, payout_before) =
+            (coins(&world), world.hosts[US].view().unwrap().close_script);
+        world.mine(432);
+        world.hosts[US].take_over();
+        world.mine(1);
+        assert_eq!(coins(&world), coins_before);
+        assert_eq!(world.hosts[US].view().unwrap().close_script, payout_before);
+        withdraw(&mut world, 10_000);
+    }
+    // Each of 33 withdrawals took 250 bytes, and the newest blocks' hashes take 10,000.
+    let bytes = world.hosts[US].service().checkpoint();
+    assert!(bytes < 13_000, "{bytes}");
+    let blocks = world.hosts[US].books().blocks;
+    assert_eq!(blocks.iter().flat_map(|block| &block.transactions).count(), 35);
+}

@@ -1,0 +1,63 @@
+//! The books, the record of actions and the failed forwards, as the API sees them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use picket_api::Failure;
+use picket_api::books::{Accounts, Observed, Statement};
+use picket_chain::Purse;
+use picket_channel::Source;
+use picket_history::{Action, Answer, Block, Entry, Failed};
+use picket_router::Record;
+use tokio::sync::broadcast;
+
+use super::{Ties, refused};
+
+impl Accounts for Ties {
+    fn statement(&self, unix_ms: Range<u64>) -> Result<Statement, Failure> {
+        let historian = self.0.history.clone();
+        let audit =
+            self.active().chain.audit(move |worth, all| (worth, all.clone(), historian.snapshot()));
+        let audit = audit.ok_or(refused(
+            "the node is too busy to be counted, or has never reached a chain source; try again",
+        ))?;
+        let (worth, holdings, history) = self.committed(async { audit })?;
+        let books = self.0.history.archive.books(&history, unix_ms).map_err(refused)?;
+        let is_stranded = |it: Source| books.stranded.contains(&(it.channel.0, it.htlc.0));
+        Ok(Statement { worth, in_transit_msat: holdings.in_transit_msat(is_stranded), books })
+    }
+
+    fn blocks(&self) -> Result<Vec<Block>, Failure> {
+        self.ledger(|archive, history| archive.blocks(history))
+    }
+
+    fn purse(&self) -> Result<Purse, Failure> {
+        let purse = self.active().chain.purse().map_err(refused)?;
+        self.committed(async { purse })
+    }
+
+    fn remember(&self, entry: Entry) {
+        self.active().journal.append_with(Record::default(), vec![entry]);
+    }
+
+    fn commit(&self) {
+        self.committed(async {}).ok();
+    }
+
+    fn actions(
+        &self,
+        unix_ms: Range<u64>,
+        limit: usize,
+        wanted: &dyn Fn(&Action) -> bool,
+    ) -> Result<Vec<(Action, Option<Answer>)>, Failure> {
+        self.ledger(|archive, history| archive.actions(history, unix_ms, limit, wanted))
+    }
+
+    fn visit_failures(&self, visit: &mut dyn FnMut(&Failed)) {
+        self.0.feed.failures.lock().after((0, 0)).for_each(|(_, failed)| visit(failed));
+    }
+
+    fn subscribe(&self) -> broadcast::Receiver<Arc<[Observed]>> {
+        self.0.feed.subscribers.subscribe()
+    }
+}

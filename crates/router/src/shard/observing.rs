@@ -1,0 +1,184 @@
+//! Tells operators what becomes of each HTLC. Nothing here is logged, and nothing waits for it.
+
+use picket_channel::{
+    ChannelKey, Failure, FailureCode, Height, HtlcId, Msat, Outcome, Preimage, Refusal, Route,
+    ShortChannelId, Source,
+};
+use picket_history::Reason;
+
+use super::Shard;
+use crate::mail::Settle;
+
+/// A step of a forward, or of a payment from or to this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HtlcEvent {
+    /// When.
+    pub unix_ms: u64,
+    /// The incoming HTLC, unless this node is the payer.
+    pub incoming: Option<Source>,
+    /// The outgoing channel, by any of its names, unless this node is the payee or the onion is bad.
+    pub outgoing: Option<ShortChannelId>,
+    /// What happened.
+    pub step: HtlcStep,
+}
+
+/// What happened to an HTLC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HtlcStep {
+    /// It was offered, under this id.
+    Offered(HtlcId, Legs),
+    /// The outgoing HTLC with this id was paid, or failed.
+    Resolved(HtlcId, Option<Preimage>),
+    /// The incoming HTLC of a forward was failed, with this BOLT 4 code if the failure is ours.
+    Failed(Legs, u16, Reason),
+    /// An incoming HTLC that pays this node was accepted.
+    Received(Preimage),
+    /// Such an HTLC was failed, with this BOLT 4 code.
+    Declined(Legs, u16),
+}
+
+/// The amount and the expiry on each side. Zero where there is no HTLC.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Legs {
+    /// Incoming.
+    pub incoming: (Msat, Height),
+    /// Outgoing.
+    pub outgoing: (Msat, Height),
+}
+
+/// What a payer is told, and the reason behind it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Grounds(pub FailureCode, pub Reason);
+
+impl Grounds {
+    pub(super) fn temporarily(reason: Reason) -> Self {
+        Self(FailureCode::TemporaryChannelFailure, reason)
+    }
+
+    pub(super) fn by_channel(why: Refusal, amount: Msat) -> Self {
+        let reason = match why {
+            Refusal::Busy => Reason::PeerOffline,
+            Refusal::Closing => Reason::Disabled,
+            Refusal::BelowMinimum => Reason::BelowMinimum,
+            Refusal::NoSlot => Reason::NoSlot,
+            Refusal::InFlight => Reason::InFlightLimit,
+            Refusal::Balance => Reason::NoBalance,
+            Refusal::DustExposure => Reason::Exposure,
+        };
+        Self(why.code(amount), reason)
+    }
+
+    /// By the operator's bounds, which have no code of their own for a forward that is too large.
+    pub(super) fn by_bounds(code: FailureCode) -> Self {
+        match code {
+            FailureCode::TemporaryChannelFailure => Self(code, Reason::AboveMaximum),
+            _ => code.into(),
+        }
+    }
+}
+
+impl From<FailureCode> for Grounds {
+    fn from(code: FailureCode) -> Self {
+        use FailureCode::*;
+        let reason = match code {
+            PermanentChannelFailure => Reason::Closed,
+            UnknownNextPeer => Reason::UnknownChannel,
+            AmountBelowMinimum(_) => Reason::BelowMinimum,
+            FeeInsufficient(_) => Reason::FeeTooLow,
+            IncorrectCltvExpiry(_) | ExpiryTooSoon | ExpiryTooFar => Reason::BadExpiry,
+            ChannelDisabled => Reason::Disabled,
+            InvalidOnionPayload => Reason::BadOnion,
+            TemporaryChannelFailure => Reason::Exposure,
+            _ => Reason::Overload,
+        };
+        Self(code, reason)
+    }
+}
+
+impl Shard {
+    fn observe(&mut self, source: Source, outgoing: Option<ShortChannelId>, step: HtlcStep) {
+        let incoming = (!source.is_own()).then_some(source);
+        let event = HtlcEvent { unix_ms: self.now.unix_ms, incoming, outgoing, step };
+        self.turn.output.events.push(event);
+    }
+
+    /// The channel has just signed for as many HTLCs as there are expiries of incoming ones.
+    pub(super) fn observe_offers(&mut self, key: ChannelKey, source_expiries: &[Height]) {
+        let Some(channel) = self.state.link(key).map(|link| &link.channel) else { return };
+        let older = channel.outgoing().len().saturating_sub(source_expiries.len());
+        let offers = channel.outgoing().skip(older).zip(source_expiries);
+        self.turn.output.events.extend(offers.map(|(htlc, source_expiry)| {
+            let incoming = (!htlc.source.is_own()).then_some(htlc.source);
+            let legs = Legs {
+                incoming: incoming
+                    .map(|_| (htlc.source_amount, *source_expiry))
+                    .unwrap_or_default(),
+                outgoing: (htlc.amount, htlc.expiry),
+            };
+            let step = HtlcStep::Offered(htlc.id, legs);
+            HtlcEvent { unix_ms: self.now.unix_ms, incoming, outgoing: channel.scid(), step }
+        }));
+    }
+
+    pub(super) fn observe_resolved(
+        &mut self,
+        key: ChannelKey,
+        id: HtlcId,
+        source: Source,
+        outcome: &Outcome,
+    ) {
+        let preimage = match outcome {
+            Outcome::Fulfilled(preimage) => Some(*preimage),
+            Outcome::Failed(_) => None,
+        };
+        let scid = self.channel(key).and_then(|channel| channel.scid());
+        self.observe(source, scid, HtlcStep::Resolved(id, preimage));
+    }
+
+    /// An incoming HTLC is about to get its outcome, unless it has one.
+    pub(super) fn observe_settling(&mut self, settle: &Settle, mut reason: Option<Reason>) {
+        let source = settle.source;
+        let htlc = self.channel(source.channel).and_then(|it| it.incoming_htlc(source.htlc));
+        let Some((htlc, route)) = htlc.and_then(|htlc| Some((htlc, htlc.route()?))) else { return };
+        let mut legs = Legs { incoming: (htlc.amount, htlc.expiry), ..Legs::default() };
+        let (outgoing, is_for_us) = match route {
+            Route::Forward { scid, amount, expiry, .. } => {
+                legs.outgoing = (*amount, *expiry);
+                (Some(*scid), false)
+            }
+            Route::Reject(Failure::Local(FailureCode::TemporaryChannelFailure)) => {
+                reason = Some(Reason::IncomingLimit);
+                (None, false)
+            }
+            Route::Reject(Failure::Local(code)) => {
+                (None, *code != FailureCode::InvalidOnionPayload)
+            }
+            Route::Reject(_) => (None, false),
+            Route::Receive { .. } => (None, true),
+        };
+        let failure = match &settle.outcome {
+            Outcome::Failed(failure) => failure,
+            Outcome::Fulfilled(preimage) if is_for_us => {
+                return self.observe(source, None, HtlcStep::Received(*preimage));
+            }
+            Outcome::Fulfilled(_) => return,
+        };
+        let is_replay = |onion| self.directory.replays.lock().is_replay(onion, source);
+        let (code, reason) = match (failure, settle.keeper) {
+            (Failure::Local(_), Some(_)) => (0, Reason::OnChain),
+            (Failure::Downstream(_), _) | (_, Some(_)) => (0, Reason::Downstream),
+            (Failure::Malformed { code, .. }, None) => (*code, Reason::BadOnion),
+            (Failure::Local(code) | Failure::WithUpdate(code, _), None) => {
+                let replayed =
+                    || htlc.onion_mark().is_some_and(is_replay).then_some(Reason::BadOnion);
+                (code.number(), reason.or_else(replayed).unwrap_or(Grounds::from(*code).1))
+            }
+        };
+        let step = if is_for_us {
+            HtlcStep::Declined(legs, code)
+        } else {
+            HtlcStep::Failed(legs, code, reason)
+        };
+        self.observe(source, outgoing, step);
+    }
+}
