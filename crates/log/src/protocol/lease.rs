@@ -1,5 +1,6 @@
 //! The holder's side of the lease: how long it asks for, and when the gate is open.
 
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use super::health::Health;
@@ -37,6 +38,9 @@ pub(super) struct Lease {
     /// `None` while the gate is open.
     parked_since: Option<Time>,
     health: Health,
+    advanced: Time,
+    /// The longest that this thread went without running, since the last renewal.
+    longest_pause: Duration,
 }
 
 impl Lease {
@@ -51,6 +55,8 @@ impl Lease {
             deadline,
             parked_since,
             health: Health::default(),
+            advanced: now,
+            longest_pause: Duration::ZERO,
         }
     }
 
@@ -89,6 +95,7 @@ impl Lease {
 
     /// Takes up the term of a head that has committed. A late commit leaves the gate shut.
     pub fn renew(&mut self, now: Time, first_sent: Time, term: Term) {
+        self.note_if_late(now, first_sent);
         self.health.committed(now, first_sent);
         self.deadline = term.deadline;
         if !self.is_running_out(now) {
@@ -100,8 +107,24 @@ impl Lease {
         }
     }
 
+    /// Tells a slow store from a host that did not run this thread.
+    fn note_if_late(&mut self, now: Time, first_sent: Time) {
+        self.note_running(now);
+        let (left, paused) = (self.deadline.since(now), take(&mut self.longest_pause));
+        if left < self.timings.lease * 2 / 3 && self.deadline != Time::default() {
+            let [left_ms, commit_ms, paused_ms] =
+                [left, now.since(first_sent), paused].map(|span| span.as_millis() as u64);
+            tracing::debug!(left_ms, commit_ms, paused_ms, "a renewal was late");
+        }
+    }
+
+    fn note_running(&mut self, now: Time) {
+        self.longest_pause = self.longest_pause.max(now.since(replace(&mut self.advanced, now)));
+    }
+
     /// Parks in time, if no renewal has come.
     pub fn advance(&mut self, now: Time) {
+        self.note_running(now);
         if self.parked_since.is_none() && self.is_running_out(now) {
             self.park(now);
             self.parkings += 1;

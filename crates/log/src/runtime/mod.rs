@@ -5,6 +5,7 @@ mod driver;
 mod mark_file;
 mod member;
 mod observer;
+mod priority;
 mod release;
 mod store_state;
 
