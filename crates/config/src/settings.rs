@@ -249,7 +249,7 @@ pub struct Lease {
 
 impl Default for Lease {
     fn default() -> Self {
-        Lease { length_ms: 300, offline_after_ms: 3000 }
+        Lease { length_ms: 200, offline_after_ms: 3000 }
     }
 }
 
