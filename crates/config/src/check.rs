@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail, ensure};
+use picket_log::Timings;
 
 use crate::{Config, Fees};
 
@@ -107,21 +108,22 @@ fn timings(config: &Config) -> Result<()> {
     within("store.quota_mb", store.quota_mb, 16..=8192)?;
     within("store.failover_ms", store.failover_ms, 10..=4000)?;
     within("lease.offline_after_ms", lease.offline_after_ms, 100..=600_000)?;
+    let length = config.timings().lease;
+    let length_ms = length.as_millis() as u64;
     ensure!(
-        lease.length_ms >= 2 * store.failover_ms,
+        length >= Timings::lease_to_cover(store.failover()),
         "`lease.length_ms` ({}) must be at least twice `store.failover_ms` ({}), \
          or the lease runs out before the store replaces a lost leader",
-        lease.length_ms,
+        length_ms,
         store.failover_ms
     );
-    // Below this the scheduling of a busy host would pass for its loss.
-    within("lease.length_ms", lease.length_ms, 200..=8000)?;
+    within("lease.length_ms", length_ms, Timings::SHORTEST_LEASE.as_millis() as u64..=8000)?;
     ensure!(
-        lease.offline_after_ms >= lease.length_ms,
+        lease.offline_after_ms >= length_ms,
         "`lease.offline_after_ms` ({}) must be at least `lease.length_ms` ({}), \
          or a short stall drops every peer",
         lease.offline_after_ms,
-        lease.length_ms
+        length_ms
     );
     Ok(())
 }

@@ -7,11 +7,12 @@ use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, thread};
 
+use picket_log::Timings;
 use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 
-use crate::{FloatingAddress, Service};
+use crate::{Config, FloatingAddress, Service};
 
 /// A Bitcoin test network. Mainnet is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -243,25 +244,23 @@ fn unquoted_url<'de, D: Deserializer<'de>>(input: D) -> Result<Url, D::Error> {
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Lease {
-    pub(crate) length_ms: u64,
+    pub(crate) length_ms: Option<u64>,
     pub(crate) offline_after_ms: u64,
 }
 
 impl Default for Lease {
     fn default() -> Self {
-        Lease { length_ms: 200, offline_after_ms: 3000 }
+        Lease { length_ms: None, offline_after_ms: 3000 }
     }
 }
 
-impl Lease {
-    /// The lease's length on a healthy store.
-    pub fn length(&self) -> Duration {
-        Duration::from_millis(self.length_ms)
-    }
-
-    /// How long a holder stays parked before it drops its connections.
-    pub fn offline_after(&self) -> Duration {
-        Duration::from_millis(self.offline_after_ms)
+impl Config {
+    /// The lease's timings. Unless the file says otherwise, it is as short as the store allows.
+    pub fn timings(&self) -> Timings {
+        let shortest = Timings::lease_to_cover(self.store.failover()).max(Timings::SHORTEST_LEASE);
+        let lease = self.lease.length_ms.map_or(shortest, Duration::from_millis);
+        let offline_after = Duration::from_millis(self.lease.offline_after_ms);
+        Timings { offline_after, ..Timings::with_lease(lease) }
     }
 }
 

@@ -25,6 +25,7 @@
 //! | A standby resumes only from the latest state | `protocol/standby/swap.rs` |
 //! | The holder's deadline, and a standby's wait | `protocol/lease.rs`, `protocol/silence.rs` |
 //! | A stall is not a takeover | `protocol/probes.rs` |
+//! | The timings follow from the lease | `timings.rs` |
 //! | A store that forgot is refused | `protocol/marks.rs` |
 //! | Nothing leaves before its commit | `gate/held.rs` |
 //! | A superseded instance is silent | `gate/keeper.rs`, `gate/kernel.rs`, `gate/sockets.rs` |
@@ -39,6 +40,7 @@ pub mod protocol;
 mod runtime;
 mod status;
 mod time;
+mod timings;
 
 pub use error::{BoxError, Error};
 pub use format::halt::Halt;
@@ -51,8 +53,9 @@ pub use gate::{
 };
 pub use ids::{Epoch, HolderId, Position, Sequence};
 pub use log::{Checkpoint, Log};
-pub use options::{Options, OtherHost, StoreOptions, Timings};
+pub use options::{Options, OtherHost, StoreOptions};
 pub use protocol::{Mark, Observed};
 pub use runtime::{Handle, Member, Observer, Releaser, Replica, clear_halts};
 pub use status::{Counters, Ended, Offline, Report, Role, Status};
 pub use time::Time;
+pub use timings::Timings;

@@ -5,7 +5,7 @@ use std::{fs, panic, thread};
 
 use anyhow::{Context, Result};
 use picket_config::ConfigArg;
-use picket_log::{Cause, HolderId, Member, Timings};
+use picket_log::{Cause, HolderId, Member};
 use picket_store::store_options;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -66,10 +66,7 @@ fn live(args: Args) -> Result<()> {
         host: config.host.to_string(),
         holder: args.holder,
         mark_path: folder.join("mark"),
-        timings: Timings {
-            offline_after: config.lease.offline_after(),
-            ..Timings::with_lease(config.lease.length())
-        },
+        timings: config.timings(),
         others: hosts.for_log(),
     })?;
     let history = Arc::new(Historian::new(folder.join("history"), hosts.clone()));
@@ -121,7 +118,7 @@ fn stop_on_signal(instance: &Instance, mut signals: Signals) {
     instance.api.close();
     if let Some(active) = instance.active.get() {
         active.hand_over(Cause::Shutdown, None);
-        thread::sleep(instance.config.lease.offline_after());
+        thread::sleep(instance.config.timings().offline_after);
     }
     finish(0);
 }

@@ -44,7 +44,7 @@ pub struct DialPlan {
     schedule: BTreeMap<Slot, PublicKey>,
     scheduled: u64,
     opened: Instant,
-    /// Peers that were not connected when they were first kept.
+    /// Peers that had an address and no connection when they were first kept.
     first_dials: usize,
     workers: usize,
 }
@@ -103,7 +103,7 @@ impl DialPlan {
 
     /// Plans the dial of a peer that was just kept.
     pub fn dial_first(&mut self, peer: PublicKey, now: Instant) {
-        self.first_dials += 1;
+        self.first_dials += usize::from(self.can_dial(&peer));
         let rank = self.first_dials * self.workers;
         let wait = rank.checked_sub(HEAD_START_PEERS + 1).map_or(Duration::ZERO, |behind| {
             HEAD_START + DIALS_APART.mul_f64(behind as f64).min(LONGEST_SPREAD)

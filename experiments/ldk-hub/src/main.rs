@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use picket_config::{ConfigArg, Service};
 use picket_hub::{Hub, Settings, Standby};
-use picket_log::{HolderId, Member, Options, StoreOptions, Timings};
+use picket_log::{HolderId, Member, Options, StoreOptions};
 use picket_peers::Policy;
 use picket_simchain::Client;
 
@@ -45,7 +45,7 @@ fn main() -> Result<()> {
         host: config.host.to_string(),
         holder: HolderId::random(),
         mark_path: config.node_dir().join("mark"),
-        timings: Timings::with_lease(config.lease.length()),
+        timings: config.timings(),
         others: Vec::new(),
     })?;
 

@@ -11,9 +11,8 @@ pub(super) struct BatchSize {
 }
 
 impl BatchSize {
-    /// Twice `resend` is still well short of the time that makes the store slow, or standbys probe.
-    pub fn new(usual_bytes: usize, resend: Duration) -> Self {
-        Self { usual_bytes, quick_commit: 2 * resend, quick_bytes: 0 }
+    pub fn new(usual_bytes: usize, quick_commit: Duration) -> Self {
+        Self { usual_bytes, quick_commit, quick_bytes: 0 }
     }
 
     /// So much is sent without waiting for more.
@@ -41,7 +40,7 @@ mod tests {
 
     /// The size and the commit time of each batch behind an endless backlog.
     fn batches(round_trip_ms: f64, mb_per_s: f64) -> Vec<(usize, Duration)> {
-        let mut size = BatchSize::new(BATCH_BYTES, RESEND);
+        let mut size = BatchSize::new(BATCH_BYTES, 2 * RESEND);
         let write = |_| {
             let bytes = size.limit_bytes(false);
             let time = Duration::from_secs_f64(round_trip_ms / 1e3 + bytes as f64 / mb_per_s / 1e6);

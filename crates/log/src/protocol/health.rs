@@ -12,7 +12,7 @@ const HALF_LIFE: Duration = Duration::from_secs(1);
 /// next commit, and a successor would have to wait out the long lease that followed from it.
 const LARGEST_SURPRISE: Duration = Duration::from_millis(500);
 
-/// From here on the default lease is too short, and commits gather updates by themselves.
+/// From here on commits gather updates by themselves.
 const SLOW_COMMIT: Duration = Duration::from_millis(117);
 
 #[derive(Default)]

@@ -91,7 +91,7 @@ impl Holder {
         lease.renew(now, won.began, won.term);
         let holder = Self {
             batcher: Batcher::new(&config.key, won.size),
-            batch_size: BatchSize::new(config.batch_bytes, config.timings.resend),
+            batch_size: BatchSize::new(config.batch_bytes, config.timings.quick_commit()),
             config,
             outbox,
             others,

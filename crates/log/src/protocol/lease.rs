@@ -10,6 +10,9 @@ use crate::{GateState, Gatekeeper, Time, Timings};
 /// peer's TCP would have backed off so far that a new connection is quicker.
 const UNCHALLENGED_PATIENCE: u32 = 4;
 
+/// How long a late renewal keeps the lease at its wary length.
+const WARY_FOR: Duration = Duration::from_secs(600);
+
 /// What one head asks for.
 #[derive(Clone, Copy)]
 pub(super) struct Term {
@@ -38,6 +41,7 @@ pub(super) struct Lease {
     /// `None` while the gate is open.
     parked_since: Option<Time>,
     health: Health,
+    wary_until: Time,
     advanced: Time,
     /// The longest that this thread went without running, since the last renewal.
     longest_pause: Duration,
@@ -55,6 +59,7 @@ impl Lease {
             deadline,
             parked_since,
             health: Health::default(),
+            wary_until: Time::default(),
             advanced: now,
             longest_pause: Duration::ZERO,
         }
@@ -67,7 +72,9 @@ impl Lease {
     /// The term for a head that is first sent now. It never ends before the current one, which
     /// the holder may still be acting on when a standby sees the new head.
     pub fn next_term(&self, now: Time) -> Term {
-        let length = self.needed_length().clamp(self.timings.lease, self.timings.longest_lease);
+        let length = self.timings.lease_for(self.health.expected());
+        let length =
+            if now < self.wary_until { length.max(self.timings.wary_lease) } else { length };
         Term::new(now, self.deadline.max(now + length))
     }
 
@@ -82,11 +89,6 @@ impl Lease {
     pub fn unhurried_until(&self, sent: Time) -> Time {
         let spare = self.deadline.since(sent + self.timings.probed_before_deadline());
         sent + spare.min(self.pace() * 5 / 4)
-    }
-
-    /// A term must outlast its own commit and the next, with one more to spare.
-    fn needed_length(&self) -> Duration {
-        3 * self.health.expected() + self.timings.park_ahead
     }
 
     pub fn is_store_slow(&self) -> bool {
@@ -107,14 +109,15 @@ impl Lease {
         }
     }
 
-    /// Tells a slow store from a host that did not run this thread.
+    /// The pause tells a host that did not run this thread from a slow store.
     fn note_if_late(&mut self, now: Time, first_sent: Time) {
         self.note_running(now);
         let (left, paused) = (self.deadline.since(now), take(&mut self.longest_pause));
-        if left < self.timings.lease * 2 / 3 && self.deadline != Time::default() {
+        if left < self.timings.close_call() && self.deadline != Time::default() {
+            self.wary_until = now + WARY_FOR;
             let [left_ms, commit_ms, paused_ms] =
                 [left, now.since(first_sent), paused].map(|span| span.as_millis() as u64);
-            tracing::debug!(left_ms, commit_ms, paused_ms, "a renewal was late");
+            tracing::info!(left_ms, commit_ms, paused_ms, "a renewal was late");
         }
     }
 
@@ -186,6 +189,16 @@ mod tests {
         assert_eq!(write(lease, 2, 30_000), (500, false));
         assert_eq!(write(lease, 30_000, 30_002), (1_650, true));
         assert_eq!(renewals(lease, 30_075, 32_300), 500);
+    }
+
+    #[test]
+    fn a_late_renewal_lengthens_the_shortest_lease_for_ten_minutes() {
+        let timings = Timings::with_lease(Timings::SHORTEST_LEASE);
+        let lease = &mut Lease { timings, ..lease() };
+        assert_eq!(renewals(lease, 0, 1_000), 200);
+        assert_eq!(write(lease, 1_100, 1_102), (200, true));
+        assert_eq!(renewals(lease, 1_150, 600_000), 300);
+        assert_eq!(renewals(lease, 600_050, 602_000), 200);
     }
 
     #[test]

@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use super::{Answer, CallId, Outbox, Request};
-use crate::{Epoch, Halt, Head, Mark, Report, Time};
+use crate::{Epoch, Halt, Head, Mark, Report, Time, Timings};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
-/// How long a takeover waits for a host that answered the last time.
-const PATIENCE: Duration = Duration::from_millis(150);
 
 pub(super) struct Others {
     hosts: Vec<Host>,
@@ -25,6 +23,8 @@ struct Host {
     vacant_since: Option<Time>,
     asked: Option<Time>,
     unanswered: Option<CallId>,
+    /// When it was first asked after its last answer. Asking again does not move this.
+    silent_since: Option<Time>,
 }
 
 impl Host {
@@ -51,6 +51,7 @@ impl Others {
             });
             if is_due {
                 host.asked = Some(now);
+                host.silent_since.get_or_insert(now);
                 host.unanswered = Some(outbox.send(index, Request::Report));
             }
         }
@@ -58,9 +59,14 @@ impl Others {
 
     pub fn handle(&mut self, call: CallId, answer: &Answer, outbox: &Outbox) {
         let Some(host) = self.hosts.get_mut(call.to) else { return };
+        host.silent_since = host.silent_since.map(|since| match answer {
+            Answer::Report(_) => host.asked.unwrap_or(since),
+            _ => since,
+        });
         if host.unanswered.take_if(|unanswered| *unanswered == call).is_none() {
             return;
         }
+        host.silent_since = None;
         host.reachable = Some(matches!(answer, Answer::Report(_)));
         let is_vacant = !matches!(answer, Answer::Report(Report { witness: true, .. }));
         host.vacant_since = host.vacant_since.or(host.asked).filter(|_| is_vacant);
@@ -76,13 +82,20 @@ impl Others {
     ///
     /// Nobody waits for a holder that has released `head`. That was its last write, so it knows of
     /// no later one, and a process that is exiting is slow to say no.
-    pub fn have_answered_since(&self, now: Time, time: Time, head: Option<&Head>) -> bool {
+    pub fn have_answered_since(
+        &self,
+        now: Time,
+        time: Time,
+        head: Option<&Head>,
+        timings: &Timings,
+    ) -> bool {
         self.hosts.iter().all(|host| match (host.reachable, host.asked) {
             (None, _) | (_, None) => false,
             (Some(false), _) => true,
             (Some(true), _) if head.is_some_and(|head| host.has_released(head)) => true,
             (Some(true), Some(asked)) => {
-                asked >= time && (host.unanswered.is_none() || now.since(asked) >= PATIENCE)
+                asked >= time
+                    && host.silent_since.is_none_or(|since| now.since(since) >= timings.patience())
             }
         })
     }
@@ -155,6 +168,24 @@ mod tests {
             others.handle(outbox.pop().unwrap().id, &answer, &outbox);
         }
         others.miss_holder(now, &Head::parse(head.as_bytes()).unwrap())
+    }
+
+    /// A dead holder's last head appears only after the store's election, and is doubted afresh.
+    #[test]
+    fn asking_a_silent_host_again_does_not_prolong_the_wait_for_it() {
+        let (mut others, mut outbox) = (Others::new(1), Outbox::default());
+        let at = |ms| Time::default() + Duration::from_millis(ms);
+        let timings = Timings::with_lease(Timings::SHORTEST_LEASE);
+        others.advance(at(0), at(0), &mut outbox);
+        others.handle(outbox.pop().unwrap().id, &Answer::Report(Report::default()), &outbox);
+        others.advance(at(60), at(60), &mut outbox);
+        others.advance(at(110), at(110), &mut outbox);
+        let is_over =
+            |others: &Others, ms| others.have_answered_since(at(ms), at(110), None, &timings);
+        assert!(!is_over(&others, 199) && is_over(&others, 200));
+
+        others.handle(outbox.pop().unwrap().id, &Answer::Report(Report::default()), &outbox);
+        assert!(!is_over(&others, 249), "a host that answers late gets its whole time again");
     }
 
     #[test]

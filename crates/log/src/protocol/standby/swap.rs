@@ -51,7 +51,7 @@ impl Standby {
         now >= free_at + if another_goes_first { TURN } else { Duration::ZERO }
             && self.is_current()
             && (self.tail.observed.is_empty() || sabotaged("resume_behind"))
-            && self.others.have_answered_since(now, doubting_since, self.newest.as_ref())
+            && self.others.have_answered_since(now, doubting_since, self.newest.as_ref(), timings)
             && self.marks().all(|(mark, _)| log.contains(mark))
             && self.unchecked_objection().is_none()
             && self.halt().is_none()
