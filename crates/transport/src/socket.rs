@@ -48,6 +48,9 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 fn configured(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_tcp_nodelay(true)?;
+    // BBR, which many kernels default to, paces even a forward's two packets by the little that the
+    // connection has carried: `journal/own-waits.md`. Reno is in every kernel, and open to any user.
+    socket.set_tcp_congestion(b"reno")?;
     socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
     Ok(socket)
 }
