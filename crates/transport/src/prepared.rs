@@ -76,7 +76,7 @@ pub fn endpoints(options: Options, workers: usize) -> io::Result<Vec<Prepared>> 
         workers: handles,
         sockets: open_files()?.saturating_sub(RESERVED_FILES),
         kept_peers: AtomicUsize::new(0),
-        resolver: Resolver::start()?,
+        resolver: Resolver::new(),
         spare_keys: keep_keys_ready()?,
         options,
     });

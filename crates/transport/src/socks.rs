@@ -1,9 +1,16 @@
 //! Asking a SOCKS5 proxy (RFC 1928), such as Tor's, for a connection to a name.
 
+use lightning::ln::msgs::SocketAddress;
+
 use crate::connection::Ended;
 
 /// Offers one method: no authentication.
 pub const GREETING: [u8; 3] = [5, 1, 0];
+
+/// Whether `target` is dialled through the proxy.
+pub fn reaches(target: &SocketAddress) -> bool {
+    matches!(target, SocketAddress::OnionV3 { .. })
+}
 
 /// How far the talk with the proxy has come.
 pub enum Step {

@@ -176,7 +176,7 @@ impl Connection {
     }
 
     pub fn is_proxied(&self) -> bool {
-        matches!(self.dialled, Some(SocketAddress::OnionV3 { .. }))
+        self.dialled.as_ref().is_some_and(socks::reaches)
     }
 
     pub fn is_authenticated(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Dialling an IP address, a DNS name, or an onion address through the proxy.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Instant;
 
 use bitcoin::secp256k1::PublicKey;
@@ -12,6 +12,7 @@ use crate::connection::Connection;
 use crate::dial_plan::Outcome;
 use crate::names::Lookup;
 use crate::socket::GatedSocket;
+use crate::socks;
 use crate::turns::Class;
 
 const DIALS_PER_POLL: usize = 8;
@@ -28,11 +29,9 @@ impl Endpoint {
         for _ in 0..dials * polls {
             let Some((peer, target)) = self.plan.take_due(now) else { return };
             match target {
-                SocketAddress::TcpIpV4 { addr, port } => {
-                    self.call(peer, target, (addr, port).into())
-                }
-                SocketAddress::TcpIpV6 { addr, port } => {
-                    self.call(peer, target, (addr, port).into())
+                SocketAddress::TcpIpV4 { .. } | SocketAddress::TcpIpV6 { .. } => {
+                    let address = target.to_socket_addrs().into_iter().flatten().next();
+                    self.call(peer, target, address.expect("an IP address needs no lookup"));
                 }
                 SocketAddress::Hostname { .. } => self.begin_lookup(peer, target),
                 SocketAddress::OnionV2(_) | SocketAddress::OnionV3 { .. } => {
@@ -74,7 +73,7 @@ impl Endpoint {
 
     /// Connects to `address`, which is the peer's or the proxy's.
     fn call(&mut self, peer: PublicKey, target: SocketAddress, address: SocketAddr) {
-        let is_proxied = matches!(target, SocketAddress::OnionV3 { .. });
+        let is_proxied = socks::reaches(&target);
         let from = (!is_proxied).then_some(self.shared.options.listen.ip());
         if let Some(floating) = self.floating.as_ref().filter(|_| !is_proxied) {
             floating.free_peer_at(address, &self.gate);

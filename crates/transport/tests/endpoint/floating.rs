@@ -18,14 +18,20 @@ fn start_host(number: u8, log: &MemoryLog) -> Node {
     Start { resumes: false, ..Start::of(number) }.on(log)
 }
 
+/// A network with one active host, whose every record commits at once.
+fn first_host() -> (MemoryLog, Node) {
+    make_network();
+    let log = MemoryLog::default();
+    let mut first = start_host(1, &log);
+    first.keeper.commit(Position(u64::MAX - 1));
+    activate(&mut first);
+    (log, first)
+}
+
 #[test]
 fn a_successor_resets_the_connections_of_a_silent_host() {
     isolated(|| {
-        make_network();
-        let log = MemoryLog::default();
-        let mut first = start_host(1, &log);
-        first.keeper.commit(Position(u64::MAX - 1));
-        activate(&mut first);
+        let (log, first) = first_host();
         let callers = std::env::var("PEERS").map_or(100, |count| count.parse().unwrap());
         let mut peers: Vec<_> = (0..callers).map(|_| first.connect_kept().0).collect();
         let (key, listener) = (KeyPair::random(), TcpListener::bind((PEERS_ADDRESS, 0)).unwrap());
@@ -49,11 +55,7 @@ fn a_successor_resets_the_connections_of_a_silent_host() {
 #[test]
 fn the_reset_passes_a_stateful_firewall() {
     isolated(|| {
-        make_network();
-        let log = MemoryLog::default();
-        let mut first = start_host(1, &log);
-        first.keeper.commit(Position(u64::MAX - 1));
-        activate(&mut first);
+        let (log, first) = first_host();
         let mut peers: Vec<_> = (0..20).map(|_| first.connect_kept()).collect();
         for (peer, conn) in &mut peers {
             first.send_bulk(peer, *conn, 20);
