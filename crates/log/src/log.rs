@@ -20,6 +20,7 @@ pub struct Log(Arc<Shared>);
 struct Shared {
     epoch: Epoch,
     memory_survived: bool,
+    follows_stall: bool,
     gate: Gate,
     queue: Mutex<Queue>,
     congested: AtomicBool,
@@ -35,6 +36,7 @@ pub struct Checkpoint(Position);
 impl Log {
     pub(crate) fn new(
         won: &Takeover,
+        follows_stall: bool,
         gate: Gate,
         congested_from_bytes: usize,
         wake: Callback,
@@ -42,6 +44,7 @@ impl Log {
         Self(Arc::new(Shared {
             epoch: won.epoch,
             memory_survived: won.memory_survived,
+            follows_stall,
             gate,
             queue: Mutex::default(),
             congested: AtomicBool::new(false),
@@ -73,6 +76,11 @@ impl Log {
     /// append: later holders are told true again once that has committed.
     pub fn memory_survived(&self) -> bool {
         self.0.memory_survived
+    }
+
+    /// Whether the last holder's lease ran out on a host that kept running. It is only a hint.
+    pub fn follows_stall(&self) -> bool {
+        self.0.follows_stall
     }
 
     /// The gate for this epoch's output.

@@ -78,7 +78,9 @@ impl Standing {
         let journal = Journal::new(log, instance.history.clone());
         let claim = |address: FloatingAddress| {
             let (epoch, is_in_doubt) = (journal.log.epoch(), !journal.log.memory_survived());
-            let succession = Succession { epoch, routes: replica.routes, is_in_doubt };
+            let follows_stall = journal.log.follows_stall();
+            let succession =
+                Succession { epoch, routes: replica.routes, is_in_doubt, follows_stall };
             address.claim(journal.log.gate(), succession, journal.clone())
         };
         let floating = floating.map(claim).transpose()?;

@@ -30,6 +30,7 @@ pub(super) struct Won {
     pub size: LogSize,
     pub began: Time,
     pub term: Term,
+    pub follows_stall: bool,
     pub member: usize,
 }
 
@@ -83,9 +84,11 @@ impl Holder {
             epoch = takeover.epoch.0,
             cause = %takeover.cause,
             outage_ms = takeover.outage_ms,
+            follows_stall = won.follows_stall,
             "took over"
         );
-        let log = Log::new(takeover, keeper.gate(), 8 * config.batch_bytes, wake);
+        let log =
+            Log::new(takeover, won.follows_stall, keeper.gate(), 8 * config.batch_bytes, wake);
         log.with_queue(|queue| queue.size = won.size);
         let mut lease = Lease::new(now, config.timings, keeper);
         lease.renew(now, won.began, won.term);

@@ -4,7 +4,7 @@
 //! apart by writing: only if several of its own probes commit one after another, for longer than
 //! the holder needs to resend, could a living holder have renewed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ pub(super) struct Probes {
     unanswered: BTreeMap<CallId, Time>,
     last_round: Option<Time>,
     run: Option<Run>,
+    /// The members through which a probe has committed.
+    answered: BTreeSet<usize>,
 }
 
 struct Run {
@@ -55,6 +57,7 @@ impl Probes {
         timings: &Timings,
         outbox: &Outbox,
     ) {
+        self.answered.insert(call.to);
         let (span, counted_to) = match &self.run {
             None => (Duration::ZERO, now),
             // A long wait between two commits was a stall for the holder too. It counts for little,
@@ -75,6 +78,11 @@ impl Probes {
     /// Whether the head was still the latest at some time after `call` was made.
     pub fn confirm_head_after(&self, call: CallId) -> bool {
         self.run.as_ref().is_some_and(|run| run.last_call > call)
+    }
+
+    /// Whether all `members` have answered, so that the silent holder's host still runs.
+    pub fn show_hosts_up(&self, members: usize) -> bool {
+        self.answered.len() == members
     }
 
     pub fn show_holder_gone(&self, timings: &Timings) -> bool {

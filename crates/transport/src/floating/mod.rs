@@ -75,6 +75,8 @@ pub struct Succession {
     pub routes: Routes,
     /// Whether the log may be old. Its nonces may then be spent, so nothing is resumed.
     pub is_in_doubt: bool,
+    /// Whether the predecessor stalled while its kernel went on acknowledging input.
+    pub follows_stall: bool,
 }
 
 /// What became of the predecessor's connections. Those still on trial count as neither.
@@ -106,6 +108,7 @@ struct Shared {
     wakers: Mutex<Vec<Arc<Waker>>>,
 
     resumes: bool,
+    follows_stall: bool,
     heirlooms: Mutex<Vec<Heirloom>>,
     /// How many of those no worker has dealt with yet.
     unrestored: AtomicUsize,
@@ -147,7 +150,7 @@ impl FloatingAddress {
     pub fn claim(
         self,
         gate: Gate,
-        Succession { epoch, mut routes, is_in_doubt }: Succession,
+        Succession { epoch, mut routes, is_in_doubt, follows_stall }: Succession,
         log: impl RouteLog + 'static,
     ) -> io::Result<Floating> {
         let were_open = routes.iter().filter(|(_, entry)| entry.is_open).count();
@@ -177,6 +180,7 @@ impl FloatingAddress {
             claimed: AtomicBool::new(false),
             wakers: Mutex::default(),
             resumes: self.resumes,
+            follows_stall,
             unrestored: heirlooms.len().into(),
             trials: Mutex::default(),
             resumed: AtomicU64::new(0),

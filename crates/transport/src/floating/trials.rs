@@ -5,7 +5,7 @@
 //!
 //! *The peer's stream* is whole if it ends where the log says, or once the peer sends the missing
 //! bytes again. It never will if the predecessor's kernel acknowledged them, and no segment tells
-//! that apart from a slow retransmission.
+//! that apart from a slow retransmission. After a stall it is the likelier, so nobody waits to see.
 
 use std::collections::HashMap;
 use std::io::{self, Read};
@@ -56,7 +56,7 @@ pub(crate) struct Subject {
 pub(crate) enum Verdict {
     /// Our stream is whole, so output may leave.
     MaySend,
-    /// The peer has been silent for so long that dialling it would be quicker.
+    /// Dialling the peer would probably be quicker than waiting for it.
     Slow,
     /// Both streams are whole. This or one of the next two comes last.
     Whole,
@@ -128,10 +128,16 @@ impl Trial {
     fn review(&mut self, now: Instant) -> Option<Verdict> {
         let waited = now - self.probed?.0;
         let patience = SLOW_AFTER + SLOW_AFTER_ROUND_TRIPS * self.subject.tcp.round_trip();
-        if waited > patience && !std::mem::replace(&mut self.is_slow, true) {
-            self.tell(Verdict::Slow);
+        if waited > patience {
+            self.find_slow();
         }
         (waited > LOST_AFTER.max(patience)).then_some(Verdict::Lost)
+    }
+
+    fn find_slow(&mut self) {
+        if !std::mem::replace(&mut self.is_slow, true) {
+            self.tell(Verdict::Slow);
+        }
     }
 
     fn needs_probe(&self, now: Instant) -> bool {
@@ -201,6 +207,9 @@ impl Court {
             let Some((route, segment)) = parse(&packet[..length]) else { continue };
             let Some(trial) = self.trials.get_mut(&route) else { continue };
             let Some(last) = trial.hear(segment, Instant::now()) else {
+                if trial.may_send && self.shared.follows_stall {
+                    trial.find_slow();
+                }
                 if trial.may_send
                     && !std::mem::replace(&mut trial.is_hurried, true)
                     && let Some(pass) = self.gate.enter()

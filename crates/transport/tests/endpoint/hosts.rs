@@ -93,6 +93,7 @@ pub struct Start {
     pub epoch: u64,
     pub resumes: bool,
     pub is_in_doubt: bool,
+    pub follows_stall: bool,
     pub features: InitFeatures,
 }
 
@@ -100,12 +101,19 @@ impl Start {
     /// Each host holds the epoch of its number.
     pub fn of(number: u8) -> Self {
         let features = InitFeatures::empty();
-        Self { number, epoch: number.into(), resumes: true, is_in_doubt: false, features }
+        Self {
+            number,
+            epoch: number.into(),
+            resumes: true,
+            is_in_doubt: false,
+            follows_stall: false,
+            features,
+        }
     }
 
     /// Starts a parked node whose threads are in a namespace of their own.
     pub fn on(self, log: &MemoryLog) -> Node {
-        let Self { number, epoch, resumes, is_in_doubt, features } = self;
+        let Self { number, epoch, resumes, is_in_doubt, follows_stall, features } = self;
         let outside = nix::unistd::gettid();
         let start = || {
             unshare(CloneFlags::CLONE_NEWNET).unwrap();
@@ -117,7 +125,12 @@ impl Start {
             std::fs::write("/proc/sys/net/ipv4/conf/all/arp_ignore", "1").unwrap();
             let (gate, mut keeper) = Gate::detached();
             keeper.park();
-            let succession = Succession { epoch: Epoch(epoch), routes: log.replay(), is_in_doubt };
+            let succession = Succession {
+                epoch: Epoch(epoch),
+                routes: log.replay(),
+                is_in_doubt,
+                follows_stall,
+            };
             let floating = FloatingAddress::prepare(ADDRESS, resumes).unwrap();
             let floating = floating.claim(gate, succession, log.clone()).unwrap();
             let options = Options {

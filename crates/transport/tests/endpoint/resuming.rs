@@ -215,6 +215,20 @@ fn a_peer_whose_input_was_acknowledged_and_never_logged_is_reset() {
 }
 
 #[test]
+fn after_a_stall_a_peer_that_cannot_be_dialled_still_gets_time_to_retransmit() {
+    isolated(|| {
+        let (log, _first, mut peer, _) = resting();
+        unplug(1);
+        peer.send(&NOTE).unwrap();
+        let second = lead(Start { follows_stall: true, ..Start::of(2) }, &log.so_far());
+        let conn = expect_resumed(&second, &peer);
+        second.expect_note(&peer, conn);
+        talk(&second, &mut peer, conn);
+        expect_counted(&second, 1, 0);
+    });
+}
+
+#[test]
 fn a_store_in_doubt_resumes_nothing() {
     resumes_nothing(|start| start.is_in_doubt = true);
 }

@@ -23,6 +23,7 @@ pub(super) struct Swap {
     pub write: HedgedWrite,
     takeover: Takeover,
     term: Term,
+    follows_stall: bool,
     pub committed: bool,
 }
 
@@ -128,7 +129,9 @@ impl Standby {
             &self.config,
             &mut self.outbox,
         );
-        self.swap = Some(Swap { write, takeover, term, committed: false });
+        let follows_stall =
+            takeover.cause == Cause::LeaseExpired && self.probes.show_hosts_up(self.config.members);
+        self.swap = Some(Swap { write, takeover, term, follows_stall, committed: false });
     }
 
     /// Whether the swap has committed, so that [`into_holder`](Self::into_holder) may be called.
@@ -144,8 +147,14 @@ impl Standby {
         let mut log = self.tail.description;
         log.head = Some(swap.write.next);
         log.add_takeover(swap.takeover);
-        let won =
-            Won { log, size, began: swap.write.first_sent, term: swap.term, member: self.member };
+        let won = Won {
+            log,
+            size,
+            began: swap.write.first_sent,
+            term: swap.term,
+            follows_stall: swap.follows_stall,
+            member: self.member,
+        };
         Holder::new(now, self.config, won, (self.outbox, self.others), keeper, wake)
     }
 }
