@@ -149,6 +149,7 @@ impl Config {
                 key => anyhow!("`{key}`, {}", locate(error.inner())),
             }
         })?;
+        config.lease.length_ms = Some(config.timings().lease.as_millis() as u64);
         check::settings(&config)?;
         config.resolve_paths(folder)?;
         Ok(config)

@@ -74,6 +74,13 @@ fn the_commented_settings_are_the_defaults() {
 }
 
 #[test]
+fn the_default_lease_covers_a_slower_election() {
+    let (_folder, [config, ..]) = cluster();
+    let slower = edited(&config, |text| text.replace("#failover_ms = 100", "failover_ms = 150"));
+    assert_eq!([config, slower.unwrap()].map(|it| it.timings().lease.as_millis()), [200, 300]);
+}
+
+#[test]
 fn a_file_with_the_settings_of_etcd_reads_the_same() {
     let (_folder, [config, ..]) = cluster();
     let store = "[store]\netcd = \"/opt/etcd\"\nheartbeat_ms = 50\nelection_ms = 1000";

@@ -131,6 +131,11 @@ impl Holder {
         self.eligible = eligible;
     }
 
+    /// Says that other work can delay this holder, so that the shortest lease would not be safe.
+    pub fn expect_pauses(&mut self) {
+        self.lease.wary_until = Time::NEVER;
+    }
+
     /// Says which member leads the store. Writes sent to it skip a hop. On a slow store they
     /// stay with the member that last answered first, since the leader's may be the slow disk.
     pub fn set_store_leader(&mut self, member: usize) {

@@ -11,7 +11,7 @@ use crate::{GateState, Gatekeeper, Time, Timings};
 const UNCHALLENGED_PATIENCE: u32 = 4;
 
 /// How long a late renewal keeps the lease at its wary length.
-const WARY_FOR: Duration = Duration::from_secs(600);
+const WARY_FOR: Duration = Duration::from_secs(3_600);
 
 /// What one head asks for.
 #[derive(Clone, Copy)]
@@ -36,12 +36,13 @@ pub(super) struct Lease {
     pub is_unchallenged: bool,
     /// Whether the gate has been shut for so long that the holder counts as offline.
     pub is_long_parked: bool,
+    /// Until when the lease has at least its wary length.
+    pub wary_until: Time,
     timings: Timings,
     deadline: Time,
     /// `None` while the gate is open.
     parked_since: Option<Time>,
     health: Health,
-    wary_until: Time,
     advanced: Time,
     /// The longest that this thread went without running, since the last renewal.
     longest_pause: Duration,
@@ -114,7 +115,7 @@ impl Lease {
         self.note_running(now);
         let (left, paused) = (self.deadline.since(now), take(&mut self.longest_pause));
         if left < self.timings.close_call() && self.deadline != Time::default() {
-            self.wary_until = now + WARY_FOR;
+            self.wary_until = self.wary_until.max(now + WARY_FOR);
             let [left_ms, commit_ms, paused_ms] =
                 [left, now.since(first_sent), paused].map(|span| span.as_millis() as u64);
             tracing::info!(left_ms, commit_ms, paused_ms, "a renewal was late");
@@ -192,13 +193,13 @@ mod tests {
     }
 
     #[test]
-    fn a_late_renewal_lengthens_the_shortest_lease_for_ten_minutes() {
+    fn a_late_renewal_lengthens_the_shortest_lease_for_an_hour() {
         let timings = Timings::with_lease(Timings::SHORTEST_LEASE);
         let lease = &mut Lease { timings, ..lease() };
         assert_eq!(renewals(lease, 0, 1_000), 200);
         assert_eq!(write(lease, 1_100, 1_102), (200, true));
-        assert_eq!(renewals(lease, 1_150, 600_000), 300);
-        assert_eq!(renewals(lease, 600_050, 602_000), 200);
+        assert_eq!(renewals(lease, 1_150, 3_600_000), 300);
+        assert_eq!(renewals(lease, 3_600_050, 3_602_000), 200);
     }
 
     #[test]

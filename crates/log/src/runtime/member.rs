@@ -114,7 +114,10 @@ impl Member {
         handle.publish(View::of_holder(&holder));
         let thread_log = log.clone();
         thread::Builder::new().name("log".into()).spawn(move || {
-            super::priority::raise();
+            if let Err(error) = super::priority::raise() {
+                tracing::info!(%error, "the lease is renewed at ordinary priority; see `ulimit -r`");
+                holder.expect_pauses();
+            }
             let hold = || runtime.block_on(hold(&mut holder, &mut driver, clients, &handle));
             // A holder that cannot go on must not leave a process that looks alive.
             let ended =
