@@ -78,7 +78,9 @@ The gain of writing an image in steps was not measured by itself.
 - Two parents are kept apart by an abstract socket. A lock on a file does not survive a swap of the folder.
 - A member that keeps dying does **not** have its disk set aside, as 0.3.0's did. A bug that one entry triggers
   would hit all three. Only a checksum or a comparison sets a disk aside.
-- The parent does not kill a member that hangs. The other two go on, and it shows as not voting.
+- A member that hangs is killed after 3 s. 0.4.0 left it, which stopped the store if a host was also gone. Its main thread counts in the memfd,
+  and the parent counts its own turns in which that stood still, so a pause of the whole host kills nobody. A disk that hangs is not covered: a process in such a
+  sync cannot be killed, and this one still answers the others' questions.
 
 The owner's name is in the image, under its checksum. A plain `identity` file with one flipped bit would have
 read as another cluster's disk, which is never touched, and so would have needed an operator.
@@ -101,6 +103,8 @@ possible order, and checking it needs no search.
 | Without asking both others | 30 | Caught: one version had two values |
 | Without the floor for votes, or for standing | 30 each | **Not caught.** The most advanced member usually stands first. Only the simulation and the model test these |
 
+Those rounds all had one pattern. Each now draws 4 to 11 faults from 15 kinds: the supervisor's 13, a goodbye, and a disk that forgets after one.
+
 No test here cuts power: a killed process loses no unsynced write. The lab's `power_loss` does.
 
 ## A cold start on a disk of few operations
@@ -108,4 +112,4 @@ No test here cuts power: a killed process loses no unsynced write. The lab's `po
 After a power cut, on a disk capped at 22 operations a second, a member took 15.4 s to recover 44 MB of log, against 0.2 s on a quick disk.
 We blamed raft-engine's reads of 16 KB and made them 8 MB. It then took 13.4 to 14.9 s, so that was taken back: the kernel splits the reads
 into about 330 operations either way. Only reading less would help, and the snapshot is as large as the log. A member that has just started
-could answer the others' questions from the end of its log before it has read the rest; that is untried.
+could answer the others' questions from the end of its log before it has read the rest. [That was done next](store-cold-start.md), and showed this count to be wrong.

@@ -46,6 +46,9 @@ pub struct Stored {
     pub image: Image,
     /// The entries after the image, in order.
     pub entries: Vec<Entry>,
+    /// If only the end of the log has been read: the committed entry that `entries` follow. The image
+    /// is then the default, until [`Member::handle_loaded`](crate::Member::handle_loaded).
+    pub unread: Option<LogId>,
 }
 
 impl Stored {

@@ -12,6 +12,7 @@
 //! | A member votes as if its disk had forgotten nothing | `recovery.rs` |
 //! | One witness may answer for a missing host | `pact.rs` |
 //! | A vote or an acknowledgement waits for the disk | `member/replication.rs` |
+//! | A member votes before it has read all of its disk | `member/loading.rs` |
 //! | Damage is found, and never copied | `machine.rs`, `comparison.rs`, `transfer.rs` |
 
 mod clients;

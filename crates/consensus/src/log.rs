@@ -26,23 +26,31 @@ pub(crate) fn size_bytes(entry: &Entry) -> u64 {
 impl Log {
     /// A write may have been cut short before its hard state, or a disk may have lost its last
     /// entries, so the hard state is fitted to the log.
-    pub fn new(Stored { hard, image, entries }: Stored) -> Result<Self, Damage> {
-        let mut last = image.at();
-        for entry in &entries {
-            if entry.id.index != last.index + 1 || entry.id.term < last.term {
-                return Err(Damage::Entry(last.index + 1));
-            }
-            last = entry.id;
-        }
+    pub fn new(Stored { hard, image, entries, unread }: Stored) -> Result<Self, Damage> {
+        let base = unread.unwrap_or(image.at());
+        let last = end_of(base, &entries)?;
         let initial = HardState {
             term: hard.term.max(last.term),
             vote: hard.vote.filter(|_| hard.term >= last.term).map_or(0, raft_id),
-            commit: hard.commit.clamp(image.at().index, last.index),
+            commit: hard.commit.clamp(base.index, last.index),
             ..HardState::default()
         };
         let entries: VecDeque<_> = entries.into_iter().map(Entry::from).collect();
         let size_bytes = entries.iter().map(size_bytes).sum();
-        Ok(Self { initial, base: image.at(), entries, size_bytes, applied: image })
+        Ok(Self { initial, base, entries, size_bytes, applied: image })
+    }
+
+    /// Puts what was unread before the rest.
+    pub fn prepend(&mut self, image: Image, entries: Vec<crate::Entry>) -> Result<(), Damage> {
+        if end_of(image.at(), &entries)? != self.base {
+            return Err(Damage::Entry(self.base.index));
+        }
+        for entry in entries.into_iter().rev().map(Entry::from) {
+            self.size_bytes += size_bytes(&entry);
+            self.entries.push_front(entry);
+        }
+        (self.base, self.applied) = (image.at(), image);
+        Ok(())
     }
 
     pub fn base(&self) -> LogId {
@@ -75,6 +83,14 @@ impl Log {
             self.base = LogId { term: entry.term, index: entry.index };
         }
     }
+}
+
+/// The last of `entries`, which must follow on from `base`.
+fn end_of(base: LogId, entries: &[crate::Entry]) -> Result<LogId, Damage> {
+    entries.iter().try_fold(base, |last, entry| {
+        let follows = entry.id.index == last.index + 1 && entry.id.term >= last.term;
+        follows.then_some(entry.id).ok_or(Damage::Entry(last.index + 1))
+    })
 }
 
 /// A snapshot as Raft sees it: only its place. Its state travels in frames of its own.
@@ -133,6 +149,9 @@ impl Storage for Log {
     }
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(snapshot_at(self.applied.at()))
+        match self.applied.at().index < self.base.index {
+            true => Err(StorageError::SnapshotTemporarilyUnavailable.into()),
+            false => Ok(snapshot_at(self.applied.at())),
+        }
     }
 }

@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -123,15 +125,18 @@ impl Archive {
     ) -> Result<T, Error> {
         let mut catalog = self.catalog.lock();
         let mut newer = Vec::new();
-        let mut tip = history.tip;
+        let (mut tip, mut rest) = (history.tip, Duration::ZERO);
         while tip.number > 0 && catalog.get(tip.number as usize - 1).is_none_or(|s| s.tip != tip) {
-            let segment = self.read(tip, history)?;
+            sleep(rest);
+            let (segment, began) = (self.read(tip, history)?, Instant::now());
             // A process that died before its sync may have left this file in the page cache.
-            self.sync(tip.number).map_err(|source| self.disk_error(source))?;
+            self.sync_file(tip.number).map_err(|source| self.disk_error(source))?;
+            rest = rest_after(began.elapsed());
             newer.push(Summary::of(&segment));
             tip = segment.previous();
         }
         if !newer.is_empty() {
+            self.sync_names().map_err(|source| self.disk_error(source))?;
             catalog.truncate(tip.number as usize);
             catalog.extend(newer.into_iter().rev());
             *self.held.lock() = history.tip;
@@ -164,11 +169,15 @@ impl Archive {
         let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
         file.write_all(segment.bytes())?;
         file.persist(self.path(segment.tip().number))?;
-        self.sync(segment.tip().number)
+        self.sync_file(segment.tip().number)?;
+        self.sync_names()
     }
 
-    fn sync(&self, number: u64) -> io::Result<()> {
-        File::open(self.path(number))?.sync_all()?;
+    fn sync_file(&self, number: u64) -> io::Result<()> {
+        File::open(self.path(number))?.sync_all()
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
         self.folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
     }
 
@@ -178,5 +187,13 @@ impl Archive {
 
     fn disk_error(&self, source: io::Error) -> Error {
         Error::Disk { path: self.folder.clone(), source }
+    }
+}
+
+/// A start verifies every segment, and must leave a slow disk to the store's commits.
+fn rest_after(sync: Duration) -> Duration {
+    match sync < Duration::from_millis(20) {
+        true => Duration::ZERO,
+        false => (20 * sync).min(Duration::from_secs(2)),
     }
 }

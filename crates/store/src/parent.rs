@@ -17,13 +17,15 @@ use tokio::signal::unix::{self, SignalKind};
 use tokio::time::{sleep, timeout};
 
 use crate::disk::Folder;
-use crate::memory::MemoryFile;
+use crate::memory::{BEAT, MemoryFile};
 
 /// A member that lived for this long is restarted at once.
 const SETTLED: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// Whatever kept the member from running may end at any moment, and a quorum may be waiting for it.
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+/// A member that misses this many beats is killed. The next one starts on the parent's word.
+const HUNG_BEATS: u32 = 30;
 /// Longer than a member waits for the witness of its goodbye.
 const GOODBYE_WITHIN: Duration = Duration::from_secs(8);
 
@@ -59,6 +61,10 @@ pub async fn run(config: &Config) -> Result<()> {
                     let status = status?;
                     tracing::warn!(%status, "the member ended");
                 }
+                () = hung(&memory) => {
+                    tracing::error!("the member has hung for {:?}, and is killed", HUNG_BEATS * BEAT);
+                    child.kill().await?;
+                }
             },
             Err(error) => tracing::error!("cannot start the member: {error:#}"),
         }
@@ -71,6 +77,16 @@ pub async fn run(config: &Config) -> Result<()> {
             () = stop.asked() => return Ok(()),
             () = sleep(pause) => {}
         }
+    }
+}
+
+/// Counts its own turns and not the time, so a pause of the whole host blames nobody.
+async fn hung(memory: &MemoryFile) {
+    let (mut seen, mut missed) = (memory.beats(), 0);
+    while missed < HUNG_BEATS {
+        sleep(BEAT).await;
+        let beats = memory.beats();
+        (seen, missed) = (beats, if beats == seen { missed + 1 } else { 0 });
     }
 }
 

@@ -16,6 +16,8 @@ pub struct Report {
     pub pid: u32,
     /// The member's state, once it has loaded its disk.
     pub status: Option<Status>,
+    /// Whether it is still reading its disk, and so takes no client's write.
+    pub is_loading: bool,
     /// Whether its state has lasted for a second. Every start passes through a shorter wait.
     pub is_lasting: bool,
     /// Why it cannot load its disk.
@@ -47,6 +49,9 @@ impl fmt::Display for Report {
             (Some(status), _) => f.write_str(&describe(status))?,
             (None, Some(problem)) => write!(f, "failed: {problem}")?,
             (None, None) => f.write_str("loading its disk")?,
+        }
+        if self.is_loading {
+            f.write_str(", still reading its disk")?;
         }
         match &self.set_aside {
             Some(reason) => write!(f, "; store/damaged holds a disk that was set aside: {reason}"),

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use picket_consensus::{Image, Record, Stored, Write};
+use picket_consensus::{Entry, Image, Record, Stored, Write};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -13,7 +13,7 @@ enum Change {
     Replace(Stored),
     Save(Image),
     Truncate(u64),
-    Append(picket_consensus::Entry),
+    Append(Entry),
     Hard(picket_consensus::HardState),
 }
 
@@ -124,4 +124,12 @@ impl Medium {
         }
         disk
     }
+}
+
+/// Takes out the image and all but `kept` of the committed entries, or else the first.
+pub(crate) fn leave_unread(stored: &mut Stored, kept: usize) -> Option<(Image, Vec<Entry>)> {
+    let committed = stored.entries.partition_point(|entry| entry.id.index <= stored.hard.commit);
+    let place = committed.checked_sub(1)?.saturating_sub(kept);
+    stored.unread = Some(stored.entries[place].id);
+    Some((std::mem::take(&mut stored.image), stored.entries.drain(..=place).collect()))
 }

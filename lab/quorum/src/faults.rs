@@ -134,6 +134,12 @@ impl Quorum {
         self.hosts[id.index()].disk.slow = (self.now + length, extra);
     }
 
+    /// Makes a member's next start take `length` to read its disk, but for the last `kept`
+    /// committed entries and those after them.
+    pub fn slow_load(&mut self, id: MemberId, length: Duration, kept: usize) {
+        self.hosts[id.index()].slow_load = Some((length, kept));
+    }
+
     /// Strikes with one random fault, which lasts for at most `longest`.
     pub fn strike(&mut self, longest: Duration) {
         let id = *MemberId::ALL.choose(&mut self.rng).expect("there are three");
@@ -143,6 +149,10 @@ impl Quorum {
         let length = self.draw(longest);
         let disks = [Disk::Sound, Disk::Sound, Disk::Old, Disk::Old, Disk::Wiped, Disk::Flipped];
         let disk = *disks.choose(&mut self.rng).expect("there are some");
+        if self.rng.random_ratio(1, 3) {
+            let (length, kept) = (self.draw(longest), self.rng.random_range(0..5));
+            self.slow_load(id, length, kept);
+        }
         match self.rng.random_range(0..15) {
             0 | 1 => self.stop(id, Stop::Crash, disk, length),
             2..=4 => self.stop(id, Stop::PowerLoss, disk, length),

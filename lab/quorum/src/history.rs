@@ -29,7 +29,7 @@ pub(crate) struct History {
     reads: BTreeMap<Call, usize>,
     entries: BTreeMap<LogId, Bytes>,
     leaders: BTreeMap<u64, MemberId>,
-    applied: LogId,
+    pub applied: LogId,
 }
 
 fn number(value: &[u8]) -> u64 {

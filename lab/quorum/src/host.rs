@@ -7,7 +7,7 @@ use picket_consensus::{Call, Effect, Member, Memory, Settings, TICK};
 use picket_kv::{Freshness, MemberId, Phase, Request, Response};
 use rand::Rng;
 
-use crate::disk::Medium;
+use crate::disk::{Medium, leave_unread};
 use crate::history::{AUDITOR, trail};
 use crate::network::Link;
 use crate::{Disk, Event, News, Quorum, Stop, ms};
@@ -38,6 +38,9 @@ pub(crate) struct Host {
     /// Whether its disk has forgotten something, and the member has not been whole since.
     pub has_forgotten: bool,
     pub down_until: Duration,
+    /// How long the next start takes to read all but the end of the log, and how many committed
+    /// entries that end has.
+    pub slow_load: Option<(Duration, usize)>,
 }
 
 impl Host {
@@ -48,6 +51,20 @@ impl Host {
 
 const AUDIT: Call = Call { client: AUDITOR, number: 0 };
 
+impl Process {
+    /// Has the auditor read and watch a member that has a state, and returns whether it was not yet.
+    fn begin_audit(&mut self) -> bool {
+        let after = picket_kv::Revision(self.member.image().at().index);
+        let begins = self.applied.is_none() && after.0 > 0;
+        if begins {
+            self.applied = Some(0);
+            self.member.handle_request(AUDIT, Request::Read(trail(), Freshness::Local));
+            self.member.handle_request(AUDIT, Request::Watch { range: trail(), after });
+        }
+        begins
+    }
+}
+
 impl Quorum {
     pub(crate) fn start(&mut self, id: MemberId) {
         let start = self.next_serial();
@@ -57,7 +74,14 @@ impl Quorum {
         }
         tracing::info!(now = ?self.now, %id, ?host.memory, "starts");
         let settings = Settings { id, incarnation: start, ..self.settings.clone() };
-        let member = match Member::new(settings, host.disk.load(), host.memory) {
+        let mut stored = host.disk.load();
+        // The auditor must see each write when it is first applied, so a start must not do that.
+        let unseen = (stored.hard.commit > self.history.applied.index).then_some((ms(0), 0));
+        let rest =
+            host.slow_load.take().or(unseen).and_then(|(length, kept)| {
+                Some((self.now + length, leave_unread(&mut stored, kept)?))
+            });
+        let member = match Member::new(settings, stored, host.memory) {
             Ok(member) => member,
             Err(damage) => return self.history.require(false, &damage.to_string()),
         };
@@ -71,6 +95,10 @@ impl Quorum {
             after_goodbye: None,
             applied: None,
         });
+        if let Some((loaded, (image, entries))) = rest {
+            self.mark("starts from the end of a log");
+            self.at(loaded, Event::Loaded(process, image, entries));
+        }
         let first_tick = self.now + TICK.mul_f64(self.rng.random());
         self.at(first_tick, Event::Tick(process));
         self.carry_out(id);
@@ -84,6 +112,10 @@ impl Quorum {
             match event {
                 Event::Synced(_) => self.finish_sync(id),
                 Event::Saved(_, image) => self.hosts[id.index()].disk.save(image),
+                Event::Loaded(_, image, entries) => {
+                    process.member.handle_loaded(image, entries);
+                    process.begin_audit();
+                }
                 Event::Packet(at, packet) => self.receive(at, packet),
                 Event::Request(_, call, request) => process.member.handle_request(call, request),
                 _ => unreachable!("these do not wait"),
@@ -104,7 +136,6 @@ impl Quorum {
         let Some(process) = &mut self.hosts[id.index()].process else { return };
         let (from, mut effects) = (process.id, process.member.poll());
         let (applied, mut has_stopped) = (process.member.image().at(), false);
-        let revision = applied.index;
         for effect in effects.extract_if(.., |it| matches!(it, Effect::Respond(AUDIT, _))) {
             let Effect::Respond(_, response) = effect else { continue };
             self.audit(id, response);
@@ -149,11 +180,7 @@ impl Quorum {
         }
         if let Some((disk, down)) = process.after_goodbye.filter(|_| has_stopped) {
             self.stop(id, Stop::PowerLoss, disk, down);
-        } else if process.applied.is_none() && revision > 0 {
-            process.applied = Some(0);
-            let after = picket_kv::Revision(revision);
-            process.member.handle_request(AUDIT, Request::Read(trail(), Freshness::Local));
-            process.member.handle_request(AUDIT, Request::Watch { range: trail(), after });
+        } else if process.begin_audit() {
             self.carry_out(id);
         }
     }

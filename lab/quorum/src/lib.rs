@@ -37,6 +37,7 @@ enum Event {
     Tick(ProcessId),
     Synced(ProcessId),
     Saved(ProcessId, picket_consensus::Image),
+    Loaded(ProcessId, picket_consensus::Image, Vec<picket_consensus::Entry>),
     Packet(ProcessId, Packet),
     Request(ProcessId, Call, Request),
     Start(MemberId),
@@ -200,6 +201,7 @@ impl Quorum {
             Event::Tick(id)
             | Event::Synced(id)
             | Event::Saved(id, _)
+            | Event::Loaded(id, ..)
             | Event::Packet(id, _)
             | Event::Request(id, ..) => *id,
         };

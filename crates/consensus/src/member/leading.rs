@@ -105,8 +105,9 @@ impl Member {
     }
 
     /// A state that differs from the third member's may be the damaged one, so it is not copied.
+    /// Nor is one that is still being brought up to date.
     pub(super) fn send_image(&mut self, to: MemberId) {
-        let is_doubted = self.comparison.differs_from(self.id().third(to));
+        let is_doubted = self.comparison.differs_from(self.id().third(to)) || self.is_loading();
         if !self.is_leader() || !self.sessions.is_greeted(to) || !self.works_with(to) || is_doubted
         {
             return self.node.report_snapshot(raft_id(to), SnapshotStatus::Failure);

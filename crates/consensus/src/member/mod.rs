@@ -1,6 +1,7 @@
 //! One member: raft-rs, with the recovery rules in front of it.
 
 mod leading;
+mod loading;
 mod orders;
 mod peers;
 mod replication;
@@ -12,6 +13,7 @@ use picket_kv::{MemberId, Phase};
 use raft::{INVALID_ID, RawNode, StateRole};
 
 use self::leading::Leading;
+use self::loading::Loading;
 use self::orders::Leaving;
 use self::syncing::Syncing;
 use crate::clients::Clients;
@@ -36,6 +38,7 @@ pub struct Member {
     sessions: Sessions,
     election: Election,
     leading: Leading,
+    loading: Loading,
     syncing: Syncing,
     receiving: Receiving,
     clients: Clients,
@@ -58,17 +61,18 @@ impl Member {
         let is_founding = stored.is_founding();
         // Spent here, it costs no sync when the floor's term is the disk's.
         stored.hard.vote = spent_vote(id, stored.hard.vote);
+        let loading = if stored.unread.is_some() { Loading::Reading } else { Loading::Done };
+        let log = Log::new(stored)?;
         let config = raft::Config {
             id: raft_id(id),
-            applied: stored.image.at().index,
+            applied: log.base().index,
             pre_vote: true,
             max_size_per_msg: settings.frame_bytes,
             max_inflight_msgs: 1_024,
             ..raft::Config::default()
         };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
-        let node =
-            RawNode::new(&config, Log::new(stored)?, &silent).expect("a valid configuration");
+        let node = RawNode::new(&config, log, &silent).expect("a valid configuration");
         let standing = standing_of(&node);
         let mut member = Self {
             node,
@@ -77,6 +81,7 @@ impl Member {
             sessions: Sessions::new(settings.missing_ticks()),
             election: Election::new(settings.failover_ticks(), id.index() as Ticks),
             leading: Leading::default(),
+            loading,
             syncing: Syncing::new(standing),
             receiving: Receiving::default(),
             clients: Clients::new(settings.incarnation),
@@ -105,6 +110,7 @@ impl Member {
         self.sessions.tick();
         self.clients.tick();
         self.syncing.tick();
+        self.tick_loading();
         self.tick_leadership();
         self.tick_leaving();
         self.tend_pact();

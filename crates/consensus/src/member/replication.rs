@@ -171,7 +171,9 @@ impl Member {
             self.syncing.durable.last = LogId { term, index: log.persisted };
         }
         let phase = self.phase();
-        self.recovery.handle_durable(self.syncing.durable);
+        if !self.is_loading() {
+            self.recovery.handle_durable(self.syncing.durable);
+        }
         if phase != self.phase() {
             self.report();
         }
@@ -180,7 +182,7 @@ impl Member {
         }
         self.effects.extend(self.syncing.pop_image().map(Effect::Save));
 
-        let applied = self.node.raft.raft_log.applied;
+        let applied = self.node.raft.raft_log.applied.min(self.image().at().index);
         let kept_bytes = self.settings.kept_log_bytes;
         // A member that is being sent an image will need the entries after it.
         let needed_after = self.leading.oldest_image().unwrap_or(applied);
@@ -198,9 +200,10 @@ impl Member {
     }
 
     /// To raft-rs, nothing is applied before it is on this member's own disk.
-    fn report_applied(&mut self) {
-        let persisted = self.node.raft.raft_log.persisted;
-        self.node.advance_apply_to(self.image().at().index.min(persisted));
+    pub(super) fn report_applied(&mut self) {
+        let log = &self.node.raft.raft_log;
+        let applied = self.image().at().index.min(log.persisted).max(log.applied);
+        self.node.advance_apply_to(applied);
     }
 
     pub(super) fn may_stand(&self) -> bool {

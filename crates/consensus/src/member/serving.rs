@@ -17,6 +17,10 @@ impl Member {
     pub fn handle_request(&mut self, call: Call, request: Request) {
         let is_empty = self.image().at().index == 0;
         match request {
+            // The answer would have to wait for the disk, and another member's need not.
+            Request::Write(_) | Request::Read(_, Freshness::Latest) if self.is_loading() => {
+                self.clients.respond(call, Response::Failed);
+            }
             Request::Write(txn) if txn.size_bytes() > LARGEST_TXN_BYTES => {
                 self.clients.respond(call, Response::TooLarge);
             }
@@ -92,7 +96,9 @@ impl Member {
     /// A committed entry is on two disks. This member's need not be one of them, so a slow disk
     /// holds up neither the leader's answers nor a follower's watchers.
     pub(super) fn apply_committed(&mut self) {
+        let mut budget = self.apply_budget();
         while self.image().at().index < self.node.raft.raft_log.committed
+            && budget > 0
             && let Some(entry) = self.node.store().entry(self.image().at().index + 1).cloned()
         {
             let applied = self.apply(&entry);
@@ -101,6 +107,7 @@ impl Member {
             }
             self.comparison.note(&self.node.store().applied);
             self.syncing.unsaved_bytes += size_bytes(&entry);
+            budget = budget.saturating_sub(size_bytes(&entry));
         }
         let image = self.image();
         if self.syncing.unsaved_bytes > self.settings.save_every_bytes.max(image.size_bytes()) {

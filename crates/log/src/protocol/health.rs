@@ -8,6 +8,10 @@ use crate::Time;
 
 /// A slow commit counts half as much after this long.
 const HALF_LIFE: Duration = Duration::from_secs(1);
+/// A disk that takes this long at its best has slower commits every second or two, whenever a file
+/// grows or another is synced. The lease must still cover the next of those.
+const UNEVEN_COMMIT: Duration = Duration::from_millis(60);
+const UNEVEN_HALF_LIFE: Duration = Duration::from_secs(4);
 /// One commit raises the measure to this, or fourfold, at most. A lone stall says little about the
 /// next commit, and a successor would have to wait out the long lease that followed from it.
 const LARGEST_SURPRISE: Duration = Duration::from_millis(500);
@@ -26,7 +30,9 @@ pub(super) struct Health {
 impl Health {
     /// A write that was first sent at `sent` has committed.
     pub fn committed(&mut self, now: Time, sent: Time) {
-        let fading = 0.5f64.powf(now.since(self.last_at).div_duration_f64(HALF_LIFE));
+        let is_uneven = (UNEVEN_COMMIT..self.expected / 2).contains(&now.since(sent));
+        let half_life = if is_uneven { UNEVEN_HALF_LIFE } else { HALF_LIFE };
+        let fading = 0.5f64.powf(now.since(self.last_at).div_duration_f64(half_life));
         let faded = self.expected.mul_f64(fading);
         (self.last, self.last_at) = (now.since(sent), now);
         self.expected = faded.max(self.last.min(LARGEST_SURPRISE.max(4 * faded)));
@@ -44,5 +50,24 @@ impl Health {
     /// What the next commit probably takes.
     pub fn likely(&self) -> Duration {
         self.last.min(self.expected)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_commit_is_remembered_until_the_next_on_a_disk_that_is_never_quick() {
+        let expected_ms = |usual_ms| {
+            let (mut health, mut now) = (Health::default(), Time::default());
+            for took_ms in [700, 700].into_iter().chain([usual_ms; 8]) {
+                now = now + Duration::from_millis(175);
+                health.committed(now + Duration::from_millis(took_ms), now);
+                now = now + Duration::from_millis(took_ms.saturating_sub(175));
+            }
+            health.expected().as_millis()
+        };
+        assert!(expected_ms(140) > 500 && expected_ms(2) < 320);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use ring::digest::{SHA256, digest};
@@ -9,6 +10,8 @@ use ring::digest::{SHA256, digest};
 use crate::Error;
 use crate::format::{from_json, to_json};
 use crate::protocol::Remembered;
+
+const SECTOR_BYTES: usize = 512;
 
 pub(super) struct MarkFile {
     path: PathBuf,
@@ -59,12 +62,29 @@ impl MarkFile {
         if remembered == self.saved {
             return;
         }
-        match self.write(&remembered) {
+        let written = match self.overwrite(&remembered).unwrap_or(false) {
+            true => Ok(()),
+            false => self.write(&remembered),
+        };
+        match written {
             Ok(()) => self.saved = remembered,
             Err(error) => {
                 tracing::error!(path = %self.path.display(), %error, "cannot save the mark")
             }
         }
+    }
+
+    /// One sector changes whole or not at all, at a quarter of the cost of replacing the file. Returns
+    /// whether that was possible.
+    fn overwrite(&self, remembered: &Remembered) -> io::Result<bool> {
+        let (file, bytes) =
+            (File::options().write(true).open(&self.path)?, with_checksum(&to_json(remembered)));
+        let fits = bytes.len() <= SECTOR_BYTES && file.metadata()?.len() == bytes.len() as u64;
+        if fits {
+            file.write_all_at(&bytes, 0)?;
+            file.sync_data()?;
+        }
+        Ok(fits)
     }
 
     fn write(&self, remembered: &Remembered) -> io::Result<()> {
@@ -103,6 +123,18 @@ mod tests {
             fs::write(&path, &damaged).unwrap();
             assert_eq!(*MarkFile::open(path.clone()).unwrap().saved(), Remembered::default());
             assert_eq!(fs::read(folder.path().join("mark.damaged")).unwrap(), damaged);
+        }
+    }
+
+    #[test]
+    fn each_saved_mark_is_read_back_whatever_its_length() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("mark");
+        let mut file = MarkFile::open(path.clone()).unwrap();
+        for sequence in [98, 99, 100, 101, 7] {
+            let mark = Some(Mark { sequence: Sequence(sequence), ..MARK });
+            file.save(Remembered { mark, ..Remembered::default() });
+            assert_eq!(MarkFile::open(path.clone()).unwrap().saved().mark, mark);
         }
     }
 

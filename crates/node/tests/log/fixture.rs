@@ -105,8 +105,10 @@ impl Cluster {
         self.start_members();
     }
 
+    /// The parent gets it too, since it would replace a member that stays frozen.
     pub fn signal(&self, member: usize, signal: Signal) {
         let parent = self.members[member].id();
+        kill(Pid::from_raw(parent as i32), signal).unwrap();
         let child = std::fs::read_to_string(format!("/proc/{parent}/task/{parent}/children"));
         kill(Pid::from_raw(child.unwrap().trim().parse().unwrap()), signal).unwrap();
     }

@@ -19,7 +19,7 @@ const STEP_BYTES: usize = 1 << 20;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header {
     owner: String,
-    at: LogId,
+    pub at: LogId,
     digest: u64,
     records: u64,
 }
@@ -42,16 +42,16 @@ pub(super) fn write(folder: &Folder, path: &Path, image: &Image) -> Result<(), T
 
 /// A disk that has no image gives the empty one.
 pub(super) fn load(folder: &Folder) -> Result<Image, Trouble> {
-    let Some((header, mut input)) = open(folder)? else { return Ok(Image::default()) };
+    let Some((header, file)) = open(folder)? else { return Ok(Image::default()) };
+    let mut input = BufReader::with_capacity(STEP_BYTES, file);
     let records = (0..header.records).map(|_| sealed::read(&mut input).map_err(unreadable));
     let records: Vec<_> = records.collect::<Result<_, _>>()?;
     Ok(Image::assemble(header.at, header.digest, records)?)
 }
 
 /// Reads as far as the first record.
-pub(super) fn open(folder: &Folder) -> Result<Option<(Header, BufReader<File>)>, Trouble> {
-    let Some(file) = unless_missing(File::open(folder.image()))? else { return Ok(None) };
-    let mut input = BufReader::with_capacity(STEP_BYTES, file);
+pub(super) fn open(folder: &Folder) -> Result<Option<(Header, File)>, Trouble> {
+    let Some(mut input) = unless_missing(File::open(folder.image()))? else { return Ok(None) };
     let path = folder.store.display();
     let format: u32 = sealed::read(&mut input).map_err(unreadable)?;
     if format != FORMAT {

@@ -1,5 +1,6 @@
 //! The entries and the vote, in raft-engine.
 
+use std::ops::RangeInclusive;
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
@@ -7,27 +8,29 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use picket_consensus::{Damage, Entry, HardState, LogId, Write};
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+use picket_consensus::{Damage, Entry, HardState, Image, LogId, Stored, Write};
 use raft::prelude::Entry as StoredEntry;
 use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 use serde::{Deserialize, Serialize};
 
 use super::Trouble;
+use super::view::View;
 use crate::sealed;
 
 const GROUP: u64 = 1;
-const STATE: &[u8] = b"state";
+pub(super) const STATE: &[u8] = b"state";
 /// A new file holds up appends for three syncs. So one is begun after each image if a recent sync
 /// took less than this. On a slower disk the files grow to their largest size.
-const QUICK_SYNC: Duration = Duration::from_millis(20);
+pub(super) const QUICK_SYNC: Duration = Duration::from_millis(20);
 const RECENT_APPENDS: u64 = 4;
 const LARGEST_FILE: ReadableSize = ReadableSize::mb(512);
 
-/// It goes with every append, so the newest file always has it.
+/// It ends every append, so the newest file always has it.
 #[derive(Default, Serialize, Deserialize)]
-struct State {
-    hard: HardState,
+pub(super) struct State {
+    pub hard: HardState,
     appends: u64,
 }
 
@@ -42,7 +45,9 @@ impl MessageExt for Indexed {
 }
 
 pub(super) struct Log {
-    engine: Engine,
+    folder: PathBuf,
+    /// There is none after a failure to open it again.
+    engine: RwLock<Option<Engine<View>>>,
     appends: AtomicU64,
     last_quick_append: AtomicU64,
 }
@@ -58,58 +63,86 @@ impl From<Error> for Trouble {
 }
 
 impl Log {
-    /// Cuts the newest file off at its first bad checksum, as a write that was torn requires.
-    pub fn open(folder: &Path) -> Result<Self, Trouble> {
-        // A full disk can leave the next file made but not begun, and it must not pass for the newest.
-        for file in fs::read_dir(folder)? {
-            let path = file?.path();
-            if path.extension().is_some_and(|it| it == "raftlog") && path.metadata()?.len() == 0 {
-                fs::remove_file(path)?;
-            }
-        }
-        let config = Config {
-            dir: folder.to_str().ok_or(io::Error::other("its name is not UTF-8"))?.to_owned(),
-            // The node's batches are encrypted.
-            batch_compression_threshold: ReadableSize(0),
-            target_file_size: LARGEST_FILE,
-            enable_log_recycle: false,
-            ..Config::default()
-        };
-        let engine = catch_unwind(|| Engine::open(config))
-            .map_err(|_| Trouble::Damaged("raft/log has a gap".into()))?
-            .map_err(|error| match error {
-                Error::Io(error) => Trouble::reading("raft/log", error),
-                error => error.into(),
-            })?;
+    pub fn open(folder: &Path, view: View) -> Result<Self, Trouble> {
+        let engine = open_engine(folder, view)?;
         let appends = state(&engine)?.appends;
-        Ok(Self { engine, appends: appends.into(), last_quick_append: appends.into() })
+        let (folder, engine) = (folder.to_owned(), Some(engine).into());
+        Ok(Self { folder, engine, appends: appends.into(), last_quick_append: appends.into() })
+    }
+
+    /// Shows more of the same files. Appends wait meanwhile.
+    pub fn reopen(&self, view: View) -> Result<(), Trouble> {
+        let mut slot = self.engine.write();
+        *slot = None;
+        let engine = open_engine(&self.folder, view)?;
+        check_count(state(&engine)?.appends, self.appends())?;
+        *slot = Some(engine);
+        Ok(())
     }
 
     /// The hard state, and the entries that follow the image.
-    pub fn load(&self, image: LogId) -> Result<(HardState, Vec<Entry>), Trouble> {
-        let hard = state(&self.engine)?.hard;
-        let Some((first, last)) = self.engine.first_index(GROUP).zip(self.engine.last_index(GROUP))
-        else {
-            return Ok((hard, Vec::new()));
-        };
-        if first > image.index + 1 {
-            return Err(Damage::Entry(image.index + 1).into());
+    pub fn load(&self, image: Image) -> Result<Stored, Trouble> {
+        let (hard, at) = (state(&*self.engine()?)?.hard, image.at());
+        let mut stored = Stored { hard, image, ..Stored::default() };
+        let Some((first, last)) = self.span()? else { return Ok(stored) };
+        if first > at.index + 1 {
+            return Err(Damage::Entry(at.index + 1).into());
         }
-        let (from, mut stored) = (first.max(image.index).min(last), Vec::new());
-        match self.engine.fetch_entries_to::<Indexed>(GROUP, from, last + 1, None, &mut stored) {
-            Ok(_) => {}
-            Err(Error::Io(error)) => return Err(Trouble::reading("raft/log", error)),
-            Err(error) => return Err(unreadable(&error)),
-        }
-        let mut entries = stored.iter().map(Entry::from).peekable();
-        if first <= image.index && entries.next_if(|entry| entry.id == image).is_none() {
+        let mut entries = self.fetch(first.max(at.index).min(last)..=last)?.into_iter().peekable();
+        if first <= at.index && entries.next_if(|entry| entry.id == at).is_none() {
             // The last process saved a leader's image, and ended before it dropped this log.
             let mut batch = LogBatch::default();
             batch.add_command(GROUP, Command::Clean);
             self.commit(batch, hard)?;
-            return Ok((hard, Vec::new()));
+        } else {
+            stored.entries = entries.collect();
         }
-        Ok((hard, entries.collect()))
+        Ok(stored)
+    }
+
+    /// The hard state and the entries that are in view, if the first is committed. A log that is
+    /// committed as far as the image is one that leads to it.
+    pub fn load_tail(&self, image: LogId) -> Result<Option<Stored>, Trouble> {
+        let hard = state(&*self.engine()?)?.hard;
+        let span = self.span()?.map(|(first, last)| (first.max(image.index), last));
+        let Some((from, last)) = span.filter(|(from, last)| *from <= hard.commit.min(*last)) else {
+            return Ok(None);
+        };
+        let mut entries = self.fetch(from..=last)?;
+        let unread = Some(entries.remove(0).id);
+        Ok(Some(Stored { hard, entries, unread, ..Stored::default() }))
+    }
+
+    /// Whether all entries after `image` are in view.
+    pub fn follows(&self, image: LogId) -> Result<bool, Trouble> {
+        Ok(self.span()?.is_none_or(|(first, _)| first <= image.index + 1))
+    }
+
+    /// The committed entries after `image`, as far as `through`.
+    pub fn load_between(&self, image: LogId, through: LogId) -> Result<Vec<Entry>, Trouble> {
+        match image.index < through.index {
+            true => self.fetch(image.index + 1..=through.index),
+            false => Ok(Vec::new()),
+        }
+    }
+
+    fn span(&self) -> Result<Option<(u64, u64)>, Trouble> {
+        let engine = self.engine()?;
+        Ok(engine.first_index(GROUP).zip(engine.last_index(GROUP)))
+    }
+
+    fn fetch(&self, indexes: RangeInclusive<u64>) -> Result<Vec<Entry>, Trouble> {
+        let (from, to, mut stored) = (*indexes.start(), indexes.end() + 1, Vec::new());
+        match self.engine()?.fetch_entries_to::<Indexed>(GROUP, from, to, None, &mut stored) {
+            Ok(_) => Ok(stored.iter().map(Entry::from).collect()),
+            Err(Error::Io(error)) => Err(Trouble::reading("raft/log", error)),
+            Err(error) => Err(unreadable(&error)),
+        }
+    }
+
+    fn engine(&self) -> io::Result<MappedRwLockReadGuard<'_, Engine<View>>> {
+        RwLockReadGuard::try_map(self.engine.read(), Option::as_ref)
+            .map_err(|_| io::Error::other("raft/log could not be opened again"))
     }
 
     /// Appends and syncs. Any image that the writes bring must have been saved.
@@ -130,7 +163,8 @@ impl Log {
     fn commit(&self, mut batch: LogBatch, hard: HardState) -> Result<(), Trouble> {
         let (began, appends) = (Instant::now(), self.appends() + 1);
         batch.put(GROUP, STATE.to_vec(), sealed::encode(&State { hard, appends }))?;
-        self.engine.write(&mut batch, true)?;
+        let engine = self.engine()?;
+        engine.write(&mut batch, true)?;
         self.appends.store(appends, Relaxed);
         if began.elapsed() < QUICK_SYNC {
             self.last_quick_append.store(appends, Relaxed);
@@ -142,11 +176,12 @@ impl Log {
     pub fn trim(&self, image: LogId) -> Result<(), Trouble> {
         let mut batch = LogBatch::default();
         batch.add_command(GROUP, Command::Compact { index: image.index });
-        self.engine.write(&mut batch, false)?;
-        let (oldest, newest) = self.engine.file_span(LogQueue::Append);
+        let engine = self.engine()?;
+        engine.write(&mut batch, false)?;
+        let (oldest, newest) = engine.file_span(LogQueue::Append);
         let is_quick = self.last_quick_append.load(Relaxed) + RECENT_APPENDS > self.appends();
         if is_quick || newest - oldest >= 2 {
-            self.engine.purge_manager().must_purge_all_stale();
+            engine.purge_manager().must_purge_all_stale();
         }
         Ok(())
     }
@@ -156,17 +191,50 @@ impl Log {
         self.appends.load(Relaxed)
     }
 
-    pub fn newest_file(&self) -> PathBuf {
-        let (_, newest) = self.engine.file_span(LogQueue::Append);
-        Path::new(self.engine.path()).join(format!("{newest:016}.raftlog"))
+    pub fn newest_file(&self) -> io::Result<PathBuf> {
+        let (_, newest) = self.engine()?.file_span(LogQueue::Append);
+        Ok(self.folder.join(format!("{newest:016}.raftlog")))
     }
+}
+
+/// Fails if a log has fewer appends than it is known to have `had`.
+pub(super) fn check_count(has: u64, had: u64) -> Result<(), Trouble> {
+    match had.saturating_sub(has) {
+        0 => Ok(()),
+        lost => Err(Trouble::Damaged(format!("raft/log has lost its last {lost} writes"))),
+    }
+}
+
+/// Cuts the newest file off at its first bad checksum, as a write that was torn requires.
+fn open_engine(folder: &Path, view: View) -> Result<Engine<View>, Trouble> {
+    // A full disk can leave the next file made but not begun, and it must not pass for the newest.
+    for file in fs::read_dir(folder)? {
+        let path = file?.path();
+        if path.extension().is_some_and(|it| it == "raftlog") && path.metadata()?.len() == 0 {
+            fs::remove_file(path)?;
+        }
+    }
+    let config = Config {
+        dir: folder.to_str().ok_or(io::Error::other("its name is not UTF-8"))?.to_owned(),
+        // The node's batches are encrypted.
+        batch_compression_threshold: ReadableSize(0),
+        target_file_size: LARGEST_FILE,
+        enable_log_recycle: false,
+        ..Config::default()
+    };
+    catch_unwind(|| Engine::open_with_file_system(config, view.into()))
+        .map_err(|_| Trouble::Damaged("raft/log has a gap".into()))?
+        .map_err(|error| match error {
+            Error::Io(error) => Trouble::reading("raft/log", error),
+            error => error.into(),
+        })
 }
 
 fn unreadable(error: &Error) -> Trouble {
     Trouble::Damaged(format!("raft/log is unreadable: {error}"))
 }
 
-fn state(engine: &Engine) -> Result<State, Trouble> {
+fn state(engine: &Engine<View>) -> Result<State, Trouble> {
     let Some(bytes) = engine.get(GROUP, STATE) else { return Ok(State::default()) };
     sealed::read(&bytes[..]).map_err(|error| Trouble::reading("raft/log", error))
 }

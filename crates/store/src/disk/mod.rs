@@ -9,21 +9,27 @@
 
 mod folder;
 mod image;
+mod loading;
 mod log;
+mod scan;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod view;
 mod watch;
 
 use std::io::{self, ErrorKind};
+use std::time::Duration;
 use std::{fs, thread};
 
 use parking_lot::Mutex;
 use picket_consensus::{Damage, Image, LogId, Stored, Write};
 
 pub use self::folder::{Folder, found, init, is_founded};
+use self::loading::{Tail, Unread};
 use self::log::Log;
 pub use self::threads::Threads;
+use self::view::View;
 use self::watch::{Pinned, Watch};
 
 /// A member neither starts nor saves an image unless it leaves this much free for the log.
@@ -72,6 +78,7 @@ pub struct Disk {
     /// Held while an image is saved and the log is trimmed to it. Appending does not take it.
     saved: Mutex<Saved>,
     watch: Mutex<Watch>,
+    unread: Option<Unread>,
 }
 
 struct Saved {
@@ -80,26 +87,32 @@ struct Saved {
 }
 
 impl Disk {
-    /// Opens the disk, or makes an empty one. All that it returns has been synced.
-    pub fn open(folder: Folder) -> Result<(Self, Stored), Trouble> {
+    /// Opens the disk, or makes an empty one. All that it returns has been synced. If the disk takes
+    /// longer than `patience` to read, that may be only the end of the log.
+    pub fn open(folder: Folder, patience: Duration) -> Result<(Self, Stored), Trouble> {
         let is_new = !folder.log().exists();
         fs::create_dir_all(folder.log())?;
         unless_missing(fs::remove_file(folder.draft()))?;
         folder.check_room(0)?;
         let file = Pinned::new(folder.image())?;
-        let (image, log) = thread::scope(|scope| {
+        let (tail, log) = thread::scope(|scope| {
             // A process that was killed may have left writes that only the kernel holds.
             let syncing = (!is_new).then(|| scope.spawn(|| folder.sync()));
-            let image = image::load(&folder)?;
-            let log = Log::open(&folder.log())?;
+            let opened = match loading::open_tail(&folder, patience)? {
+                Some(Tail { log, stored, unread }) => (Some((stored, unread)), log),
+                None => (None, Log::open(&folder.log(), View::default())?),
+            };
             syncing
                 .map_or_else(|| folder.sync(), |it| it.join().expect("a sync does not panic"))?;
-            Ok::<_, Trouble>((image, log))
+            Ok::<_, Trouble>(opened)
         })?;
-        let watch = Watch::begin(&folder, &log)?;
-        let (hard, entries) = log.load(image.at())?;
-        let saved = Mutex::new(Saved { at: image.at(), file });
-        Ok((Self { folder, log, saved, watch: Mutex::new(watch) }, Stored { hard, image, entries }))
+        let watch = Mutex::new(Watch::begin(&folder, &log)?);
+        let (stored, unread) = match tail {
+            Some((stored, unread)) => (stored, Some(unread)),
+            None => (log.load(image::load(&folder)?)?, None),
+        };
+        let at = unread.as_ref().map_or(stored.image.at(), |unread| unread.image);
+        Ok((Self { folder, log, saved: Mutex::new(Saved { at, file }), watch, unread }, stored))
     }
 
     /// Makes the writes durable, with one sync unless they bring an image.

@@ -22,11 +22,18 @@ pub struct Threads {
 }
 
 impl Threads {
-    pub fn start(disk: Disk, events: &Events) -> io::Result<Self> {
+    pub fn start(mut disk: Disk, events: &Events) -> io::Result<Self> {
+        let unread = disk.unread.take();
         let disk = Arc::new(disk);
         let ((writes, unwritten), (images, unsaved)) = (mpsc::channel(), mpsc::sync_channel(1));
         spawn("store-log", &disk, events, move |disk, events| write(disk, &unwritten, events))?;
-        spawn("store-image", &disk, events, move |disk, _| save(disk, &unsaved))?;
+        spawn("store-image", &disk, events, move |disk, events| {
+            if let Some(unread) = unread {
+                let (image, entries) = disk.load_rest(unread)?;
+                _ = events.blocking_send(Event::Loaded(image, entries));
+            }
+            save(disk, &unsaved)
+        })?;
         spawn("store-watch", &disk, events, watch)?;
         Ok(Self { writes, images })
     }

@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
-use super::log::Log;
+use super::log::{Log, check_count};
 use super::{Folder, Trouble, unless_missing};
 use crate::sealed;
 
@@ -50,17 +50,14 @@ impl Watch {
             .truncate(false)
             .open(&count_path)?;
         let (had, count) = (sealed::read(&count_file).unwrap_or(0), log.appends());
-        if had > count {
-            let lost = had - count;
-            return Err(Trouble::Damaged(format!("raft/log has lost its last {lost} writes")));
-        }
+        check_count(count, had)?;
         count_file.write_all_at(&sealed::encode(&count), 0)?;
-        Ok(Self { count_path, count_file, count, newest: Pinned::new(log.newest_file())? })
+        Ok(Self { count_path, count_file, count, newest: Pinned::new(log.newest_file()?)? })
     }
 
     pub fn check(&mut self, log: &Log) -> Result<(), Trouble> {
-        if self.newest.path != log.newest_file() {
-            self.newest = Pinned::new(log.newest_file())?;
+        if self.newest.path != log.newest_file()? {
+            self.newest = Pinned::new(log.newest_file()?)?;
         }
         // A copy over the top of the files leaves their numbers, but not the count.
         let found = unless_missing(File::open(&self.count_path))?;

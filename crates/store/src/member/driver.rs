@@ -93,6 +93,7 @@ impl<'a> Driver<'a> {
                 _ = answer.send(outcome);
             }
             Event::Synced(number) => self.member.handle_synced(number),
+            Event::Loaded(image, entries) => self.member.handle_loaded(image, entries),
             Event::SetAside(reason) => self.report.lock().set_aside = reason,
             Event::Trouble(trouble) => return Break(Ending::Trouble(trouble)),
         }
@@ -138,7 +139,7 @@ impl<'a> Driver<'a> {
 
     fn publish(&mut self) {
         let mut report = self.report.lock();
-        report.status = Some(self.member.status());
+        (report.status, report.is_loading) = (Some(self.member.status()), self.member.is_loading());
         let state = report.to_string();
         if state != self.state {
             tracing::info!("the member is {state}");

@@ -13,7 +13,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use picket_config::{Config, Service};
 use picket_consensus::{
-    Call, ClientId, Frame, Member, Memory, Order, SessionId, Settings, WriteNumber,
+    Call, ClientId, Entry, Frame, Image, Member, Memory, Order, SessionId, Settings, WriteNumber,
 };
 use picket_kv::{MemberId, Reply, Request};
 use tokio::sync::{mpsc, oneshot};
@@ -28,6 +28,8 @@ use crate::parent::{self, Stop};
 use crate::{Report, mesh};
 
 const QUEUED_EVENTS: usize = 256;
+/// A disk that takes longer is read while the member already votes.
+const LOAD_WITHIN: Duration = Duration::from_millis(200);
 const LOAD_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// The next process would be sent the same image at once, so a lack of room is shown for a while.
 const FULL_PAUSE: Duration = Duration::from_secs(2);
@@ -45,6 +47,7 @@ pub enum Event {
     ClientGone(ClientId),
     Order(Order, oneshot::Sender<Result<(), &'static str>>),
     Synced(WriteNumber),
+    Loaded(Image, Vec<Entry>),
     SetAside(Option<String>),
     Trouble(Trouble),
 }
@@ -53,6 +56,7 @@ pub enum Event {
 pub async fn run(config: &Config) -> Result<()> {
     parent::name_child()?;
     let (memory_file, memory) = MemoryFile::inherit()?;
+    tokio::spawn(memory_file.keep_beating()?);
     let (tls, folder) = (config.tls()?, Folder::of(config));
     let (events, inbox) = mpsc::channel(QUEUED_EVENTS);
     let report = Arc::new(Mutex::new(Report { pid: std::process::id(), ..Report::default() }));
@@ -85,7 +89,9 @@ pub async fn run(config: &Config) -> Result<()> {
     clients::start(config, &tls, &events).await?;
     match Driver::new(member, &memory_file, threads, report.clone()).run(inbox, stop).await {
         Ending::Left => sleep(LINGER).await,
-        Ending::Trouble(Trouble::Damaged(reason)) => folder.set_aside(&reason)?,
+        Ending::Trouble(Trouble::Damaged(reason)) => {
+            spawn_blocking(move || folder.set_aside(&reason)).await??;
+        }
         Ending::Trouble(Trouble::Filled) => tracing::info!("{}", Trouble::Filled),
         Ending::Trouble(full @ Trouble::Full(_)) => {
             let (pid, problem) = (std::process::id(), Some(full.to_string()));
@@ -100,7 +106,7 @@ pub async fn run(config: &Config) -> Result<()> {
 
 fn load(folder: &Folder, settings: &Settings, memory: Memory) -> Result<(Disk, Member), Trouble> {
     let attempt = || {
-        let (disk, stored) = Disk::open(folder.clone())?;
+        let (disk, stored) = Disk::open(folder.clone(), LOAD_WITHIN)?;
         Ok((disk, Member::new(settings.clone(), stored, memory)?))
     };
     match attempt() {

@@ -136,9 +136,19 @@ impl Cluster {
         self.parents[host.index()].as_ref().map(|parent| Pid::from_raw(parent.id() as i32))
     }
 
-    /// Signals the parent and its member.
+    /// Signals the parent and its member, if the host runs.
     pub fn signal(&self, host: HostId, signal: Signal) {
-        killpg(self.parent(host).unwrap(), signal).unwrap();
+        self.parent(host).inspect(|parent| killpg(*parent, signal).unwrap());
+    }
+
+    /// Signals the member, if there is one at this moment, and not its parent.
+    pub fn signal_member(&self, host: HostId, signal: Signal) {
+        let Some(parent) = self.parent(host) else { return };
+        let children =
+            fs::read_to_string(format!("/proc/{parent}/task/{parent}/children")).unwrap();
+        for child in children.split_whitespace() {
+            _ = kill(Pid::from_raw(child.parse().unwrap()), signal);
+        }
     }
 
     /// As a loss of power does, but for unsynced writes.
@@ -167,6 +177,7 @@ impl Cluster {
     pub fn back_up(&self, host: HostId) {
         _ = fs::remove_dir_all(self.backup(host));
         self.signal(host, Signal::SIGSTOP);
+        fs::create_dir_all(self.config(host).store_dir()).unwrap();
         copy(&self.config(host).store_dir(), &self.backup(host));
         self.signal(host, Signal::SIGCONT);
     }
@@ -177,6 +188,7 @@ impl Cluster {
 
     pub fn wipe(&self, host: HostId) {
         let gone = tempfile::tempdir_in(self.folder.path()).unwrap();
+        fs::create_dir_all(self.config(host).store_dir()).unwrap();
         fs::rename(self.config(host).store_dir(), gone.path().join("store")).unwrap();
     }
 

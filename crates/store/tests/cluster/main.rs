@@ -1,6 +1,7 @@
 //! Three real `picket store` services. Build `picket` first: the tests find it beside themselves.
 
 mod damage;
+mod faults;
 mod fixture;
 mod history;
 mod load;

@@ -9,6 +9,8 @@ use crate::fixture::{ALL, Cluster, copy, member};
 async fn a_backup_that_is_copied_in_under_a_member_with_an_empty_disk_is_known_to_be_old() {
     let mut cluster = Cluster::running().await;
     let [missing, restored, _] = ALL;
+    // The member notes its count of writes a moment later, and by that a copy over the top is noticed.
+    cluster.until(restored, "a second to pass", |report| report.is_lasting).await;
     cluster.back_up(restored);
     cluster.write(missing, "new").await;
     cluster.kill_host(missing).await;

@@ -45,6 +45,28 @@ async fn killed_members_restart_on_their_parents_word_with_a_host_missing() {
 }
 
 #[tokio::test]
+async fn a_member_that_hangs_is_replaced_on_its_parents_word() {
+    let mut cluster = Cluster::running().await;
+    let [gone, hung, other] = cluster.healthy().await;
+    cluster.kill_host(gone).await;
+    cluster.signal_member(hung, Signal::SIGSTOP);
+    cluster.write(other, "new").await;
+    cluster.holds(hung, "new").await;
+}
+
+#[tokio::test]
+async fn a_pause_of_the_whole_host_kills_no_member() {
+    let cluster = Cluster::running().await;
+    let pid = cluster.report(ALL[0]).await.unwrap().pid;
+    cluster.signal(ALL[0], Signal::SIGSTOP);
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    cluster.signal(ALL[0], Signal::SIGCONT);
+    cluster.write(ALL[1], "new").await;
+    cluster.all_hold("new").await;
+    assert_eq!(cluster.report(ALL[0]).await.unwrap().pid, pid);
+}
+
+#[tokio::test]
 async fn a_host_that_said_goodbye_restarts_beside_its_witness_alone() {
     let mut cluster = Cluster::running().await;
     let [leaver, a, b] = cluster.healthy().await;

@@ -7,16 +7,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nix::sys::signal::Signal;
 use parking_lot::Mutex;
 use picket_kv::{Client, Freshness, Guard, Request, Response, Txn};
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
-use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::fixture::{ALL, Cluster, eventually, get};
+use crate::faults::overlap_faults;
+use crate::fixture::{Cluster, eventually, get};
 use crate::history::{self, Operation, Outcome, Value};
 
 const KEY: &str = "register";
@@ -64,39 +63,6 @@ async fn race(member: Client, history: History) {
 
 fn commits(history: &History) -> usize {
     history.lock().iter().filter(|it| matches!(it.outcome, Outcome::Committed(_))).count()
-}
-
-/// Strikes the hosts one after another, and brings them back in another order. One disk may forget.
-async fn overlap_faults(cluster: &mut Cluster, rng: &mut StdRng) {
-    let pause = |rng: &mut StdRng| sleep(Duration::from_millis(rng.random_range(0..400)));
-    let mut hosts = ALL;
-    hosts.shuffle(rng);
-    let forgetful = hosts[rng.random_range(0..3)];
-    cluster.back_up(forgetful);
-    for host in hosts {
-        pause(rng).await;
-        let fault = rng.random_range(if host == forgetful { 3..6 } else { 0..6 });
-        println!("{host}: fault {fault}");
-        match fault {
-            0 => cluster.kill_member(host).await,
-            1 | 2 => cluster.signal(host, Signal::SIGSTOP),
-            3 => cluster.stop(host).await,
-            _ => cluster.kill_host(host).await,
-        }
-    }
-    if rng.random_bool(0.7) {
-        cluster.restore(forgetful)
-    } else {
-        cluster.wipe(forgetful)
-    }
-    hosts.shuffle(rng);
-    for host in hosts {
-        match cluster.parent(host) {
-            Some(_) => cluster.signal(host, Signal::SIGCONT),
-            None => cluster.start(host),
-        }
-        pause(rng).await;
-    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -3,6 +3,7 @@
 mod damage;
 mod fixture;
 mod leadership;
+mod loading;
 mod model;
 mod requests;
 mod restarts;

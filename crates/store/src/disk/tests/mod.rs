@@ -1,5 +1,7 @@
 //! What a disk gives back after a crash or damage.
 
+mod tail;
+
 use std::path::Path;
 
 use picket_consensus::{Entry, HardState, WriteNumber};
@@ -22,10 +24,14 @@ fn folder(root: &TempDir) -> Folder {
     Folder { store: root.path().join("store"), owner: "test".into() }
 }
 
+fn open(root: &TempDir) -> Result<(Disk, Stored), Trouble> {
+    Disk::open(folder(root), Duration::from_secs(3_600))
+}
+
 /// A disk with an image that ends at 1, and entries 2 to 4, each from an append of its own.
 fn filled() -> (TempDir, Disk) {
     let root = tempfile::tempdir().unwrap();
-    let (disk, _) = Disk::open(folder(&root)).unwrap();
+    let (disk, _) = open(&root).unwrap();
     disk.write(&[Write { image: Some(image(1)), ..write(1, []) }]).unwrap();
     (2..=4).for_each(|index| disk.write(&[write(1, [index])]).unwrap());
     (root, disk)
@@ -33,7 +39,7 @@ fn filled() -> (TempDir, Disk) {
 
 /// The image's end, and each entry's term and index.
 fn reopened(root: &TempDir) -> Result<(u64, Vec<(u64, u64)>), Trouble> {
-    let (_, Stored { image, entries, .. }) = Disk::open(folder(root))?;
+    let (_, Stored { image, entries, .. }) = open(root)?;
     assert!(entries.iter().all(|entry| entry.data[..] == [entry.id.index as u8; 9]));
     Ok((image.at().index, entries.iter().map(|entry| (entry.id.term, entry.id.index)).collect()))
 }
@@ -80,7 +86,7 @@ fn a_crash_just_after_a_leaders_image_drops_the_log_that_does_not_lead_to_it() {
         disk.write(&[write(2, 5..=7)]).unwrap();
         disk.replace_image(&mut disk.saved.lock(), &image(end)).unwrap();
         drop(disk);
-        let (disk, stored) = Disk::open(folder(&root)).unwrap();
+        let (disk, stored) = open(&root).unwrap();
         assert_eq!((stored.entries.len(), stored.hard.term), (0, 2));
         disk.write(&[write(3, [end + 1])]).unwrap();
         drop(disk);
@@ -105,10 +111,10 @@ fn saved_images_free_the_log() {
 fn a_torn_append_costs_only_itself() {
     let (root, disk) = filled();
     disk.check().unwrap();
-    let file = disk.log.newest_file();
+    let file = disk.log.newest_file().unwrap();
     drop(disk);
     let synced = fs::read(&file).unwrap().len();
-    Disk::open(folder(&root)).unwrap().0.write(&[write(1, [5])]).unwrap();
+    open(&root).unwrap().0.write(&[write(1, [5])]).unwrap();
     let whole = fs::read(&file).unwrap();
     for cut in (synced..whole.len()).step_by(3) {
         let mut holed = whole.clone();
@@ -123,11 +129,11 @@ fn a_torn_append_costs_only_itself() {
 #[test]
 fn a_flipped_bit_anywhere_is_named_or_changes_nothing() {
     let (root, disk) = filled();
-    let older = disk.log.newest_file();
+    let older = disk.log.newest_file().unwrap();
     disk.save(&image(2)).unwrap();
     disk.write(&[write(1, [5])]).unwrap();
     disk.check().unwrap();
-    let files = [folder(&root).image(), older, disk.log.newest_file()];
+    let files = [folder(&root).image(), older, disk.log.newest_file().unwrap()];
     drop(disk);
     let sound = reopened(&root).unwrap();
     for file in files {
@@ -146,7 +152,8 @@ fn a_flipped_bit_anywhere_is_named_or_changes_nothing() {
 #[test]
 fn a_log_file_that_a_full_disk_left_empty_is_no_damage() {
     let (root, disk) = filled();
-    let (file, mut bytes) = (disk.log.newest_file(), fs::read(disk.log.newest_file()).unwrap());
+    let (file, mut bytes) =
+        (disk.log.newest_file().unwrap(), fs::read(disk.log.newest_file().unwrap()).unwrap());
     drop(disk);
     bytes.extend([0; 100]);
     fs::write(&file, bytes).unwrap();

@@ -1,0 +1,111 @@
+//! A start does not wait for a slow disk to be read. The member votes from the end of its log, and
+//! is given the rest later: `journal/store-cold-start.md`.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use picket_consensus::{Entry, Image, LogId, Stored};
+
+use super::log::Log;
+use super::scan::Scan;
+use super::view::View;
+use super::{Disk, Folder, Trouble, image};
+
+/// How many cuts back the end of the log is taken to begin, in turn. Each is a megabyte or more.
+const TAILS: [usize; 3] = [3, 8, 32];
+/// The entries of an append can run this many cuts ahead of what it says is committed.
+const SLACK_CUTS: usize = 4;
+/// While the member appends, its disk rests from loading for this many times as long as it loads.
+const REST_FACTOR: u32 = 2;
+/// A store that serves appends more often than this, on any disk.
+const APPENDING_WITHIN: Duration = Duration::from_millis(1_500);
+
+/// What is still to be read, which ends with the entry `through`.
+pub struct Unread {
+    scan: Scan,
+    pub(super) image: LogId,
+    through: LogId,
+}
+
+pub(super) struct Tail {
+    pub log: Log,
+    pub stored: Stored,
+    pub unread: Unread,
+}
+
+/// Opens the end of the log, unless the whole disk can be read within `patience`, or has to be.
+pub(super) fn open_tail(folder: &Folder, patience: Duration) -> Result<Option<Tail>, Trouble> {
+    let deadline = Instant::now() + patience;
+    let Some((header, _)) = image::open(folder)? else { return Ok(None) };
+    let mut scan = Scan::new(folder)?;
+    while Instant::now() < deadline {
+        if !(scan.read_log().map_err(unreadable)? || scan.read_image().map_err(unreadable)?) {
+            return Ok(None);
+        }
+    }
+    for cuts in TAILS {
+        while scan.cuts.len() < cuts && scan.read_log().map_err(unreadable)? {}
+        let cut = scan.cuts.get(cuts - 1).cloned();
+        let is_whole = cut.is_none();
+        // Whatever is wrong shows again when more is read.
+        if let Ok(log) = Log::open(&folder.log(), View { cut, is_brief: true })
+            && let Ok(Some(stored)) = log.load_tail(header.at)
+        {
+            let through = stored.unread.expect("it is a tail");
+            let unread = Unread { scan, image: header.at, through };
+            return Ok(Some(Tail { log, stored, unread }));
+        }
+        if is_whole {
+            break;
+        }
+    }
+    Ok(None)
+}
+
+impl Disk {
+    /// The image and the entries after it that the start left out. No image may be saved before this.
+    pub(super) fn load_rest(&self, unread: Unread) -> Result<(Image, Vec<Entry>), Trouble> {
+        let Unread { mut scan, image, through } = unread;
+        let mut pace = Pace { log: &self.log, appends: self.log.appends(), changed: None };
+        let cut_before_image = |scan: &Scan| {
+            scan.cuts.iter().filter(|cut| cut.commit < image.index).nth(SLACK_CUTS).cloned()
+        };
+        while cut_before_image(&scan).is_none() && pace.step(|| scan.read_log())? {}
+        while pace.step(|| scan.read_image())? {}
+
+        // A leader's image may have replaced ours meanwhile.
+        let _saved = self.saved.lock();
+        let image = image::load(&self.folder)?;
+        self.log.reopen(View { cut: cut_before_image(&scan), is_brief: false })?;
+        if !self.log.follows(image.at())? {
+            self.log.reopen(View::default())?;
+        }
+        let entries = self.log.load_between(image.at(), through)?;
+        Ok((image, entries))
+    }
+}
+
+/// Leaves the disk to the commits, if there are any. If there are none, they may be waiting for us.
+struct Pace<'a> {
+    log: &'a Log,
+    appends: u64,
+    changed: Option<Instant>,
+}
+
+impl Pace<'_> {
+    fn step(&mut self, read: impl FnOnce() -> std::io::Result<bool>) -> Result<bool, Trouble> {
+        let began = Instant::now();
+        let has_read = read().map_err(unreadable)?;
+        if std::mem::replace(&mut self.appends, self.log.appends()) != self.appends {
+            self.changed = Some(Instant::now());
+        }
+        if self.changed.is_some_and(|changed| changed.elapsed() < APPENDING_WITHIN) {
+            sleep((REST_FACTOR * began.elapsed()).min(APPENDING_WITHIN));
+        }
+        Ok(has_read)
+    }
+}
+
+fn unreadable(error: std::io::Error) -> Trouble {
+    Trouble::reading("raft", error)
+}

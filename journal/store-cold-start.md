@@ -1,0 +1,68 @@
+# A cold start on a disk of few operations
+
+## The problem
+
+After a power loss on a disk capped at 22 operations a second, a member read for 13 to 15 s before it answered. If the quorum needed it, the promised
+10 s were missed: [the check of 0.4.0](independent-check.md#what-it-found-in-040) saw 34.6 s to the first payment.
+
+All figures here are from virtual machines of 4 cores, about 3 ms apart, with ext4 on a loop device, 4,000 channels and 400 payments a second.
+
+## Where the operations went
+
+We had blamed small reads, and then the kernel for splitting large ones. **Both guesses were wrong.** The block device's counters show about one
+operation a megabyte, however a file is read:
+
+| A log file of 60 MB, read | Operations |
+|---|---|
+| 16 KB at a time; 8 MB at a time; whole | 62; 59; 57 |
+| Mapped, with huge pages | 72 |
+| Directly; directly into huge pages | 121; 51 |
+
+So the disk gives 22 MB a second, and the member read far more than its 44 MB log. After 12 minutes of load it read **258 MB**: an image of 73 MB and
+every log file, of which the oldest is nearly all before the image. On a disk that stays slow, the files may grow to 1.5 GB.
+
+| Also on that disk | Operations |
+|---|---|
+| An append and its sync | 8.4, so 450 ms. Over blocks that were written before: **3.0, so 140 ms** |
+| Saving the mark: a new file, a rename and two syncs | Two such syncs, first 250 ms after the start |
+| Verifying the history | A read and three syncs for every megabyte ever kept, with no pause |
+| The parent's look at the image's owner | A megabyte and its read-ahead, for 50 bytes |
+| The list of channels | 4.7 MB |
+| The program | None: it is on another file system, whose cache that power loss spared. A real boot reads up to 30 MB more, before the member runs |
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Read only the image and the log after it | Up to 150 MB, so 7 s, and it grows with the state |
+| Save images more often | Each costs 73 operations of the same disk |
+| Take the state from a live member, as a wiped disk does | The image must be written before the first acknowledgement, which costs what reading it does. It also makes a sound disk a forgetful one, so two hosts could not restart at once |
+| Small log files, of which only the last is opened | A new file stops appends for three syncs, which is 1.2 s in every 6 |
+| A note of where the log's end begins | It is synced, and costs operations, or is 30 s old after a power loss |
+| **Take part from the end of the log, found by reading backwards** | Chosen. No stored format and no message changes |
+
+## The design
+
+A vote and an acknowledgement need the term and the last entries, but not the state. Each append already ends with a record that has a checksum, so
+`scan.rs` finds the ends of appends by reading backwards, and `view.rs` shows raft-engine its files from one of those on. The first entry in view must be committed,
+and the image no later than the commit index. Otherwise more is read, and in the end all. A cut that no sound append follows is never acted on.
+
+The member then runs on a log whose beginning is a snapshot that it does not have yet. The rest is read a megabyte at a time, as far back as the image. While the
+member appends it rests twice as long as it reads. When it does not append, the store may be waiting for this very state, so it reads at full speed.
+
+**No recovery rule changes.** Its term and last entry are those that a whole reading gives, unless that finds damage. Damage is a disk that forgets, and
+so the member is not whole until all is read: until then it is still the one disk that may. The model leaves loading out, because to the rules
+it is only a member that stays behind for longer. The simulation starts a member this way in about one restart of five.
+
+A disk that can be read within 0.2 s is read whole first, as before.
+
+## Quicker commits
+
+With no fault at all, three such disks took a payment 8 s, because it needs a dozen or more commits in turn. So a quick start was not enough.
+
+- **Zeros.** While syncs take over 20 ms, each 2 MB that raft-engine allocates is filled at once. One append pays for the file system's journal, and the next six do not.
+  It doubles the bytes, so quick disks and appends of a megabyte go without. Reusing old files would cost nothing, but their stale appends would hide the log's end from the scan.
+- **The mark is overwritten in place** when its length is the same, which is one sector.
+- **The history** syncs its folders once, and rests after each slow sync.
+- **The lease had to remember longer.** Commits of 140 ms with one of 650 ms every 1.5 s parked the active 122 times in three minutes, since a slow commit counted
+  half after a second. On a disk that is never quick it now counts half after four.

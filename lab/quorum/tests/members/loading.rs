@@ -1,0 +1,68 @@
+//! Members that take part from the end of their log, while a slow disk is still being read.
+
+use picket_kv::{Freshness, MemberId, Phase, Request, Response};
+use picket_quorum::{Disk, Stop, ms};
+
+use crate::fixture::{A_WHILE, FOR_GOOD, Store, in_every_order, put};
+
+const LOAD: std::time::Duration = ms(15_000);
+
+fn after_some_writes(test: impl Fn(&mut Store, [MemberId; 3])) {
+    in_every_order(|store, ids| {
+        (0..6).for_each(|_| store.commits_within(ids[0], ms(300)));
+        store.wait(ms(100));
+        test(store, ids);
+    });
+}
+
+fn lose_power(store: &mut Store, id: MemberId) {
+    store.quorum.slow_load(id, LOAD, 3);
+    store.quorum.stop(id, Stop::PowerLoss, Disk::Sound, ms(0));
+}
+
+#[test]
+fn a_member_that_the_quorum_needs_helps_to_commit_but_serves_nobody_and_is_not_whole() {
+    after_some_writes(|store, [gone, loading, other]| {
+        store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.wait(A_WHILE);
+        lose_power(store, loading);
+        store.commits_within(other, ms(2_000));
+        assert_eq!(store.write(other, put("key", "new")), Response::Committed);
+        let read = Request::Read("key".into().."kez".into(), Freshness::Local);
+        assert_eq!(store.ask(loading, read), Response::Failed);
+        assert_eq!(store.quorum.status(loading).unwrap().phase, Phase::Behind);
+        store.wait(LOAD);
+        assert_eq!(store.value(loading, "key").unwrap(), "new");
+        store.quorum.restart(gone);
+        store.heals();
+    });
+}
+
+#[test]
+fn two_that_are_loading_bring_the_third_a_write_that_it_missed() {
+    after_some_writes(|store, [lagging, a, b]| {
+        store.quorum.stop(lagging, Stop::Crash, Disk::Sound, FOR_GOOD);
+        store.wait(ms(300));
+        assert_eq!(store.write(a, put("key", "new")), Response::Committed);
+        [a, b].into_iter().for_each(|id| lose_power(store, id));
+        store.quorum.restart(lagging);
+        store.commits_within(lagging, ms(500));
+        assert_eq!(store.value(lagging, "key").unwrap(), "new");
+        store.wait(LOAD);
+        store.heals();
+    });
+}
+
+#[test]
+fn an_empty_disk_waits_for_an_image_until_its_leader_has_one() {
+    after_some_writes(|store, [wiped, a, b]| {
+        assert_eq!(store.write(a, put("key", "new")), Response::Committed);
+        store.wait(ms(100));
+        [a, b].into_iter().for_each(|id| lose_power(store, id));
+        store.quorum.stop(wiped, Stop::PowerLoss, Disk::Wiped, ms(0));
+        assert_eq!(store.time_to_commit(wiped, ms(1_000)), None);
+        store.wait(LOAD);
+        store.heals();
+        assert_eq!(store.value(wiped, "key").unwrap(), "new");
+    });
+}
