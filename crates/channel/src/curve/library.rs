@@ -5,33 +5,12 @@
 //! use, so these functions go to the C library, blinded once.
 
 use std::ptr::{self, NonNull};
-use std::slice;
 use std::sync::LazyLock;
 
 use bitcoin::secp256k1::ecdsa::Signature;
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 use ring::rand::{SystemRandom, generate};
 use secp256k1_sys as ffi;
-use sha2::digest::generic_array::GenericArray;
-
-type Compression =
-    unsafe extern "C" fn(state: *mut [u32; 8], blocks: *const [u8; 64], count: usize);
-
-unsafe extern "C" {
-    /// The crate builds this function and does not declare it.
-    #[link_name = "rustsecp256k1_v0_14_context_set_sha256_compression"]
-    fn set_sha256_compression(context: NonNull<ffi::Context>, compression: Compression);
-}
-
-/// SHA-256 by the processor's own instructions, where it has them. With the library's portable
-/// code, hashing for the nonce is a sixth of a signature's cost.
-unsafe extern "C" fn compress(state: *mut [u32; 8], blocks: *const [u8; 64], count: usize) {
-    // SAFETY: the library passes its own state, and `count` whole blocks apart from it.
-    let (state, blocks) = unsafe { (&mut *state, slice::from_raw_parts(blocks, count)) };
-    for block in blocks {
-        sha2::compress256(state, slice::from_ref(GenericArray::from_slice(block)));
-    }
-}
 
 struct Context(NonNull<ffi::Context>);
 
@@ -44,11 +23,10 @@ unsafe impl Send for Context {}
 static CONTEXT: LazyLock<Context> = LazyLock::new(|| {
     let blinding: [u8; 32] =
         generate(&SystemRandom::new()).expect("the kernel has entropy").expose();
-    // SAFETY: the flag is the documented one, nothing else has the context yet, `compress` has the
-    // type that the library's header gives, and the seed has the 32 bytes that are read.
+    // SAFETY: the flag is the documented one, nothing else has the context yet, and the seed has
+    // the 32 bytes that are read.
     unsafe {
         let context = ffi::secp256k1_context_create(ffi::SECP256K1_START_NONE);
-        set_sha256_compression(context, compress);
         assert_eq!(ffi::secp256k1_context_randomize(context, blinding.as_ptr()), 1);
         Context(context)
     }
