@@ -3,7 +3,6 @@
 //! The node does much the same. The peers share no code with it, so that a fault in either shows.
 
 use std::array;
-use std::ffi::c_void;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bitcoin::secp256k1::SecretKey;
 use secp256k1_sys as ffi;
 
-use super::{Opaque, Scalar};
+use super::Opaque;
 
 const DIGIT_BITS: usize = 11;
 const DIGITS: usize = 256usize.div_ceil(DIGIT_BITS);
@@ -62,24 +61,4 @@ pub(super) fn multiple(factor: &SecretKey) -> Option<Opaque> {
     let mut copies = Vec::with_capacity(DIGITS);
     copies.extend(terms);
     sum(&copies)
-}
-
-/// Signs as LDK's library would, a fifth faster.
-///
-/// # Safety
-///
-/// `nonce` must be sound to call with `data`.
-pub(super) unsafe fn sign(
-    digest: &Scalar,
-    secret: &Scalar,
-    nonce: ffi::NonceFn,
-    data: *const c_void,
-) -> Option<Opaque> {
-    let mut signature = [0; 64];
-    // SAFETY: the context lives, and the signature, digest and secret have the library's sizes.
-    let status = unsafe {
-        let output = signature.as_mut_ptr().cast();
-        ffi::secp256k1_ecdsa_sign(context(), output, digest.as_ptr(), secret.as_ptr(), nonce, data)
-    };
-    (status == 1).then_some(signature)
 }

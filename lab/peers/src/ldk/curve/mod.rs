@@ -1,10 +1,11 @@
-//! Makes the curve operations under LDK cheaper, with the same results.
+//! Makes the curve operations under LDK cheaper. Points come out the same, and signatures as valid.
 //!
 //! LDK takes no curve from its host, so the linker puts three functions between it and
 //! libsecp256k1 (see `link.rs`). Verifying a signature does not pass through them. They guard no
 //! secret against timing, as the peers have no real coins.
 
 mod generator;
+mod nonces;
 mod recent;
 mod shortcuts;
 
@@ -98,8 +99,8 @@ unsafe extern "C" fn sign(
     nonce: NonceFn,
     data: *const c_void,
 ) -> c_int {
-    // SAFETY: both versions of the library take a nonce function and its data alike.
-    let result = try_shortcut(|_| unsafe { generator::sign(digest, secret, nonce, data) });
+    // A caller that gives data for the nonce wants a signature unlike its last.
+    let result = try_shortcut(|_| data.is_null().then(|| nonces::sign(digest, secret))?);
     // SAFETY: these are the arguments that the caller meant for this function.
     answer(result, signature, |out| unsafe {
         plain_sign(context, out, digest, secret, nonce, data)
@@ -113,7 +114,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_shortcuts_are_linked_in_and_change_no_result() {
+    fn the_shortcuts_are_linked_in_and_give_the_same_points_and_valid_signatures() {
         let curve = Secp256k1::new();
         let one = std::array::from_fn(|at| u8::from(at == 31));
         let minus_one = SecretKey::from_slice(&one).unwrap().negate().secret_bytes();
@@ -130,7 +131,10 @@ mod tests {
                 let factors = [*bytes, [7; 32], [0; 32]].map(|f| Scalar::from_be_bytes(f).unwrap());
                 let products = factors.map(|factor| key.mul_tweak(&curve, &factor));
                 let with_data = curve.sign_ecdsa_with_noncedata(&digest, &secret, bytes);
-                (key, products, curve.sign_ecdsa(&digest, &secret), with_data)
+                let digest = Message::from_digest(*bytes);
+                let signature = curve.sign_ecdsa(&digest, &secret);
+                assert_eq!(curve.verify_ecdsa(&digest, &signature, &key), Ok(()));
+                (key, products, with_data)
             });
             results.collect::<Vec<_>>()
         };
