@@ -35,7 +35,7 @@ mod units;
 mod vectors;
 
 pub use address::PeerAddress;
-pub use channel::{Balances, Channel, Closure, Counters, LocalCommitment, Signing};
+pub use channel::{Balances, Channel, Claim, Closure, Counters, LocalCommitment, Signing, Work};
 pub use effects::{Effects, Notice, Refusal, Violation};
 pub use env::Env;
 pub use event::{AddedHtlc, AnnouncementProof, Event, ReceivedHtlc};

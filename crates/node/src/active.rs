@@ -8,6 +8,7 @@ use picket_transport::floating::Floating;
 
 use crate::health::Disks;
 use crate::journal::Journal;
+use crate::verifiers::Verifiers;
 use crate::workers::Workers;
 
 /// What an instance has once it holds an epoch.
@@ -15,6 +16,7 @@ use crate::workers::Workers;
 pub struct Active {
     pub journal: Journal,
     pub workers: Workers,
+    pub verifiers: Verifiers,
     pub chain: picket_chain::Handle,
     pub network: Arc<Network>,
     pub floating: Option<Floating>,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use picket_config::{Config, Service};
 use picket_history::Tip;
 use picket_log::Report;
-use picket_mesh::Client;
+use picket_mesh::{Bytes, Client};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 
@@ -46,9 +46,15 @@ impl Hosts {
     }
 
     /// A file of the first or the second of them, if it gives it.
-    pub fn download(&self, other: usize, path: &str) -> Option<picket_mesh::Bytes> {
+    pub fn download(&self, other: usize, path: &str) -> Option<Bytes> {
         let Host { client, address } = &self.others[other];
         self.runtime.block_on(client.get(*address, path, LARGE_ANSWER)).ok()
+    }
+
+    /// What the first or the second of them answers to `body`, if it does.
+    pub async fn post(&self, other: usize, path: &str, body: Vec<u8>) -> Option<Bytes> {
+        let Host { client, address } = &self.others[other];
+        client.post(*address, path, body, SMALL_ANSWER).await.ok()
     }
 
     /// How much history each holds on its disk, if it answers.

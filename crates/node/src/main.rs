@@ -24,6 +24,7 @@ mod reach;
 mod replica;
 mod shared;
 mod takeover;
+mod verifiers;
 mod worker;
 mod workers;
 

@@ -19,6 +19,7 @@ use crate::health::Screen;
 use crate::instance::Instance;
 use crate::journal::Journal;
 use crate::replica::Replica;
+use crate::verifiers::Verifiers;
 use crate::worker::Worker;
 use crate::workers::Workers;
 use crate::{duties, shared};
@@ -102,8 +103,17 @@ impl Standing {
         let disks = instance.health.disks.clone();
         let file = duties::graph::file(&instance.config);
         let graph = Arc::new(Network::new(settings.keys.node_id(), settings.chain_hash, file));
-        let active =
-            Active { network: graph, journal, workers, chain: service.handle(), disks, floating };
+        let cores = instance.config.node.workers();
+        let verifiers = Verifiers::start(&instance.hosts, cores, instance.runtime.handle());
+        let active = Active {
+            network: graph,
+            journal,
+            workers,
+            verifiers,
+            chain: service.handle(),
+            disks,
+            floating,
+        };
 
         // All listen before any worker runs: a connection that is being resumed blocks the port.
         let open = |each: Prepared| each.open(active.journal.log.gate(), active.floating.clone());

@@ -148,6 +148,7 @@ impl Worker {
         if !output.events.is_empty() {
             self.feed.uncommitted.lock().push((self.logged, output.events));
         }
+        output.verifications.into_iter().for_each(|each| self.active.verifiers.offer(each));
         output.payments.into_iter().for_each(|hash| drop(self.active.workers.payments.send(hash)));
         output.chain.into_iter().for_each(|request| self.active.chain.send(request));
         for (connection, message) in output.messages {

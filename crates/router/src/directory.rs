@@ -1,7 +1,7 @@
 //! Which shard owns which peer and channel.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
 use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId, Source};
@@ -11,6 +11,8 @@ use crate::schedule::Allowance;
 use crate::shard::Burdens;
 use crate::{Replays, own};
 
+const HUB_CHANNELS: usize = 4;
+
 /// The index of a shard and of its worker.
 pub type ShardId = usize;
 
@@ -18,6 +20,8 @@ pub type ShardId = usize;
 #[derive(Debug)]
 pub struct Directory {
     shards: usize,
+    /// The shards of the peers that had many channels at the takeover.
+    hubs: OnceLock<HashMap<NodeId, ShardId>>,
     entries: RwLock<Entries>,
     /// Any shard may be asked about any announced channel.
     pub(crate) catalog: RwLock<Catalog>,
@@ -52,6 +56,7 @@ impl Directory {
     pub fn new(shards: usize) -> Self {
         let (entries, catalog, replays, allowance, burdens) = Default::default();
         Self {
+            hubs: OnceLock::new(),
             shards,
             entries,
             catalog,
@@ -69,7 +74,27 @@ impl Directory {
 
     /// The shard that owns `peer` and all its channels.
     pub fn shard_of_peer(&self, peer: &NodeId) -> ShardId {
-        usize::from(u16::from_le_bytes([peer.0[1], peer.0[2]])) % self.shards
+        let dealt = self.hubs.get().and_then(|hubs| hubs.get(peer)).copied();
+        dealt.unwrap_or(usize::from(u16::from_le_bytes([peer.0[1], peer.0[2]])) % self.shards)
+    }
+
+    /// Spreads the peers with many channels evenly, given the peer of each channel. They are few
+    /// and carry much, so by chance one shard would be left with far more than the others.
+    pub(crate) fn deal_hubs(&self, peers: impl Iterator<Item = NodeId>) {
+        let mut channels = HashMap::<NodeId, usize>::new();
+        peers.for_each(|peer| *channels.entry(peer).or_default() += 1);
+        let mut hubs =
+            Vec::from_iter(channels.into_iter().filter(|(_, count)| *count >= HUB_CHANNELS));
+        hubs.sort_by_key(|&(peer, count)| (std::cmp::Reverse(count), peer));
+        let mut loads = vec![0; self.shards];
+        let deal = |(peer, count)| {
+            let idlest = (0..self.shards).min_by_key(|shard| loads[*shard]).expect("there is one");
+            loads[idlest] += count;
+            (peer, idlest)
+        };
+        self.hubs
+            .set(hubs.into_iter().map(deal).collect())
+            .expect("a directory serves one takeover");
     }
 
     /// The shard that owns a channel.
@@ -135,4 +160,19 @@ impl Directory {
 
 fn names(channel: &Channel) -> impl Iterator<Item = ShortChannelId> {
     channel.scid().filter(|_| !channel.terms().alias_only).into_iter().chain([channel.alias()])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hubs_that_chance_would_put_on_one_shard_are_spread_by_their_channels() {
+        let peer = |last: u8| {
+            picket_channel::Point(std::array::from_fn(|at| if at == 32 { last } else { 0 }))
+        };
+        let (directory, channels) = (Directory::new(2), [(1, 20), (2, 10), (3, 9), (4, 3)]);
+        directory.deal_hubs(channels.into_iter().flat_map(|(id, count)| vec![peer(id); count]));
+        assert_eq!([1, 2, 3, 4].map(|id| directory.shard_of_peer(&peer(id))), [0, 1, 1, 0]);
+    }
 }

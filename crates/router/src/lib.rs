@@ -20,6 +20,7 @@ mod schedule;
 mod settings;
 mod shard;
 mod state;
+mod verification;
 
 pub use directory::{Directory, ShardId};
 pub use mail::Mail;
@@ -35,3 +36,4 @@ pub use shard::{
     Applicant, HtlcEvent, HtlcStep, Legs, OpenRequest, SCREENING_WITHIN, Shard, Stats, Stock,
 };
 pub use state::{Link, State};
+pub use verification::Verification;

@@ -1,9 +1,11 @@
 //! What a turn asks of the world.
 
+use std::sync::Weak;
+
 use picket_channel::{NodeId, PaymentHash, PeerAddress};
 use picket_onchain::ToChain;
 
-use crate::{HtlcEvent, Mail, ShardId};
+use crate::{HtlcEvent, Mail, ShardId, Verification};
 
 /// The caller's name for one connection. It must never name a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +29,8 @@ pub struct Output {
     pub payments: Vec<PaymentHash>,
     /// For operators, once the shard's latest record has committed.
     pub events: Vec<HtlcEvent>,
+    /// For idle cores, if there are any. Each is gone once the shard has seen to it.
+    pub verifications: Vec<Weak<Verification>>,
     /// A peer proved that the state is stale: send nothing more, and halt the cluster.
     pub halt: Option<String>,
 }

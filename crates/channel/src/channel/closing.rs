@@ -34,7 +34,12 @@ impl Channel {
         }
     }
 
-    pub(super) fn send_shutdown(&self, effects: &mut Effects) {
+    /// BOLT 2 allows no `shutdown` while an update of ours is unsigned.
+    pub(super) fn send_shutdown(&mut self, effects: &mut Effects) {
+        self.session.owes_shutdown = !self.session.revealed.is_empty();
+        if self.session.owes_shutdown {
+            return;
+        }
         if let Some(scriptpubkey) = self.shutdown.clone().filter(|_| self.is_reestablished()) {
             effects.messages.push(encode(&Shutdown { channel_id: self.id().into(), scriptpubkey }));
         }

@@ -1,6 +1,7 @@
 //! A funded channel: its state, and what can be read from it.
 
 mod apply;
+mod claim;
 mod closing;
 mod enforce;
 mod exposure;
@@ -12,8 +13,10 @@ mod rest;
 mod send;
 mod signatures;
 mod view;
+mod work;
 mod worth;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bitcoin::secp256k1::PublicKey;
@@ -30,9 +33,11 @@ use crate::{
     ShortChannelId, Terms,
 };
 
+pub use claim::Claim;
 pub(crate) use closing::is_close_script;
 pub use signatures::Signing;
 pub(crate) use signatures::{sign_commitment, verify_commitment};
+pub use work::Work;
 
 /// One funded channel. Its serialized form is its durable state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +99,10 @@ struct Session {
     feerate: Option<Feerate>,
     /// Ours, between `offer` and `sign`.
     offers: Vec<NewHtlc>,
+    /// The HTLCs whose preimages have gone ahead of our next signature.
+    revealed: BTreeSet<HtlcId>,
+    /// Whether our `shutdown` waits for that signature.
+    owes_shutdown: bool,
     /// Whether the peer has sent `shutdown` on this connection.
     peer_shutdown: bool,
     /// The fee in our last `closing_signed`.
@@ -103,6 +112,8 @@ struct Session {
     /// The per-commitment point that the peer last sent, parsed.
     peer_point: Option<PublicKey>,
     keyring: Option<Arc<Keyring>>,
+    /// A true claim, which the peer's next signature may make.
+    verified: Option<Box<Claim>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -270,11 +281,6 @@ impl Channel {
     /// Whether [`Channel::offer`] and [`Channel::sign`] can act now.
     pub fn can_sign(&self) -> bool {
         self.is_live() && !self.awaits_revocation()
-    }
-
-    /// How many offers of the peer's wait for its signature.
-    pub fn unsigned_offers(&self) -> usize {
-        self.session.adds.len()
     }
 
     /// The peer's HTLCs that are in any unrevoked commitment, in order of id.

@@ -144,7 +144,7 @@ impl Channel {
     }
 
     /// Our next commitment with the peer's unsigned updates, if the peer may make them.
-    fn proposed_contents(&self) -> Result<Contents, Violation> {
+    pub(super) fn proposed_contents(&self) -> Result<Contents, Violation> {
         let (session, ours) = (&self.session, &self.terms.local);
         let mut contents = self.contents(View::LocalNext);
         contents.feerate = session.feerate.unwrap_or(contents.feerate);
@@ -193,7 +193,7 @@ impl Channel {
     /// A funder that is short pays what it has, and bitcoind takes no commitment below the lowest
     /// rate, whatever its child pays. Revoking the one before would leave us no way to the chain.
     /// Updates that cross can each be affordable and still add up to that.
-    fn check_relays(&self, contents: &Contents) -> Result<(), Violation> {
+    pub(super) fn check_relays(&self, contents: &Contents) -> Result<(), Violation> {
         let least = funder_cost(Feerate::FLOOR, contents.untrimmed(&self.terms).count());
         require!(
             contents.balance(self.terms.funder) >= least.into(),
@@ -208,7 +208,6 @@ impl Channel {
         signed: &msgs::CommitmentSigned,
         effects: &mut Effects,
     ) -> Result<(), Violation> {
-        let keyring = self.keyring(env);
         let contents = self.proposed_contents()?;
         self.check_relays(&contents)?;
         // Our estimate may yet catch up, so the channel stays open for the peer to try again.
@@ -217,9 +216,17 @@ impl Channel {
         {
             return Err(Violation::Warn(objection));
         }
-        let commitment = self.commitment(&keyring, &contents);
-        let msgs::CommitmentSigned { signature, htlc_signatures, .. } = signed;
-        verify_commitment(&self.terms, &keyring, &commitment, signature, htlc_signatures)?;
+        if self
+            .session
+            .verified
+            .take()
+            .is_none_or(|claim| *claim != self.claim_of(contents.clone(), signed))
+        {
+            let keyring = self.keyring(env);
+            let commitment = self.commitment(&keyring, &contents);
+            let msgs::CommitmentSigned { signature, htlc_signatures, .. } = signed;
+            verify_commitment(&self.terms, &keyring, &commitment, signature, htlc_signatures)?;
+        }
 
         let adds = mem::take(&mut self.session.adds);
         let older = &contents.htlcs[..contents.htlcs.len() - adds.len()];

@@ -12,17 +12,21 @@ impl Channel {
             removals,
             feerate,
             offers,
+            revealed,
+            owes_shutdown,
             peer_shutdown,
             closing_fee,
             // These only save work.
             next_point: _,
             peer_point: _,
             keyring: _,
+            verified: _,
         } = &self.session;
         let is_unsigned = !adds.is_empty() || !removals.is_empty() || feerate.is_some();
-        let is_closing = self.is_shutting_down() || *peer_shutdown || closing_fee.is_some();
+        let is_closing =
+            self.is_shutting_down() || *peer_shutdown || *owes_shutdown || closing_fee.is_some();
         let is_steady = *link == Link::Up && !self.stopped && !is_closing;
-        self.is_closed() || is_steady && !is_unsigned && offers.is_empty()
+        self.is_closed() || is_steady && !is_unsigned && offers.is_empty() && revealed.is_empty()
     }
 
     /// Goes on with the connection on which the channel was last [at rest](Self::is_at_rest). The

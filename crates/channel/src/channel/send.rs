@@ -1,7 +1,7 @@
 //! Our updates, signatures and revocations.
 //!
-//! Updates leave only together with the signature that covers them, so there is no unsigned
-//! outgoing state, and the first transmission and a retransmission are the same code.
+//! Updates leave together with the signature that covers them, so the first transmission and a
+//! retransmission are the same code. Only a preimage may go ahead.
 
 use std::mem;
 use std::sync::Arc;
@@ -113,6 +113,17 @@ impl Channel {
         true
     }
 
+    /// Sends the preimage of an HTLC that has just been settled, which a later [`Channel::sign`]
+    /// covers. The peer can pass it on at once. No [`Signing`] of this channel may be unfinished.
+    pub fn reveal(&mut self, id: HtlcId, effects: &mut Effects) {
+        let htlc = self.incoming_htlc(id).filter(|htlc| htlc.stage == In::LockedIn);
+        let Some(preimage) = htlc.and_then(IncomingHtlc::preimage) else { return };
+        let message = encode_fulfill(self.id(), id, &preimage);
+        if self.is_live() && !self.is_shutting_down() && self.session.revealed.insert(id) {
+            effects.messages.push(message);
+        }
+    }
+
     /// Gives an outgoing HTLC back the onion that it lost in a takeover, from its source's
     /// [`Route`]. Without it a retransmission carries a blank onion, which the peer fails back.
     pub fn restore_onion(&mut self, id: HtlcId, onion: Arc<Onion>) {
@@ -131,6 +142,9 @@ impl Channel {
     /// As [`Channel::sign`], but leaves the curve work of a `commitment_signed` to the caller, who
     /// can do it while the events commit. It must be the next message that this channel sends.
     pub fn begin_signing(&mut self, env: &Env, effects: &mut Effects) -> Option<Signing> {
+        if self.session.owes_shutdown {
+            self.send_shutdown(effects);
+        }
         if self.can_sign() {
             let feerate = self.next_feerate(env);
             if feerate != self.remote.feerate || self.unsigned_updates() > 0 {
@@ -173,7 +187,10 @@ impl Channel {
     pub(super) fn send_updates(&mut self, env: &Env, effects: &mut Effects) -> Signing {
         let (id, messages) = (self.id(), &mut effects.messages);
         let removed = self.incoming.iter().filter(|htlc| htlc.stage == In::RemovalSigned);
-        messages.extend(removed.map(|htlc| self.removal(htlc)));
+        let revealed = mem::take(&mut self.session.revealed);
+        messages.extend(
+            removed.filter(|htlc| !revealed.contains(&htlc.id)).map(|htlc| self.removal(htlc)),
+        );
         for htlc in self.outgoing.iter().filter(|htlc| htlc.stage == Out::Signed) {
             let onion = htlc.onion.as_deref().unwrap_or(&Onion([0; Onion::LENGTH]));
             messages.push(encode_add(id, htlc, onion));

@@ -18,6 +18,7 @@ use bitcoin::{
     Amount, EcdsaSighashType, OutPoint, Script, ScriptBuf, Sequence, Transaction, TxIn, TxOut,
     Txid, Witness,
 };
+use serde::{Deserialize, Serialize};
 
 pub use keyring::Keyring;
 pub use keys::{CommitmentKeys, HtlcKeys, htlc_secret};
@@ -41,7 +42,7 @@ pub fn funder_cost(feerate: Feerate, htlc_outputs: usize) -> Amount {
 }
 
 /// An HTLC as a commitment sees it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Htlc {
     /// Who offered it.
     pub direction: Direction,
@@ -56,7 +57,7 @@ pub struct Htlc {
 }
 
 /// Everything that one commitment settles.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
     /// The side that can broadcast it.
     pub owner: Side,

@@ -173,6 +173,9 @@ impl Hub {
                     self.with(link, |channel, _, effects| channel
                         .settle(htlc.id, outcome, effects))
                 );
+                if self.ends[link].channel.awaits_revocation() {
+                    self.with(link, |channel, _, effects| channel.reveal(htlc.id, effects));
+                }
             }
         }
         for (source, htlc) in self.unsettled(1 - link) {

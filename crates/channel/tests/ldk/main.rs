@@ -3,6 +3,7 @@
 //! A small hub forwards between two LDK nodes. One funded its channel and the hub funded the
 //! other, so every test covers both roles.
 
+mod backlogs;
 mod bad_messages;
 mod closing;
 mod data_loss;

@@ -107,8 +107,8 @@ fn a_new_payment_may_wait_behind_the_first_signature_of_a_connection() {
     network.step_until(|network| network.inboxes[1].front().is_some_and(|m| kind(m) == SIGNED));
     network.pay(1, Msat(3_000_000));
     assert_eq!(network.inboxes[1].len(), 1, "the peer keeps its offer until it is answered");
-    assert_eq!(network.channel(1).unsigned_offers(), 0);
-    network.step_until(|network| network.channel(1).unsigned_offers() == 1);
+    assert_eq!(network.channel(1).work().offered, 0);
+    network.step_until(|network| network.channel(1).work().offered == 1);
     network.deliver_all();
-    assert_eq!(network.channel(1).unsigned_offers(), 0);
+    assert_eq!(network.channel(1).work().offered, 0);
 }

@@ -6,12 +6,13 @@ use anyhow::Result;
 use axum::extract::{Path, State};
 use axum::routing::get;
 use axum::{Json, Router};
+use picket_channel::Keys;
 use picket_config::Service;
 use picket_mesh::StatusCode;
 
 use super::{conditions, graph};
-use crate::health;
 use crate::instance::Instance;
+use crate::{health, verifiers};
 
 /// Starts answering the other hosts.
 pub fn serve(instance: &Arc<Instance>) -> Result<()> {
@@ -54,6 +55,7 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
             }),
         )
         .with_state(instance.clone())
+        .merge(verifiers::routes(Keys::from_seed(instance.config.seed()?.expose())))
         .merge(instance.api.mesh_routes());
     let config = &instance.config;
     let _context = instance.runtime.enter();

@@ -74,6 +74,11 @@ impl Intake {
         Some((offers as f64 * share.max(LEAST_SHARE) + rng.random::<f64>()) as usize)
     }
 
+    /// A takeover renews nothing, or in overload the successor would take as many again.
+    pub(super) fn inherit(&mut self, offers: usize) {
+        self.used.take(offers, self.whole);
+    }
+
     pub(super) fn is_spent(&self) -> bool {
         self.used.0.load(Relaxed) >= self.whole
     }

@@ -2,9 +2,9 @@
 //!
 //! A backlog takes as long as its commitments cost, and each costs a signature for every pending
 //! HTLC. A channel that waits here goes on gathering updates, and so does its peer, which cannot
-//! sign again until it has our revocation. The line is in order of arrival: `journal/overload.md`
-//! compares that with priorities.
+//! sign again until it has our revocation. [`order`](super::order) says who goes first.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use picket_channel::ChannelKey;
@@ -17,8 +17,16 @@ pub(super) const BEHIND: Duration = Duration::from_millis(250);
 /// The payments of a backlog may go on ending for this long after the line has caught up.
 const AFTERMATH: Duration = Duration::from_secs(10);
 /// What a commitment costs by itself, in HTLCs.
-const COMMITMENT_COST: usize = 4;
+pub(super) const COMMITMENT_COST: usize = 4;
 const CROWD_JOBS: usize = 12;
+/// Time for another host to verify a signature.
+const SHORTLY: Duration = Duration::from_millis(100);
+
+/// With so many signatures unanswered the peers are the bottleneck, and no job goes ahead of its
+/// turn. The queue then forms here, where it is in order and gathers updates.
+const MOST_UNANSWERED: usize = 100;
+/// A silent peer counts for no longer.
+const UNANSWERED_FOR: Duration = Duration::from_secs(1);
 
 /// What a channel waits to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,7 +44,15 @@ pub(super) struct Line {
     behind_at: Duration,
     /// This shard's share.
     backlog: Backlog,
-    jobs: Agenda<(ChannelKey, Job)>,
+    /// Every job, by its arrival.
+    arrivals: Agenda<(ChannelKey, Job)>,
+    /// The jobs that may be done now, by their turn.
+    ready: Agenda<(ChannelKey, Job)>,
+    /// The others, in order of arrival: when each is ready, and its turn.
+    coming: VecDeque<(Duration, (ChannelKey, Job), Duration)>,
+    /// When each signature stops counting as unanswered.
+    pub(super) unanswered: Agenda,
+    now: Duration,
     spent_this_turn: usize,
 }
 
@@ -48,12 +64,31 @@ impl Line {
     }
 
     /// A channel has one place for each job, however much it owes, and never moves back.
-    pub(super) fn join(&mut self, key: ChannelKey, job: Job, now: Duration) {
-        self.jobs.insert((key, job), now);
+    pub(super) fn join(&mut self, key: ChannelKey, job: Job, now: Duration, gives_way: Duration) {
+        self.arrivals.insert((key, job), now);
+        self.ready.insert((key, job), now + gives_way);
+    }
+
+    /// As [`join`](Self::join), but the job is not done in the next moment.
+    pub(super) fn join_shortly(
+        &mut self,
+        key: ChannelKey,
+        job: Job,
+        now: Duration,
+        gives_way: Duration,
+    ) {
+        self.arrivals.insert((key, job), now);
+        self.coming.push_back((now + SHORTLY, (key, job), now + gives_way));
     }
 
     pub(super) fn begin_turn(&mut self, now: Duration) {
-        self.spent_this_turn = 0;
+        (self.now, self.spent_this_turn) = (now, 0);
+        while self.unanswered.pop(now).is_some() {}
+        while let Some((_, job, turn)) = self.coming.pop_front_if(|(at, ..)| *at <= now) {
+            if self.arrivals.contains(job) {
+                self.ready.insert(job, turn);
+            }
+        }
         if self.store.is_slow || self.lag(now) > BEHIND {
             self.behind_at = now;
         }
@@ -62,22 +97,28 @@ impl Line {
     /// The next job, unless this turn has done its share or the log has no room.
     pub(super) fn first(&self) -> Option<(ChannelKey, Job)> {
         let is_spent = self.has_backlog() && self.spent_this_turn >= self.backlog.htlcs_per_turn;
-        self.jobs.first().filter(|_| !is_spent && !self.is_held())
+        self.ready
+            .first()
+            .filter(|_| !is_spent && !self.is_held() && self.waits_for_peers().is_none())
     }
 
     pub(super) fn leave(&mut self, key: ChannelKey, job: Job) {
-        self.jobs.remove((key, job));
+        self.arrivals.remove((key, job));
+        self.ready.remove((key, job));
     }
 
     /// The channel has done `job`, in its turn or ahead of it, on a commitment of so many `htlcs`.
     pub(super) fn done(&mut self, key: ChannelKey, job: Job, htlcs: usize) {
         self.leave(key, job);
         self.spent_this_turn += COMMITMENT_COST + htlcs;
+        if job == Job::Sign && self.has_backlog() {
+            self.unanswered.insert(key, self.now + UNANSWERED_FOR);
+        }
     }
 
     /// How long the first job has waited.
     pub(super) fn lag(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.jobs.earliest().unwrap_or(now))
+        now.saturating_sub(self.arrivals.earliest().unwrap_or(now))
     }
 
     /// Whether payments have lately piled up: in this line, on a slow store or during a takeover.
@@ -89,14 +130,33 @@ impl Line {
         self.htlcs >= self.backlog.from_htlcs
     }
 
+    /// Whether there is a backlog, and the line is long.
+    pub(super) fn is_behind(&self) -> bool {
+        self.has_backlog() && self.lag(self.now) > BEHIND
+    }
+
     /// Whether there is a backlog, on more than a few channels.
     pub(super) fn is_crowded(&self) -> bool {
-        self.has_backlog() && !self.store.is_slow && self.jobs.len() >= CROWD_JOBS
+        self.has_backlog() && !self.store.is_slow && self.arrivals.len() >= CROWD_JOBS
     }
 
     /// When the line moves if the store stays as it is.
     pub(super) fn next_move(&self) -> Option<Duration> {
-        self.jobs.earliest().filter(|_| !self.is_held())
+        let coming = self.coming.front().map(|(at, ..)| *at);
+        let ready = self.waits_for_peers().or(self.ready.first().and(self.arrivals.earliest()));
+        ready.into_iter().chain(coming).min().filter(|_| !self.is_held())
+    }
+
+    /// Until when the first job waits, unless peers answer sooner. On a slow store they cannot.
+    fn waits_for_peers(&self) -> Option<Duration> {
+        let turn = self.ready.earliest().filter(|turn| *turn > self.now)?;
+        let must_wait = self.unanswered.len() >= MOST_UNANSWERED && !self.store.is_slow;
+        must_wait.then(|| self.unanswered.earliest().map_or(turn, |at| at.min(turn)))
+    }
+
+    /// When payments last piled up.
+    pub(super) fn behind_at(&self) -> Duration {
+        self.behind_at
     }
 
     fn is_held(&self) -> bool {
@@ -109,12 +169,13 @@ mod tests {
     use super::*;
 
     const START: Duration = Duration::ZERO;
+    const SECOND: Duration = Duration::from_secs(1);
 
     /// A shard with a backlog, where a hundred channels wait to sign.
     fn line() -> Line {
         let mut line = Line::new(Backlog::default(), 4);
         line.htlcs = line.backlog.from_htlcs;
-        (0..100).for_each(|key| line.join(ChannelKey(key), Job::Sign, START));
+        (0..100).for_each(|key| line.join(ChannelKey(key), Job::Sign, START, Duration::ZERO));
         line
     }
 
@@ -153,9 +214,42 @@ mod tests {
     fn a_hot_channel_goes_to_the_back_after_each_signature_and_a_waiting_one_keeps_its_place() {
         let (mut line, later) = (line(), Duration::from_millis(1));
         assert_eq!(turn(&mut line, 966, START), [0]);
-        [0, 1].into_iter().for_each(|key| line.join(ChannelKey(key), Job::Sign, later));
+        [0, 1]
+            .into_iter()
+            .for_each(|key| line.join(ChannelKey(key), Job::Sign, later, Duration::ZERO));
         let order: Vec<u64> = (0..100).flat_map(|_| turn(&mut line, 966, later)).collect();
         assert_eq!(order, (1..100).chain([0]).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_job_gives_way_to_later_ones_only_for_its_time() {
+        let mut line = Line { htlcs: usize::MAX, ..Line::new(Backlog::default(), 1) };
+        for (key, (at, gives_way)) in (0..).zip([(0, 3), (1, 0), (4, 0)]) {
+            line.join(ChannelKey(key), Job::Sign, at * SECOND, gives_way * SECOND);
+        }
+        assert_eq!(turn(&mut line, 0, 4 * SECOND), [1, 0, 2]);
+    }
+
+    #[test]
+    fn a_signature_that_is_verified_elsewhere_is_left_alone_for_a_moment() {
+        let mut line = Line::default();
+        line.join_shortly(ChannelKey(0), Job::Check, START, Duration::ZERO);
+        assert_eq!((turn(&mut line, 0, START), line.next_move()), (vec![], Some(SHORTLY)));
+        assert_eq!(turn(&mut line, 0, SHORTLY), [0]);
+    }
+
+    #[test]
+    fn slow_peers_hold_jobs_back_until_they_answer_or_for_a_second_and_never_past_their_turn() {
+        let backlog = Backlog { from_htlcs: 0, htlcs_per_turn: usize::MAX, allowance: 0 };
+        let mut line = Line::new(backlog, 1);
+        (0..999).for_each(|key| line.join(ChannelKey(key), Job::Sign, START, 3 * SECOND));
+        assert_eq!(turn(&mut line, 0, SECOND).len(), MOST_UNANSWERED);
+        assert_eq!(line.next_move(), Some(2 * SECOND));
+        line.unanswered.remove(ChannelKey(0));
+        assert_eq!(turn(&mut line, 0, SECOND).len(), 1);
+        assert_eq!(turn(&mut line, 0, 2 * SECOND).len(), MOST_UNANSWERED);
+        turn(&mut line, 0, 3 * SECOND);
+        assert_eq!(line.next_move(), None);
     }
 
     #[test]

@@ -5,13 +5,14 @@
 mod agenda;
 mod intake;
 mod line;
+mod order;
 mod pacing;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use picket_channel::ChannelKey;
+use picket_channel::{ChannelKey, Work};
 use rand::Rng;
 
 pub(crate) use self::intake::Allowance;
@@ -26,6 +27,8 @@ pub(crate) struct Scheduler {
     now: Duration,
     /// Channels that may have something to sign when the turn ends.
     touched: BTreeSet<ChannelKey>,
+    /// Channels that have had a signature checked in line, on their present connection.
+    checked: HashSet<ChannelKey>,
     line: Line,
     pacing: Pacing,
     intake: Intake,
@@ -38,6 +41,7 @@ impl Scheduler {
         Self {
             now: Duration::ZERO,
             touched: BTreeSet::new(),
+            checked: HashSet::new(),
             line: Line::new(backlog, shards),
             pacing: Pacing::default(),
             intake: Intake::new(allowance, backlog.allowance, shards),
@@ -77,9 +81,25 @@ impl Scheduler {
         self.line.htlcs = self.line.htlcs + after - before;
     }
 
-    /// The channel waits to do `job`.
-    pub(crate) fn join(&mut self, key: ChannelKey, job: Job) {
-        self.line.join(key, job, self.now);
+    /// The channel waits to check its peer's signature.
+    pub(crate) fn wait_to_check(&mut self, key: ChannelKey, work: Work) {
+        let gives_way = self.gives_way(order::check(work, !self.checked.contains(&key)));
+        if self.is_behind() {
+            self.line.join_shortly(key, Job::Check, self.now, gives_way);
+        } else {
+            self.line.join(key, Job::Check, self.now, gives_way);
+        }
+    }
+
+    /// The channel waits to sign, with so many `forwards` that it has yet to offer.
+    pub(crate) fn wait_to_sign(&mut self, key: ChannelKey, work: Work, forwards: usize) {
+        self.line.join(key, Job::Sign, self.now, self.gives_way(order::sign(work, forwards)));
+    }
+
+    /// In overload, taking offers in first would leave no time for the payments that are ending.
+    fn gives_way(&self, in_a_backlog: Duration) -> Duration {
+        let is_ordered = self.line.is_behind() && !self.intake.is_spent();
+        if is_ordered { in_a_backlog } else { Duration::ZERO }
     }
 
     pub(crate) fn leave(&mut self, key: ChannelKey, job: Job) {
@@ -88,16 +108,31 @@ impl Scheduler {
 
     /// The channel has checked a commitment of so many `htlcs`, in its turn or ahead of it.
     pub(crate) fn checked(&mut self, key: ChannelKey, htlcs: usize) {
+        self.checked.insert(key);
         self.line.done(key, Job::Check, htlcs);
     }
 
     /// The channel has signed so many new `updates`, in a commitment of so many `htlcs`.
     pub(crate) fn signed(&mut self, key: ChannelKey, updates: usize, htlcs: usize) {
-        self.pacing.signed(key, updates, htlcs, self.now);
+        // A long line gathers updates by itself, and rests would only upset its order.
+        if !self.line.is_behind() {
+            self.pacing.signed(key, updates, htlcs, self.now);
+        }
         self.line.done(key, Job::Sign, htlcs);
     }
 
+    /// The peer owes the channel no revocation.
+    pub(crate) fn answered(&mut self, key: ChannelKey) {
+        self.line.unanswered.remove(key);
+    }
+
+    /// The predecessor took in so many `offers` that have not ended.
+    pub(crate) fn inherit(&mut self, offers: usize) {
+        self.intake.inherit(offers);
+    }
+
     pub(crate) fn disconnected(&mut self, key: ChannelKey) {
+        self.checked.remove(&key);
         self.pacing.disconnected(key);
     }
 }
@@ -143,6 +178,12 @@ impl Scheduler {
         self.line.was_behind(self.now) && !self.intake.is_spent()
     }
 
+    /// Behind a backlog, HTLCs end late for no fault of theirs. A wait for them to make room counts
+    /// from this time, except in overload.
+    pub(crate) fn caught_up_at(&self) -> Duration {
+        if self.intake.is_spent() { Duration::ZERO } else { self.line.behind_at() }
+    }
+
     pub(crate) fn store(&self) -> Store {
         self.line.store
     }
@@ -150,6 +191,11 @@ impl Scheduler {
     /// Whether so many HTLCs are pending that channels wait in line.
     pub(crate) fn has_backlog(&self) -> bool {
         self.line.has_backlog()
+    }
+
+    /// Whether the line is so long that a signature can be verified elsewhere while it waits.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.line.is_behind()
     }
 
     /// Whether a few milliseconds matter less than the cost of each write to the store.

@@ -17,6 +17,8 @@ use crate::Directory;
 use crate::mail::Settle;
 
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
+/// A backlog lengthens that wait by so much at most.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(30);
 /// For how long a forward that failed for want of funds is reported.
 const REPORTED_FOR: Duration = Duration::from_secs(600);
 
@@ -75,6 +77,7 @@ pub(super) struct Gauge {
     now: Duration,
     /// An HTLC's wait is counted from this at the earliest.
     full_since: Duration,
+    caught_up_at: Duration,
     has_waiting: bool,
     unfunded: usize,
 }
@@ -85,7 +88,11 @@ impl Gauge {
         let other = self.directory.burdens.lock().without(self.key, self.direction);
         let Err(lack) = self.exposure.check(amount.floor(), other) else { return Admission::Go };
         let may_clear = [other, self.exposure.burden()] != [Burden::default(); 2];
-        if may_clear && self.now < since.max(self.full_since) + WAIT_FOR_ROOM {
+        if may_clear
+            && self.now
+                < since.max(self.full_since).max(self.caught_up_at.min(since + LONGEST_BACKLOG))
+                    + WAIT_FOR_ROOM
+        {
             self.has_waiting = true;
             return Admission::Wait;
         }
@@ -184,7 +191,18 @@ impl Shard {
             }
         };
         let (directory, has_waiting, unfunded) = (self.directory.clone(), false, 0);
-        Gauge { key, direction, exposure, directory, now, full_since, has_waiting, unfunded }
+        let caught_up_at = self.scheduler.caught_up_at();
+        Gauge {
+            key,
+            direction,
+            exposure,
+            directory,
+            now,
+            full_since,
+            caught_up_at,
+            has_waiting,
+            unfunded,
+        }
     }
 
     /// Keeps what a gauge has found.

@@ -99,8 +99,15 @@ impl Shard {
         let Settle { source, outcome, scid, keeper } = settle;
         let key = source.channel;
         let line = self.ledger_line(source, scid);
-        let settled =
-            self.decide(key, |channel, _, fx| channel.settle(source.htlc, outcome.clone(), fx));
+        // Behind a backlog the signature may be seconds away.
+        let may_reveal = self.scheduler.has_backlog() && self.turn.signings.is_empty();
+        let settled = self.decide(key, |channel, _, effects| {
+            let is_settled = channel.settle(source.htlc, outcome.clone(), effects);
+            if is_settled && may_reveal {
+                channel.reveal(source.htlc, effects);
+            }
+            is_settled
+        });
         match outcome {
             _ if settled != Some(true) => {}
             Outcome::Fulfilled(_) => {

@@ -256,6 +256,7 @@ impl Shard {
             self.exposures.changed.insert(key);
         }
         self.scheduler.count_htlcs(0, link.htlcs());
+        self.scheduler.inherit(channel.incoming().len());
         if channel.scid().is_none() {
             self.openings.unconfirmed.insert((channel.peer(), key));
         }

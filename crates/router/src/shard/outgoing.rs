@@ -14,7 +14,6 @@ use super::exposure::Admission;
 use super::observing::Grounds;
 use crate::mail::{Forward, Letter, Settle};
 use crate::policy::check_expiry;
-use crate::schedule::Job;
 use crate::{Directory, Link, Update};
 
 /// Twice what a channel can have pending. Only a backlog makes more worth keeping.
@@ -86,13 +85,17 @@ impl Shard {
 
     /// Puts the channel in line if it has updates to sign and is not resting.
     pub(super) fn line_up(&mut self, key: ChannelKey) {
-        let Some(channel) = self.channel(key) else { return };
+        let Some(channel) = self.state.link(key).map(|link| &link.channel) else { return };
+        if !channel.awaits_revocation() {
+            self.scheduler.answered(key);
+        }
         let (has_forwards, updates) = (self.has_forwards(channel), channel.unsigned_updates());
         if !self.scheduler.may_sign(key, has_forwards || updates >= FULL_BATCH) {
             return;
         }
         if has_forwards || updates > 0 && channel.can_sign() {
-            self.scheduler.join(key, Job::Sign);
+            let forwards = if has_forwards { self.queues[&key].len() } else { 0 };
+            self.scheduler.wait_to_sign(key, channel.work(), forwards);
         } else if !self.unread.contains_key(&key) {
             // It may still owe a fee rate or a closing signature.
             self.offer_and_sign(key);

@@ -3,15 +3,17 @@
 //! Checking it costs a signature for every pending HTLC. Any further message on the channel has it
 //! taken in first, so nothing else waits, and a revocation is logged as soon as it is read.
 
+use std::sync::Arc;
+
 use picket_channel::{ChannelKey, Message, NodeId};
 
 use super::Shard;
-use crate::Link;
-use crate::schedule::Job;
+use crate::{Link, Verification};
 
 pub(super) struct Unread {
     peer: NodeId,
     signature: Message,
+    verification: Option<Arc<Verification>>,
 }
 
 impl Shard {
@@ -21,15 +23,25 @@ impl Shard {
             return;
         }
         if matches!(message, Message::CommitmentSigned(_)) && self.scheduler.has_backlog() {
-            self.scheduler.join(key, Job::Check);
-            self.unread.insert(key, Unread { peer, signature: message });
+            let channel = &self.state.links[&key].channel;
+            let claim = self.scheduler.is_behind().then(|| channel.claim(&message)).flatten();
+            let verification = claim.map(|claim| Arc::new(Verification::new(claim)));
+            self.turn.output.verifications.extend(verification.iter().map(Arc::downgrade));
+            self.scheduler.wait_to_check(key, channel.work());
+            self.unread.insert(key, Unread { peer, signature: message, verification });
         } else {
             self.deliver(peer, key, message);
         }
     }
 
     pub(super) fn take_in_unread(&mut self, key: ChannelKey) {
-        let Some(Unread { peer, signature }) = self.unread.remove(&key) else { return };
+        let Some(Unread { peer, signature, verification }) = self.unread.remove(&key) else {
+            return;
+        };
+        let claim = verification.as_deref().and_then(Verification::confirmed);
+        if let Some((claim, link)) = claim.zip(self.state.links.get_mut(&key)) {
+            link.channel.take_as_true(claim.clone());
+        }
         // A signature that this turn has decided on must leave ahead of the revocation.
         self.finish_signings();
         let usual = self.max_onions;
@@ -42,7 +54,7 @@ impl Shard {
     /// In overload, how many onions the channel may hold once its waiting signature is taken in.
     fn ration(&mut self, key: ChannelKey) -> Option<usize> {
         let channel = self.channel(key)?;
-        let (held, offers) = (channel.incoming().len(), channel.unsigned_offers());
+        let (held, offers) = (channel.incoming().len(), channel.work().offered);
         Some(held + self.scheduler.ration(offers, &mut self.rng)?)
     }
 }

@@ -118,3 +118,36 @@ fn overload_fails_most_offers_back_but_only_past_the_allowance_and_while_it_last
         assert_eq!(node.peers[PAYER].outcomes.len(), 21);
     }
 }
+
+#[test]
+fn a_payer_is_given_the_preimage_although_the_line_stands_still() {
+    let mut node = Fixture::with(IN_LINE);
+    node.pay(Payment::new(2));
+    step_until(&mut node, |node| !node.peers[RECEIVER].received.is_empty());
+    node.shards[PAYER].set_store(Store { is_congested: true, ..Store::default() });
+    let signed = node.channel(PAYER).remote_number();
+    node.settle();
+    assert_eq!(node.peers[PAYER].channel.as_ref().unwrap().work().unanswered, 0);
+    assert_eq!(node.channel(PAYER).remote_number(), signed);
+}
+
+#[test]
+fn a_signature_in_a_long_line_is_offered_to_standbys_and_waits_for_none() {
+    for confirmed in [None, Some(0)] {
+        let mut node = Fixture::with(IN_LINE);
+        node.confirmed = confirmed;
+        node.peers[RECEIVER].holds = true;
+        node.pay(Payment::new(2));
+        node.settle();
+        assert_eq!(node.confirmed, confirmed, "a short line asks for no help");
+        hold_line(&mut node, true);
+        node.pay(Payment::new(4));
+        node.wait(2);
+        node.peers[RECEIVER].fulfil(0, Payment::new(2).preimage);
+        node.settle();
+        assert_eq!(node.confirmed, confirmed.map(|_| 1));
+        hold_line(&mut node, false);
+        node.wait(3);
+        assert_eq!((node.peers[PAYER].outcomes.len(), node.peers[RECEIVER].received.len()), (1, 2));
+    }
+}

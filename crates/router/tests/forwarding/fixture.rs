@@ -130,6 +130,14 @@ impl Peer {
         self.outbox.extend(effects.messages);
     }
 
+    /// Settles an HTLC that it has held.
+    pub fn fulfil(&mut self, id: u64, preimage: Preimage) {
+        self.act(|peer, _, effects| {
+            let channel = peer.channel.as_mut().unwrap();
+            assert!(channel.settle(HtlcId(id), Outcome::Fulfilled(preimage), effects));
+        });
+    }
+
     fn receive(&mut self, bytes: &[u8]) {
         let Ok(message) = decode(bytes) else { return };
         self.act(|peer, env, effects| match (&mut peer.channel, &mut peer.opening) {
@@ -153,6 +161,8 @@ pub struct Fixture {
     pub log: Vec<Vec<u8>>,
     pub events: Vec<picket_router::HtlcEvent>,
     pub books: crate::books::Reader,
+    /// Whether a standby verifies what it is offered, and how many signatures it has confirmed.
+    pub confirmed: Option<usize>,
     settings: Arc<Settings>,
     directory: Arc<Directory>,
     mail: VecDeque<(ShardId, Mail)>,
@@ -216,6 +226,7 @@ impl Fixture {
             log: Vec::new(),
             events: Vec::new(),
             books: Default::default(),
+            confirmed: None,
             settings: Arc::new(settings),
             last_payment: None,
             directory,
@@ -454,6 +465,13 @@ impl Fixture {
         input(&mut self.shards[shard]);
         let output = self.finish_turn(shard);
         assert_eq!(output.halt, None);
+        for verification in output.verifications.iter().filter_map(std::sync::Weak::upgrade) {
+            if let Some(confirmed) = &mut self.confirmed {
+                assert!(verification.claim().is_true(&self.settings.keys));
+                verification.confirm();
+                *confirmed += 1;
+            }
+        }
         self.mail.extend(output.mail);
         self.events.extend(output.events);
         crate::books::check(self);
