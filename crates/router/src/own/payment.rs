@@ -164,6 +164,12 @@ impl Payment {
         }
     }
 
+    /// Its amount if any attempt has been to `node`, and otherwise nothing.
+    pub(crate) fn meant_for(&self, node: NodeId) -> Msat {
+        let is_for = self.attempts.iter().any(|attempt| attempt.path.payee() == Some(node));
+        if is_for { self.order.amount } else { Msat::ZERO }
+    }
+
     /// Whether an attempt that has not failed ends at `node`.
     pub(crate) fn is_to(&self, node: NodeId) -> bool {
         self.standing().any(|attempt| attempt.path.payee() == Some(node))

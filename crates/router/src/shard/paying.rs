@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
-use picket_channel::{FailureCode, Height, Msat, NewHtlc, Outcome, PaymentHash, Source};
+use picket_channel::{FailureCode, Height, Msat, NewHtlc, Outcome, PaymentHash, Preimage, Source};
 use picket_history::Entry;
 
 use super::Shard;
 use crate::Item;
 use crate::mail::{Forward, Letter, Settle};
 use crate::own::{
-    self, Attempt, Change, Counters, End, Order, Path, Payment, Reason, Refused, Sealed, Status,
+    self, Attempt, Change, Counters, End, Fault, InvoiceState, Order, Path, Payment, Reason,
+    Refused, Sealed, Status,
 };
 
 /// Invoices and payments may each take this fraction of the state's budget.
@@ -85,6 +86,11 @@ impl Shard {
     fn hand_over_attempt(&mut self, id: u64) {
         let (source, (hash, sealed)) = (own::source(id), &self.state.own.onions[&id]);
         let path = &self.attempt(*hash, id).path;
+        if self.is_spent_loop(*hash, path) {
+            let code = FailureCode::IncorrectPaymentDetails(path.amount(), self.chain.height);
+            let fault = Fault { from: Some(path.hops.len()), ..sealed.read(&code.into()) };
+            return self.close_attempt(*hash, id, Err(fault));
+        }
         let own::Hop { scid, amount, expiry, .. } = path.hops[0];
         // The books take the difference between the two amounts as the routing fee.
         let (source_amount, onion) = (path.amount(), sealed.onion.clone());
@@ -96,6 +102,14 @@ impl Shard {
             }
             None => self.end_attempt(source, Outcome::Failed(FailureCode::UnknownNextPeer.into())),
         }
+    }
+
+    /// Whether `path` pays an invoice of ours that is no longer open. We would refuse it, and a hop
+    /// that has the preimage could keep it. A probe has no invoice's secret.
+    fn is_spent_loop(&self, hash: PaymentHash, path: &Path) -> bool {
+        let invoice = self.state.own.invoices.get(&hash);
+        path.secret == Some(self.settings.keys.payment_secret(hash))
+            && invoice.is_none_or(|invoice| invoice.state != InvoiceState::Open)
     }
 
     /// After a takeover: hands over each attempt that no channel has offered.
@@ -124,7 +138,11 @@ impl Shard {
             Outcome::Fulfilled(preimage) => Ok(preimage),
             Outcome::Failed(failure) => Err(sealed.read(&failure)),
         };
-        let (hash, id, end) = (*hash, source.htlc.0, End { unix_ms: self.now.unix_ms, result });
+        self.close_attempt(*hash, source.htlc.0, result);
+    }
+
+    fn close_attempt(&mut self, hash: PaymentHash, id: u64, result: Result<Preimage, Fault>) {
+        let end = End { unix_ms: self.now.unix_ms, result };
         let attempt = Attempt { end: Some(end), ..self.attempt(hash, id).clone() };
         self.change_own(Change::Attempt(hash, attempt.into()));
         self.change_own(Change::Onion(id, None));

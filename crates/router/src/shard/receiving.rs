@@ -74,9 +74,13 @@ impl Shard {
     fn review_parts(&mut self, hash: PaymentHash) {
         let Some((since, parts)) = self.receiving.gathered.remove(&hash) else { return };
         let (invoice, unix_s) = (self.state.own.invoices.get(&hash), self.now.unix_ms / 1000);
+        // With the preimage, a hop of a loop can take all that we send round it.
+        let ours = self.state.own.payments.get(&hash);
+        let least = ours.map_or(Msat::ZERO, |ours| ours.meant_for(self.settings.keys.node_id()));
         // On a closed channel an HTLC may have no output.
         let (parts, bad): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| {
             invoice.is_some_and(|invoice| invoice.accepts(part, self.chain.height, unix_s))
+                && part.total >= least
                 && self.directory.is_open(part.source.channel)
         });
         bad.iter().for_each(|part| self.refuse_part(part));

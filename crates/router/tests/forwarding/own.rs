@@ -393,3 +393,36 @@ fn open_invoices_and_pending_payments_have_a_bound() {
     node.wait(601);
     assert_book_is_empty(&node);
 }
+
+/// A hop fails a small attempt and keeps its onion. That, or the secret, which any token can read,
+/// would buy it the preimage of a larger one.
+#[test]
+fn a_hop_cannot_buy_the_preimage_of_a_loop_for_less_than_the_loop_carries() {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].holds = true;
+    let invoice = node.invoice(None);
+    node.send(invoice.hash, &round_loop(&node, &invoice)).unwrap();
+    node.settle();
+    take_over_and_reconnect(&mut node);
+    let cheap = Path { total: HALF, ..to_node(&node, &invoice, HALF) };
+    assert_eq!(refusal(&mut node, &invoice, &cheap, |_| ()).code, INCORRECT_DETAILS);
+    while node.step_round_loop() {}
+    assert_eq!(balances(&node), [START + AMOUNT, START - AMOUNT - Msat(1_000)]);
+}
+
+#[test]
+fn no_loop_is_sent_for_an_invoice_whose_preimage_is_out() {
+    let mut node = Fixture::new();
+    let invoice = node.invoice(Some(AMOUNT));
+    node.offer(PAYER, invoice.hash, &to_node(&node, &invoice, AMOUNT), |_| ());
+    node.settle();
+    node.send(invoice.hash, &round_loop(&node, &invoice)).unwrap();
+    node.settle();
+    assert_eq!(node.peers[RECEIVER].received, []);
+    assert_eq!(statuses(&node), [Status::Failed(Reason::IncorrectDetails)]);
+
+    let probe = Path { secret: Some([9; 32]), ..round_loop(&node, &invoice) };
+    node.send(UNKNOWN.hash(), &probe).unwrap();
+    node.settle();
+    assert_eq!(node.peers[RECEIVER].received, [UNKNOWN.hash()]);
+}
