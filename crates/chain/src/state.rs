@@ -63,6 +63,13 @@ pub struct Balance {
     pub starved_claims: u32,
 }
 
+impl Balance {
+    /// The most that can be counted on to pay for claims: no more comes back than was put in.
+    pub fn at_hand(&self) -> Amount {
+        self.confirmed + self.unconfirmed.min(self.reserved)
+    }
+}
+
 /// A channel that is closing or has closed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Close {
@@ -200,7 +207,7 @@ impl State {
     pub(crate) fn view(&self, is_fresh: bool) -> View {
         let (height, hash) = self.tip().unwrap_or((Height(0), BlockHash::all_zeros()));
         let (feerates, close_script) = (self.market, self.payout.clone());
-        let wallet = self.balance.confirmed + self.balance.unconfirmed;
+        let wallet = self.balance.at_hand();
         View { height, hash, feerates, close_script, wallet, is_fresh }
     }
 

@@ -41,14 +41,15 @@ pub fn must_close(channel: &Channel, height: Height) -> bool {
 
 /// When a commitment should have confirmed, and the value of the HTLCs that wait for that. They
 /// count whichever commitment holds them, because the peer chooses the one that confirms.
-/// Each counts less what claiming it costs at `rate`, or we would pay to let the peer take small ones.
+/// Each counts less what claiming it costs at `rate`, and nothing if it would not be claimed, or we
+/// would pay to let the peer take small ones.
 pub(crate) fn for_commitment(channel: &Channel, rate: FeeRate) -> Option<(Height, Amount)> {
-    let cost = Msat::from(rate * BREAK_EVEN);
+    let (least, cost) = (Msat::from(rate * BREAK_EVEN), Msat::from(rate * BREAK_EVEN * 3 / 4));
     let unanswered = channel.outgoing().filter(|htlc| !htlc.is_resolved());
     let unpaid = channel.incoming().filter(|htlc| htlc.preimage().is_some());
     (unanswered.map(|htlc| (htlc.expiry.plus(GRACE + CONFIRM), htlc.amount)))
         .chain(unpaid.map(|htlc| (Height(htlc.expiry.0.saturating_sub(CONFIRM)), htlc.amount)))
-        .map(|(by, amount)| (by, amount.saturating_sub(cost)))
+        .map(|(by, amount)| (by, if amount < least { Msat::ZERO } else { amount - cost }))
         .reduce(|(first, sum), (by, amount)| (first.min(by), sum + amount))
         .map(|(by, sum)| (by, sum.floor()))
 }

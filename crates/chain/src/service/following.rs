@@ -5,6 +5,7 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use bitcoin::{Block, BlockHash};
 use picket_channel::Height;
+use picket_onchain::View;
 use picket_onchain::deadlines::FINAL;
 use tracing::{info, warn};
 
@@ -102,6 +103,7 @@ impl Running {
             self.journal.record(Record::Payout(payout));
         }
         let view = self.journal.state().view(self.follower.is_fresh(height));
+        let view = View { wallet: self.funds, ..view };
         if self.shown.as_ref() != Some(&view) {
             if !view.is_fresh && self.shown.as_ref().is_some_and(|shown| shown.is_fresh) {
                 warn!(%height, "the chain source is unreachable or behind, so new forwards stop");

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
-use bitcoin::{BlockHash, Network, OutPoint, Transaction};
+use bitcoin::{Amount, BlockHash, Network, OutPoint, Transaction};
 use parking_lot::Mutex;
 use picket_channel::{ChannelKey, Height, Keys};
 use picket_config::ChainEndpoint;
@@ -61,6 +61,8 @@ struct Running {
     closes: Closes,
     wallet: Wallet,
     market: Feerates,
+    /// What could pay for claims at the last review.
+    funds: Amount,
     shown: Option<View>,
     /// The tip at the last review, if nothing else has changed since.
     reviewed: Option<BlockHash>,
@@ -121,7 +123,7 @@ impl Service {
         let Handle { needs, commands, journal, sources, pulse, .. } = handle;
         let state = journal.state();
         let (scanner, wallet) = (Scanner::new(&state), Wallet::load(&seed, network, &state));
-        let market = state.market;
+        let (market, funds) = (state.market, state.balance.at_hand());
         drop(state);
         let running = Running {
             inbox,
@@ -134,6 +136,7 @@ impl Service {
             journal,
             wallet,
             market,
+            funds,
             shown: None,
             reviewed: None,
             rebroadcast: None,

@@ -47,7 +47,7 @@ impl Running {
     ) -> Result<Vec<OutPoint>> {
         let rate = self.checked_rate(rate)?;
         let value: Amount = outputs.iter().map(|output| output.value).sum();
-        let (balance, sat) = (self.balance(0), value.to_sat());
+        let ((balance, funds), sat) = (self.balance(0), value.to_sat());
         ensure!(
             value <= balance.confirmed,
             "{sat} sat is more than the wallet's {} sat in free, confirmed coins",
@@ -59,7 +59,7 @@ impl Running {
         let (tx, fee) = self.wallet.pay(outputs, rate, reserved, tip)?;
         let reserve = self.reserve(key.map_or(0, |_| outputs.len()));
         ensure!(
-            balance.confirmed + balance.unconfirmed >= value + fee + reserve,
+            funds >= value + fee + reserve,
             "the wallet must keep {} sat to pay for claims; deposit more, or spend less than {sat} sat",
             reserve.to_sat()
         );
@@ -75,8 +75,7 @@ impl Running {
     pub(super) fn bump(&mut self, txid: Txid, rate: FeeRate) -> Result<Txid> {
         let rate = self.checked_rate(Some(rate))?;
         let (height, _) = self.tip().context("the node has not reached the chain yet")?;
-        let (balance, reserve) = (self.balance(0), self.reserve(0));
-        let spare = (balance.confirmed + balance.unconfirmed).checked_sub(reserve);
+        let spare = self.balance(0).1.checked_sub(self.reserve(0));
         let (mempools, market) = (self.follower.mempools(), self.market);
         let bidder = Bidder::new(&self.journal, &mut self.wallet, &mempools, height, market);
         bidder.bump(txid, rate, spare.unwrap_or_default(), &self.fundings)
@@ -102,8 +101,10 @@ impl Running {
         }
     }
 
-    pub(super) fn record_balance(&self, starved_claims: u32) {
-        let (balance, before) = (self.balance(starved_claims), self.journal.state().balance);
+    pub(super) fn record_balance(&mut self, starved_claims: u32) {
+        let ((balance, funds), before) =
+            (self.balance(starved_claims), self.journal.state().balance);
+        self.funds = funds;
         if balance.starved_claims > before.starved_claims {
             error!(
                 claims = starved_claims,
@@ -119,7 +120,9 @@ impl Running {
         self.journal.state().live_attempts().flat_map(|(_, attempt)| attempt.inputs()).collect()
     }
 
-    fn balance(&self, starved_claims: u32) -> Balance {
+    /// Also what can be counted on to pay for claims. That takes in change, and not what an
+    /// unconfirmed claim would win, which the peer may yet take.
+    fn balance(&self, starved_claims: u32) -> (Balance, Amount) {
         let (reserved, mut balance) =
             (self.reserved(), Balance { starved_claims, ..Balance::default() });
         for coin in self.wallet.coins() {
@@ -133,7 +136,18 @@ impl Running {
         let last = last.filter(|(_, it)| {
             stranded.is_empty() || !stranded.contains(&it.package[0].compute_txid())
         });
-        balance.unconfirmed = last.map(|(_, attempt)| self.wallet.received(attempt.tx())).sum();
-        balance
+        let own_value = |spent: OutPoint| match state.attempts.get(&spent.txid) {
+            Some(parent) if parent.bid.is_none() => {
+                Some(parent.tx().output[spent.vout as usize].value)
+            }
+            _ => self.wallet.value_of(&spent),
+        };
+        let mut funds = balance.confirmed;
+        for (_, attempt) in last {
+            let received = self.wallet.received(attempt.tx());
+            balance.unconfirmed += received;
+            funds += received.min(attempt.inputs().filter_map(own_value).sum());
+        }
+        (balance, funds)
     }
 }

@@ -278,3 +278,41 @@ fn a_payment_that_loses_a_coin_to_a_reorganisation_gives_the_others_back() {
     assert_eq!((reserved, unconfirmed), (Amount::ZERO, Amount::ZERO));
     assert!(world.chain.transaction(payment).unwrap().is_none());
 }
+
+#[test]
+fn htlcs_that_are_just_worth_claiming_together_pay_for_their_commitment() {
+    let mut world = World::open(false);
+    let payments = world.offer_all(US, &Vec::from_iter((0..40).map(|n| (38_000 + n, 20))));
+    world.exchange();
+    world.hosts[PEER].crash();
+    world.set_fees(1, 100, 100);
+    world.mine_to(payments[0].expiry.plus(GRACE));
+    world.hosts[US].force_close();
+    world.confirm_by([world.funding], payments[0].expiry.plus(GRACE + CONFIRM));
+}
+
+/// The peer could take the HTLC at any moment, having used it to get others past the limits.
+#[test]
+fn a_claim_that_has_not_confirmed_is_no_money_to_defend_htlcs_with() {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 1_500_000, 20);
+    world.hosts[PEER].force_close();
+    let htlc = World::output(&world.confirm(world.funding), 1_500_000);
+    world.hosts[PEER].crash();
+    world.set_fees(1, 1_000_000, 1);
+    world.mine(1);
+    let before = world.hosts[US].wallet();
+    world.mine_to(payment.expiry);
+    world.until("our timeout", |world| world.spender(htlc).is_some());
+    (0..2).for_each(|_| world.settle());
+    let funds = world.hosts[US].view().unwrap().wallet;
+    assert!(funds <= before, "{funds} of {before}");
+
+    let to = bitcoin::Address::p2wsh(&ScriptBuf::new(), bitcoin::Network::Regtest);
+    let sent = world.hosts[US].service().withdraw(&to, before - Amount::from_sat(20_000), None);
+    assert!(sent.unwrap_err().to_string().contains("must keep"));
+    world.hosts[US].service().withdraw(&to, Amount::from_sat(1_000_000), None).unwrap();
+    (0..2).for_each(|_| world.settle());
+    let spent = before - world.hosts[US].view().unwrap().wallet;
+    assert!((1_000_000..1_001_000).contains(&spent.to_sat()), "a payment's change counts");
+}

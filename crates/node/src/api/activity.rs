@@ -29,7 +29,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     let (wallet, needs) = (active.chain.with_state(|chain| chain.balance()), active.chain.needs());
     let (starved, overdue) = (wallet.starved_claims as usize, needs.overdue_claims as usize);
     activity.wallet_shortfall_sat =
-        needs.reserve.to_sat().saturating_sub((wallet.confirmed + wallet.unconfirmed).to_sat());
+        needs.reserve.to_sat().saturating_sub(wallet.at_hand().to_sat());
     let unsaved = instance.history.state.lock().as_ref().map_or(0, |all| all.unsaved_segments());
     let alerts = [
         (
