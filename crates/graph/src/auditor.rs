@@ -32,9 +32,9 @@ impl Auditor {
     /// Checks the new channels of one block. Returns whether there were any.
     pub fn check_new(&mut self, network: &Network, chain: &impl Chain) -> Result<bool> {
         let claims: Vec<_> = network.read(|graph| {
-            let block = graph.claimed().first().map(|scid| scid.block());
-            let ids = graph.claimed().iter().take_while(|scid| Some(scid.block()) == block);
-            ids.map(|scid| (*scid, graph.all_channels()[scid].funding)).collect()
+            let block = graph.claimed().next().map(|scid| scid.block());
+            let ids = graph.claimed().take_while(|scid| Some(scid.block()) == block);
+            ids.map(|scid| (scid, graph.all_channels()[&scid].funding)).collect()
         });
         let Some(block) = claims.first().map(|(scid, _)| scid.block()) else { return Ok(false) };
         // If it is only the source that is behind, peers will offer these channels again.

@@ -26,8 +26,10 @@ const SILENT_FOR_S: u32 = 24 * 3600;
 pub struct Graph {
     channels: BTreeMap<ShortChannelId, Channel>,
     nodes: HashMap<NodeId, Node>,
-    /// Those whose funding is [`Funding::Claimed`].
-    claimed: BTreeSet<ShortChannelId>,
+    /// Those whose funding is [`Funding::Claimed`], each with the peer that sent it, if that is known.
+    claimed: BTreeMap<ShortChannelId, Option<NodeId>>,
+    /// How many more of each source's claims the chain has refuted than borne out.
+    refuted: HashMap<NodeId, u32>,
     /// How many are not [`Funding::Unspent`].
     unproven: usize,
     /// Peers go on offering channels that have closed.
@@ -141,7 +143,7 @@ impl Graph {
             return;
         }
         channel.ends.iter().for_each(|id| self.nodes.entry(*id).or_default().channels.push(scid));
-        self.claimed.extend((!channel.is_shown()).then_some(scid));
+        self.claimed.extend((!channel.is_shown()).then_some((scid, None)));
         self.unproven += usize::from(!is_proven);
         self.channels.insert(scid, channel);
         self.revision += 1;
@@ -165,6 +167,11 @@ impl Graph {
         self.channels.len()
     }
 
+    /// How many the chain has borne out.
+    pub(crate) fn proven(&self) -> usize {
+        self.len() - self.unproven
+    }
+
     pub(crate) fn has_room(&self) -> bool {
         self.len() < MAX_CHANNELS && self.unproven < MAX_UNPROVEN
     }
@@ -181,8 +188,42 @@ impl Graph {
         &self.nodes
     }
 
-    pub(crate) fn claimed(&self) -> &BTreeSet<ShortChannelId> {
-        &self.claimed
+    pub(crate) fn claimed(&self) -> impl Iterator<Item = ShortChannelId> {
+        self.claimed.keys().copied()
+    }
+
+    /// Adds a channel on the word of `source`, which answers for it.
+    pub(crate) fn claim(&mut self, scid: ShortChannelId, channel: Channel, source: NodeId) {
+        self.insert(scid, channel);
+        self.claimed.entry(scid).and_modify(|sender| *sender = Some(source));
+        self.refuted.entry(source).or_default();
+    }
+
+    pub(crate) fn refuted(&self, source: &NodeId) -> u32 {
+        self.refuted.get(source).copied().unwrap_or_default()
+    }
+
+    /// Forgets a source's record and its claims that wait to be checked. Others will offer the true ones.
+    pub(crate) fn forget_source(&mut self, source: NodeId) {
+        self.refuted.remove(&source);
+        let its = self.claimed.iter().filter(|(_, sender)| **sender == Some(source));
+        let its = BTreeSet::from_iter(its.map(|(scid, _)| *scid));
+        // All at once, since they may all be one node's.
+        self.nodes.values_mut().for_each(|node| node.channels.retain(|id| !its.contains(id)));
+        self.nodes.retain(|_, node| !node.channels.is_empty());
+        self.channels.retain(|scid, _| !its.contains(scid));
+        self.claimed.retain(|scid, _| !its.contains(scid));
+        self.unproven -= its.len();
+        self.revision += its.len() as u64;
+    }
+
+    /// Ends a claim, and keeps its source's record.
+    fn end_claim(&mut self, scid: ShortChannelId, change: i32) -> bool {
+        let Some(source) = self.claimed.remove(&scid) else { return false };
+        if let Some(refuted) = source.and_then(|source| self.refuted.get_mut(&source)) {
+            *refuted = refuted.saturating_add_signed(change);
+        }
+        true
     }
 
     /// Counts changes.
@@ -206,7 +247,7 @@ impl Graph {
 
     /// Gives the chain's verdict on a claimed channel.
     pub(crate) fn settle(&mut self, scid: ShortChannelId, funding: Funding) {
-        if self.claimed.remove(&scid) {
+        if self.end_claim(scid, -1) {
             let channel = self.channels.get_mut(&scid).expect("a claimed channel is kept");
             channel.funding = funding;
             self.unproven -= usize::from(channel.capacity().is_some());
@@ -225,7 +266,7 @@ impl Graph {
 
     pub(crate) fn remove(&mut self, scid: ShortChannelId) {
         let Some(channel) = self.channels.remove(&scid) else { return };
-        self.claimed.remove(&scid);
+        self.end_claim(scid, 1);
         self.unproven -= usize::from(channel.capacity().is_none());
         self.revision += 1;
         for id in channel.ends {

@@ -22,6 +22,7 @@ impl Network {
     pub(crate) fn learn_channel(
         &self,
         announcement: &ChannelAnnouncement,
+        source: NodeId,
         unix_s: u32,
     ) -> Result<(), Forged> {
         let contents = &announcement.contents;
@@ -48,7 +49,7 @@ impl Network {
         let [first, second]: [PublicKey; 2] = keys.map(|key| key.key());
         let funding = Funding::Claimed(make_funding_redeemscript(&first, &second).wscript_hash());
         let channel = Channel { ends, policies: [None; 2], funding, heard_at: unix_s };
-        self.write(|graph| graph.insert(scid, channel));
+        self.write(|graph| graph.claim(scid, channel, source));
         Ok(())
     }
 

@@ -113,7 +113,7 @@ impl Source {
         if !reply.sync_complete {
             return;
         }
-        if self.listed == 0 || 2 * self.listed < context.network.read(Graph::len) {
+        if self.listed == 0 || 2 * self.listed < context.network.read(Graph::proven) {
             self.step = Step::Useless;
             return;
         }

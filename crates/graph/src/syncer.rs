@@ -17,6 +17,8 @@ use crate::{Graph, Network};
 const SOURCES: usize = 3;
 /// LDK cannot re-encode every valid message, so a few bad signatures prove nothing.
 const MAX_FORGERIES: u32 = 100;
+/// Honest peers offer some closed channels, among many more that are open.
+const MAX_REFUTED: u32 = 500;
 const CHOOSE_EVERY: Duration = Duration::from_secs(5);
 const PRUNE_EVERY: Duration = Duration::from_secs(3600);
 /// A changed graph is saved after this long for each channel in the last file: five minutes for
@@ -101,7 +103,7 @@ impl Syncer {
         let verdict = match kind {
             256 => read(&body).ok().map(|announcement: ChannelAnnouncement| {
                 source.handle_announcement(announcement.contents.short_channel_id, context);
-                network.learn_channel(&announcement, unix_s)
+                network.learn_channel(&announcement, peer, unix_s)
             }),
             257 => read(&body).ok().map(|announcement| network.learn_node(&announcement)),
             258 => read(&body).ok().map(|update| network.learn_update(&update, unix_s)),
@@ -113,10 +115,14 @@ impl Syncer {
     }
 
     fn keep_up(&mut self, context: &Context) {
-        let is_bad = |_: &_, it: &mut Source| it.is_useless() || it.forgeries > MAX_FORGERIES;
+        let has_lied = |peer: &_| context.network.read(|graph| graph.refuted(peer)) > MAX_REFUTED;
+        let is_bad = |peer: &_, it: &mut Source| {
+            it.is_useless() || it.forgeries > MAX_FORGERIES || has_lied(peer)
+        };
         for (peer, source) in self.sources.extract_if(.., is_bad) {
             tracing::debug!(%peer, source.forgeries, "no longer syncing the graph from a peer");
             self.dismissed.insert(peer, context.now);
+            context.network.write(|graph| graph.forget_source(peer));
             source.dismiss(context);
         }
         if context.now >= self.next_choice && self.sources.len() < SOURCES {

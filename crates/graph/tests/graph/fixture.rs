@@ -270,10 +270,15 @@ impl Instance {
     }
 
     pub fn run(&mut self, world: &World, seconds: u32) {
+        self.run_with(world, seconds, usize::MAX);
+    }
+
+    /// With a chain source that reads so many blocks a second.
+    pub fn run_with(&mut self, world: &World, seconds: u32, blocks: usize) {
         for _ in 0..seconds {
             self.now += Duration::from_secs(1);
             while self.syncer.step(world, self.now, unix_s() + self.now.as_secs() as u32) {}
-            while self.auditor.check_new(&self.network, world).unwrap() {}
+            (0..blocks).all(|_| self.auditor.check_new(&self.network, world).unwrap());
             self.auditor.sweep(&self.network, world).unwrap();
         }
     }

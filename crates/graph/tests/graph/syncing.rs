@@ -144,3 +144,18 @@ fn the_queue_drops_what_it_has_no_room_for() {
         assert!((100..140).contains(&feed.by_ref().count()));
     }
 }
+
+/// Each costs its sender four signatures, and the chain source the reading of a block.
+#[test]
+fn a_source_of_channels_that_do_not_exist_is_dropped_with_them_and_ousts_no_other() {
+    let (world, mut instance) = (World::new(9, &[Lnd; 4]), Instance::new());
+    instance.run(&world, 5);
+    (100..2_100).for_each(|n| world.say(peer(0), &Listing::new(n, [50, 51]).announcement));
+    let sources = || [0, 1, 2].map(|it| world.taps.borrow().contains_key(&peer(it)));
+    instance.run_with(&world, 25, 0);
+    assert_eq!(sources(), [true; 3], "honest sources list fewer channels than are claimed");
+    instance.run_with(&world, 10, 100);
+    assert_eq!(sources(), [false, true, true]);
+    assert_eq!(instance.network.read(|graph| graph.unchecked()), 0);
+    assert_eq!(instance.ids().len(), 9);
+}
