@@ -58,13 +58,19 @@ def pay_and_be_paid(network: Network[Cluster]) -> str:
             until(f"{b.name} to be back", lambda: b.channels()[0].is_active)
             b.release(preimage, settle)
             expect((call.exception() is None) == settle, f"`pay` said {call.exception()}")
-            status = picket.ask("payments", held.hash)[0]["status"]
+            payment = picket.ask("payments", held.hash)[0]
+            status = payment["status"]
             expect(status == ("succeeded" if settle else "failed"), f"our payment has {status}")
-        due[b] += AMOUNT_SAT
+            # Eclair has another node hold for it, and may charge for that hop.
+            due[b] += AMOUNT_SAT * settle + payment["fee_msat"] // 1000
         remarks.append("held across a crash")
     except NotImplementedError as reason:
         remarks.append(str(reason))
 
-    for peer, sat in due.items():
-        until(f"{peer.name} to have {sat} sat", lambda p=peer, s=sat: balance_sat(p) == s)  # type: ignore[misc]
+    def is_square() -> bool:
+        found = [balance_sat(peer) for peer in due]
+        expect(found == list(due.values()), f"they have {found}, not {list(due.values())}")
+        return True
+
+    until("the peers' balances", is_square, 30)
     return "; ".join(remarks)

@@ -19,6 +19,8 @@ use crate::onion::SharedSecret;
 use crate::{Failure, Height, Msat, NodeId, Onion, PaymentHash, ShortChannelId, curve};
 
 const KEYSEND: u64 = 5_482_373_484;
+/// No more fit in an onion, however small their amounts.
+const MAX_HOPS: usize = 27;
 const ALL_COINS: Msat = Msat(21_000_000 * 100_000_000_000);
 const FIRST_TIMESTAMP: Height = Height(500_000_000);
 const CHANNEL_UPDATE: [u8; 2] = 258_u16.to_be_bytes();
@@ -92,7 +94,9 @@ impl Path {
         let first = self.hops.first().ok_or("the route has no hops")?;
         let grows =
             |pair: &[Hop]| pair[1].amount > pair[0].amount || pair[1].expiry > pair[0].expiry;
-        if self.hops.windows(2).any(grows) {
+        if self.hops.len() > MAX_HOPS {
+            Err("the route has too many hops")
+        } else if self.hops.windows(2).any(grows) {
             Err("an amount or an expiry grows along the route")
         } else if self.amount() == Msat::ZERO || first.amount.max(self.total) >= ALL_COINS {
             Err("the amount is out of range")
@@ -207,4 +211,84 @@ impl Fault {
 fn sized(bytes: &[u8]) -> Option<&[u8]> {
     let (length, rest) = bytes.split_first_chunk()?;
     rest.get(..u16::from_be_bytes(*length).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::constants::ChainHash;
+    use lightning::ln::msgs::UnsignedChannelUpdate;
+
+    use super::*;
+    use crate::{FailureCode, Keys};
+
+    fn path(hops: u8) -> Path {
+        let hop = |index: u8| Hop {
+            node: Keys::from_seed(&[index; 32]).node_id(),
+            scid: ShortChannelId(index.into()),
+            amount: Msat(1_000),
+            expiry: Height(500),
+        };
+        Path { hops: (0..hops).map(hop).collect(), total: Msat(1_000), ..Path::default() }
+    }
+
+    #[test]
+    fn an_update_is_read_from_each_failure_that_has_one_with_or_without_its_type() {
+        let contents = UnsignedChannelUpdate {
+            chain_hash: ChainHash::REGTEST,
+            short_channel_id: 2,
+            timestamp: 3,
+            message_flags: 1,
+            channel_flags: 0,
+            cltv_expiry_delta: 40,
+            htlc_minimum_msat: 1,
+            htlc_maximum_msat: 9,
+            fee_base_msat: 5,
+            fee_proportional_millionths: 6,
+            excess_data: Vec::new(),
+        };
+        let update =
+            ChannelUpdate { signature: curve::sign([1; 32], &curve::secret([2; 32])), contents };
+        let sealed = path(3).seal(PaymentHash([0; 32]), [1; 32]).unwrap();
+        for code in [
+            FailureCode::TemporaryChannelFailure,
+            FailureCode::AmountBelowMinimum(Msat(1)),
+            FailureCode::FeeInsufficient(Msat(1)),
+            FailureCode::IncorrectCltvExpiry(Height(1)),
+            FailureCode::ExpiryTooSoon,
+            FailureCode::ChannelDisabled,
+        ] {
+            for bytes in [update.encode(), [&CHANNEL_UPDATE[..], &update.encode()].concat()] {
+                let made = Failure::WithUpdate(code, bytes).wrap(&sealed.secrets[1]);
+                let relayed = Failure::Downstream(made).wrap(&sealed.secrets[0]);
+                let mut fault = sealed.read(&Failure::Downstream(relayed));
+                assert_eq!((fault.from, fault.code), (Some(2), code.number()));
+                assert_eq!(fault.update().as_ref(), Some(&update));
+                while fault.data.pop().is_some() {
+                    assert_eq!(fault.update(), None);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_route_that_no_onion_can_hold_is_refused() {
+        let faults: [fn(&mut Path); 10] = [
+            |path| path.hops.clear(),
+            |path| path.hops = self::path(200).hops,
+            |path| path.hops[1].amount.0 += 1,
+            |path| path.hops[1].expiry.0 += 1,
+            |path| path.hops[0].amount = Msat(u64::MAX),
+            |path| path.hops[0].node.0[0] = 9,
+            |path| path.total.0 += 1,
+            |path| path.metadata = Some(vec![0; 100_000]),
+            |path| path.records = vec![(8, Vec::new())],
+            |path| path.records = vec![(KEYSEND, vec![1])],
+        ];
+        assert!(path(20).seal(PaymentHash([0; 32]), [1; 32]).is_ok());
+        for fault in faults {
+            let mut path = path(2);
+            fault(&mut path);
+            assert!(path.seal(PaymentHash([0; 32]), [1; 32]).is_err(), "{path:?}");
+        }
+    }
 }

@@ -16,6 +16,7 @@ use super::Refused;
 /// With a preimage out, a silent peer's channel is closed `2 * CONFIRM` blocks before the expiry.
 /// The rest is the peer's time to answer.
 const MIN_FINAL_BLOCKS: u16 = 3 * CONFIRM as u16;
+const MAX_HINTS: usize = 20;
 const MAX_LIFETIME: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 /// What an invoice says that it is for.
@@ -143,6 +144,9 @@ impl NewInvoice {
         if self.amount.is_some_and(|amount| amount > bitcoin::Amount::MAX_MONEY.into()) {
             return Err(invalid("there are not so many coins"));
         }
+        if self.hints.len() > MAX_HINTS || self.hints.iter().any(|hint| hint.0.is_empty()) {
+            return Err(invalid(&format!("it may have {MAX_HINTS} route hints, and no empty one")));
+        }
         let preimage = self.preimage.unwrap_or(Preimage(entropy));
         let hash = preimage.hash();
         let (secret, amount) = (keys.payment_secret(hash), self.amount.filter(|a| a.0 > 0));
@@ -165,7 +169,7 @@ impl NewInvoice {
             .map_err(|error| invalid(&error.to_string()))?
             .to_string();
         if request.len() > MAX_LENGTH {
-            return Err(invalid("it has too many route hints"));
+            return Err(invalid("its route hints are too long"));
         }
         Ok(Invoice {
             index: 0,

@@ -258,3 +258,45 @@ fn the_chain_decides_payments_whose_peers_fall_silent() {
         assert_eq!(expired.failure.unwrap().code(), FailureCode::PermanentChannelFailure);
     });
 }
+
+#[test]
+fn an_invoice_names_private_channels_on_request_and_a_bad_one_is_refused() {
+    isolated(|| {
+        let mut setup = Setup::with_peers(2);
+        setup.channels[1].announced = false;
+        let (scenario, runtime) = (Scenario::start(setup), Runtime::new().unwrap());
+        let _entered = runtime.enter();
+        let host = standby(&scenario, 0);
+        let add = |invoice| runtime.block_on(host.lnd().add_invoice(invoice));
+        let hop = scenario.eventually("the peer's fees", || {
+            let added = add(Invoice { private: true, ..Invoice::default() }).unwrap().into_inner();
+            let mut hints = runtime.block_on(host.look_up(&added.r_hash)).route_hints;
+            assert!(hints.len() <= 1);
+            hints.pop()?.hop_hints.pop()
+        });
+        assert_eq!(hop.node_id, scenario.swarm.identity(PeerIndex(1)).0.to_string());
+        assert_eq!(i64::from(hop.fee_base_msat), FEE_MSAT);
+
+        let hints = |count, hops| vec![RouteHint { hop_hints: vec![hop.clone(); hops] }; count];
+        let once = Invoice { r_preimage: vec![7; 32], ..Invoice::default() };
+        let hash = add(once.clone()).unwrap().into_inner().r_hash;
+        runtime.block_on(host.cancel(&hash)).unwrap();
+        assert_eq!(add(once).unwrap_err().code(), Code::AlreadyExists);
+        for bad in [
+            Invoice { value: -1, ..Invoice::default() },
+            Invoice { value: 2, value_msat: 1, ..Invoice::default() },
+            Invoice { value: i64::MAX, ..Invoice::default() },
+            Invoice { value: 2_000_000_000_000_000, ..Invoice::default() },
+            Invoice { expiry: -1, ..Invoice::default() },
+            Invoice { expiry: i64::MAX, ..Invoice::default() },
+            Invoice { cltv_expiry: 18, ..Invoice::default() },
+            Invoice { memo: "é".repeat(320), ..Invoice::default() },
+            Invoice { r_preimage: vec![1], ..Invoice::default() },
+            Invoice { route_hints: hints(1, 0), ..Invoice::default() },
+            Invoice { route_hints: hints(1, 13), ..Invoice::default() },
+            Invoice { route_hints: hints(20, 12), ..Invoice::default() },
+        ] {
+            assert_eq!(add(bad).unwrap_err().code(), Code::InvalidArgument);
+        }
+    });
+}
