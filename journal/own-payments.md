@@ -67,6 +67,11 @@ in the log during a rolling upgrade.
 LND shows an open invoice's preimage to a read-only token. We show it only once it is paid, since a node on the route that
 knew it could keep a rebalance. `bos` does not mind.
 
+We first took the secret to be enough to protect a loop. A review showed that it is not. A hop that has the onion of an
+earlier attempt, or the secret, could pay an invoice with no amount for 1 msat, and keep the whole loop with the preimage.
+So could a hop that had seen the invoice paid. Now a part counts only if its total covers what we are sending round, and a
+loop needs an invoice that is still open.
+
 ## What LDK gives
 
 It builds the onion, and writes and reads BOLT 11. Its reader of failures is private, and hides the code and the update,
