@@ -14,7 +14,6 @@ use crate::shared::Token;
 pub const TOKEN_HEADER: &str = "macaroon";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-#[allow(dead_code)]
 pub enum Call {
     /// Any host answers by itself.
     Status,
@@ -96,7 +95,7 @@ impl Call {
             ("routerrpc.Router", "SendPaymentV2") => Self::SpendStream,
             ("picket.Books", "Export" | "ListActions" | "ListFailures" | "ListCoins")
             | ("lnrpc.Lightning", "GetTransactions" | "ListUnspent")
-            | ("walletrpc.WalletKit", "ListUnspent") => Self::Read,
+            | ("walletrpc.WalletKit", "ListUnspent" | "ListSweeps") => Self::Read,
             ("routerrpc.Router", "SubscribeHtlcEvents") => Self::Stream,
             ("picket.Operator", "Status") => Self::Status,
             _ => return Err(Status::unimplemented(format!("Picket does not implement {path}"))),

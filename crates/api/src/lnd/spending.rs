@@ -113,6 +113,14 @@ impl WalletKit for Lnd {
         Ok(walletrpc::ListUnspentResponse { utxos }.into())
     }
 
+    async fn list_sweeps(
+        &self,
+        request: Request<walletrpc::ListSweepsRequest>,
+    ) -> Answer<walletrpc::ListSweepsResponse> {
+        let sweeps = Some(super::transactions::sweeps(&self.0, request.into_inner()).await?);
+        Ok(walletrpc::ListSweepsResponse { sweeps }.into())
+    }
+
     async fn bump_fee(&self, request: Request<BumpFeeRequest>) -> Answer<BumpFeeResponse> {
         let request = request.into_inner();
         if request.budget != 0 {

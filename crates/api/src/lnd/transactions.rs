@@ -7,13 +7,15 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Address, Network, Script, TxOut};
 use picket_chain::Purse;
 use picket_config::Config;
-use picket_history::Block;
+use picket_history::{Block, Kind};
 use tonic::Status;
 
 use super::sat;
 use crate::books::names::name;
 use crate::instance::Instance;
 use crate::proto::lnrpc::*;
+use crate::proto::walletrpc::ListSweepsRequest;
+use crate::proto::walletrpc::list_sweeps_response::{Sweeps, TransactionIDs};
 
 /// Empty if the script has none.
 pub fn address(output: &TxOut, config: &Config) -> String {
@@ -68,6 +70,19 @@ pub async fn list(
         Ok(TransactionDetails { transactions, first_index, last_index })
     };
     Ok(instance.active()?.read(list).await?)
+}
+
+/// The transactions that claim a closed channel's outputs for the wallet.
+pub async fn sweeps(instance: &Instance, request: ListSweepsRequest) -> Result<Sweeps, Status> {
+    let since = GetTransactionsRequest { start_height: request.start_height, ..Default::default() };
+    let mut transactions = list(instance, since).await?.transactions;
+    transactions.retain(|tx| tx.label == name(Kind::Sweep));
+    Ok(if request.verbose {
+        Sweeps::TransactionDetails(TransactionDetails { transactions, ..Default::default() })
+    } else {
+        let transaction_ids = transactions.into_iter().map(|tx| tx.tx_hash).collect();
+        Sweeps::TransactionIds(TransactionIDs { transaction_ids })
+    })
 }
 
 fn transaction(
