@@ -14,6 +14,16 @@ A forward changes two channels, on two workers, at different moments, and the le
 | Ask a standby, which holds one log position | Needs a standby, and a second path for the wallet |
 | **Hold every worker between two turns** | Chosen. Each sums its own channels and waits for the rest, 100 ms at most. Forwards that are half done are read from the state: a kept outcome whose source is open, or an undecided HTLC whose source is not |
 
+With `picket balance` run every half second beside two workloads of 4,000 channels, on a shared and loaded machine, so
+that times are only indications:
+
+| Workload | Counts | That differed, or found the node too busy | Time of the command | Largest amount in transit seen |
+|---|---|---|---|---|
+| `cheats.toml`: 400 a second, penalties, a takeover | 123 | 0 | mostly 25 to 70 ms | over 50,000 sat |
+| `backlog.toml`: 4,300 a second, no quorum for 10 s, a takeover | 26 | 0 | 30 to 165 ms with a quorum | 439,174 sat |
+
+Both still passed. The cost of the events to forwarding was not measured by itself.
+
 The upgrade's opening balance is the same count, logged while the workers are held.
 
 ## Forwards that do not end as the ledger assumed
@@ -66,3 +76,7 @@ dropping events silently would leave a tool's totals wrong without its knowing.
 The record is made in the dispatcher, from the request's bytes and the protobuf descriptors, so a new call needs no
 code. It is appended before the call runs, and the log commits in order; putting it in the same record as the effect
 would have needed a hook in every part that an action reaches.
+
+At first the answer was appended and not awaited. A test that killed the active straight after `picket open` then
+showed `unknown` for a call whose caller had been told that it worked. Now a call waits for its answer to commit, except
+for those that set fees, which tools make thousands of in a row.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use picket_api::books::Observed;
 use picket_history::{Failed, FailureId};
+use picket_router::HtlcStep;
 
 use crate::active::Active;
 use crate::instance::Instance;
@@ -31,7 +32,9 @@ fn publish(instance: &Instance, active: &Active) {
     let committed = log.gate().committed();
     let turns: Vec<_> =
         feed.uncommitted.lock().extract_if(.., |(position, _)| *position <= committed).collect();
+    let has_subscribers = feed.subscribers.receiver_count() > 0;
     let events = turns.into_iter().flat_map(|(_, events)| events);
+    let events = events.filter(|it| has_subscribers || matches!(it.step, HtlcStep::Failed(..)));
     let events: Arc<[_]> = events.map(|it| Observed::new(it, &active.workers.directory)).collect();
     let mut failures = feed.failures.lock();
     events.iter().filter_map(Observed::failed).for_each(|it| failures.push(log.epoch().0, it));
