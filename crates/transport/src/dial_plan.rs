@@ -22,7 +22,7 @@ const STABLE_AFTER: Duration = Duration::from_secs(5);
 // peers' handshakes and first payments queues behind thousands of other handshakes.
 /// These peers are dialled at once, and have the node to themselves for `HEAD_START`.
 const HEAD_START_PEERS: usize = 192;
-const HEAD_START: Duration = Duration::from_millis(70);
+const HEAD_START: Duration = Duration::from_millis(100);
 /// The rest follow this far apart, and all that are left after `LONGEST_SPREAD` go together.
 const DIALS_APART: Duration = Duration::from_micros(80);
 const LONGEST_SPREAD: Duration = Duration::from_millis(250);
@@ -190,7 +190,7 @@ mod tests {
             plan.keep(secret.public_key(&curve), vec!["192.0.2.1:9735".parse().unwrap()]);
             plan.dial_first(secret.public_key(&curve), opened);
         }
-        let due_by_ms = [0, 69, 195, 320].map(|ms| {
+        let due_by_ms = [0, 99, 225, 350].map(|ms| {
             std::iter::from_fn(|| plan.take_due(opened + Duration::from_millis(ms))).count()
         });
         assert_eq!(due_by_ms, [12, 0, 97, 891]);
