@@ -89,6 +89,26 @@ The prototype watched for data beyond the gap, and wrongly reset 2 to 6 peers a 
 costs an undialable peer 30 s, so we use only time: four round trips and 0.3 s if the peer can be dialled,
 and 6 s if not.
 
+### Telling a freeze from a host loss
+
+A successor can tell after all. It probes through every store member while the lease runs out, and if all three answer, the old host is up.
+Its kernel then acknowledged whatever peers sent, so a dialable peer with a gap is reset at its first answer, not after four round trips and 0.3 s. A wrong
+guess costs one reconnection, and a reset risks no nonce. `internet.toml` with three freezes, one run each at a load of 22 to 39, and a lease of 200 ms:
+
+| | First forward | Added wait, p50 | Connections ended |
+|---|---|---|---|
+| Waiting for a retransmission | 0.57, 0.67, 0.79 | 0.89, 0.93, 1.34 | 392, 309, 318 |
+| Resetting at once | 0.56, 0.57, 0.57 | 0.52, 0.55, 0.58 | 465, 334, 351 |
+
+An undialable peer that spoke during the freeze still waits for its own redial, so p99 is as bad as before.
+
+### The slowest channel after a crash
+
+It waited 49 to 59 s in three runs of three. We looked for input that the dying kernel had acknowledged, and found little: in a traced crash on a loaded machine, 28 of the 30
+connections that ended were not at rest in the log. That is the design's price, and a peer among them that cannot be dialled returns when it likes.
+Only logging ciphertext would keep them, and we did not build it. Eight later crashes had slowest channels of 1.3 to 4.8 s, with 6 to 30 connections ended.
+Nothing was done to earn that: it depends on whether the sample meets such a peer.
+
 ## Faults found on the way
 
 - A listener could not bind while another worker's restored socket was leaving repair mode, which clears

@@ -42,3 +42,44 @@ Only 200 ms could meet the target of 350 ms, but it leaves too little slack. A 1
 is within a factor of two of the shortest lease. At 200 ms a commit of 110 to 140 ms also parks the holder, which resets the connections
 that have unacknowledged bytes, and a holder has 60 ms to park, which at the rate above covers about 15,000 sockets.
 Set 200 on dedicated hosts with quick disks, and watch `parkings_total`.
+
+## The lease at 200 ms
+
+At 300 ms the epoch began after 0.34 s, and the target for the first forward is 0.35. No work after the epoch could make up for that.
+
+### Where the time goes
+
+Milliseconds from the loss of the host, with `host-loss.toml`'s peers on an idle machine of 32 cores. The node's steps are from two traced takeovers.
+
+| Until | At | The least possible |
+|---|---|---|
+| The store has a new leader | 110 | Within the lease |
+| The lease, 1% and the margin have passed | 222 | 222 |
+| The swap is committed | 228 to 237 | One commit more. A standby looks every 5 ms |
+| The state is split among the workers, which listen | + 5 | 0, if the standby kept it split |
+| Each worker has made its first turn, and dialled | + 9 to 21 | |
+| The first hubs have shaken hands and reestablished | + 17 to 20 | Four round trips of 2 to 3 ms |
+| Their first offers arrive | + 23 to 38 | One commit and one round trip more |
+| The first forward | + 70 to 90 | Three commits and four round trips more: about 270 in all |
+| The last peer is connected | + 330 to 345 | |
+
+The offers that waited out the outage arrive with the first, and share its commitments. Keeping the standby's state split would save 5 ms, and was not built.
+
+### Each change
+
+Seconds, over three or four host losses in one run each. The first row is from [0.4.0's benchmarks](benchmarks-0.4.0.md), and the second from a machine with a load of 13.
+
+| Change | New epoch | First forward | 99% of channels |
+|---|---|---|---|
+| 0.4.0 | 0.34 to 0.35 | 0.41 to 0.44 | 0.58 to 0.67 |
+| A lease of 200 ms | 0.231 to 0.271 | 0.302 to 0.341 | 0.51 to 0.59 |
+| And the two fixes below | 0.231 to 0.237 | 0.307 to 0.322; 0.304 to 0.327 | 0.45 to 0.47; 0.46 to 0.53 |
+| Those, and a head start of 40 ms for 70 | 0.229 to 0.235 | 0.307 to 0.356 | 0.44 |
+| **Those, and a head start of 100 ms** | 0.228 to 0.235 | 0.303 to 0.310 | 0.49 to 0.51 |
+
+- **The wait for the lost host's mark began twice.** The store's election brings the dead holder's last head, about 110 ms in, and a new head is doubted afresh. The 150 ms
+  that a silent host is given then ended after the lease, in three takeovers of four. It now counts from the first unanswered question. This moves only the epoch.
+- **Peers with no address took places in the pacing of dials**, a quarter of them here. This moves only the last column, by up to 60 ms.
+
+`internet.toml` had its first forwards after 0.485, 0.458 and 0.386 s. A crash's epoch still waits about 0.14 s for the kernel to tear the process down. With a floating address
+the parent could release once it has removed the address, but connections to the chain and through a proxy do not use it, so we did not.
