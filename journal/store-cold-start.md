@@ -47,8 +47,9 @@ A vote and an acknowledgement need the term and the last entries, but not the st
 `scan.rs` finds the ends of appends by reading backwards, and `view.rs` shows raft-engine its files from one of those on. The first entry in view must be committed,
 and the image no later than the commit index. Otherwise more is read, and in the end all. A cut that no sound append follows is never acted on.
 
-The member then runs on a log whose beginning is a snapshot that it does not have yet. The rest is read a megabyte at a time, as far back as the image. While the
-member appends it rests twice as long as it reads. When it does not append, the store may be waiting for this very state, so it reads at full speed.
+The member then runs on a log whose beginning is a snapshot that it does not have yet. The rest is read a megabyte at a time, as far back as the image. While
+another member reports a state that this one's log can bring up to date, it rests four times as long as it reads. Otherwise it reads at full speed. The first version
+rested whenever the member appended, and so read at full speed during the election that everyone waited for, and rested after it even if nobody had a state.
 
 **No recovery rule changes.** Its term and last entry are those that a whole reading gives, unless that finds damage. Damage is a disk that forgets, and
 so the member is not whole until all is read: until then it is still the one disk that may. The model leaves loading out, because to the rules

@@ -34,6 +34,12 @@ impl Member {
         self.loading != Loading::Done
     }
 
+    /// Whether no other member that it hears has a state which its log can bring up to date.
+    pub fn is_state_awaited(&self) -> bool {
+        let base = self.node.store().base();
+        !self.reports().any(|(_, it)| it.sample.index > 0 && it.standing.last >= base)
+    }
+
     pub(super) fn tick_loading(&mut self) {
         if self.loading == Loading::Replaying {
             self.apply_committed();

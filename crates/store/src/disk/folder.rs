@@ -11,6 +11,7 @@ use picket_config::Config;
 use picket_consensus::Image;
 use picket_kv::Pair;
 
+use super::image::Pace;
 use super::{SPARE_BYTES, Trouble, image, unless_missing};
 
 const REASON: &str = "reason";
@@ -48,7 +49,7 @@ pub fn found(
     let write = || {
         let draft = folder.raft().join("image.founding");
         fs::create_dir_all(folder.raft())?;
-        image::write(&folder, &draft, &Image::founded(generation, pairs))?;
+        image::write(&folder, &draft, &Image::founded(generation, pairs), Pace::Hurried)?;
         // A member that runs may have been sent an image meanwhile.
         renameat2(AT_FDCWD, &draft, AT_FDCWD, &folder.image(), RenameFlags::RENAME_NOREPLACE)?;
         anyhow::Ok(folder.sync()?)

@@ -4,17 +4,26 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Write};
 use std::os::fd::AsRawFd;
 use std::path::Path;
+use std::time::Instant;
 
 use picket_consensus::{Image, LogId};
 use serde::{Deserialize, Serialize};
 
-use super::{Folder, Trouble, unless_missing};
+use super::log::QUICK_SYNC;
+use super::{Folder, Trouble, rest_after, unless_missing};
 use crate::sealed;
 
 /// Of the whole folder. Format 1 was etcd's.
 const FORMAT: u32 = 2;
 /// A sync of the log may have to wait for all that is on its way to the disk, so that stays small.
 const STEP_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pace {
+    Hurried,
+    /// Nothing waits for it, so a slow disk is mostly left to the commits.
+    Leisurely,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header {
@@ -25,9 +34,14 @@ pub(super) struct Header {
 }
 
 /// Writes and syncs the file, or leaves none.
-pub(super) fn write(folder: &Folder, path: &Path, image: &Image) -> Result<(), Trouble> {
+pub(super) fn write(
+    folder: &Folder,
+    path: &Path,
+    image: &Image,
+    pace: Pace,
+) -> Result<(), Trouble> {
     let write = || {
-        let mut out = BufWriter::with_capacity(STEP_BYTES, Paced(File::create(path)?));
+        let mut out = BufWriter::with_capacity(STEP_BYTES, Paced(File::create(path)?, pace));
         let (owner, records) = (folder.owner.clone(), image.records().len() as u64);
         let header = Header { owner, at: image.at(), digest: image.digest(), records };
         out.write_all(&[sealed::encode(&FORMAT), sealed::encode(&header)].concat())?;
@@ -75,17 +89,20 @@ fn unreadable(error: io::Error) -> Trouble {
 }
 
 /// Sends each write to the disk before it takes the next.
-struct Paced(File);
+struct Paced(File, Pace);
 
 impl Write for Paced {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.0.write(bytes)?;
+        let (written, began) = (self.0.write(bytes)?, Instant::now());
         let how = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
         // SAFETY: the call takes no pointer, and the file is open.
-        match unsafe { libc::sync_file_range(self.0.as_raw_fd(), 0, 0, how) } {
-            0 => Ok(written),
-            _ => Err(io::Error::last_os_error()),
+        if unsafe { libc::sync_file_range(self.0.as_raw_fd(), 0, 0, how) } != 0 {
+            return Err(io::Error::last_os_error());
         }
+        if self.1 == Pace::Leisurely && began.elapsed() >= QUICK_SYNC {
+            rest_after(began);
+        }
+        Ok(written)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! A start does not wait for a slow disk to be read. The member votes from the end of its log, and
 //! is given the rest later: `journal/store-cold-start.md`.
 
-use std::thread::sleep;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use picket_consensus::{Entry, Image, LogId, Stored};
@@ -9,16 +9,12 @@ use picket_consensus::{Entry, Image, LogId, Stored};
 use super::log::Log;
 use super::scan::Scan;
 use super::view::View;
-use super::{Disk, Folder, Trouble, image};
+use super::{Disk, Folder, Trouble, image, rest_after};
 
 /// How many cuts back the end of the log is taken to begin, in turn. Each is a megabyte or more.
 const TAILS: [usize; 3] = [3, 8, 32];
 /// The entries of an append can run this many cuts ahead of what it says is committed.
 const SLACK_CUTS: usize = 4;
-/// While the member appends, its disk rests from loading for this many times as long as it loads.
-const REST_FACTOR: u32 = 2;
-/// A store that serves appends more often than this, on any disk.
-const APPENDING_WITHIN: Duration = Duration::from_millis(1_500);
 
 /// What is still to be read, which ends with the entry `through`.
 pub struct Unread {
@@ -66,12 +62,11 @@ impl Disk {
     /// The image and the entries after it that the start left out. No image may be saved before this.
     pub(super) fn load_rest(&self, unread: Unread) -> Result<(Image, Vec<Entry>), Trouble> {
         let Unread { mut scan, image, through } = unread;
-        let mut pace = Pace { log: &self.log, appends: self.log.appends(), changed: None };
         let cut_before_image = |scan: &Scan| {
             scan.cuts.iter().filter(|cut| cut.commit < image.index).nth(SLACK_CUTS).cloned()
         };
-        while cut_before_image(&scan).is_none() && pace.step(|| scan.read_log())? {}
-        while pace.step(|| scan.read_image())? {}
+        while cut_before_image(&scan).is_none() && self.paced(|| scan.read_log())? {}
+        while self.paced(|| scan.read_image())? {}
 
         // A leader's image may have replaced ours meanwhile.
         let _saved = self.saved.lock();
@@ -83,24 +78,13 @@ impl Disk {
         let entries = self.log.load_between(image.at(), through)?;
         Ok((image, entries))
     }
-}
 
-/// Leaves the disk to the commits, if there are any. If there are none, they may be waiting for us.
-struct Pace<'a> {
-    log: &'a Log,
-    appends: u64,
-    changed: Option<Instant>,
-}
-
-impl Pace<'_> {
-    fn step(&mut self, read: impl FnOnce() -> std::io::Result<bool>) -> Result<bool, Trouble> {
+    /// Leaves the disk to the commits, unless they are waiting for what it holds.
+    fn paced(&self, read: impl FnOnce() -> std::io::Result<bool>) -> Result<bool, Trouble> {
         let began = Instant::now();
         let has_read = read().map_err(unreadable)?;
-        if std::mem::replace(&mut self.appends, self.log.appends()) != self.appends {
-            self.changed = Some(Instant::now());
-        }
-        if self.changed.is_some_and(|changed| changed.elapsed() < APPENDING_WITHIN) {
-            sleep((REST_FACTOR * began.elapsed()).min(APPENDING_WITHIN));
+        if !self.is_awaited.load(Relaxed) {
+            rest_after(began);
         }
         Ok(has_read)
     }

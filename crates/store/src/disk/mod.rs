@@ -19,13 +19,16 @@ mod view;
 mod watch;
 
 use std::io::{self, ErrorKind};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use parking_lot::Mutex;
 use picket_consensus::{Damage, Image, LogId, Stored, Write};
 
 pub use self::folder::{Folder, found, init, is_founded};
+use self::image::Pace;
 use self::loading::{Tail, Unread};
 use self::log::Log;
 pub use self::threads::Threads;
@@ -79,6 +82,8 @@ pub struct Disk {
     saved: Mutex<Saved>,
     watch: Mutex<Watch>,
     unread: Option<Unread>,
+    /// Whether the store waits for what is unread.
+    is_awaited: Arc<AtomicBool>,
 }
 
 struct Saved {
@@ -112,7 +117,8 @@ impl Disk {
             None => (log.load(image::load(&folder)?)?, None),
         };
         let at = unread.as_ref().map_or(stored.image.at(), |unread| unread.image);
-        Ok((Self { folder, log, saved: Mutex::new(Saved { at, file }), watch, unread }, stored))
+        let (saved, is_awaited) = (Mutex::new(Saved { at, file }), Arc::default());
+        Ok((Self { folder, log, saved, watch, unread, is_awaited }, stored))
     }
 
     /// Makes the writes durable, with one sync unless they bring an image.
@@ -121,7 +127,7 @@ impl Disk {
             return self.log.append(writes);
         };
         let mut saved = self.saved.lock();
-        self.replace_image(&mut saved, image)?;
+        self.replace_image(&mut saved, image, Pace::Hurried)?;
         self.log.append(writes)
     }
 
@@ -129,15 +135,15 @@ impl Disk {
     fn save(&self, image: &Image) -> Result<(), Trouble> {
         let mut saved = self.saved.lock();
         if image.at() > saved.at {
-            self.replace_image(&mut saved, image)?;
+            self.replace_image(&mut saved, image, Pace::Leisurely)?;
             self.log.trim(image.at())?;
         }
         Ok(())
     }
 
-    fn replace_image(&self, saved: &mut Saved, image: &Image) -> Result<(), Trouble> {
+    fn replace_image(&self, saved: &mut Saved, image: &Image, pace: Pace) -> Result<(), Trouble> {
         self.folder.check_room(image.size_bytes())?;
-        image::write(&self.folder, &self.folder.draft(), image)?;
+        image::write(&self.folder, &self.folder.draft(), image, pace)?;
         fs::rename(self.folder.draft(), self.folder.image())?;
         folder::sync(&self.folder.raft())?;
         *saved = Saved { at: image.at(), file: Pinned::new(self.folder.image())? };
@@ -153,6 +159,11 @@ impl Disk {
             false => Err(Trouble::Swapped),
         }
     }
+}
+
+/// Has work that no commit waits for take a fifth of the disk's time.
+fn rest_after(step_began: Instant) {
+    thread::sleep((4 * step_began.elapsed()).min(Duration::from_millis(500)));
 }
 
 fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {

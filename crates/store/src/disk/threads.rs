@@ -3,6 +3,8 @@
 use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::Duration;
 use std::{io, iter, thread};
@@ -19,6 +21,7 @@ pub struct Threads {
     /// The member bounds what it leaves unsynced.
     writes: Sender<Write>,
     images: SyncSender<Image>,
+    is_awaited: Arc<AtomicBool>,
 }
 
 impl Threads {
@@ -35,7 +38,12 @@ impl Threads {
             save(disk, &unsaved)
         })?;
         spawn("store-watch", &disk, events, watch)?;
-        Ok(Self { writes, images })
+        Ok(Self { writes, images, is_awaited: disk.is_awaited.clone() })
+    }
+
+    /// Says whether the store waits for the part of the disk that is still being read.
+    pub fn set_awaited(&self, is_awaited: bool) {
+        self.is_awaited.store(is_awaited, Relaxed);
     }
 
     pub fn write(&self, write: Write) {

@@ -57,6 +57,7 @@ impl<'a> Driver<'a> {
                 _ = inbox.recv_many(&mut events, QUEUED_EVENTS) => {}
                 _ = ticks.tick() => {
                     self.member.handle_tick();
+                    self.disk.set_awaited(self.member.is_state_awaited());
                     self.publish();
                 }
                 () = stop.asked() => self.member.handle_order(Order::Leave).expect("it may always leave"),

@@ -84,7 +84,7 @@ fn a_crash_just_after_a_leaders_image_drops_the_log_that_does_not_lead_to_it() {
     for end in [6, 9] {
         let (root, disk) = filled();
         disk.write(&[write(2, 5..=7)]).unwrap();
-        disk.replace_image(&mut disk.saved.lock(), &image(end)).unwrap();
+        disk.replace_image(&mut disk.saved.lock(), &image(end), Pace::Hurried).unwrap();
         drop(disk);
         let (disk, stored) = open(&root).unwrap();
         assert_eq!((stored.entries.len(), stored.hard.term), (0, 2));

@@ -104,7 +104,7 @@ fn a_log_that_does_not_lead_to_the_image_is_never_started_from() {
     let root = long(61);
     let (disk, _) = open(&root).unwrap();
     disk.write(&[Write { entries: write(2, LAST..LAST + 5).entries, ..large(2, LAST) }]).unwrap();
-    disk.replace_image(&mut disk.saved.lock(), &image(LAST + 2)).unwrap();
+    disk.replace_image(&mut disk.saved.lock(), &image(LAST + 2), Pace::Hurried).unwrap();
     drop(disk);
     let (_, stored) = Disk::open(folder(&root), Duration::ZERO).unwrap();
     assert_eq!((stored.unread, stored.entries.len()), (None, 0));
