@@ -183,3 +183,26 @@ impl Tokens {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A change that was listed among the reads would be open to every token.
+    #[test]
+    fn of_all_calls_only_those_named_as_reads_are_open_to_readers() {
+        let protos = tonic::include_file_descriptor_set!("protos");
+        let protos = prost_reflect::DescriptorPool::decode(&protos[..]).unwrap();
+        let verbs = "Get List Lookup Query Describe Decode Estimate Export Subscribe Track";
+        let others = "Status ClosedChannels PendingChannels WalletBalance ChannelBalance \
+                      ForwardingHistory FeeReport BuildRoute";
+        for service in protos.services() {
+            for method in service.methods() {
+                let (name, path) = (method.name(), format!("/{}/", service.full_name()));
+                let is_read = verbs.split(' ').any(|verb| name.starts_with(verb))
+                    || others.split(' ').any(|other| name == other);
+                assert_eq!(Call::of(&(path + name)).unwrap().is_read(), is_read, "{name}");
+            }
+        }
+    }
+}

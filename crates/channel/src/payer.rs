@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use crate::onion::SharedSecret;
 use crate::{Failure, Height, Msat, NodeId, Onion, PaymentHash, ShortChannelId, curve};
 
-const KEYSEND: u64 = 5_482_373_484;
 /// No more fit in an onion, however small their amounts.
 const MAX_HOPS: usize = 27;
 const ALL_COINS: Msat = Msat(21_000_000 * 100_000_000_000);
@@ -75,6 +74,9 @@ pub struct Fault {
 }
 
 impl Path {
+    /// The type of the record that gives the payee its preimage.
+    pub const KEYSEND: u64 = 5_482_373_484;
+
     /// What the payee gets by this route.
     pub fn amount(&self) -> Msat {
         self.hops.last().map_or(Msat::ZERO, |hop| hop.amount)
@@ -128,7 +130,7 @@ impl Path {
             });
         }
         let (keysend, custom): (Vec<_>, _) =
-            self.records.iter().cloned().partition(|(kind, _)| *kind == KEYSEND);
+            self.records.iter().cloned().partition(|(kind, _)| *kind == Self::KEYSEND);
         let keysend = (keysend.first().map(|(_, bytes)| bytes[..].try_into().map(PaymentPreimage)))
             .transpose()
             .or(Err("a keysend preimage has 32 bytes"))?;

@@ -98,10 +98,13 @@ pub fn attempt(attempt: &Attempt) -> HtlcAttempt {
         Some(end) if end.result.is_ok() => HtlcStatus::Succeeded,
         Some(_) => HtlcStatus::Failed,
     };
+    // With a keysend's preimage, a node on the route could keep the payment.
+    let mut path = attempt.path.clone();
+    path.records.retain(|(kind, _)| *kind != Path::KEYSEND || status == HtlcStatus::Succeeded);
     HtlcAttempt {
         attempt_id: attempt.id,
         status: status.into(),
-        route: Some(route(&attempt.path)),
+        route: Some(route(&path)),
         attempt_time_ns: nanoseconds(attempt.sent_unix_ms),
         resolve_time_ns: attempt.end.as_ref().map_or(0, |end| nanoseconds(end.unix_ms)),
         failure: attempt.fault().map(failure),
@@ -191,5 +194,29 @@ fn update(msgs::ChannelUpdate { signature, contents }: msgs::ChannelUpdate) -> C
         base_fee: contents.fee_base_msat,
         fee_rate: contents.fee_proportional_millionths,
         extra_opaque_data: contents.excess_data,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use picket_channel::{Point, Preimage};
+
+    use super::*;
+
+    #[test]
+    fn a_keysends_preimage_is_shown_only_once_it_is_paid() {
+        let (node, scid) = (Point([2; 33]), ShortChannelId(1));
+        let path = Path {
+            hops: vec![own::Hop { node, scid, amount: Msat(1), expiry: Height(1) }],
+            records: vec![(65_537, vec![1]), (Path::KEYSEND, vec![7; 32])],
+            ..Path::default()
+        };
+        let failed = Err(Fault { from: None, code: 0, data: Vec::new() });
+        for (result, shown) in [(None, 1), (Some(failed), 1), (Some(Ok(Preimage([7; 32]))), 2)] {
+            let end = result.map(|result| own::End { unix_ms: 0, result });
+            let made = Attempt { id: 1, call: 1, path: path.clone(), sent_unix_ms: 0, end };
+            let records = &attempt(&made).route.unwrap().hops[0].custom_records;
+            assert!(records.len() == shown && records.contains_key(&65_537), "{records:?}");
+        }
     }
 }
