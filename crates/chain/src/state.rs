@@ -121,7 +121,8 @@ impl Attempt {
     pub fn is_due(&self, fundings: &Fundings) -> bool {
         let is_whole_batch = || {
             let (tx, txid) = (&self.package[0], self.package[0].compute_txid());
-            let watched = fundings.funded_by(tx, &txid).map(|watch| watch.outpoint);
+            let ours = fundings.funded_by(tx, &txid).filter(|watch| watch.funder == Side::Local);
+            let watched = ours.map(|watch| watch.outpoint);
             watched.collect::<BTreeSet<_>>().len() == self.channels()
         };
         self.key.is_none_or(|key| fundings.contains(key) || is_whole_batch())

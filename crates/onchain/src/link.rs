@@ -5,7 +5,9 @@
 //! events behind a message to the log before it sends the message.
 
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut};
-use picket_channel::{Channel, ChannelKey, Feerate, Height, HtlcId, Msat, Outcome, ShortChannelId};
+use picket_channel::{
+    Channel, ChannelKey, Feerate, Height, HtlcId, Msat, Outcome, ShortChannelId, Side,
+};
 use serde::{Deserialize, Serialize};
 
 /// From a shard to the chain service.
@@ -53,6 +55,8 @@ pub struct Watch {
     pub output: TxOut,
     /// Our share of it at the start.
     pub worth: Msat,
+    /// Who pays for it.
+    pub funder: Side,
     /// Confirmations before the channel may be used.
     pub depth: u32,
     /// Where the shard already knows it to be.
@@ -68,6 +72,7 @@ impl ToChain {
             outpoint: terms.funding,
             output: terms.funding_output(),
             worth: channel.first_worth(),
+            funder: terms.funder,
             depth: terms.minimum_depth,
             scid: channel.scid(),
         };

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
+use bitcoin::secp256k1::PublicKey;
 use parking_lot::{Mutex, RwLock};
 use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId, Source};
 use picket_gossip::Catalog;
@@ -31,6 +32,8 @@ pub struct Directory {
     pub(crate) allowance: Arc<Allowance>,
     /// One wallet pays for the claims of all.
     pub(crate) burdens: Mutex<Burdens>,
+    /// Our funding keys in the channels that we are proposing. Any peer may send one back.
+    pub(crate) proposed: Mutex<HashMap<ChannelKey, PublicKey>>,
     /// The size of each shard's state.
     bytes: Mutex<Vec<usize>>,
 }
@@ -54,7 +57,7 @@ impl Default for Entries {
 impl Directory {
     /// An empty directory for this many shards.
     pub fn new(shards: usize) -> Self {
-        let (entries, catalog, replays, allowance, burdens) = Default::default();
+        let (entries, catalog, replays, allowance, burdens, proposed) = Default::default();
         Self {
             hubs: OnceLock::new(),
             shards,
@@ -63,6 +66,7 @@ impl Directory {
             replays,
             allowance,
             burdens,
+            proposed,
             bytes: Mutex::new(vec![0; shards]),
         }
     }

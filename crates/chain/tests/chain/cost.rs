@@ -22,6 +22,7 @@ fn a_block_costs_the_same_with_50_000_channels_as_with_none() {
             let outpoint = OutPoint::new(tx.compute_txid(), 0);
             let watch = Watch {
                 worth: picket_channel::Msat::ZERO,
+                funder: picket_channel::Side::Remote,
                 key: ChannelKey(key),
                 outpoint,
                 output: output.clone(),

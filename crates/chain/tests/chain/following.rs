@@ -50,6 +50,7 @@ fn a_funding_with_the_wrong_amount_or_script_never_confirms() {
             outpoint,
             output: output(100_000, b"agreed"),
             worth: picket_channel::Msat::ZERO,
+            funder: picket_channel::Side::Remote,
             depth: 3,
             scid: None,
         };

@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
 use picket_chain::Balance;
-use picket_channel::ChannelKey;
+use picket_channel::{ChannelKey, Side};
 use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, GRACE};
 use picket_onchain::{ToChain, Watch};
 
@@ -182,6 +182,7 @@ fn a_node_with_many_channels_splits_its_only_coin_once() {
             outpoint: OutPoint::null(),
             output: TxOut::NULL,
             worth: picket_channel::Msat::ZERO,
+            funder: Side::Remote,
             depth: 1,
             scid: None,
         };
@@ -218,6 +219,7 @@ fn channels_that_strangers_never_fund_do_not_lock_the_wallet() {
             outpoint: OutPoint::null(),
             output: TxOut::NULL,
             worth: picket_channel::Msat::ZERO,
+            funder: Side::Remote,
             depth: 1,
             scid: None,
         };
@@ -315,4 +317,17 @@ fn a_claim_that_has_not_confirmed_is_no_money_to_defend_htlcs_with() {
     (0..2).for_each(|_| world.settle());
     let spent = before - world.hosts[US].view().unwrap().wallet;
     assert!((1_000_000..1_001_000).contains(&spent.to_sat()), "a payment's change counts");
+}
+
+#[test]
+fn a_peers_channel_on_our_funding_output_does_not_send_it_out() {
+    let mut world = World::new(false);
+    let script_pubkey = ScriptBuf::new().to_p2wsh();
+    let output = TxOut { value: Amount::from_sat(1_000_000), script_pubkey };
+    let outpoint = world.ask_wallet(output.clone()).unwrap();
+    let (key, worth, funder) = (ChannelKey(100), picket_channel::Msat::ZERO, Side::Remote);
+    let watch = Watch { key, outpoint, output, worth, funder, depth: 1, scid: None };
+    world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
+    (0..2).for_each(|_| world.block());
+    assert!(world.chain.transaction(outpoint.txid).unwrap().is_none());
 }

@@ -97,7 +97,9 @@ impl Shard {
             return self.refuse_opening(peer, id, "too many channels are waiting for funding");
         }
         let (key, mut effects) = (ChannelKey(self.rng.random()), Effects::default());
-        match Opening::accept(&self.settings.env(&self.chain), key, peer, open, &mut effects) {
+        let env = self.settings.env(&self.chain);
+        let checked = self.check_not_reflected(&open.common_fields.funding_pubkey);
+        match checked.and_then(|()| Opening::accept(&env, key, peer, open, &mut effects)) {
             Ok(opening) => {
                 self.openings.insert(peer, opening);
                 self.screen(Applicant { peer, key, offer: open.clone() }, id, effects.messages);
@@ -116,7 +118,14 @@ impl Shard {
             return self.send_all(peer, (!is_error).then_some(warning));
         };
         let (key, mut effects) = (opening.key(), Effects::default());
-        let added = match opening.handle(&self.settings.env(&self.chain), message, &mut effects) {
+        let checked = match &message {
+            Message::AcceptChannel(it) => {
+                self.check_not_reflected(&it.common_fields.funding_pubkey)
+            }
+            _ => Ok(()),
+        };
+        let env = self.settings.env(&self.chain);
+        let added = match checked.and_then(|()| opening.handle(&env, message, &mut effects)) {
             Ok(Progress::NeedsFunding(output)) => return self.ask_wallet(peer, opening, output),
             Ok(Progress::Funded(channel)) => self.add_channel(peer, *channel),
             Err(violation) => Err(violation),

@@ -6,8 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bitcoin::secp256k1::PublicKey;
 use bitcoin::{FeeRate, OutPoint, TxOut};
-use picket_channel::{ChannelId, ChannelKey, Effects, NodeId, Opening, PeerAddress, Proposal};
+use picket_channel::{
+    ChannelId, ChannelKey, Effects, NodeId, Opening, PeerAddress, Proposal, Violation, curve,
+};
 use picket_onchain::{Batch, ToChain};
 use rand::Rng;
 
@@ -76,7 +79,18 @@ impl Shard {
             self.advance_proposal(key);
         }
         let now = self.now.online;
-        self.proposals.retain(|_, proposed| now < proposed.since + 2 * PATIENCE);
+        for (key, _) in self.proposals.extract_if(.., |_, it| now >= it.since + 2 * PATIENCE) {
+            self.directory.proposed.lock().remove(&key);
+        }
+    }
+
+    /// Refuses a peer's funding key that is ours. A peer that sent our messages back to us would
+    /// have us sign both ends of one channel, and could then keep each end in the dark.
+    pub(super) fn check_not_reflected(&self, funding_key: &PublicKey) -> Result<(), Violation> {
+        if self.directory.proposed.lock().values().any(|ours| ours == funding_key) {
+            return Err(Violation::Fail("the peer's funding key is our own".into()));
+        }
+        Ok(())
     }
 
     fn advance_proposal(&mut self, key: ChannelKey) {
@@ -114,6 +128,8 @@ impl Shard {
         if let Some(address) = address {
             self.learn_about(peer, |known| known.suggest(address.clone()));
         }
+        let funding_key = curve::public_key(&self.settings.keys.channel(key).funding);
+        self.directory.proposed.lock().insert(key, funding_key);
         let mut effects = Effects::default();
         match Opening::propose(&self.settings.env(&self.chain), key, peer, proposal, &mut effects) {
             Ok(opening) => self.await_peer(peer, opening, effects),

@@ -157,3 +157,34 @@ fn a_temporary_id_of_zeros_is_taken_unless_a_refusal_by_it_would_fail_a_channel(
     assert!(node.accepts_opening(Keys::from_seed(&[200; 32]).node_id(), &open));
     assert!(!node.accepts_opening(node.channel(RECEIVER).peer(), &open));
 }
+
+/// A peer that sent each of our messages back would have the node at both ends of one output. It
+/// could then keep either end from hearing of the other's signature, or of the close.
+#[test]
+fn a_peer_cannot_reflect_an_opening_back_at_the_node() {
+    for (mirror, is_an_answer) in [(PAYER, false), (RECEIVER, false), (PAYER, true)] {
+        let mut node = Fixture::new();
+        let [peer, mirror] = [PAYER, mirror].map(|index| node.channel(index).peer());
+        let shard = &mut node.shards[PAYER];
+        let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: false };
+        let request = OpenRequest { peer, address: None, proposal, feerate: None, batch: None };
+        let [key, _] = [request.clone(), request].map(|request| shard.open(request));
+        let mut opens = answer(shard, |_| ());
+        if !is_an_answer {
+            // Another temporary id.
+            opens[0][34] ^= 1;
+            assert!(!node.accepts_opening(mirror, &opens[0]));
+            continue;
+        }
+        let [first, second]: [lightning::ln::msgs::OpenChannel; 2] =
+            [0, 1].map(|index| read(&opens[index][2..]).unwrap());
+        let (keys, limits, view) = (Keys::from_seed(&[9; 32]), Limits::uniform(), view(TIP, true));
+        let (env, mut effects) = (env(&keys, &limits, &view), Effects::default());
+        Opening::accept(&env, ChannelKey(1), peer, &first, &mut effects).unwrap();
+        let mut accept: lightning::ln::msgs::AcceptChannel =
+            read(&effects.messages[0][2..]).unwrap();
+        accept.common_fields.funding_pubkey = second.common_fields.funding_pubkey;
+        shard.handle_message(peer, &encode(&accept));
+        assert!(shard.open_outcome(key).expect("it is refused").unwrap_err().contains("our own"));
+    }
+}
