@@ -284,7 +284,7 @@ mod tests {
             |path| path.total.0 += 1,
             |path| path.metadata = Some(vec![0; 100_000]),
             |path| path.records = vec![(8, Vec::new())],
-            |path| path.records = vec![(KEYSEND, vec![1])],
+            |path| path.records = vec![(Path::KEYSEND, vec![1])],
         ];
         assert!(path(20).seal(PaymentHash([0; 32]), [1; 32]).is_ok());
         for fault in faults {
