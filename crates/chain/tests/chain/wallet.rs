@@ -331,3 +331,22 @@ fn a_peers_channel_on_our_funding_output_does_not_send_it_out() {
     (0..2).for_each(|_| world.block());
     assert!(world.chain.transaction(outpoint.txid).unwrap().is_none());
 }
+
+/// The bound that `docs/attacks.md` gives: a commitment is paid for if its HTLCs are worth a third
+/// more than that costs, however the peer has padded it.
+#[test]
+fn a_padded_commitment_is_paid_for_only_if_its_htlcs_are_worth_a_third_more() {
+    for (sat, is_worth_it) in [(1_000_000, false), (1_400_000, true)] {
+        let mut world = World::open(false);
+        let payment = world.lock_in(US, sat, 20);
+        // About 20,000 vB, or 1,000,000 sat.
+        world.offer_all(PEER, &[(1_000, 100); 450]);
+        world.exchange();
+        world.hosts[PEER].crash();
+        world.set_fees(1, 50, 50);
+        world.mine_to(payment.expiry.plus(GRACE));
+        world.hosts[US].force_close();
+        (0..CONFIRM).for_each(|_| world.block());
+        assert_eq!(world.is_mined(world.funding), is_worth_it, "{sat}");
+    }
+}
