@@ -20,7 +20,7 @@ const AFTERMATH: Duration = Duration::from_secs(10);
 pub(super) const COMMITMENT_COST: usize = 4;
 const CROWD_JOBS: usize = 12;
 /// Time for another host to verify a signature.
-const SHORTLY: Duration = Duration::from_millis(100);
+const SHORTLY: Duration = Duration::from_millis(40);
 
 /// With so many signatures unanswered the peers are the bottleneck, and no job goes ahead of its
 /// turn. The queue then forms here, where it is in order and gathers updates.

@@ -84,7 +84,7 @@ impl Scheduler {
     /// The channel waits to check its peer's signature.
     pub(crate) fn wait_to_check(&mut self, key: ChannelKey, work: Work) {
         let gives_way = self.gives_way(order::check(work, !self.checked.contains(&key)));
-        if self.is_behind() {
+        if self.wants_help() {
             self.line.join_shortly(key, Job::Check, self.now, gives_way);
         } else {
             self.line.join(key, Job::Check, self.now, gives_way);
@@ -193,9 +193,9 @@ impl Scheduler {
         self.line.has_backlog()
     }
 
-    /// Whether the line is so long that a signature can be verified elsewhere while it waits.
-    pub(crate) fn is_behind(&self) -> bool {
-        self.line.is_behind()
+    /// Whether the shard is so short of time that a signature should be verified elsewhere.
+    pub(crate) fn wants_help(&self) -> bool {
+        self.line.is_behind() || self.has_backlog() && self.pacing.is_busy()
     }
 
     /// Whether a few milliseconds matter less than the cost of each write to the store.

@@ -24,7 +24,7 @@ impl Shard {
         }
         if matches!(message, Message::CommitmentSigned(_)) && self.scheduler.has_backlog() {
             let channel = &self.state.links[&key].channel;
-            let claim = self.scheduler.is_behind().then(|| channel.claim(&message)).flatten();
+            let claim = self.scheduler.wants_help().then(|| channel.claim(&message)).flatten();
             let verification = claim.map(|claim| Arc::new(Verification::new(claim)));
             self.turn.output.verifications.extend(verification.iter().map(Arc::downgrade));
             self.scheduler.wait_to_check(key, channel.work());
