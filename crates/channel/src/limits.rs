@@ -147,9 +147,10 @@ impl Limits {
         self.contest_delay_blocks.unwrap_or(scaled as u16)
     }
 
-    /// At 10 sat/vB, full slots both ways add under 2% of the capacity to a commitment's fee.
+    /// A peer can fill the slots both ways, and take any HTLC that is then not worth the commitment's
+    /// fee. At 100 sat/vB they add under 5% of the capacity to that fee.
     pub(crate) fn htlcs_for(&self, capacity: Amount) -> u16 {
-        self.max_htlcs.unwrap_or((capacity.to_sat() / 50_000).clamp(30, MAX_HTLCS.into()) as u16)
+        self.max_htlcs.unwrap_or((capacity.to_sat() / 200_000).clamp(30, MAX_HTLCS.into()) as u16)
     }
 
     pub(crate) fn in_flight_for(&self, capacity: Amount) -> Msat {
@@ -172,8 +173,8 @@ mod tests {
         let limits = Limits::default();
         for (sat, expected) in [
             (100_000, (3, 288, 30, 10_000)),
-            (5_000_000, (6, 500, 100, 12_500)),
-            (25_000_000, (6, 2016, 483, 62_500)),
+            (5_000_000, (6, 500, 30, 12_500)),
+            (25_000_000, (6, 2016, 125, 62_500)),
             (5_000_000_000, (22, 2016, 483, 200_000)),
             (Amount::MAX_MONEY.to_sat(), (144, 2016, 483, 200_000)),
         ] {
@@ -181,6 +182,15 @@ mod tests {
             let (depth, delay) = (limits.confirmations_for(size), limits.contest_delay_for(size));
             let dust = limits.dust_for(size).floor().to_sat();
             assert_eq!((depth, delay, limits.htlcs_for(size), dust), expected);
+        }
+    }
+
+    #[test]
+    fn full_slots_cost_under_a_twentieth_of_a_channel_in_a_spike() {
+        for sat in [6_000_000, 10_000_000, 25_000_000, 100_000_000] {
+            let slots = Limits::default().htlcs_for(Amount::from_sat(sat));
+            let fee = crate::Feerate(100 * 250).fee(2 * 172 * u64::from(slots));
+            assert!(fee.to_sat() < sat / 20, "{fee} of {sat} sat");
         }
     }
 
