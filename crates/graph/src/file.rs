@@ -1,7 +1,8 @@
 //! The graph on disk. It is never synced: a file that is damaged or of another format is dropped.
 
 use std::fs;
-use std::io::{self, Read};
+use std::io::{Read, Write};
+use std::ops::Bound::{self, Excluded, Unbounded};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -9,11 +10,12 @@ use bitcoin::constants::ChainHash;
 use bitcoin::hashes::{Hash, sha256};
 use picket_channel::{NodeId, ShortChannelId};
 
-use crate::{Channel, Graph, Profile};
+use crate::{Channel, Graph, Network, Profile};
 
 /// Change it with any type that is written.
 const FORMAT: &[u8; 16] = b"picket graph 1\n\0";
 const HASH_BYTES: usize = 32;
+const CHANNELS_PER_PAGE: usize = 256;
 
 /// The format, a stamp, the graph, and a hash of those.
 #[derive(Clone)]
@@ -30,40 +32,31 @@ impl File {
     /// Replaces it with another host's, if that is whole.
     pub fn adopt(&self, bytes: &[u8]) -> Result<()> {
         contents(bytes)?;
-        Ok(self.replace(bytes)?)
+        self.replace(|file| Ok(file.write_all(bytes)?))
     }
 
-    pub(crate) fn encode(
-        &self,
-        (graph, sources): (&Graph, &[NodeId]),
-        chain_hash: ChainHash,
-        unix_s: u32,
-    ) -> Vec<u8> {
+    /// Writes a page at a time, so that it takes little memory and the graph waits for no disk.
+    pub(crate) fn save(&self, network: &Network, sources: Vec<NodeId>, unix_s: u32) -> Result<()> {
         let stamp = self.stamp().saturating_add(1).max(unix_s.into());
-        let nodes = graph.all_nodes().iter();
-        let profiles: Vec<_> =
-            nodes.filter_map(|(id, it)| Some((id, it.profile.as_ref()?))).collect();
-        let all = (chain_hash, sources, graph.len(), profiles.len());
-        let write = || {
-            let mut bytes =
-                postcard::to_extend(&all, [&FORMAT[..], &stamp.to_be_bytes()].concat())?;
-            for channel in graph.all_channels() {
-                bytes = postcard::to_extend(&channel, bytes)?;
+        self.replace(|file| {
+            let mut hash = sha256::Hash::engine();
+            let mut write =
+                |bytes: &[u8]| hash.write_all(bytes).and_then(|()| file.write_all(bytes));
+            write(&[&FORMAT[..], &stamp.to_be_bytes()].concat())?;
+            write(&postcard::to_stdvec(&(network.chain_hash, sources))?)?;
+            let mut start = Unbounded;
+            while let Some((page, last)) = network.read(|graph| page(graph, start)) {
+                write(&page)?;
+                start = Excluded(last);
             }
-            profiles.iter().try_fold(bytes, |bytes, profile| postcard::to_extend(profile, bytes))
-        };
-        write().expect("writing to memory succeeds")
+            Ok(file.write_all(sha256::Hash::from_engine(hash).as_byte_array())?)
+        })
     }
 
-    pub(crate) fn save(&self, mut encoded: Vec<u8>) -> io::Result<()> {
-        encoded.extend(sha256::Hash::hash(&encoded).to_byte_array());
-        self.replace(&encoded)
-    }
-
-    fn replace(&self, bytes: &[u8]) -> io::Result<()> {
+    fn replace(&self, write: impl FnOnce(&mut fs::File) -> Result<()>) -> Result<()> {
         let draft = self.0.with_extension("new");
-        fs::write(&draft, bytes)?;
-        fs::rename(draft, &self.0)
+        write(&mut fs::File::create(&draft)?)?;
+        Ok(fs::rename(draft, &self.0)?)
     }
 
     /// The graph, and the peers that it came from.
@@ -79,22 +72,33 @@ impl File {
 
     fn decode(&self, wanted: ChainHash) -> Result<(Graph, Vec<NodeId>)> {
         let bytes = fs::read(&self.0)?;
-        let ((chain_hash, sources, channels, profiles), mut rest): ((ChainHash, _, u64, u64), _) =
+        let ((chain_hash, sources), mut rest): ((ChainHash, _), _) =
             postcard::take_from_bytes(contents(&bytes)?)?;
         ensure!(chain_hash == wanted, "it is of another chain");
         let mut graph = Graph::default();
-        for _ in 0..channels {
-            let (scid, channel): (ShortChannelId, Channel);
-            ((scid, channel), rest) = postcard::take_from_bytes(rest)?;
+        while !rest.is_empty() {
+            let (scid, channel, profiles): (_, Channel, [Option<Profile>; 2]);
+            ((scid, channel, profiles), rest) = postcard::take_from_bytes(rest)?;
+            let ends = channel.ends;
             graph.insert(scid, channel);
-        }
-        for _ in 0..profiles {
-            let (id, profile): (NodeId, Profile);
-            ((id, profile), rest) = postcard::take_from_bytes(rest)?;
-            graph.set_profile(&id, profile);
+            for (id, profile) in ends.iter().zip(profiles) {
+                profile.into_iter().for_each(|profile| graph.set_profile(id, profile));
+            }
         }
         Ok((graph, sources))
     }
+}
+
+/// Some channels, and the last one's id. A node's profile goes with the first of its channels.
+fn page(graph: &Graph, start: Bound<ShortChannelId>) -> Option<(Vec<u8>, ShortChannelId)> {
+    let (mut bytes, mut last) = (Vec::new(), None);
+    for (scid, channel) in graph.all_channels().range((start, Unbounded)).take(CHANNELS_PER_PAGE) {
+        let nodes = channel.ends.map(|id| &graph.all_nodes()[&id]);
+        let profiles = nodes.map(|it| it.profile.as_ref().filter(|_| it.channels[0] == *scid));
+        postcard::to_io(&(scid, channel, profiles), &mut bytes).expect("memory has room");
+        last = Some(*scid);
+    }
+    Some((bytes, last?))
 }
 
 fn contents(bytes: &[u8]) -> Result<&[u8]> {

@@ -64,7 +64,7 @@ pub enum Funding {
 /// A node with at least one channel.
 #[derive(Debug, Default)]
 pub struct Node {
-    channels: Vec<ShortChannelId>,
+    pub(crate) channels: Vec<ShortChannelId>,
     /// What it has announced about itself.
     pub profile: Option<Box<Profile>>,
 }

@@ -96,10 +96,11 @@ impl Source {
         let Step::Listing { since } = self.step else { return };
         let Ok(reply) = ReplyChannelRange::read_from_fixed_length_buffer(&mut body) else { return };
         let mut timestamps = timestamps(body).into_iter().flatten();
+        let own = context.peers.own_channels();
         let oldest = context.unix_s.saturating_sub(STALE_AFTER_S);
         for scid in reply.short_channel_ids.into_iter().map(ShortChannelId) {
             let theirs = timestamps.next();
-            if context.peers.is_own(scid) || theirs.is_some_and(|[a, b]| a.max(b) < oldest) {
+            if own.contains(&scid) || theirs.is_some_and(|[a, b]| a.max(b) < oldest) {
                 continue;
             }
             self.listed += 1;

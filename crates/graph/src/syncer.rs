@@ -1,7 +1,7 @@
 //! Chooses the few peers that the graph is synced from, takes in what they send, and saves it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,9 +10,9 @@ use lightning::ln::msgs::ChannelAnnouncement;
 use picket_channel::{NodeId, ShortChannelId, read};
 use picket_gossip::{Feed, Heard, Tap};
 
+use crate::Network;
 use crate::intake::Forged;
 use crate::source::{Context, Source};
-use crate::{Graph, Network};
 
 const SOURCES: usize = 3;
 /// LDK cannot re-encode every valid message, so a few bad signatures prove nothing.
@@ -25,8 +25,6 @@ const PRUNE_EVERY: Duration = Duration::from_secs(3600);
 /// 50,000, and sooner while the graph is still growing.
 const SAVE_PER_CHANNEL: Duration = Duration::from_millis(6);
 const SAVE_AT_MOST_EVERY: Duration = Duration::from_secs(2);
-/// Messages taken in between two looks at the clock.
-const MESSAGES_PER_STEP: usize = 256;
 
 /// The node's connections. All that is sent passes the gate.
 pub trait Peers {
@@ -38,8 +36,8 @@ pub trait Peers {
     fn send(&self, peer: NodeId, message: Vec<u8>);
     /// Hangs up and dials again, unless that could delay a payment. Returns whether it has.
     fn reconnect(&self, peer: NodeId) -> bool;
-    /// Whether it is one of the node's own channels.
-    fn is_own(&self, scid: ShortChannelId) -> bool;
+    /// The node's own channels.
+    fn own_channels(&self) -> HashSet<ShortChannelId>;
 }
 
 /// Keeps a [`Network`]'s graph up to date. It has no clock and no thread of its own.
@@ -76,23 +74,17 @@ impl Syncer {
         }
     }
 
-    /// Does a little work, and returns whether more is waiting. `now` counts from the first call.
+    /// Takes in one message, and returns whether there was one. `now` counts from the first call.
     pub fn step(&mut self, peers: &dyn Peers, now: Duration, unix_s: u32) -> bool {
         let network = self.network.clone();
         let context = Context { network: &network, peers, now, unix_s };
-        for _ in 0..MESSAGES_PER_STEP {
-            match self.feed.next() {
-                Some((peer, heard)) => self.handle(peer, heard, &context),
-                // Only now can it be said that a source has not answered.
-                None => {
-                    self.sources.values_mut().for_each(|source| source.advance(&context));
-                    self.keep_up(&context);
-                    return false;
-                }
-            }
+        let had_work = self.feed.next().map(|(peer, it)| self.handle(peer, it, &context)).is_some();
+        // Only with nothing waiting can it be said that a source has not answered.
+        if !had_work {
+            self.sources.values_mut().for_each(|source| source.advance(&context));
         }
         self.keep_up(&context);
-        true
+        had_work
     }
 
     fn handle(&mut self, peer: NodeId, heard: Heard, context: &Context) {
@@ -166,9 +158,7 @@ impl Syncer {
         }
         self.saved = Saved { at: context.now, revision, channels };
         let sources = Vec::from_iter(self.sources.keys().copied());
-        let encode =
-            |it: &Graph| network.file.encode((it, &sources), network.chain_hash, context.unix_s);
-        if let Err(error) = network.file.save(network.read(encode)) {
+        if let Err(error) = network.file.save(network, sources, context.unix_s) {
             tracing::warn!(file = %network.file.0.display(), %error, "cannot save the graph");
         }
     }

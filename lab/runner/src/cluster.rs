@@ -94,6 +94,8 @@ pub struct Cluster {
     pub chain: Client,
     /// The channels of the [`Setup`], in its order.
     pub channels: Vec<ChannelInfo>,
+    /// As [`Node::peers_address`].
+    pub peers_address: Option<Ipv4Addr>,
     /// Whether another program runs in Picket's place, whose books the lab cannot read.
     pub(crate) runs_other_node: bool,
     _chain_process: Option<ChainProcess>,
@@ -141,6 +143,7 @@ impl Cluster {
             testbed,
             chain,
             channels,
+            peers_address: setup.node.peers_address,
             runs_other_node: setup.node.other_node.is_some(),
             _chain_process: chain_process,
             _scratch: scratch,

@@ -41,7 +41,7 @@ struct RunArgs {
     #[arg(long, value_name = "SHARE", default_value_t = 1.0, value_parser = share)]
     scale: f64,
     /// Have this go on beside the load. What came of it is the report's last note
-    #[arg(long, value_name = "ACT", conflicts_with = "attach")]
+    #[arg(long, value_name = "ACT")]
     beside: Option<Act>,
     #[command(flatten)]
     options: Options,

@@ -2,10 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use tonic::{Code, Status, Streaming};
+use anyhow::{Result, bail, ensure};
+use tonic::{Code, Response, Status, Streaming};
 
-use super::channels::open_channels;
 use super::output::{Printer, row};
 use super::payments::print_payments;
 use super::session::Session;
@@ -87,11 +86,10 @@ impl Pay {
         let invoice = session.lnd.decode_pay_req(asked.clone()).await?.into_inner();
         let amt = self.amount_sat.unwrap_or_default();
         ensure!(amt != 0 || invoice.num_msat != 0, "the invoice has no amount; give --amount-sat");
-        let channels =
-            if self.from.is_empty() { Vec::new() } else { open_channels(&mut session).await? };
+        let from = find(&mut session, &self.from).await?;
         let request = SendPaymentRequest {
             amt,
-            outgoing_chan_ids: ids(&channels, &self.from)?,
+            outgoing_chan_ids: from.into_iter().map(|(id, _)| id).collect(),
             ..self.limits.request(asked.pay_req, invoice.num_msat.max(amt * 1000))
         };
         print(printer, pay(&mut session, request, hex::decode(invoice.payment_hash)?).await?)
@@ -100,11 +98,12 @@ impl Pay {
 
 impl Rebalance {
     pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
-        let channels = open_channels(&mut session).await?;
-        let (from, to) = (ids(&channels, &self.from)?, find(&channels, &self.to)?);
-        ensure!(!from.contains(&to.chan_id), "--from and --to name the same channel");
+        let mut channels = find(&mut session, &[&self.from[..], &[self.to]].concat()).await?;
+        let (to, peer) = channels.pop().expect("--to was looked up last");
+        let from = Vec::from_iter(channels.into_iter().map(|(id, _)| id));
+        ensure!(!from.contains(&to), "--from and --to name the same channel");
         let invoice = Invoice {
-            memo: format!("Rebalance to {}", short_id::format(to.chan_id)),
+            memo: format!("Rebalance to {}", short_id::format(to)),
             value: self.amount_sat,
             expiry: self.limits.timeout_s + 600,
             ..Default::default()
@@ -112,7 +111,7 @@ impl Rebalance {
         let invoice = session.lnd.add_invoice(invoice).await?.into_inner();
         let request = SendPaymentRequest {
             outgoing_chan_ids: from,
-            last_hop_pubkey: hex::decode(&to.remote_pubkey)?,
+            last_hop_pubkey: hex::decode(peer)?,
             allow_self_payment: true,
             ..self.limits.request(invoice.payment_request, self.amount_sat * 1000)
         };
@@ -127,14 +126,21 @@ pub async fn graph(mut session: Session, printer: Printer<'_>) -> Result<()> {
     printer.print(["nodes", "channels", "capacity_sat", "synced"], [row])
 }
 
-fn find<'a>(channels: &'a [Channel], name: &str) -> Result<&'a Channel> {
-    let id = short_id::parse(name);
-    let found = channels.iter().find(|it| Some(it.chan_id) == id || it.channel_point == name);
-    found.with_context(|| format!("there is no open channel {name:?}; see `picket channels`"))
-}
-
-fn ids(channels: &[Channel], names: &[String]) -> Result<Vec<u64>> {
-    names.iter().map(|name| Ok(find(channels, name)?.chan_id)).collect()
+/// The id of each of these channels of ours, and its peer.
+async fn find(session: &mut Session, names: &[String]) -> Result<Vec<(u64, String)>> {
+    let us = session.lnd.get_info(GetInfoRequest {}).await?.into_inner().identity_pubkey;
+    let mut found = Vec::new();
+    for name in names {
+        let chan_id = short_id::parse(name).unwrap_or_default();
+        let request = ChanInfoRequest { chan_id, chan_point: name.clone() };
+        found.push(match session.lnd.get_chan_info(request).await.map(Response::into_inner) {
+            Ok(edge) if edge.node1_pub == us => (edge.channel_id, edge.node2_pub),
+            Ok(edge) if edge.node2_pub == us => (edge.channel_id, edge.node1_pub),
+            Err(status) if status.code() != Code::NotFound => bail!(status),
+            _ => bail!("there is no open channel {name:?}; see `picket channels`"),
+        });
+    }
+    Ok(found)
 }
 
 /// Sees a payment through a takeover. The node refuses a hash that is in flight or paid, so
@@ -184,9 +190,7 @@ async fn track(session: &mut Session, hash: &[u8]) -> Result<Payment, Status> {
     }
 }
 
-async fn outcome(
-    answer: Result<tonic::Response<Streaming<Payment>>, Status>,
-) -> Result<Payment, Status> {
+async fn outcome(answer: Result<Response<Streaming<Payment>>, Status>) -> Result<Payment, Status> {
     let mut updates = answer?.into_inner();
     while let Some(payment) = updates.message().await? {
         if payment.status() != PaymentStatus::InFlight {
@@ -212,7 +216,7 @@ fn print(printer: Printer<'_>, payment: Payment) -> Result<()> {
             FailureReasonInsufficientBalance => "the channels that may be used cannot send so much",
             FailureReasonNone | FailureReasonError => "the payment failed",
         };
-        bail!("nothing was paid in {attempts} attempts: {why}");
+        bail!("nothing was paid (attempts: {attempts}): {why}");
     }
     print_payments(printer, vec![payment])
 }

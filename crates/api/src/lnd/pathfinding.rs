@@ -1,6 +1,6 @@
 //! `QueryRoutes`, `BuildRoute`, and what attempts have taught.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use picket_channel::{Msat, NodeId, Path, Point, ShortChannelId, Side};
@@ -44,14 +44,21 @@ impl Wish {
     pub fn query(&self, view: &View, amount: Msat) -> Query {
         let (us, tip) = (view.snapshot.node_id, view.snapshot.tip.height);
         let limit = if self.cltv_limit == 0 { MAX_BLOCKS } else { self.cltv_limit.min(MAX_BLOCKS) };
+        let name = |id: &u64| view.with_scid(*id).map_or(ShortChannelId(*id), name);
+        let first_hops: HashSet<_> =
+            self.first_hops.iter().filter(|id| **id != 0).map(name).collect();
         let usable = view.open_channels().filter(|channel| channel.stage == Stage::Active);
         let own = usable.flat_map(|channel| edges(us, channel, self.target == us));
+        // Most requests name their ends, and need two of thousands.
+        let own = own.filter(|edge| match edge.pair[0] == us {
+            true => first_hops.is_empty() || first_hops.contains(&edge.scid),
+            false => self.last_hop.is_none_or(|last| last == edge.pair[0]),
+        });
         let hints = self.hints.iter().filter(|hint| !hint.pair.contains(&us)).copied();
-        let name = |id: &u64| view.with_scid(*id).map_or(ShortChannelId(*id), name);
         Query {
             max_expiry: tip.plus(limit),
             edges: own.chain(hints).collect(),
-            first_hops: self.first_hops.iter().filter(|id| **id != 0).map(name).collect(),
+            first_hops,
             last_hop: self.last_hop,
             ..Query::new(us, self.target, amount, tip.plus(self.final_blocks))
         }

@@ -241,9 +241,7 @@ impl Plan {
 /// What the channels that the query may leave by can send between them.
 fn sendable(query: &Query) -> Msat {
     let own = query.edges.iter().filter(|edge| edge.pair[0] == query.source);
-    let allowed =
-        own.filter(|it| query.first_hops.is_empty() || query.first_hops.contains(&it.scid));
-    allowed.map(|edge| edge.policy.max_htlc).sum()
+    own.map(|edge| edge.policy.max_htlc).sum()
 }
 
 /// Why no other route would help, if the payee itself failed the part.

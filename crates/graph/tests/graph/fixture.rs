@@ -1,7 +1,7 @@
 //! Signed gossip, peers that serve it as each program does, and a chain that has its funding.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -227,8 +227,8 @@ impl Peers for World {
         true
     }
 
-    fn is_own(&self, _: ShortChannelId) -> bool {
-        false
+    fn own_channels(&self) -> HashSet<ShortChannelId> {
+        HashSet::new()
     }
 }
 

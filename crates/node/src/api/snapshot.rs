@@ -8,8 +8,14 @@ use super::CHANNELS_PER_TURN;
 use crate::active::Active;
 
 pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
+    // The last snapshot and the answers made from it are tens of megabytes, which the allocator
+    // would keep for seconds: see `journal/network-graph.md`.
+    // SAFETY: it has no precondition.
+    unsafe { libmimalloc_sys::mi_collect(true) };
     let tip_time = chain.with_state(|chain| chain.tip_time());
     let mut snapshot = workers.ask(0, move |shard| begin(shard, tip_time)).await;
+    let counts = workers.ask_each(|shard| shard.state().links().len()).await;
+    snapshot.channels.reserve(counts.iter().sum());
     for shard in workers.shards() {
         let mut after = None;
         loop {

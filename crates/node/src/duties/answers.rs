@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::routing::get;
 use axum::{Json, Router};
 use picket_channel::Keys;
 use picket_config::Service;
 use picket_mesh::StatusCode;
+use tokio_util::io::ReaderStream;
 
 use super::{conditions, graph};
 use crate::instance::Instance;
@@ -42,7 +44,9 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
         .route(
             "/graph",
             get(async |State(node): Shared| {
-                let file = tokio::fs::read(graph::file(&node.config).0).await;
+                let file = tokio::fs::File::open(graph::file(&node.config).0).await;
+                let file =
+                    file.map(|it| Body::from_stream(ReaderStream::with_capacity(it, 1 << 16)));
                 file.map_err(|error| (StatusCode::NOT_FOUND, error.to_string()))
             }),
         )

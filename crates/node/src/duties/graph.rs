@@ -1,5 +1,6 @@
 //! Keeps the network's graph: the active syncs and checks it, and a standby copies its file.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -10,6 +11,7 @@ use picket_chain::Rpc;
 use picket_channel::{Height, NodeId, ShortChannelId};
 use picket_config::Config;
 use picket_graph::{Auditor, Chain, File, Peers, Syncer, Tap};
+use picket_router::Shard;
 
 use crate::instance::Instance;
 
@@ -20,7 +22,7 @@ const IDLE: Duration = Duration::from_millis(50);
 const SWEEP_EVERY: Duration = Duration::from_secs(8);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 const COPY_EVERY: Duration = Duration::from_secs(2);
-const NICENESS: i32 = 19;
+const NICENESS: i32 = 10;
 
 pub fn file(config: &Config) -> File {
     File(config.node_dir().join("graph"))
@@ -58,6 +60,7 @@ pub fn sync(instance: &Arc<Instance>) {
         if !syncer.step(&Connections(instance), began.elapsed(), unix_s) {
             sleep(IDLE);
         }
+        std::thread::yield_now();
     }
 }
 
@@ -103,7 +106,7 @@ impl Connections<'_> {
     fn on_owner<T: Send + 'static>(
         &self,
         peer: NodeId,
-        job: impl FnOnce(&mut picket_router::Shard) -> T + Send + 'static,
+        job: impl FnOnce(&mut Shard) -> T + Send + 'static,
     ) -> T {
         let workers = &self.0.active.wait().workers;
         self.0.runtime.block_on(workers.ask(workers.directory.shard_of_peer(&peer), job))
@@ -128,8 +131,12 @@ impl Peers for Connections<'_> {
         self.on_owner(peer, move |shard| shard.reconnect_if_idle(peer))
     }
 
-    fn is_own(&self, scid: ShortChannelId) -> bool {
-        self.0.active.wait().workers.directory.find(scid).is_some()
+    fn own_channels(&self) -> HashSet<ShortChannelId> {
+        let ids = |shard: &mut Shard| {
+            Vec::from_iter(shard.state().links().filter_map(|link| link.channel.scid()))
+        };
+        let asked = self.0.active.wait().workers.ask_each(ids);
+        self.0.runtime.block_on(asked).into_iter().flatten().collect()
     }
 }
 

@@ -31,7 +31,8 @@ impl Guests {
 
     pub fn join_as(cluster: &Cluster, peers: Vec<PeerSpec>) -> Result<Self> {
         let testbed = &cluster.testbed;
-        let addressing = Addressing::PortEach { address: LAB_ADDRESS };
+        let addressing =
+            Addressing::PortEach { address: cluster.peers_address.unwrap_or(LAB_ADDRESS) };
         let options = Options {
             // The seed gives the keys, so it must not be the workload's.
             seed: u64::MAX,
