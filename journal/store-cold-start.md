@@ -67,3 +67,31 @@ With no fault at all, three such disks took a payment 8 s, because it needs a do
 - **The history** syncs its folders once, and rests after each slow sync.
 - **The lease had to remember longer.** Commits of 140 ms with one of 650 ms every 1.5 s parked the active 122 times in three minutes, since a slow commit counted
   half after a second. On a disk that is never quick it now counts half after four.
+- **Saving an image** rests as loading does.
+
+## Results
+
+All three disks are capped. Hosts lose power under load and start again 3 to 5 s later, and seconds count from that start. Each row is one power loss.
+
+| Build | Lose power | First answer | First new payment | 99% of channels |
+|---|---|---|---|---|
+| 0.4.0, capped for 30 s before | Two | 15.2 and 20.8 | Over 24.5, when the first old one ended | Not measured |
+| From the log's end, with zeros; capped for 4 minutes before, down for 14 s | Two | 1.7 and 2.7 | 14.7, behind 10,000 | 23.3 |
+| With the lease's longer memory | Two | 1.1 and 1.5 | 6.5 | **10.8** |
+| The same | Two | | 7.0 | **12.1** |
+| The same | All three | 0.8 to 1.8; a state at 6.0 | **13.5** | **19.1** |
+| Resting by who has a state, and the ordered line of [backlogs](backlogs.md) | Two | 1.6 and 2.4 | 5.5 | **11.2** |
+| The same | All three | | **14.0** | The run ended first |
+
+From the third row on, the cap came with the power loss, and the lab's clock began 0.3 to 0.8 s after the start. The second row's hosts also failed payments back, because their
+wallet was empty. The last run ended 12 s after its last fault, with 5,753 payments still under way, which the lab counts as lost. The others lost none.
+
+With no fault, about 3,200 payments were pending on such disks in 0.4.0, 2,000 with the zeros and the mark, and 1,400 with the lease's memory and the resting image. So a payment takes 3.5 s in place of 8.
+
+**The target of 7 s is met only for the first payment, and 10 s is still missed in two ways.**
+
+- *99% of channels.* The store commits 3 s after the start: 1.5 s of about 30 operations, and three syncs. By then 4,000 payments wait, so appends are large, get no zeros, and take
+  500 ms. The sampled payments need a dozen of those. Fewer commits to a payment, or reused files, are what is left.
+- *All three hosts.* Somebody must read a state, which at 22 MB a second is 3 to 7 s before any of the above. Each member could read a third and send it to the others.
+
+Opening the whole log in place of its end holds up that member's appends, usually for under 30 ms but twice for over 2 s. We suspect the file system's 30 s commit, and did not confirm it.

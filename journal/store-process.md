@@ -113,3 +113,19 @@ After a power cut, on a disk capped at 22 operations a second, a member took 15.
 We blamed raft-engine's reads of 16 KB and made them 8 MB. It then took 13.4 to 14.9 s, so that was taken back: the kernel splits the reads
 into about 330 operations either way. Only reading less would help, and the snapshot is as large as the log. A member that has just started
 could answer the others' questions from the end of its log before it has read the rest. [That was done next](store-cold-start.md), and showed this count to be wrong.
+
+## With 5 ms syncs
+
+The target was a median of 11 ms through the node. **It is missed, at 13.3 ms.** That is one run on an otherwise idle virtual machine of 8 cores, which held all three hosts and the peers, at 4,000
+channels and 400 payments a second. The lab's slow disk added 5 ms to every sync. The same disk with no delay gave 4.9 ms, where real files give 2.4 to 3.3.
+
+A forward waits for one commit, and at this rate one is always under way. So it waits for 1.5 syncs, and the floor is 7.5 ms more than with no delay: 12.4 ms on that disk, and
+10 to 11 on real files, which we could not slow by exactly 5 ms. The measured 8.4 ms is within 12% of it.
+
+Several writes in flight were not built. Each disk syncs one group at a time, so they could hide only that last 0.9 ms and part of a round trip. To wait for one sync in place of 1.5, a member would
+also have to run syncs side by side, which raft-engine does not.
+
+## Under systemd
+
+The package was installed under systemd 252, running as the first process of its own namespaces. Its units ran one host, beside two plain members. The node took its floating address, a frozen member was replaced,
+a killed parent was restarted, a stop said goodbye, and a reinstall and a removal left the data. `LimitRTPRIO` could not be checked, since that machine lets nobody raise the limit. Nor was a migration run under it.
