@@ -116,11 +116,11 @@ could answer the others' questions from the end of its log before it has read th
 
 ## With 5 ms syncs
 
-The target was a median of 11 ms through the node. **It is missed, at 13.3 ms.** That is one run on an otherwise idle virtual machine of 8 cores, which held all three hosts and the peers, at 4,000
+The target was a median of 11 ms through the node. **It is missed, at 13.3 and 12.7 ms.** Those are two runs on an otherwise idle virtual machine of 8 cores, which held all three hosts and the peers, at 4,000
 channels and 400 payments a second. The lab's slow disk added 5 ms to every sync. The same disk with no delay gave 4.9 ms, where real files give 2.4 to 3.3.
 
 A forward waits for one commit, and at this rate one is always under way. So it waits for 1.5 syncs, and the floor is 7.5 ms more than with no delay: 12.4 ms on that disk, and
-10 to 11 on real files, which we could not slow by exactly 5 ms. The measured 8.4 ms is within 12% of it.
+10 to 11 on real files, which we could not slow by exactly 5 ms. The measured 7.8 and 8.4 ms are within 12% of it.
 
 Several writes in flight were not built. Each disk syncs one group at a time, so they could hide only that last 0.9 ms and part of a round trip. To wait for one sync in place of 1.5, a member would
 also have to run syncs side by side, which raft-engine does not.
