@@ -1,5 +1,6 @@
 //! A model of a backlog: BOLT 2's exchange with LDK's habits, and four workers' CPU time.
-//! `rustc -O --edition 2024 model.rs && ./model [search]`. `journal/backlog-order.md` has the results.
+//! Build it with `rustc -O --edition 2024`. Give it nothing for the plain orders, a seed to search, or
+//! a policy's nine numbers. `WINDOW` limits the unanswered signatures. See `journal/backlog-order.md`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
