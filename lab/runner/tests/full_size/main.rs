@@ -2,10 +2,14 @@
 //! at a time.
 
 mod aged_store;
+#[path = "../payments/client.rs"]
+#[allow(dead_code, reason = "only the connection is used here")]
+mod client;
 mod cold_takeover;
 mod freeze;
 mod full_channels;
 mod history;
+mod policy_pass;
 mod workloads;
 mod write_pressure;
 
