@@ -35,6 +35,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// How long a standby that does not know a token waits, in case its log is about to show it.
 const NEW_TOKEN_WITHIN: Duration = Duration::from_millis(500);
+/// The news of a handover may overtake an answer that was sent before it.
+const LAST_ANSWER_WITHIN: Duration = Duration::from_millis(250);
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Dispatcher {
@@ -251,6 +253,9 @@ impl Dispatcher {
         let superseded = async {
             while self.epoch() == Some(epoch) {
                 sleep(LOOK_AGAIN_AFTER).await;
+            }
+            if !call.may_be_repeated() {
+                sleep(LAST_ANSWER_WITHIN).await;
             }
         };
         tokio::select! {

@@ -26,9 +26,16 @@ fn a_tool_reprices_every_channel_through_a_standby() {
                     ..<_>::default()
                 };
                 let (chan_point, fee_rate_ppm, time_lock_delta) = (Some(point), 321, 80);
-                let request =
-                    PolicyUpdateRequest { chan_point, fee_rate_ppm, time_lock_delta, ..<_>::default() };
-                assert_eq!(lnd.update_channel_policy(request).await.unwrap().get_ref().failed_updates, []);
+                let request = PolicyUpdateRequest {
+                    chan_point,
+                    fee_rate_ppm,
+                    time_lock_delta,
+                    ..<_>::default()
+                };
+                assert_eq!(
+                    lnd.update_channel_policy(request).await.unwrap().get_ref().failed_updates,
+                    []
+                );
             }
             println!("{} channels took {:?}", scenario.channels.len(), began.elapsed());
 
