@@ -40,7 +40,10 @@ impl Member {
                 );
             }
             (Order::DiskNotRestored, _) if self.recovery.has_forgotten() => {
-                return Err("this disk is known to be empty or old");
+                return Err(
+                    "this disk is known to be empty or old. Bring the missing host back, or read \
+                     `picket store override --help`",
+                );
             }
             (Order::DiskNotRestored, Some(Waiting::Unvouched { .. })) => {
                 self.recovery.assume(self.standing());
