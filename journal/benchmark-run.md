@@ -184,3 +184,9 @@ Done after 41.5 minutes.
 | refusing-peers | passed | 0.665 | 0.355 | 0 | 2 | 5.508 | 38.623 | 400 | 4.292 | 115 | 89.281 | none | 3198 |
 
 Done after 44.8 minutes.
+
+## In parts, and in 35 minutes
+
+With eight series of takeovers and the LDK hub, the run had grown to 80 minutes. The hub moved to `experiments/`, and the rate is searched on four and eight cores only. Overload, neighbours and
+the other paths are commands of their own. Shorter rests would have cut the series, but undialable peers need 8 s to return, so two series run side by side, on 16 cores each.
+Their figures are thus not those of a whole machine: 0.3.0's 99% of channels after a host loss took 1.03 s so, and 0.85 s on 32 cores.

@@ -32,7 +32,7 @@ itself, so the log's thread, which shares one with the node's workers, may fare 
 
 A quarter of the simulation's seeds use 200 ms, and a quarter 300.
 
-## Why the default is 300 ms
+## Why the default of 0.4.0 was 300 ms
 
 The bar is an hour on busy 4-core hosts with no false takeover, and the runs above are a quarter of that, at a quarter of the peak rate. So 300 ms was
 made the default before the [independent check](../docs/check.md), to be taken back if that saw a false takeover. It saw none, in an hour of
@@ -46,6 +46,25 @@ Set 200 on dedicated hosts with quick disks, and watch `parkings_total`.
 ## The lease at 200 ms
 
 At 300 ms the epoch began after 0.34 s, and the target for the first forward is 0.35. No work after the epoch could make up for that.
+
+### An hour on overloaded hosts
+
+Two clusters of separate 4-core virtual machines ran side by side for 3,630 s, with 4,000 channels, 420 payments a second, no fault and the lease fixed at 200 ms. On each host four other
+services kept every core busy, with bursts of 16 more processes: a load average of 10 to 20, and 2 to 6% of the time withheld. That starved the workers, so it is worse than a host in use.
+The clusters differed in one thing, the priority of the thread that renews.
+
+| That thread | False takeovers | Parkings | Parking took | Its longest pause | Renewals with under 120 / 90 / 60 ms left | Through the node, p50 |
+|---|---|---|---|---|---|---|
+| Ordinary | **2** | 7 | 9 to 46 ms | 99 ms, and two that killed it | 656 / 39 / 10 | 0.5 s |
+| Real-time | 0 | 5, in three bursts | 7 to 9 ms | 68 ms | 18 / 12 / 6 | 1.9 s |
+
+Every safety count was 0, and no payment was failed. With the priority, the margin against a false takeover is the lease less that pause and a renewal: about 100 ms.
+There was none against parking, because commits took up to 171 ms on a store of ordinary priority. So two rules were added after these runs, and both only lengthen the lease, to the 300 ms of 0.4.0:
+
+- for an hour after a renewal that comes with under 90 ms left. The first came at minute 7, and the parkings at minutes 33 and 36;
+- always, if the priority is refused.
+
+A noisy host thus gets the old lease, and misses the target of 0.35 s. No hour was run with these rules. We did not trace why the second cluster's payments were slower.
 
 ### Where the time goes
 
