@@ -60,7 +60,20 @@ as bitcoind takes to serve tens of thousands of blocks. Standbys copy the active
 ## Cost beside the peak
 
 `picket-lab run workloads/peak.toml --beside graph` syncs the graph from two peers, and runs `picket rebalance`
-about twice a second.
+once or twice a second. Once the graph is whole, every other rebalance tries made-up nodes until no route is left.
+These runs were made in turn on three 8-core hosts with 16 workers, and the lab on a fourth machine.
+
+| | Alone | Beside the act |
+|---|---|---|
+| Through the node, p50, ms | 8.7, 10.6 | 7.4, 8.9, 11.8 |
+| The same, p99 | 25.5, 30.7 | 21.8, 25.0, 35.7 |
+| The active's peak memory, MB | 144, 144 | 228, 222, 231 |
+| Payments failed by the node | 0 | 0 |
+| The sync, s | | 19.9, 18.7, 19.6 |
+| Rebalances paid | | 67, 73, 57 |
+
+The network between these hosts puts p50 over the workload's 5 ms with or without the act, and varies more than
+the act does.
 
 **Memory.** The first version took 244 to 282 MB against 128 alone, with 8 workers. The guess was the graph. By
 itself the sync added 40 MB, and the rebalances 63: each makes the API copy all 4,000 channels, and the
