@@ -9,7 +9,6 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
-use futures_util::TryFutureExt;
 use http_body_util::BodyExt;
 use picket_config::{Config, HostId, Service};
 use picket_log::{Epoch, Head, Role};
@@ -207,13 +206,15 @@ impl Dispatcher {
         request: Request<tonic::body::Body>,
         action: Option<Begun>,
     ) -> Result<Response, Status> {
-        let answer = self.local.clone().oneshot(request).and_then(async |response| {
+        let routed = self.local.clone().oneshot(request);
+        let answer = async move {
+            let Ok(response) = routed.await;
             if let Some(action) = action {
                 action.end(Status::from_header_map(response.headers())).await;
             }
-            Ok(response)
-        });
-        let Ok(response) = if call == Call::Set {
+            response
+        };
+        let response = if call == Call::Set {
             let turn = self.setting.clone().lock_owned().await;
             // The turn lasts until the change is made, even if the caller hangs up.
             let in_turn = async move { (answer.await, turn).0 };
