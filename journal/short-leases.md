@@ -64,7 +64,8 @@ There was none against parking, because commits took up to 171 ms on a store of 
 - for an hour after a renewal that comes with under 90 ms left. The first came at minute 7, and the parkings at minutes 33 and 36;
 - always, if the priority is refused.
 
-A noisy host thus gets the old lease, and misses the target of 0.35 s. No hour was run with these rules. We did not trace why the second cluster's payments were slower.
+A noisy host thus gets the old lease, and misses the target of 0.35 s. No hour was run with these rules. We did not trace why the second cluster's payments were slower. The priority
+does not seem to be the cause: at 2,000 a second on four cores of a loaded machine, three runs each in turn took 1.54 to 1.59 ms of CPU an attempt and 63 to 84 ms at p50 with it, and 1.50 to 1.58 and 76 to 90 without.
 
 ### Where the time goes
 

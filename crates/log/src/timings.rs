@@ -98,9 +98,10 @@ impl Timings {
         self.park_ahead + self.renew
     }
 
-    /// Twice `resend` is still well short of the time that makes the store slow, or standbys probe.
+    /// How long a larger batch may take. Two such commits make no renewal late, and with less a
+    /// store 30 ms away would never get one.
     pub(crate) fn quick_commit(&self) -> Duration {
-        2 * self.resend
+        (2 * self.resend).max(Duration::from_millis(48))
     }
 
     /// A term must outlast its own `commit` and the next, with one more to spare.
