@@ -24,3 +24,4 @@ pub use pulse::Pulse;
 pub use service::{Options, Service};
 pub use source::{ChainInfo, Rpc, probe};
 pub use state::{Balance, Close, State};
+pub use wallet::descriptors;

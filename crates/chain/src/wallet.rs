@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Result, anyhow};
+use bdk_wallet::descriptor::calc_checksum;
 use bdk_wallet::template::Bip84;
 use bdk_wallet::{KeychainKind, SignOptions};
 use bitcoin::absolute::LockTime;
@@ -20,6 +21,16 @@ use picket_onchain::Input;
 use crate::State;
 
 const KEYCHAINS: [KeychainKind; 2] = [KeychainKind::External, KeychainKind::Internal];
+
+/// The wallet's private descriptors, for deposits and for change, as bitcoind imports them.
+pub fn descriptors(seed: &[u8; 32], network: Network) -> [String; 2] {
+    let master = Xpriv::new_master(network, seed).expect("any 32 bytes are a BIP 32 seed");
+    let coin_type = u8::from(network != Network::Bitcoin);
+    KEYCHAINS.map(|keychain| {
+        let body = format!("wpkh({master}/84h/{coin_type}h/0h/{}/*)", keychain as u8);
+        format!("{body}#{}", calc_checksum(&body).expect("it is ASCII"))
+    })
+}
 
 pub(crate) struct Wallet {
     master: Xpriv,
@@ -171,5 +182,24 @@ impl Wallet {
         let is_final = self.bdk.finalize_psbt(&mut psbt, SignOptions::default()).unwrap_or(false);
         assert!(is_final, "the wallet signs for every coin that it lists");
         psbt.extract_tx_unchecked_fee_rate()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_descriptors_have_checksums_and_name_the_wallets_addresses() {
+        let (seed, network) = ([7; 32], Network::Regtest);
+        let [deposits, change] = descriptors(&seed, network);
+        assert!(deposits.contains('#') && change.contains('#'));
+        // Parsing verifies a checksum.
+        let imported = bdk_wallet::Wallet::create(deposits, change).network(network);
+        let imported = imported.create_wallet_no_persist().unwrap();
+        let own = Wallet::load(&seed, network, &State::default()).bdk;
+        for keychain in KEYCHAINS {
+            assert_eq!(imported.peek_address(keychain, 3), own.peek_address(keychain, 3));
+        }
     }
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::address::NetworkUnchecked;
-use bitcoin::bip32::Xpriv;
 use bitcoin::{Address, Amount, BlockHash, Network, Script};
 use picket_chain::Rpc;
 use picket_channel::{Height, Keys};
@@ -63,8 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     match args.command {
         Command::CloseAll(args) => close_all(&config, network, args),
         Command::Wallet => {
-            let master = Xpriv::new_master(network, config.seed()?.expose())?;
-            println!("wpkh({master}/84h/1h/0h/0/*)\nwpkh({master}/84h/1h/0h/1/*)");
+            println!("{}", picket_chain::descriptors(config.seed()?.expose(), network).join("\n"));
             Ok(())
         }
     }
