@@ -10,6 +10,8 @@ from upgrade import STEP_S
 FIRST_BASE_MSAT = 1000
 # A shared setting that this load does not feel, and its default.
 SETTING, FIRST_SETTING = "channels.max_own_delay_blocks", 2016
+# Two callers pay each invoice, and one of them is told this.
+RIVAL_WAS_FIRST = ("payment is in transition", "invoice is already paid")
 
 
 def fee_changes_hold(record: Record) -> Result:
@@ -76,11 +78,12 @@ def any_host_answers(record: Record) -> Result:
     whole = spans(record, lambda stretch: stretch.faults == 0)
     starts = [fault.start for fault in faults(record)]
     result = Result()
-    for what in ("fees", "set fee", "address", "forwards", "history", "opening", "withdrawal"):
+    reads = ("fees", "forwards", "history", "balance", "invoice state")
+    for what in (*reads, "set fee", "address", "opening", "withdrawal", "invoice", "pay"):
         for call in record.calls[what]:
             since = call.start - LIMIT_S
             is_whole = any(start <= since and call.end <= end for start, end in whole)
             if is_whole and not any(since <= at <= call.end for at in starts):
                 failure = f"{what} on {call.host} at {record.when(call.start)}: {call.error}"
-                result.expect(call.error is None, failure)
+                result.expect(call.error is None or call.error.endswith(RIVAL_WAS_FIRST), failure)
     return result

@@ -10,11 +10,13 @@ import itertools
 import json
 import os
 import random
+import socket
 import subprocess
 import sys
 import threading
 import time
 import tomllib
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -23,13 +25,15 @@ from typing import Any
 import bitcoind
 import upgrade
 from api import FIRST_SETTING, SETTING
-from record import short_id
+from own import AMOUNT_SAT
+from record import Json, short_id
 from wallet import PAYEE
 
 HOSTS = (1, 2, 3)
 HEALTH_PORT = 9736
 FEE_WRITERS = 4
 PARTNERS = 10
+TRADERS = 4
 CLOSE_EVERY_S = 40
 WALLET_EVERY_S = 15
 # An HTLC expires in 1,500 blocks. A run of twice this long closes nothing in its last stretch,
@@ -57,6 +61,13 @@ class Client:
         self.priced, self.spare = routers[:FEE_WRITERS], routers[FEE_WRITERS:-PARTNERS]
         # These stay open, so their peers stay connected and can be offered more channels.
         self.partners = routers[-PARTNERS:]
+        # The node's own payments use these. Each is its peer's only channel, and stays open.
+        counts = Counter(c["peer"] for c in start["channels"])
+        only = {short_id(c["short_id"]) for c in start["channels"] if counts[c["peer"]] == 1}
+        self.traders = [channel for channel in self.spare if channel in only][:TRADERS]
+        self.spare = [channel for channel in self.spare if channel not in self.traders]
+        self.numbers = {short_id(c["short_id"]): i for i, c in enumerate(start["channels"])}
+        self.is_upgraded = threading.Event()
         self.choosing = threading.Lock()
         self.amounts = itertools.count(100_001)
 
@@ -78,13 +89,19 @@ class Client:
         return parse(self.command(*words, "--csv")[0])
 
     def call(
-        self, what: str, *words: str, keep: Callable[[Rows], Any] = list, asked: object = None
-    ) -> bool:
-        host, start = random.choice(HOSTS), time.time()
+        self,
+        what: str,
+        *words: str,
+        keep: Callable[[Rows], Any] = list,
+        asked: object = None,
+        host: int | None = None,
+    ) -> Json:
+        """The answer, or None after an error."""
+        host, start = host or random.choice(HOSTS), time.time()
         output, error = self.command(*words, "--csv", "--host", str(host))
         answer = None if error else keep(parse(output))
         self.note(what, host, start, asked=asked, answer=answer, error=error)
-        return error is None
+        return answer
 
     def fetch(self, what: str, host: int, path: str, read: Callable[[int, str], object]) -> None:
         start = time.time()
@@ -143,6 +160,63 @@ class Client:
             if reserve := int(row.get("reserve_sat") or 0):
                 sat = int(row["confirmed_sat"]) + int(row["unconfirmed_sat"]) - reserve // 10
                 self.call("overdraft", "wallet", "send", PAYEE, str(sat), asked=sat)
+
+    def ask_peer(self, verb: str, channel: str, what: object) -> list[str]:
+        with socket.socket(socket.AF_UNIX) as lab:
+            lab.connect(str(self.folder / "peers"))
+            lab.sendall(f"{verb} {self.numbers[channel]} {what}\n".encode())
+            return lab.makefile().readline().split()
+
+    def receive(self, channel: str) -> bool:
+        """The peer pays a new invoice, and sometimes twice at once, or again afterwards."""
+        if not (made := self.call("invoice", "invoice", str(AMOUNT_SAT), "--expiry", "30d")):
+            return False
+        name, invoice = made[0]["hash"], made[0]["invoice"]
+        for _ in range(random.choice([1, 1, 2])):
+            self.ask_peer("pay", channel, invoice)
+        while time.time() < self.load_end - 10:
+            time.sleep(0.3)
+            state = self.call("invoice state", "invoices", name, asked=name)
+            is_paid = bool(state) and state[0]["state"] == "paid"
+            if random.random() < 0.2 and time.time() < self.load_end - 5:
+                self.ask_peer("pay", channel, invoice)
+            if is_paid:
+                return True
+        return False
+
+    def pay(self, channel: str, is_payable: bool) -> None:
+        """Two callers pay one invoice at about the same time, and repeat that until it is paid."""
+        start = time.time()
+        verb, what = ("invoice", "pay") if is_payable else ("unpayable", "pay in vain")
+        name, invoice = self.ask_peer(verb, channel, AMOUNT_SAT * 1000)
+        self.note("bill", HOSTS[0], start, answer=name)
+        words = "pay", invoice, "--timeout-s", "20"
+        while time.time() < self.load_end - 10:
+            again = partial(self.call, "pay again", *words, asked=name)
+            rival = threading.Timer(random.uniform(0, 0.4), again)
+            rival.start()
+            self.call(what, *words, asked=name)
+            state = self.call("payment state", "payments", name, asked=name)
+            rival.join()
+            if not is_payable or (state and state[0]["status"] == "succeeded"):
+                return
+            what = "pay again"
+
+    def trade(self, channel: str) -> None:
+        """Pays back what it received, so that the lab's own ledger stays right."""
+        if self.is_upgraded.is_set() and self.receive(channel):
+            if random.random() < 0.25:
+                self.while_loaded(partial(self.pay, channel, False))
+            self.while_loaded(partial(self.pay, channel, True))
+
+    def read_balance(self) -> None:
+        """Earlier releases know no books and no invoices, so this also waits for the upgrade."""
+        if self.is_upgraded.is_set():
+            self.call("balance", "balance")
+        else:
+            version = self.command("--version")[0].split()[-1]
+            if [row["version"] for row in self.rows("status")] == [version] * len(HOSTS):
+                self.is_upgraded.set()
 
     def reorganise(self) -> None:
         """Takes back the next block that has a transaction, once the node has had time to see it.
@@ -214,7 +288,7 @@ class Client:
         self.upgrade_host(second)
         self.upgrade_host(last)
 
-    def read_forwards(self, what: str, *span: str) -> bool:
+    def read_forwards(self, what: str, *span: str) -> Json:
         columns = ("time", "from", "to", "amount_msat", "fee_msat")
         return self.call(
             what, "forwards", *span, keep=lambda rows: [[r[c] for c in columns] for r in rows]
@@ -222,16 +296,24 @@ class Client:
 
     def read_books(self) -> bool:
         columns = ("local_sat", "htlcs", "capacity_sat")
-        return (
-            self.call("history", "history")
-            and self.call("fees", "fees", keep=self.own_fees)
-            and self.call(
+        answers = [
+            self.call("history", "history"),
+            self.call("fees", "fees", keep=self.own_fees),
+            self.call(
                 "last channels",
                 "channels",
                 keep=lambda rows: {r["channel"]: [int(r[c]) for c in columns] for r in rows},
-            )
-            and self.read_forwards("last forwards", *ALL_TIME)
-        )
+            ),
+            self.call("last balance", "balance"),
+            self.call("last export", "export", "--summary"),
+            *(
+                self.call(f"last {what}", what, "--last", "1000000", host=host)
+                for what in ("payments", "invoices")
+                for host in HOSTS
+            ),
+            self.read_forwards("last forwards", *ALL_TIME),
+        ]
+        return None not in answers
 
     def repeat(self, pause_s: float, act: Callable[[], object]) -> None:
         while not self.stopped.wait(pause_s * random.uniform(0.5, 1.5)):
@@ -252,6 +334,11 @@ class Client:
             (3 * fee_pause_s, partial(self.lower_setting, itertools.count(1))),
             (2, partial(self.call, "address", "wallet", "address")),
             (3, partial(self.read_forwards, "forwards", "--since", "2s")),
+            (3, self.read_balance),
+            *(
+                (0.5, partial(self.while_loaded, partial(self.trade, channel)))
+                for channel in self.traders
+            ),
             (20, partial(self.call, "history", "history")),
             (close_pause_s, partial(self.close, "close", "--force")),
             (close_pause_s, partial(self.close, "agreed close")),

@@ -8,6 +8,7 @@ import availability
 import closes
 import epochs
 import money
+import own
 import penalties
 import service
 import state
@@ -48,6 +49,11 @@ CHECKS: dict[str, Callable[[Record], Result]] = {
     "A withdrawal leaves the reserve": wallet.keeps_reserve,
     "Each deposit address is new": api.addresses_are_new,
     "The forwarding ledger is exact": money.ledger_is_exact,
+    "An own payment is sent at most once, and ends": own.pays_once,
+    "Every host tells a payment's true outcome": own.outcomes_are_true,
+    "An invoice is paid at most once": own.receives_once,
+    "No invoice or receipt is lost": own.keeps_receipts,
+    "The books agree with the wire and the chain": own.books_agree,
     "Any host answers": api.any_host_answers,
     "Only the holder is healthy as the active": epochs.health_is_true,
 }

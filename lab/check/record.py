@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from chain import FAUCET, parse
-from wire import NODE, Channel, Wire
+from wire import NODE, Channel, Htlc, Wire
 
 FORMAT = 1
 
@@ -50,6 +50,7 @@ class Record:
         self.opened = [c for c in self.wire.channels.values() if c.funder == NODE]
         for channel in self.opened:
             channel.name, channel.facts = channel.funding, {"closure": None, "steady": False}
+        self.set_own_apart()
         self.hosts = sorted({call.host for call in self.calls["epoch"]})
         self.slow_peers = {c.facts["peer"] for c in self.channels if c.facts["slow"]}
         sent = (b for b in self.end["broadcasts"] if FAUCET.hex() not in b["hex"])
@@ -57,6 +58,18 @@ class Record:
         confirmed = (tx for tx in self.transactions if tx.height is not None)
         self.spenders = {outpoint: tx for tx in confirmed for outpoint in tx.inputs}
         self.by_node = {tx.txid for tx in self.transactions if tx.host}
+
+    def set_own_apart(self) -> None:
+        """The node's own payments and receipts are no forwards, and count as no service."""
+        wire = self.wire
+        bills = (call.answer for call in self.answered("bill"))
+        self.paid = {name: wire.outgoing.pop(name[:16], []) for name in bills}
+        self.received: dict[str, list[Htlc]] = {
+            call.answer[0]["hash"]: [] for call in self.answered("invoice")
+        }
+        last = (wire.incoming.pop(name[:16], None) for name in self.received)
+        for htlc in [*wire.repeated, *filter(None, last)]:
+            self.received.get(htlc.whole_hash.hex(), []).append(htlc)
 
     def answered(self, what: str) -> list[Call]:
         return [call for call in self.calls[what] if call.error is None]

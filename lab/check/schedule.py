@@ -104,6 +104,15 @@ def slow_quorum(at_s: float) -> list[Json]:
     ]
 
 
+def slow_start(at_s: float) -> list[Json]:
+    """Two hosts lose power, and start again on slow disks."""
+    return [
+        fault(at_s, "slow_disk", "host", 1, 2, for_s=45, sync_ms=400),
+        fault(at_s + 8, "power_loss", "host", 2, for_s=4),
+        fault(at_s + 9, "power_loss", "host", 1, for_s=5),
+    ]
+
+
 def damaged_files(at_s: float) -> list[Json]:
     """Bits flip in a member's files and then in a standby's, and each is needed soon after."""
     return [
@@ -119,6 +128,7 @@ CASES = {
     damaged_files: 310,
     uplink: 400,
     slow_quorum: 600,
+    slow_start: 680,
     two_voters: 760,
     cold_quorum: 980,
 }

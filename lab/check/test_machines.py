@@ -16,7 +16,7 @@ from schedule import OUTSIDE
 from services import Service, send
 from strike import soon
 
-SECONDS = 1200
+SECONDS = 1260
 # Starts its child again whenever that ends, as both of Picket's supervisors do.
 SUPERVISOR = "import subprocess\nwhile True: subprocess.run(['sleep', '60'])"
 

@@ -1,9 +1,10 @@
 """Each check passes on a true record, and fails on the same record with one breach written in.
 
-`sample.tar.xz` is the record of `run --seed 3 --seconds 170 --lab "--scale 0.02"`, less
+`sample.tar.xz` is the record of `run --seed 10 --seconds 170 --lab "--scale 0.02"`, less
 pings, gossip, and the peers' own signatures and secrets.
 """
 
+import hashlib
 import io
 import json
 import tarfile
@@ -179,11 +180,11 @@ class Breaches(Doctored):
         self.caught_by(money.fails_no_payment)
 
     def test_an_htlc_that_was_paid_out_and_never_claimed(self) -> None:
-        cut = self.doctored()
-        waiting = (h for h, f in closes.fates_on_chain(cut).items() if f is closes.Fate.WAITING)
-        [outgoing] = next(filter(None, (cut.wire.outgoing.get(htlc.hash) for htlc in waiting)))
-        outgoing.settled = True
-        self.assertTrue(closes.payments_end(cut).breaches)
+        claimed = (h for h, f in closes.fates_on_chain(TRUE).items() if f is closes.Fate.CLAIMED)
+        incoming = next(htlc for htlc in claimed if htlc is TRUE.wire.incoming[htlc.hash])
+        proof = hashlib.new("ripemd160", incoming.whole_hash).hexdigest()
+        self.never_broadcast({b["txid"] for b in self.end["broadcasts"] if proof in b["hex"]})
+        self.assertIn(incoming.hash, "".join(closes.payments_end(self.doctored()).breaches))
 
     def test_an_htlc_that_was_paid_out_on_chain_and_never_collected(self) -> None:
         cut = self.doctored()

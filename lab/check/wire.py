@@ -106,6 +106,8 @@ class Wire:
         self.connections: dict[str, Connection] = {}
         self.incoming: dict[str, Htlc] = {}
         self.outgoing: dict[str, list[Htlc]] = defaultdict(list)
+        self.repeated: list[Htlc] = []  # Incoming ones, each followed by another of its hash.
+        self.preimages: dict[str, float] = {}  # When each that the node had not bought first left.
         self.breaches: dict[str, list[tuple[float, Channel, str]]] = defaultdict(list)
         self.seen: Counter[str] = Counter()
         self._opening: dict[str, Channel] = {}
@@ -142,6 +144,13 @@ class Wire:
                 self._revoke(at, host, channel, stream)
             else:
                 stream.unsigned.append((kind, body, at))
+                if (kind, sender) == (FULFILL, NODE):
+                    self._give_preimage(at, bytes.fromhex(body[16:]))
+
+    def _give_preimage(self, at: float, preimage: bytes) -> None:
+        """It counts as soon as it leaves, signed or not."""
+        if (name := sha256(preimage).hexdigest()[:16]) not in self.outgoing:
+            self.preimages.setdefault(name, at)
 
     def _open(self, sender: str, kind: str, name: str, body: bytes) -> None:
         if kind == OPEN:
@@ -212,6 +221,7 @@ class Wire:
             if sender == NODE:
                 self.outgoing[htlc.hash].append(htlc)
             else:
+                self.repeated += filter(None, [self.incoming.get(htlc.hash)])
                 self.incoming[htlc.hash] = htlc
             return htlc
         ended = channel.sides[OTHER[sender]].htlcs.pop(number, None)

@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
+use lightning::bolt11_invoice::Bolt11Invoice;
 use lightning::chain::BestBlock;
 use mio::{Poll, Waker};
 use picket_simchain::Client;
@@ -185,6 +186,21 @@ impl Swarm {
         assert!(earlier.is_none(), "payment id {} was used before", payment.id.0);
         let payer = self.shared.peer_of(payment.from);
         self.shard_of(payer).tell(move |shard| shard.pay(payer, payment, now));
+    }
+
+    /// An invoice of a channel's peer. Unless it `is_payable`, the peer fails its payments.
+    pub fn invoice(
+        &self,
+        of: ChannelIndex,
+        amount_msat: u64,
+        is_payable: bool,
+    ) -> Result<Bolt11Invoice, Error> {
+        self.ask(of, move |peer| peer.invoice(amount_msat, is_payable))
+    }
+
+    /// Offers the node one HTLC for its invoice, and returns at once. No observation follows it.
+    pub fn pay_invoice(&self, by: ChannelIndex, invoice: Bolt11Invoice) -> Result<(), Error> {
+        self.ask(by, move |peer| peer.pay_invoice(by, &invoice))
     }
 
     /// Ends one payment's hold now, or cancels it if it has not begun.

@@ -3,6 +3,7 @@
 mod channels;
 mod cheating;
 mod connections;
+mod invoices;
 mod messages;
 mod onchain;
 mod paying;
@@ -228,7 +229,10 @@ impl Peer {
 
     fn handle(&mut self, event: LdkEvent) {
         match event {
-            LdkEvent::PaymentClaimable { payment_hash, .. } => self.hold(payment_hash),
+            LdkEvent::PaymentClaimable { payment_hash, purpose, .. } => match purpose.preimage() {
+                Some(preimage) => self.stir().manager.claim_funds(preimage),
+                None => self.hold(payment_hash),
+            },
             LdkEvent::HTLCHandlingFailed {
                 failure_type: HTLCHandlingFailureType::Receive { payment_hash },
                 ..

@@ -18,7 +18,7 @@ use crate::{Answer, ChannelIndex, MAX_HTLCS, Message, Outcome, Outgoing, Payment
 
 /// The wait after LDK itself finds no room for a payment.
 const RETRY_WAIT: Duration = Duration::from_millis(100);
-const INVOICE_LIFE_S: u32 = 30 * 86_400;
+pub(super) const INVOICE_LIFE_S: u32 = 30 * 86_400;
 /// LDK forgets a settled payment only some timer ticks later, and walks all that it remembers on
 /// every turn. So the timer runs by payments, not by the clock.
 const PAYMENTS_PER_TICK: u64 = 32;

@@ -11,7 +11,9 @@ use crate::{Answer, Step};
 impl Peer {
     /// Starts the hold of a payment that is locked in.
     pub(super) fn hold(&mut self, hash: PaymentHash) {
-        let Some(payment) = self.shared().payment(&hash) else { return };
+        let Some(payment) = self.shared().payment(&hash) else {
+            return self.stir().manager.fail_htlc_backwards(&hash);
+        };
         self.step(payment.id, Step::Held);
         self.holding.insert(hash, payment);
         let (now, holds_end) = (Instant::now(), *self.shared().holds_end.lock());

@@ -5,6 +5,7 @@ mod cheats;
 mod driver;
 mod faults;
 mod floor;
+mod invoices;
 mod progress;
 mod recorder;
 mod sampling;
@@ -138,12 +139,16 @@ fn record(
     record.costs.set_up = -clock.seconds(began);
     let lab_cpu = ProcessTime::now();
     let (cluster, population) = (&cluster, &population);
+    let requests = transcript.as_ref().map(Transcript::listen).transpose()?;
     let client = match &transcript {
         Some(transcript) => transcript.begin(cluster, &record, clock, options.client.as_deref())?,
         None => None,
     };
     let (readings, refused_cheats) = thread::scope(|scope| {
         scope.spawn(|| beside(cluster, clock.0));
+        if let Some(requests) = requests {
+            scope.spawn(|| invoices::serve(requests, &cluster.swarm, clock, workload.duration_s));
+        }
         let faults = scope.spawn(|| faults::strike(cluster, workload, clock, &inputs));
         let cheats =
             scope.spawn(|| cheats::broadcast(cluster, workload, population, clock, &inputs));

@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -68,6 +69,15 @@ impl Transcript {
         self.write(|wire| {
             writeln!(wire, "{at:.4} {connection:x} {host} {sender} {kind} {channel} x{rest}")
         });
+    }
+
+    /// The socket on which the client asks peers to give and pay invoices.
+    pub fn listen(&self) -> Result<UnixListener> {
+        let path = self.folder.join("peers");
+        let listener = UnixListener::bind(&path)
+            .with_context(|| format!("cannot listen at {}", path.display()))?;
+        listener.set_nonblocking(true)?;
+        Ok(listener)
     }
 
     /// Describes the peers and channels, and starts the client.
