@@ -7,6 +7,7 @@ mod books;
 mod closes;
 mod doubt;
 mod expiry;
+mod exposure;
 mod flood;
 mod full_store;
 mod mass_close;
