@@ -4,8 +4,10 @@ import hmac
 from collections.abc import Callable
 from contextlib import suppress
 
+from cln import CoreLightning
 from cluster import Cluster
 from ldk import LdkNode
+from lnd import Lnd
 from machines import expect, until
 from network import CAPACITY_SAT
 from peer import Hop, Peer
@@ -34,8 +36,8 @@ def provoke(picket: Cluster, a: Peer, b: Peer, close: Callable[[], None]) -> int
         ours = Hop(picket.id, first, msat + fee, expiry + delta)
         return a.send_along([ours, Hop(STRANGER, to, msat, expiry, f"{1:064x}")])
 
-    def check(read: str, due: str) -> None:
-        expect(read == f"{due} from hop 1", f"it read {read}, not {due}")
+    def check(read: str, due: str, hop: int = 1) -> None:
+        expect(read == f"{due} from hop {hop}", f"it read {read}, not {due} from hop {hop}")
         seen.append(due)
 
     def check_soon(due: str) -> None:
@@ -47,6 +49,10 @@ def provoke(picket: Cluster, a: Peer, b: Peer, close: Callable[[], None]) -> int
     check(a.send_along([ours]), "incorrect_or_unknown_payment_details")
     with suppress(NotImplementedError):
         check(a.keysend(ours), "invalid_onion_payload")
+    if isinstance(a, Lnd | CoreLightning):
+        # Only these take a route without its last node's key. We wrap `b`'s failure.
+        route = [Hop(picket.id, first, MSAT + 1000, 100 + DELTA), Hop(b.id, second, MSAT, 100)]
+        check(a.send_along(route), "incorrect_or_unknown_payment_details", hop=2)
     check(across(to="1x1x1"), "unknown_next_peer")
     check(across(fee=999), "fee_insufficient")
     check(across(delta=DELTA - 1), "incorrect_cltv_expiry")

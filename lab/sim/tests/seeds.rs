@@ -39,6 +39,7 @@ fn the_members_keep_every_write_alone_and_under_the_log() {
             "flipped bits",
             "images sent to a member",
             "old disks",
+            "starts from the end of a log",
             "stops that a witness could vouch for",
             "torn writes",
             "wiped disks",

@@ -3,9 +3,10 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Instant;
 
 use picket_lab::{Scenario, Setup};
-use picket_peers::{Outcome, PeerIndex, PeerSpec};
+use picket_peers::{Event, Outcome, PeerIndex, PeerSpec};
 use picket_testbed::{Action, Fault, Target, isolated};
 
 use crate::shared::wait_for_checkpoint;
@@ -90,7 +91,12 @@ fn a_stranger_is_connected_and_disconnected_and_a_channel_peer_comes_back() {
         picket(&scenario, &format!("disconnect {stranger}"));
         wait_for_rows(&scenario, "peers", |rows| !is_listed(rows));
 
+        let asked = Instant::now();
         picket(&scenario, &format!("disconnect {}", scenario.swarm.identity(PeerIndex(1)).0));
+        scenario.wait_for("the hang-up", |seen| {
+            let is_it = seen.peer.0 == 1 && matches!(seen.event, Event::Disconnected { .. });
+            (is_it && seen.at > asked).then_some(())
+        });
         scenario.pay(0, 1, 10_000);
         scenario.assert_safe();
     });
