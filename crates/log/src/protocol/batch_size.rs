@@ -35,12 +35,16 @@ impl BatchSize {
 mod tests {
     use super::*;
     use crate::protocol::BATCH_BYTES;
+    use crate::protocol::health::Health;
+    use crate::{Time, Timings};
 
-    const RESEND: Duration = Duration::from_millis(40);
+    fn timings(lease_ms: u64) -> Timings {
+        Timings::with_lease(Duration::from_millis(lease_ms))
+    }
 
     /// The size and the commit time of each batch behind an endless backlog.
-    fn batches(round_trip_ms: f64, mb_per_s: f64) -> Vec<(usize, Duration)> {
-        let mut size = BatchSize::new(BATCH_BYTES, 2 * RESEND);
+    fn batches(lease_ms: u64, round_trip_ms: f64, mb_per_s: f64) -> Vec<(usize, Duration)> {
+        let mut size = BatchSize::new(BATCH_BYTES, timings(lease_ms).quick_commit());
         let write = |_| {
             let bytes = size.limit_bytes(false);
             let time = Duration::from_secs_f64(round_trip_ms / 1e3 + bytes as f64 / mb_per_s / 1e6);
@@ -52,25 +56,33 @@ mod tests {
 
     #[test]
     fn a_batch_grows_fourfold_where_the_round_trip_is_the_cost() {
-        for round_trip_ms in [15.0, 30.0, 45.0] {
-            let batches = batches(round_trip_ms, 100.0);
+        for (lease_ms, round_trip_ms) in [(200, 15.0), (200, 30.0), (300, 30.0), (500, 45.0)] {
+            let batches = batches(lease_ms, round_trip_ms, 100.0);
             assert_eq!((batches[0].0, batches[19].0), (BATCH_BYTES, 4 * BATCH_BYTES));
         }
     }
 
     #[test]
-    fn growth_never_makes_a_write_later_than_two_resends() {
-        for (round_trip_ms, mb_per_s) in [(1.0, 7.0), (5.0, 10.0), (70.0, 100.0)] {
-            let batches = batches(round_trip_ms, mb_per_s);
-            assert!(batches[19].0 > BATCH_BYTES);
-            assert!(batches.iter().all(|(_, time)| *time <= 2 * RESEND));
+    fn growth_makes_no_renewal_late_and_no_store_slow() {
+        for (lease_ms, bound_ms) in [(200, 48.0), (300, 48.0), (500, 80.0)] {
+            let timings = timings(lease_ms);
+            for (round_trip_ms, mb_per_s) in [(1.0, 7.0), (5.0, 10.0), (bound_ms - 10.0, 100.0)] {
+                let batches = batches(lease_ms, round_trip_ms, mb_per_s);
+                assert!(batches[19].0 > BATCH_BYTES);
+                let longest = batches.iter().map(|(_, time)| *time).max().unwrap();
+                assert!(longest <= Duration::from_secs_f64(bound_ms / 1e3), "{longest:?}");
+                assert!(2 * longest + timings.close_call() < timings.lease);
+                let mut health = Health::default();
+                health.committed(Time::default() + longest, Time::default());
+                assert!(!health.is_slow());
+            }
+            assert!(batches(lease_ms, 1.0, 3.0).iter().all(|(bytes, _)| *bytes == BATCH_BYTES));
         }
-        assert!(batches(1.0, 3.0).iter().all(|(bytes, _)| *bytes == BATCH_BYTES));
     }
 
     #[test]
     fn no_commit_time_takes_a_batch_past_the_stores_limit() {
-        let mut size = BatchSize::new(BATCH_BYTES, RESEND);
+        let mut size = BatchSize::new(BATCH_BYTES, timings(200).quick_commit());
         for time in [Duration::ZERO, Duration::MAX] {
             size.committed(1 << 20, time);
             assert!((BATCH_BYTES..=1 << 20).contains(&size.limit_bytes(false)));
