@@ -28,6 +28,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [store-recovery](store-recovery.md) | Our own Raft member, which withholds its vote; pacts, and their 50 s delay |
 | [store-model](store-model.md) | Model-checking the store's rules, and what that found |
 | [store-process](store-process.md) | The member's disk, threads, parent and connections |
+| [store-cold-start](store-cold-start.md) | Where a slow disk's operations go, and voting from the end of the log |
 | [store-migration](store-migration.md) | Moving from etcd by stopping all three hosts and reading their folders |
 | [log](log.md) † | One fenced write in flight |
 | [lease](lease.md) † | Short, adaptive, and not fooled by stalls |
@@ -49,6 +50,8 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [on-chain](on-chain.md) | Claims, penalties and fee bidding. The next entry replaces its fixed reserve |
 | [claims-under-attack](claims-under-attack.md) | Rival commitments, which claim gets a coin, and the fee reserve |
 | [attack-audit](attack-audit.md) | An independent review, by a model, against the known attacks |
+| [attack-audit-0.5.0](attack-audit-0.5.0.md) | A second review by a model: a reflected opening, loops, and padded commitments |
+| [unclaimable-htlcs](unclaimable-htlcs.md) | Budgets for small HTLCs and a short wallet, and a full store or disk |
 | [hostile-peers](hostile-peers.md) | What peers other than LDK, and a real bitcoind, could have cost |
 | [reading-the-specifications](reading-the-specifications.md) | The code against the BOLTs, LDK and bitcoind's calls |
 | [real-software](real-software.md) | First trials against a real bitcoind, Core Lightning and Electrum |
@@ -73,6 +76,8 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [hot-channels](hot-channels.md) † | Signing less often under load |
 | [backlogs](backlogs.md) † | A queue for signatures, longer turns for offers, and checkpoints that give way. The next entry replaces its stages |
 | [overload](overload.md) | A plain queue, waiting for a slot, larger batches, and shedding load |
+| [backlog-order](backlog-order.md) | The floor of a backlog, its order, early preimages, and standbys that verify |
+| [own-waits](own-waits.md) | The node's own part of a wait: BBR's pacing, and long holds |
 | [separate-machines](separate-machines.md) † | Takeovers on real networks, and distance between hosts |
 | [benchmark-run](benchmark-run.md) † | Fitting the benchmarks in one run, and every trial of it |
 | [figures-0.3.0](figures-0.3.0.md) † | Every figure of 0.3.0, with the rate by cores, overload, the LDK hub and the soak |
@@ -84,6 +89,10 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 |---|---|
 | [api](api.md) | Committed answers that cost payments nothing |
 | [shared-settings](shared-settings.md) | Tokens, default fees and channel limits in the log |
+| [own-payments](own-payments.md) | Invoices and payments that a takeover neither loses nor repeats |
+| [network-graph](network-graph.md) | A compact graph and our own search in place of LDK's |
+| [accounting](accounting.md) | Books that are checked against an independent count; failed forwards |
+| [daily-control](daily-control.md) | Quick policy updates, batched openings, bumps, and a tool that accepts channels |
 | [operating](operating.md) † | Wrong answers of the command line, crowded ports, and the package under systemd |
 
 ### Testing

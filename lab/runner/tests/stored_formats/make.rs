@@ -72,6 +72,7 @@ fn make() {
     scenario.hold(0, 1, 70_000);
     scenario.hold(1, 2, 80_000);
     picket(&format!("fees {} --base-msat 7 --rate-ppm 77", scenario.channels[2].funding));
+    picket(&format!("fees {} --max-htlc-msat 4000000000", scenario.channels[1].funding));
     scenario.swarm.set_presence(PeerIndex(4), Presence::Offline);
     let forced = scenario.channels[4].funding;
     picket(&format!("close --force {forced}"));

@@ -37,6 +37,11 @@ fn an_aged_cluster_of_0_4_0() {
     isolated(|| opens_whole("0.4.0-aged"));
 }
 
+#[test]
+fn an_aged_cluster_of_0_5_0() {
+    isolated(|| opens_whole("0.5.0-aged"));
+}
+
 fn opens_whole(name: &str) {
     Unpacked::new(name).opens_whole();
 }
