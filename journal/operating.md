@@ -82,3 +82,38 @@ A checkpoint comes only after 16 MB of encrypted log, which stays in etcd's writ
 disks and does not compress. So the fixture's maker defragments, and then has each member replaced in
 turn: it returns with a snapshot and an almost empty log. Failed dust payments lengthen the log without
 adding history, which keeps the checkpoint small. The result, with 10,175 forwards, is 0.5 MB.
+
+## Following the manual of 0.5.0
+
+A model that had not worked on the node ran the operating pages command by command, on four clusters of three hosts.
+Each host had its own network, mount and process namespaces, and an overlay on `/etc`, `/usr` and `/var`, so the real
+packages were installed and ran as the user `picket` with the units' capabilities. The peers were two LND nodes, and the
+chain was Bitcoin Knots.
+
+Substituted: `dpkg -i` for `apt install`, regtest for signet, and short scripts for `sudo` and `systemctl`. So the
+units' sandboxing and shutdown order were not exercised, nor was real-time priority. A power loss killed a host's
+processes and its link, but dropped no unsynced write.
+
+| Followed | Result |
+|---|---|
+| `picket local`, and resuming it | Works. `picket wallet` and `picket channels`, pasted straight after mining, showed nothing yet. The page now says to repeat them |
+| Three hosts; funding, single and batch opens, fees, both closes, a withdrawal and its bump, tokens | As written |
+| Invoice, payment, rebalance, and the accounting commands | As written. The books matched whenever they were checked. `export --summary` has a running total by kind that can be negative, and the page now says to read its last line |
+| Rolling upgrade from 0.4.0, with payments | 58 of 58 settled, with one takeover |
+| The same, with an early handover to 0.5.0 | The node forwards, but both 0.4.0 instances restart in a loop as `loading` until they are upgraded. The runbook did not say so |
+| Upgrade from 0.3.0, straight to 0.5.0 | Works. The runbook still named 0.4.0's package |
+| Replacing a host, also with a new address | Works. Midway the new member advises `confirm disk-not-restored`, and the runbook now says to wait. It also forgot the offline copies of the other two hosts' files |
+| Two hosts lost; all three, with one staying away; a lost witness | In the last two cases **both** survivors wait, and after a lost witness they need different commands. The runbook spoke of one host and one command, which left the node offline |
+| Two emptied disks | The empty member advises `confirm disk-not-restored`, which is refused for an empty disk, and the refusal named no next step. It now names `override`, as the runbook does. The advice itself is unchanged |
+| A damaged Raft log; one and two nearly full disks; raising the quota | As written. `picket status` does not tell the two levels of disk shortage apart |
+| An old store under current marks; old data on all hosts | Refused, and halted on LND's proof. Putting back the newest folders ended both. But LND had force-closed both channels on seeing the old state, which the runbook did not mention. The node swept them |
+| A channel in doubt with an HTLC | Alert, refusal to close, `vouch`, a close at the deadline, and the incoming channel stayed open |
+| Total loss | `close-all` swept both channels. **`recover wallet` printed descriptors without checksums, and `importdescriptors` refused them.** No test had imported them. They now have checksums, the runbook gives the commands, and bitcoind found and spent the wallet's whole balance |
+
+Not followed: a store that has reached its quota, `clear-halt` on a halt that remains, the table of mishaps during a
+migration, `cargo install`, and loading the alert rules into Prometheus.
+
+One false alarm came from the set-up. A Linux bridge takes the lowest MAC address of its ports, so removing a host
+changed bitcoind's, and two hosts lost the chain. The node noticed, and handed over to the host that still reached it.
+
+The concept pages lost their finest rules to [tuning.md](tuning.md) at the same time.
