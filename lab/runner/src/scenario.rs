@@ -24,6 +24,7 @@ use picket_peers::{
     PeerIndex, PeerSpec, Step,
 };
 use picket_testbed::{Action, EpochSeen, Fault, Host, Target};
+use serde_json::Value;
 
 use crate::{Cluster, Msat, Setup};
 
@@ -145,6 +146,16 @@ impl Scenario {
             }
             assert!(Instant::now() < deadline, "waited in vain for {what}");
             std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// The rows that `picket LINE --json` prints on `host`, or its error.
+    pub fn ask(&self, host: Host, line: &str) -> Result<Vec<Value>, String> {
+        let arguments: Vec<_> = line.split(' ').chain(["--json"]).collect();
+        let output = self.testbed.command(host, &arguments).output().expect("`picket` starts");
+        match output.status.success() {
+            true => Ok(serde_json::from_slice(&output.stdout).expect("it prints rows")),
+            false => Err(String::from_utf8_lossy(&output.stderr).into_owned()),
         }
     }
 

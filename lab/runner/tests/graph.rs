@@ -12,11 +12,8 @@ use picket_peers::{Event, PeerIndex};
 use picket_testbed::{Action, Fault, Target, isolated};
 use serde_json::Value;
 
-/// The rows that a command prints, or its complaint.
-fn picket(scenario: &Scenario, line: &str) -> Result<Value, String> {
-    let words = Vec::from_iter(line.split(' ').chain(["--json"]));
-    let output = scenario.testbed.command(scenario.testbed.active(), &words).output().unwrap();
-    serde_json::from_slice(&output.stdout).map_err(|_| String::from_utf8(output.stderr).unwrap())
+fn picket(scenario: &Scenario, line: &str) -> Result<Vec<Value>, String> {
+    scenario.ask(scenario.testbed.active(), line)
 }
 
 #[test]
@@ -39,7 +36,7 @@ fn a_successor_has_the_graph_at_once_and_keeps_its_sources_connection() {
             (Value::from_iter(size), row["synced"] == true)
         };
         scenario.eventually("the graph", || (graph() == (whole.clone(), true)).then_some(()));
-        assert_eq!(picket(&scenario, "fees").unwrap().as_array().unwrap().len(), 2);
+        assert_eq!(picket(&scenario, "fees").unwrap().len(), 2);
 
         let has_copy = |host| {
             let config = Config::load(&scenario.testbed.config_path(host)).unwrap();

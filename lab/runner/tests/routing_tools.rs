@@ -140,9 +140,7 @@ fn lndmanage_and_bos_show_true_values_across_a_takeover() {
 }
 
 fn picket(scenario: &Scenario, line: &str) -> Vec<Value> {
-    let arguments: Vec<_> = line.split(' ').chain(["--json"]).collect();
-    let output = scenario.testbed.command(Host::ALL[0], &arguments).output().unwrap();
-    serde_json::from_slice(&output.stdout).unwrap()
+    scenario.ask(Host::ALL[0], line).unwrap()
 }
 
 #[test]

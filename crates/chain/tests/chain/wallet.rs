@@ -95,14 +95,20 @@ fn an_htlc_that_is_worth_less_than_its_fee_is_not_claimed() {
     assert!(before - world.hosts[US].wallet() < Amount::from_sat(1_000));
 }
 
-#[test]
-fn the_wallet_does_not_pay_for_a_commitment_that_only_lets_the_peer_take_small_htlcs() {
+/// We have offered `count` HTLCs of about `sat`, and they are overdue at 100 sat/vB.
+fn overdue_in_a_spike(count: u64, sat: u64) -> World {
     let mut world = World::open(false);
-    let payments = world.offer_all(US, &Vec::from_iter((0..30).map(|n| (30_000 + n, 20))));
+    let payments = world.offer_all(US, &Vec::from_iter((0..count).map(|n| (sat + n, 20))));
     world.exchange();
     world.hosts[PEER].crash();
     world.set_fees(1, 100, 100);
     world.mine_to(payments[0].expiry.plus(GRACE));
+    world
+}
+
+#[test]
+fn the_wallet_does_not_pay_for_a_commitment_that_only_lets_the_peer_take_small_htlcs() {
+    let mut world = overdue_in_a_spike(30, 30_000);
     let before = world.hosts[US].wallet();
     world.hosts[US].force_close();
     (0..CONFIRM + 2).for_each(|_| world.block());
@@ -283,14 +289,10 @@ fn a_payment_that_loses_a_coin_to_a_reorganisation_gives_the_others_back() {
 
 #[test]
 fn htlcs_that_are_just_worth_claiming_together_pay_for_their_commitment() {
-    let mut world = World::open(false);
-    let payments = world.offer_all(US, &Vec::from_iter((0..40).map(|n| (38_000 + n, 20))));
-    world.exchange();
-    world.hosts[PEER].crash();
-    world.set_fees(1, 100, 100);
-    world.mine_to(payments[0].expiry.plus(GRACE));
+    let mut world = overdue_in_a_spike(40, 38_000);
+    let deadline = world.height().plus(CONFIRM);
     world.hosts[US].force_close();
-    world.confirm_by([world.funding], payments[0].expiry.plus(GRACE + CONFIRM));
+    world.confirm_by([world.funding], deadline);
 }
 
 /// The peer could take the HTLC at any moment, having used it to get others past the limits.

@@ -12,11 +12,8 @@ const TEMPORARY_CHANNEL_FAILURE: Outcome = Outcome::FailedByNode { code: Some(0x
 fn with_default_limits(test: impl FnOnce(&Scenario) + Send) {
     isolated(|| {
         let scenario = Scenario::with_peers(2);
-        for key in ["channels.max_unclaimable_sat", "channels.max_undefended_sat"] {
-            let arguments = ["settings", "reset", key];
-            let mut reset = scenario.testbed.command(scenario.testbed.active(), &arguments);
-            assert!(reset.output().unwrap().status.success());
-        }
+        let reset = "settings reset channels.max_unclaimable_sat channels.max_undefended_sat";
+        scenario.ask(scenario.testbed.active(), reset).unwrap();
         test(&scenario);
         scenario.assert_safe();
     });

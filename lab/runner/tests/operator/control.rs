@@ -10,7 +10,7 @@ use picket_peers::{Event, Outcome, PeerIndex, PeerSpec};
 use picket_testbed::{Action, Fault, Target, isolated};
 
 use crate::shared::wait_for_checkpoint;
-use crate::{picket, restart_and_hand_over, try_picket, wait_for_rows};
+use crate::{picket, restart_and_hand_over, wait_for_rows};
 
 const UPDATE: u16 = 0x1000;
 
@@ -25,8 +25,7 @@ fn a_channel_forwards_only_within_its_bounds_under_every_later_active() {
         );
         picket(&scenario, &format!("fees {disabled} --disable"));
         let host = scenario.testbed.active();
-        let crossed =
-            try_picket(&scenario, host, &format!("fees {bounded} --max-htlc-msat 4000000"));
+        let crossed = scenario.ask(host, &format!("fees {bounded} --max-htlc-msat 4000000"));
         assert!(crossed.unwrap_err().contains("in that order"));
         wait_for_checkpoint(&scenario);
         restart_and_hand_over(&scenario, host.others()[1]);
@@ -71,7 +70,7 @@ fn the_fees_token_sets_fees_and_nothing_else() {
             "settings set fees.rate_ppm=1".into(),
             "handover".into(),
         ] {
-            let refusal = try_picket(&scenario, host, &line).unwrap_err();
+            let refusal = scenario.ask(host, &line).unwrap_err();
             assert!(refusal.contains("needs admin.token"), "{line}: {refusal}");
         }
     });

@@ -19,7 +19,7 @@ use picket_testbed::{
     Action, CHAIN_ADDRESS, Direction, Fault, Host, LAB_ADDRESS, Service, Side, Target, isolated,
 };
 
-use crate::{get, picket, try_picket, wait_for_rows, wait_for_standbys};
+use crate::{get, picket, wait_for_rows, wait_for_standbys};
 
 /// The active's threads of this name.
 fn threads(scenario: &Scenario, name: &str) -> Vec<Pid> {
@@ -175,7 +175,7 @@ fn with_a_wrong_password_a_successor_has_the_grace_that_was_left_and_every_host_
         for host in Host::ALL {
             wait_for_reason(&scenario, host, "bitcoind refused the credentials");
         }
-        let refusal = try_picket(&scenario, Host::ALL[0], "status").unwrap_err();
+        let refusal = scenario.ask(Host::ALL[0], "status").unwrap_err();
         assert!(refusal.contains("`chain.credentials_file`"), "{refusal}");
         thread::sleep(Duration::from_secs(7));
         assert!(!has_ended(&scenario, waiting));

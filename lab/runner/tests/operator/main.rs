@@ -17,26 +17,16 @@ use picket_peers::{Outcome, PeerIndex, Presence};
 use picket_testbed::{Action, Fault, Host, Service, Target, host_address, isolated};
 use serde_json::Value;
 
-/// The rows that `picket LINE --json` prints, or its error.
-fn try_picket(scenario: &Scenario, host: Host, line: &str) -> Result<Vec<Value>, String> {
-    let arguments: Vec<_> = line.split(' ').chain(["--json"]).collect();
-    let output = scenario.testbed.command(host, &arguments).output().unwrap();
-    match output.status.success() {
-        true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
-        false => Err(String::from_utf8(output.stderr).unwrap()),
-    }
-}
-
 /// Runs a command on a standby's host.
 #[track_caller]
 fn picket(scenario: &Scenario, line: &str) -> Vec<Value> {
-    try_picket(scenario, scenario.testbed.active().others()[0], line).unwrap()
+    scenario.ask(scenario.testbed.active().others()[0], line).unwrap()
 }
 
 #[track_caller]
 fn wait_for_rows(scenario: &Scenario, line: &str, holds: impl Fn(&[Value]) -> bool) -> Vec<Value> {
     let host = scenario.testbed.active().others()[0];
-    scenario.eventually(line, || try_picket(scenario, host, line).ok().filter(|rows| holds(rows)))
+    scenario.eventually(line, || scenario.ask(host, line).ok().filter(|rows| holds(rows)))
 }
 
 fn wait_for_standbys(scenario: &Scenario) {
@@ -105,7 +95,7 @@ fn no_command_on_any_host_fails_across_handovers() {
                 let handover = Arc::new(scope.spawn(|| picket(scenario, "handover")));
                 let repeat = |host, line| {
                     let handover = handover.clone();
-                    let call = move || try_picket(scenario, host, line).err();
+                    let call = move || scenario.ask(host, line).err();
                     let calls = iter::from_fn(move || (!handover.is_finished()).then(call));
                     scope.spawn(move || calls.flatten().collect::<Vec<_>>())
                 };
@@ -132,7 +122,7 @@ fn coins_are_deposited_put_in_a_channel_taken_out_and_withdrawn() {
         wait_for_rows(&scenario, "wallet", |rows| rows[0]["confirmed_sat"] == 5_000_000);
 
         let (peer, _) = scenario.swarm.identity(PeerIndex(0));
-        let too_much = try_picket(&scenario, Host::ALL[0], &format!("open {peer} 6000000"));
+        let too_much = scenario.ask(Host::ALL[0], &format!("open {peer} 6000000"));
         let too_much = too_much.unwrap_err();
         assert!(too_much.contains("wallet"), "{too_much}");
         let opened = picket(&scenario, &format!("open {peer} 2000000"));
@@ -200,7 +190,7 @@ fn with_no_quorum_every_answer_is_the_reason() {
         let active = scenario.testbed.active();
         scenario.testbed.inject(&[Fault::new(Target::StoreMajority, Action::Kill, 600.0)]);
         for line in ["status", "channels", "fees --all --rate-ppm 9"] {
-            let refusal = || try_picket(&scenario, active, line).err();
+            let refusal = || scenario.ask(active, line).err();
             scenario.eventually(line, || refusal().filter(|error| error.contains("no quorum")));
         }
         assert!(get(active, "/health/ready").starts_with("HTTP/1.0 503"));

@@ -8,7 +8,7 @@ use picket_peers::{ChannelSpec, Outcome, PeerIndex};
 use picket_testbed::{Action, Fault, Host, Target, isolated};
 use serde_json::Value;
 
-use crate::{picket, restart_and_hand_over, try_picket, wait_for_rows, wait_for_standbys};
+use crate::{picket, restart_and_hand_over, wait_for_rows, wait_for_standbys};
 
 fn admin_token(scenario: &Scenario, host: Host) -> PathBuf {
     scenario.testbed.config_path(host).with_file_name("admin.token")
@@ -44,7 +44,7 @@ fn a_host_with_other_files_changes_neither_the_fees_nor_the_tokens() {
         fs::write(admin_token(&scenario, host), "revoked".repeat(8)).unwrap();
         restart_and_hand_over(&scenario, host);
 
-        let refusal = try_picket(&scenario, host, "wallet address").unwrap_err();
+        let refusal = scenario.ask(host, "wallet address").unwrap_err();
         assert!(refusal.contains("revoked"), "{refusal}");
         picket(&scenario, "wallet address");
         assert_rate(&scenario, 100);
@@ -62,7 +62,7 @@ fn a_rotated_token_works_at_once_everywhere_and_the_old_one_never_again() {
         let scenario = Scenario::with_peers(1);
         let [rotated, stale] = scenario.testbed.active().others();
         let admits = |holder, host| {
-            let answer = try_picket(&scenario, holder, &format!("wallet address --host {host}"));
+            let answer = scenario.ask(holder, &format!("wallet address --host {host}"));
             answer.map_err(|error| assert!(error.contains("revoked"), "{error}")).is_ok()
         };
         let everywhere = |holder| Host::ALL.map(|host| admits(holder, host));
@@ -81,7 +81,7 @@ fn a_rotated_token_works_at_once_everywhere_and_the_old_one_never_again() {
         assert_eq!([everywhere(rotated), everywhere(stale)], [[true; 3], [false; 3]]);
 
         // The seed is enough to replace a token that is lost.
-        try_picket(&scenario, stale, "token rotate admin").unwrap();
+        scenario.ask(stale, "token rotate admin").unwrap();
         assert_eq!([everywhere(rotated), everywhere(stale)], [[false; 3], [true; 3]]);
     });
 }

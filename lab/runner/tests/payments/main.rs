@@ -79,10 +79,7 @@ fn wait_for(scenario: &Scenario, count: &AtomicUsize, due: usize) {
 }
 
 fn picket(scenario: &Scenario, line: &str) -> Vec<Value> {
-    let arguments: Vec<_> = line.split(' ').chain(["--json"]).collect();
-    let output = scenario.testbed.command(scenario.testbed.active(), &arguments).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    serde_json::from_slice(&output.stdout).unwrap()
+    scenario.ask(scenario.testbed.active(), line).unwrap()
 }
 
 /// One payment stands at each step when the fault comes. Both standbys have its call by then.
