@@ -1,7 +1,7 @@
 # Fault tests that prove what they claim
 
 Several tests had been steadied after failing, and one counted loss had no explanation. Each was read
-again by someone who had not written it.
+again by a model that had not written it.
 
 ## The one lost payment
 
@@ -102,7 +102,7 @@ passed, and so did `overlapping-disks.toml`, at 9.6 s. Each ran once.
 
 ## An independent review of the changes since `f26fb79`
 
-Someone who had written none of them read every change to an existing test, judge or measurement. No
+A model that had written none of them read every change to an existing test, judge or measurement. No
 shipped workload changed, and each of the nine safety fields still has a fault that makes it fail.
 
 | Change | As strict? |
