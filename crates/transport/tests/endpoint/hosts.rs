@@ -62,7 +62,8 @@ pub fn ip(arguments: &str) -> String {
 }
 
 pub fn make_network() {
-    ip("link add lan type bridge");
+    // Without one of its own, a bridge borrows a port's hardware address, and loses it with the port.
+    ip("link add lan address 02:00:00:00:00:fe type bridge");
     ip(&format!("address add {PEERS_ADDRESS}/24 dev lan"));
     ip("link set lan up");
     run("nft", "add table ip firewall");
