@@ -60,8 +60,11 @@ fn freeze(moment: Moment, timer: Timer) {
     isolated(|| {
         let mut text = shipped("freeze-16000");
         if moment == Moment::Sending {
-            // Some of the burst is completed before the freeze.
-            text = text.replace("size = 17_000", "size = 23_000");
+            // Some of the burst is completed before the freeze. A scaled run leaves a core aside,
+            // which completes up to 700 payments more.
+            let scale = affordable_scale().0;
+            let size = 23_000.0 + 700.0 * (1.0 - scale) / scale;
+            text = text.replace("size = 17_000", &format!("size = {size:.0}"));
         }
         let mut workload = Workload::with_overrides(&text, &moment.faults()).unwrap();
         let mut node = Node { relays_store: moment == Moment::WriteLandsAfter, ..Node::default() };

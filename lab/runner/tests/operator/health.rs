@@ -223,11 +223,28 @@ fn an_active_whose_uplink_flaps_hands_over_unless_every_hosts_does() {
 fn an_active_that_is_starved_of_cpu_hands_over() {
     isolated(|| {
         let scenario = Scenario::with_peers(2);
+        // A starved worker can hold a lock for as long as the usual lease, which then ends the
+        // epoch before the health check can.
+        for host in Host::ALL {
+            let path = scenario.testbed.config_path(host);
+            let config = fs::read_to_string(&path).unwrap();
+            assert!(config.contains("#length_ms = 200"));
+            fs::write(path, config.replace("#length_ms = 200", "length_ms = 3000")).unwrap();
+            scenario.testbed.restart(host, Service::Node, None).unwrap();
+            wait_for_standbys(&scenario);
+        }
+        scenario.pay(0, 1, 1_000);
         let epoch = scenario.testbed.epoch().epoch;
-        let allowed = sched_getaffinity(Pid::this()).unwrap();
-        let mut one = CpuSet::new();
-        one.set((0..CpuSet::count()).rfind(|&cpu| allowed.is_set(cpu) == Ok(true)).unwrap())
-            .unwrap();
+        let (mut others, mut one) = (sched_getaffinity(Pid::this()).unwrap(), CpuSet::new());
+        let last = (0..CpuSet::count()).rfind(|&cpu| others.is_set(cpu) == Ok(true)).unwrap();
+        one.set(last).and_then(|()| others.unset(last)).unwrap();
+        // Only the workers are to starve, and not the store or the standbys.
+        let processes = fs::read_dir("/proc").unwrap().flatten();
+        let tasks = processes.flat_map(|it| fs::read_dir(it.path().join("task"))).flatten();
+        for id in tasks.flatten().filter_map(|task| task.file_name().to_str()?.parse().ok()) {
+            // It may have ended.
+            _ = sched_setaffinity(Pid::from_raw(id), &others);
+        }
         // They spin once their input closes, and end with the test's namespace.
         let hog = |_| {
             let mut hog = Command::new("sh");
