@@ -84,7 +84,7 @@ All three disks are capped. Hosts lose power under load and start again 3 to 5 s
 | The same | All three | | **14.0** | The run ended first |
 
 From the third row on, the cap came with the power loss, and the lab's clock began 0.3 to 0.8 s after the start. The second row's hosts also failed payments back, because their
-wallet was empty. The last run ended 12 s after its last fault, with 5,753 payments still under way, which the lab counts as lost. The others lost none.
+wallet was empty. The last run ended 12 s after its last fault, with 5,753 payments still under way, which the lab counts as lost. The others lost none, and [longer runs](#the-backlog) saw such backlogs end.
 
 With no fault, about 3,200 payments were pending on such disks in 0.4.0, 2,000 with the zeros and the mark, and 1,400 with the lease's memory and the resting image. So a payment takes 3.5 s in place of 8.
 
@@ -95,3 +95,60 @@ With no fault, about 3,200 payments were pending on such disks in 0.4.0, 2,000 w
 - *All three hosts.* Somebody must read a state, which at 22 MB a second is 3 to 7 s before any of the above. Each member could read a third and send it to the others.
 
 Opening the whole log in place of its end holds up that member's appends, usually for under 30 ms but twice for over 2 s. We suspect the file system's 30 s commit, and did not confirm it.
+In nine later reopenings raft-engine's recovery took 2 to 212 ms, so that is not it. Closing the old engine, which truncates the file, was not timed.
+
+## The backlog
+
+We traced every commit, and the block device's counters, through real power losses. The caps were in force for 15 to 35 s before.
+
+**A backlog ends, but slowly.** With 1.44 MiB a commit, 10,400 pending payments took until 46 s after the start to fall to the usual 1,200. Commits took 0.5 to 1.6 s,
+so the log carried 1 to 2.4 MB a second, and the load itself needs 1.1. From 13 to 30 s all three members also saved an image, which took about half of the operations.
+Resting between its steps does not prevent that. With the changes below, 8,900 took 28 s after a loss of all three, of which the drain was 17. That run lost none of 80,289.
+
+| Seconds from the start, with the first three changes | Two hosts | All three |
+|---|---|---|
+| Opening the log's end: about 30 operations | 1.4 to 2.0 | 1.7 |
+| The election and the leader's first commit | 0.6 to 0.9 | 0.5, and then 5.9 of reading a state |
+| The dead holder's lease, a probe and the swap | 0.8; 2.3 if its last write commits only now | 2.7, with the instance's load |
+| From the takeover to 99% of channels: 13 to 20 commits | 6.3 to 8.3 | 10 |
+
+Commits `0063d11` and `f83dc70` make five changes. **They are not in the product,** because `slow-disks.toml` has not passed with them. On a busy machine its 99% of channels took
+7.4, 7.3 and 6.8 s with them, and 7.2 s twice without, against a limit of 7. The 6.8 and one 7.2 were invalid runs. An idle machine takes 6.7 s without them.
+
+| Change | Why |
+|---|---|
+| After a commit of over 200 ms, a batch holds what would commit in 1.5 s, up to 3.75 MiB | A larger write costs one operation more a megabyte, on top of eight. A narrow link keeps its 1.44 MiB |
+| 6 to 12 MB of zeros at once, where an overwrite is measured at under 3/5 of a growth | A round of commits behind a backlog took 340 ms in place of 620. The length is random, because with 8 MB all members paused together for 0.8 to 1.2 s, and the lease tripled that |
+| For 10 s, a successor on a slow disk expects commits of 500 ms | Its first commits are small, so it parked at its first full ones, and parking resets busy connections |
+| An image waits up to 30 s for a lull | See above. Its gain alone was not measured |
+| Copies of a write wait for 3/2 of a commit, for 5/4 | Each costs a sync, which makes the next write late too. Its gain alone is within the noise |
+
+`experiments/capped-disk.patch` makes the lab's slow disk count operations as these disks do, with `sync_ms = 45` for one. The runs below had the caps from 6 s before a
+power loss of 5 s. The machine was busy with other work, some runs were invalid for that, and the state was small, which flatters the last column.
+
+| Seconds to the first payment; to 99% of channels | Two hosts | All three |
+|---|---|---|
+| No change | 9.3; 19.2 and 8.4; 15.5 | 10.2; 14.7 |
+| The lease, and larger batches | 7.7; 15.1 and 9.0; 16.9 | |
+| The lease, and 8 MB of zeros | 8.0; 13.1 and 8.8; 12.8 | |
+| All but the copies, with zeros wherever growth is slow | 6.1; 9.8 and 6.8; 9.3 and 6.9; 9.8 | 10.2; 13.0 |
+| That, with zeros only where they gain | 6.7; 10.6 | 8.0; 11.6 |
+| All five | 7.6; 9.8 | 9.4; 12.6 |
+| *Real disks:* the lease, larger batches and 8 MB of zeros | 6.9; **11.0** | **14.8; 20.4** |
+| *Real disks:* the lease, larger batches and the waiting image | 3.5; **10.6** | |
+
+The real runs had about 3 s of outage, and the lab's clock began 0.3 to 1.1 s after the last start. They show no gain over the rows under [Results](#results) that one run could prove.
+
+| Tried and dropped | |
+|---|---|
+| Long zeros on every slow disk | Where all syncs take 400 ms they gain nothing, and each cost 0.4 s: `slow-disks.toml` took 4.2 and 4.5 s to its first payment, for 3.5 |
+| At most 100 ms between a commit and the next write | The next write then waited behind the last one's copies |
+| A slow commit counts half after four seconds whenever commits take 60 ms | The successor waits out the longer lease. It was in the real runs, and the rows with two changes |
+
+**What bounds the rest.** With two hosts, 2.8 to 5.2 s pass before there is an active, and a payment then needs a dozen or more commits of 140 ms at best. Two members' zeros still
+coincide now and then, for up to 1.7 s. With all three, reading a state and waiting out a lease take 10.7 s before the first commit, so no pacing can meet 10 s.
+
+Two ways are untried, because each changes a rule:
+
+- *Date a dead holder's last head by an old sighting, or skip its lease, once a new process answers on its host.* That saves 1.5 to 2 s, but a duplicated host would then defeat promise 2.
+- *Have each member read a third of the state.* That would save about 4 of 6 s. A state would then come from three disks, any one of which may be old.
