@@ -103,9 +103,9 @@ We traced every commit, and the block device's counters, through real power loss
 
 **A backlog ends, but slowly.** With 1.44 MiB a commit, 10,400 pending payments took until 46 s after the start to fall to the usual 1,200. Commits took 0.5 to 1.6 s,
 so the log carried 1 to 2.4 MB a second, and the load itself needs 1.1. From 13 to 30 s all three members also saved an image, which took about half of the operations.
-Resting between its steps does not prevent that. With the changes below, 8,900 took 28 s after a loss of all three, of which the drain was 17. That run lost none of 80,289.
+Resting between its steps does not prevent that. With larger batches and 8 MB of zeros, 8,900 took 28 s after a loss of all three, of which the drain was 17. That run lost none of 80,289.
 
-| Seconds from the start, with the first three changes | Two hosts | All three |
+| Seconds from the start, with some of the changes below | Two hosts | All three |
 |---|---|---|
 | Opening the log's end: about 30 operations | 1.4 to 2.0 | 1.7 |
 | The election and the leader's first commit | 0.6 to 0.9 | 0.5, and then 5.9 of reading a state |
