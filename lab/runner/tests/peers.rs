@@ -65,7 +65,8 @@ fn a_bad_signature_of_a_commitment_or_an_htlc_and_a_bad_secret_are_caught() {
             send(lab, peer, 3, |_| {});
         }
         until(lab, |channels| channels[..3].iter().all(|channel| channel.closure.is_some()));
-        let caught = lab.swarm.audit().unwrap().invalid_signatures;
+        let mut caught = lab.swarm.audit().unwrap().invalid_signatures;
+        caught.sort_by_key(|finding| finding.channel);
         assert_eq!(Vec::from_iter(caught.iter().map(|finding| finding.channel.0)), [0, 1, 2]);
     });
 }
