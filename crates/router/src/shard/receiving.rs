@@ -52,7 +52,11 @@ impl Shard {
     pub(super) fn gather_part(&mut self, hash: PaymentHash, part: Part) {
         let first = || (self.now.online, Vec::new());
         let (_, parts) = self.receiving.gathered.entry(hash).or_insert_with(first);
-        if parts.len() >= MAX_PARTS || parts.first().is_some_and(|p| p.total != part.total) {
+        // A whole payment waits here while the tip is stale, and must not be paid again meanwhile.
+        let has_room = parts.first().is_none_or(|first| {
+            first.total == part.total && parts.iter().map(|it| it.meant).sum::<Msat>() < first.total
+        });
+        if parts.len() >= MAX_PARTS || !has_room {
             return self.refuse_part(&part);
         }
         parts.push(part);

@@ -380,6 +380,22 @@ fn nothing_is_received_on_a_stale_tip_which_may_hide_an_expiry() {
 }
 
 #[test]
+fn an_invoice_is_paid_once_even_if_two_payments_come_on_a_stale_tip() {
+    let mut node = Fixture::new();
+    let invoice = node.invoice(Some(AMOUNT));
+    node.at_home(|shard| shard.set_chain(view(TIP, false)));
+    for _ in 0..2 {
+        node.offer(RECEIVER, invoice.hash, &to_node(&node, &invoice, AMOUNT), |_| ());
+        node.wait(1);
+    }
+    node.at_home(|shard| shard.set_chain(view(TIP, true)));
+    node.wait(1);
+    let outcomes = node.peers[RECEIVER].outcomes.iter();
+    let paid = outcomes.map(|outcome| *outcome == Outcome::Fulfilled(invoice.preimage));
+    assert_eq!(paid.collect::<Vec<_>>(), [false, true]);
+}
+
+#[test]
 fn open_invoices_and_pending_payments_have_a_bound() {
     let mut node = Fixture::configured(|settings| settings.state_bytes = 256 << 10);
     let refused = (0..100).find_map(|_| {
