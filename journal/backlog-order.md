@@ -155,6 +155,18 @@ puts the roofline of its eight cores near 5,300.
 That work has moved to the standbys, and has not gone. What is left on the active is about six signatures, three commitments' keys and an onion for each attempt.
 Of the 250 ms, a busy channel's silence takes up to 150.
 
+Help for a shard that is only busy has a price: each signature waits a fixed 40 ms for the standby. On one machine of 32 cores, where the
+active has cores to spare, `capacity.toml` gave these p99 in turn, against a limit of 250 ms:
+
+| Standbys verify | With other work beside it | Idle | Idle |
+|---|---|---|---|
+| Also when busy | **311** | 163 | 172 |
+| Only when behind | 172 | 171 | 171 |
+
+Another machine, whose host withheld CPU time, gave 375 ms with the first. We first took that for a plain regression. It looks more as if a disturbance
+takes the pending HTLCs past 6,000, where the help begins, and the longer waits then keep them there. We kept the first, since real hosts are
+separate and it gains there. Ending the wait when the standby answers is untried, and should cure this.
+
 ## The undeclared symbol
 
 The node swapped the processor's SHA-256 into libsecp256k1, through a function that its crate does not declare. A signature took 15.0 µs

@@ -14,6 +14,16 @@ again. Tools go channel by channel and read in between: charge-lnd makes 9,000 c
 An answer also waited for two commits in a row: the change's own, and an empty record to prove it the latest. The change's own
 record proves that too, so a turn that sets a policy always logs one, and the answer waits for that alone.
 
+| A read and an update of each of 4,000 channels, through a standby | Seconds |
+|---|---|
+| 0.4.0, at 75 ms an update | About 300, by arithmetic |
+| `full_size/policy_pass.rs`, on an idle machine | 13.2 |
+| The same, on a machine with other work | 16.7 and 25.4 |
+| charge-lnd on that machine, before and after the single commit | 41 to 51; 36 |
+
+**That misses the 10 s that we wanted.** A tool that waits for each answer pays one commit and two hops through the standby for each channel. charge-lnd's reads alone took 14 s
+on the busy machine. `picket fees --all`, or LND's `global`, is one call.
+
 A request with an inbound fee used to be refused whole, so a tool that always sends one could set no fee. Now the rest is applied, and
 the part that was not is reported. The version that tools see is 0.17.5, the last before inbound fees, so that most never send one.
 
