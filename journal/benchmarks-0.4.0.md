@@ -1,6 +1,6 @@
 # The benchmarks of 0.4.0
 
-Every run behind [Performance](../docs/performance.md). Each of two sets had a fresh virtual machine with 32 AMD EPYC cores (family 25)
+Every run behind the figures of 0.4.0. Each of two sets had a fresh virtual machine with 32 AMD EPYC cores (family 25)
 to itself, release builds and no warm-up. The builds took turns, 0.3.0 first. "Withheld" is how long the machine's CPUs
 waited for its host's during a round. No run was left out, and no workload file was changed. Times are in seconds unless marked.
 
