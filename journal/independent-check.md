@@ -113,6 +113,17 @@ All had 4,000 channels and at least 400 payments a second. [The manual](../docs/
 | 0.3.0, then `3307838` | Separate machines | 10503 | 1,245 s | 161 | 17.2 and 44.4 s |
 | 0.3.0 | Separate machines | 10501 | 1,245 s | 144 | Never served after 355 s |
 | `3307838` | One machine, floating address | 10504 | 600 s | 65 | 19.3 s |
+| `16bf98d`, from 0.3.0, 0.4.0 and itself | Separate machines | 10590 to 10592, fixed cases only | 3 × 385 s | 71 | 7.9 s after a 55 s outage; 11.8 to 15.6 s on slow disks. One forward failed for exposure |
+| `4e53efd`, likewise | Separate machines | 10594 to 10596 | 3 × 375 s | 133 | 9.0 s. One API error 20 ms before its fault's listed time |
+| A build of that hour | One machine, floating address | 10593 | 300 s | 29 | 8.9 s |
+| 0.3.0, then `b601c41` | Separate machines | 10601 | 1,255 s | 148 | 10.7 s, and 12.9 s on slow disks |
+| 0.4.0, then `b601c41` | Separate machines | 10602 | 1,255 s | 160 | 7.9 and 11.9 s. One invoice paid twice |
+| `b601c41` | Separate machines | 10603 | 1,255 s | 145 | 19.1 and 16.5 s. One invoice paid twice |
+| `b601c41` | One machine, floating address | 10604 | 600 s | 54 | Clean: 8.5 s |
+| `f83dc70`, a trial for slow disks, from the same three | Separate machines | 10611 to 10613 | 3 × 610 s | 205 | 6.3, 9.4 and 18.0 s; 11.3, 13.7 and 13.4 s on slow disks |
+| `f83dc70` | One machine, floating address | 10614 | 600 s | 63 | Clean: 7.2 s |
+| `4eda4af`, from the same three | Separate machines | 10621 to 10623 | 3 × 610 s | 214 | 8.0, 6.7 and 11.1 s; 13.8, 19.4 and 17.6 s on slow disks. No invoice paid twice, of 1,998 |
+| `4eda4af` | One machine, floating address | 10624 | 600 s | 63 | Clean: 8.6 s |
 
 From seed 10401 on, the runs were judged by [the contract](#one-contract), and their times do not compare with earlier ones.
 
@@ -264,3 +275,56 @@ never had a quorum again, and one waited on an empty disk. Nobody gave the overr
 power, and the quorum returned over 10 s later. The note now counts only due time, and the three records have none. It never decided a verdict.
 
 The lab's `accepted_lost` was 7, 10, 8 and 4. In the three runs on separate machines, every case was on a channel that had closed, and the check follows those onto the chain.
+
+## Own payments
+
+| Option | For | Against |
+|---|---|---|
+| `picket rebalance` round a peer with two channels | No change to the lab | The node is payer and payee, so one mistake can hide another. Its 80 blocks last 40 s here, and a long outage would close honest channels |
+| Invoices made by the check | The same | Needs the peers' keys and LDK's secrets, in Python |
+| Peers give and pay invoices when the client asks (chosen) | Stock LDK at the other end, with 1,500 blocks | A socket in the lab |
+
+Each of four channels receives an amount and pays it back, so the lab's own ledger stays right. These payments count as no service.
+Naming the channel with `--from` lists all 4,000 on each call, so the check uses peers that have only one.
+
+Two rules were wrong in rehearsal. "Payment is in transition" is a right answer when the other caller was first. And one test needed a
+pending HTLC of a kind that the new sample lacked: it now takes a real claim off the chain.
+
+## What it found in 0.5.0
+
+**An invoice paid twice** (seeds 10602 at 491 s and 10603 at 372 s; 2 of 3,850). A successor does not trust its tip for a moment, so a complete
+payment waited, and the payer's second HTLC of the whole amount joined it as a part. Both were settled and booked. All other duplicates, over 2,000 HTLCs,
+were refused. `4eda4af` refuses a part once the total is there. At that rate its 1,998 invoices would have shown about one case, so they prove little.
+
+**Slow disks still miss.** The member now votes about 3 s after its start, but the backlog then moves at 30 to 200 payments a second, and the successor parks
+three or four more times. The trial `f83dc70` kept the takeover on slow disks under 10 s in three runs of three, against one of three for `b601c41`. Its start on them took 11.3 to 13.7 s, against 11.9 to 16.5 s,
+and it was left out as no clear gain. **That may have been wrong:** `4eda4af` then took 13.8 to 19.4 s on the trial's own power losses. Neither meets 10 s, and the hosts were
+down for different times in each run, so the two want a comparison in turn.
+
+**Backlogs alone no longer miss.** 25,000 payments after a 55 s outage took 7.1 to 7.9 s, where 0.4.0 took 12.8 to 17.2 s. What misses is a backlog with further faults in it:
+
+| Seed, time | Waiting | 99% of channels took | In the wait |
+|---|---|---|---|
+| 10603, 499 s | 29,600 | 19.1 s | Three outages and five takeovers. 4.9 s went to noticing a cut uplink |
+| 10613, 410 s (`f83dc70`) | 29,400 | 18.0 s | A 46 s outage, then 6 s at under 500 payments a second, which was not traced, and a handover |
+| 10603, 878 s | | 11.4 s | A cut uplink, and then two outages |
+| 10623, 547 s (`4eda4af`) | | 11.1 s | Not traced |
+| 10601, 72 s | | 10.7 s | All three lost power, and four takeovers followed in 8 s |
+| 10601, 1,086 s | | 10.3 s | A 25 s outage, a handover and a power loss |
+
+The peers' machines were at most 46% busy in any second, so they were not the limit.
+
+**A forward failed for exposure** (seed 10590, 182 s), with a wallet of over twice the reserve. It was 36,135 sat, and waited its 10 s while a backlog's holds
+filled its channel's room for small HTLCs. The long runs had none between healthy peers.
+
+**The upgrade from 0.4.0 has no way back.** The schedule hands over to the first new host and then back to an old one. The first new active logs an opening balance,
+both old instances stop on it, and the second handover is refused. Payments went on, but with no standby until the next host was upgraded.
+
+**Faults from outside came late.** Each power cut that ran late delayed all later ones, by 23 s at the end of the first 600 s of seeds 10601 to 10603. A host stays
+silent until its cut, so those faults were longer, which makes backlogs larger and excuses more time. Steps a second apart do not drift. In seeds 10611 and 10613, the
+program that strikes stalled on the capped disk and listed three power losses up to 30 s after they began, which showed as waits of 24 to 44 s. The table has the verdicts with
+the times of the cuts. Keeping its list in memory did not cure that: seed 10621 had two more, without the trial's code, and was corrected likewise.
+
+In each floating run of 600 s, the lab's own `outage_p99_s` had no end after one fault. In the one that was looked into, a channel that never settled had been closed by the client.
+
+The schedules from 10611 on are the upgrade, and then the last 530 s of a drawing of 1,130 s. They have both cases with slow disks and both long outages, and no host gone for good.
