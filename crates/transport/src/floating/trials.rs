@@ -125,13 +125,15 @@ impl Trial {
     }
 
     /// Returns the last verdict, if time has run out.
-    fn review(&mut self, now: Instant) -> Option<Verdict> {
+    fn review(&mut self, now: Instant, follows_stall: bool) -> Option<Verdict> {
         let waited = now - self.probed?.0;
         let patience = SLOW_AFTER + SLOW_AFTER_ROUND_TRIPS * self.subject.tcp.round_trip();
         if waited > patience {
             self.find_slow();
         }
-        (waited > LOST_AFTER.max(patience)).then_some(Verdict::Lost)
+        // A peer that cannot be dialled calls again only once it has been reset.
+        let is_in_vain = follows_stall && self.may_send;
+        (waited > patience && (is_in_vain || waited > LOST_AFTER)).then_some(Verdict::Lost)
     }
 
     fn find_slow(&mut self) {
@@ -186,7 +188,9 @@ impl Court {
                 );
                 self.hear_all();
             }
-            self.trials.retain(|_, trial| trial.review(now).map(|last| trial.tell(last)).is_none());
+            self.trials.retain(|_, trial| {
+                trial.review(now, self.shared.follows_stall).map(|last| trial.tell(last)).is_none()
+            });
         }
     }
 

@@ -229,6 +229,23 @@ fn after_a_stall_a_peer_that_cannot_be_dialled_still_gets_time_to_retransmit() {
 }
 
 #[test]
+fn after_a_stall_a_peer_whose_input_was_swallowed_is_soon_told_to_call_again() {
+    isolated(|| {
+        let (log, first, mut peer, conn) = resting();
+        let committed = log.so_far();
+        peer.send(&NOTE).unwrap();
+        first.expect_note(&peer, conn);
+        std::thread::sleep(QUIET);
+        unplug(1);
+        let second = lead(Start { follows_stall: true, ..Start::of(2) }, &committed);
+        let (conn, started) = (expect_resumed(&second, &peer), Instant::now());
+        second.expect_disconnected(&peer, conn, true);
+        assert!(started.elapsed() < Duration::from_secs(4), "{:?}", started.elapsed());
+        expect_reset(&peer);
+    });
+}
+
+#[test]
 fn a_store_in_doubt_resumes_nothing() {
     resumes_nothing(|start| start.is_in_doubt = true);
 }
