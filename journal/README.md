@@ -82,6 +82,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [benchmark-run](benchmark-run.md) † | Fitting the benchmarks in one run, and every trial of it |
 | [figures-0.3.0](figures-0.3.0.md) † | Every figure of 0.3.0, with the rate by cores, overload, the LDK hub and the soak |
 | [benchmarks-0.4.0](benchmarks-0.4.0.md) | Every run behind the figures of 0.4.0, in turn with 0.3.0 |
+| [benchmarks-0.5.0](benchmarks-0.5.0.md) | Every run behind the figures of 0.5.0 |
 
 ### Operating
 
@@ -94,12 +95,14 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [accounting](accounting.md) | Books that are checked against an independent count; failed forwards |
 | [daily-control](daily-control.md) | Quick policy updates, batched openings, bumps, and a tool that accepts channels |
 | [operating](operating.md) † | Wrong answers of the command line, crowded ports, and the package under systemd |
+| [tuning](tuning.md) | Thresholds and rules too fine for the manual |
 
 ### Testing
 
 | Entry | Decision |
 |---|---|
 | [fault-tests](fault-tests.md) † | Fault tests that prove what they claim |
+| [test-review-0.5.0](test-review-0.5.0.md) | A model's review of the changed tests, and `make test` on two cores |
 | [independent-check](independent-check.md) † | Checking the promises from outside, and what that found |
 | [lab-peers](lab-peers.md), [lab-cost](lab-cost.md) †, [lab-faults](lab-faults.md) †, [lab-judging](lab-judging.md) † | How the lab plays peers, strikes hosts and judges |
 | [lab-round-trips](lab-round-trips.md) | Delays on packets, a stateful firewall, and 43,000 offline peers |

@@ -120,7 +120,7 @@ All had 4,000 channels and at least 400 payments a second. [The manual](../docs/
 | 0.4.0, then `b601c41` | Separate machines | 10602 | 1,255 s | 160 | 7.9 and 11.9 s. One invoice paid twice |
 | `b601c41` | Separate machines | 10603 | 1,255 s | 145 | 19.1 and 16.5 s. One invoice paid twice |
 | `b601c41` | One machine, floating address | 10604 | 600 s | 54 | Clean: 8.5 s |
-| `f83dc70`, a trial for slow disks, from the same three | Separate machines | 10611 to 10613 | 3 × 610 s | 205 | 6.3, 9.4 and 18.0 s; 11.3, 13.7 and 13.4 s on slow disks |
+| `f83dc70`, which is `cc24ae9` with `experiments/slow-disk-drain.patch`, from the same three | Separate machines | 10611 to 10613 | 3 × 610 s | 205 | 6.3, 9.4 and 18.0 s; 11.3, 13.7 and 13.4 s on slow disks |
 | `f83dc70` | One machine, floating address | 10614 | 600 s | 63 | Clean: 7.2 s |
 | `4eda4af`, from the same three | Separate machines | 10621 to 10623 | 3 × 610 s | 214 | 8.0, 6.7 and 11.1 s; 13.8, 19.4 and 17.6 s on slow disks. No invoice paid twice, of 1,998 |
 | `4eda4af` | One machine, floating address | 10624 | 600 s | 63 | Clean: 8.6 s |

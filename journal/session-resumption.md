@@ -102,6 +102,20 @@ guess costs one reconnection, and a reset risks no nonce. `internet.toml` with t
 
 An undialable peer that spoke during the freeze still waits for its own redial, so p99 is as bad as before.
 
+### Undialable peers after a freeze
+
+We had left them the whole 6 s to retransmit, thinking that a reset could only cost them more. The first series of 20 freezes with a floating address
+showed the price: a peer whose input the frozen host had acknowledged never retransmits, and starts its wait to redial only once it is reset. After a stall,
+such a session now ends after 300 ms and four round trips.
+
+| 20 freezes, near peers; median / worst | 99% of channels | Added wait, p99 |
+|---|---|---|
+| Waiting 6 s (`b601c41`, idle machine) | 4.32 / 10.76 | 7.8 / 14.2 |
+| Resetting (`7e67b45`, another machine, with other work) | 0.54 / 0.94 | 3.6 / 3.9 |
+| 0.3.0, which resumes nothing | 1.09 / 1.18 | 3.7 / 3.8 |
+
+That is one series each, not in turn. About 280 of 3,260 connections end at each freeze. It was not measured at real round trips.
+
 ### The slowest channel after a crash
 
 It waited 49 to 59 s in three runs of three. We looked for input that the dying kernel had acknowledged, and found little: in a traced crash on a loaded machine, 28 of the 30

@@ -113,7 +113,8 @@ Resting between its steps does not prevent that. With larger batches and 8 MB of
 | From the takeover to 99% of channels: 13 to 20 commits | 6.3 to 8.3 | 10 |
 
 `experiments/slow-disk-drain.patch`, on `cc24ae9`, makes five changes. **They are not in the product.** On real capped disks the
-[independent check](independent-check.md) saw no clear gain in a cold start, though a takeover kept within 10 s. And `slow-disks.toml` has not passed with them. On a busy machine its 99% of channels took
+[independent check](independent-check.md) had a cold start in 11.3 to 13.7 s with them, and 11.9 to 19.4 s without, and only with them did every takeover keep within 10 s.
+The slower figures came after we had decided that the gain was unclear, so the patch deserves another trial. And `slow-disks.toml` has not passed with them. On a busy machine its 99% of channels took
 7.4, 7.3 and 6.8 s with them, and 7.2 s twice without, against a limit of 7. The 6.8 and one 7.2 were invalid runs. An idle machine takes 6.7 s without them.
 
 | Change | Why |
