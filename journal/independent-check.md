@@ -274,6 +274,9 @@ never had a quorum again, and one waited on an empty disk. Nobody gave the overr
 **One rule was changed after the verdicts.** Four takeovers were noted as having no fault on the holder's host. In each, the holder had been killed or had lost
 power, and the quorum returned over 10 s later. The note now counts only due time, and the three records have none. It never decided a verdict.
 
+In the later run of `7e67b45` the lab's `accepted_lost` was 4, all on closed channels: two were unresolved at the end, and two had settled at the
+receiver and failed at the payer. The check found no breach among them, and one payment of 256 sat too small to claim. Nobody traced them by hand.
+
 The lab's `accepted_lost` was 7, 10, 8 and 4. In the three runs on separate machines, every case was on a channel that had closed, and the check follows those onto the chain.
 
 ## Own payments
