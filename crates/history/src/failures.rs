@@ -8,7 +8,19 @@ use serde::{Deserialize, Serialize};
 pub const FAILURES_KEPT: usize = 500_000;
 
 /// Why a forward failed. Hosts exchange these by position: add variants only at the end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::VariantArray,
+)]
 pub enum Reason {
     /// A later node failed it. Only the payer can read why.
     Downstream,

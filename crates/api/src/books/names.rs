@@ -2,31 +2,6 @@
 
 use std::fmt::Debug;
 
-use picket_history::Reason;
-
-pub const REASONS: [Reason; 17] = {
-    use Reason::*;
-    [
-        Downstream,
-        OnChain,
-        NoBalance,
-        NoSlot,
-        InFlightLimit,
-        Exposure,
-        BelowMinimum,
-        AboveMaximum,
-        FeeTooLow,
-        BadExpiry,
-        PeerOffline,
-        Disabled,
-        Closed,
-        UnknownChannel,
-        Overload,
-        BadOnion,
-        IncomingLimit,
-    ]
-};
-
 /// `FeeTooLow` is `fee-too-low`.
 pub fn name(variant: impl Debug) -> String {
     let mut name = String::new();

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use picket_history::{Action, FAILURES_KEPT, Failed, Line, Reason};
+use strum::VariantArray;
 use tokio::sync::Mutex;
 use tokio::time::{Interval, MissedTickBehavior};
 use tonic::{Request, Status};
 
 use super::Accounts;
-use super::names::{REASONS, name};
+use super::names::name;
 use crate::instance::Instance;
 use crate::lnd::{Answer, address, confirmations};
 use crate::proto::picket::books_server::Books;
@@ -137,14 +138,15 @@ fn parse_reasons(words: &[String]) -> Result<Vec<Reason>, Status> {
     let means = |word: &String, reason: &Reason| {
         *word == name(reason) || word == "ours" && reason.is_ours()
     };
-    if let Some(word) = words.iter().find(|word| !REASONS.iter().any(|it| means(word, it))) {
-        let known = REASONS.map(name).join(", ");
+    if let Some(word) = words.iter().find(|word| !Reason::VARIANTS.iter().any(|it| means(word, it)))
+    {
+        let known = Vec::from_iter(Reason::VARIANTS.iter().map(name)).join(", ");
         return Err(Status::invalid_argument(format!(
             "{word:?} is not a reason; try ours, {known}"
         )));
     }
     let is_meant = |reason: &Reason| words.is_empty() || words.iter().any(|it| means(it, reason));
-    Ok(REASONS.into_iter().filter(is_meant).collect())
+    Ok(Reason::VARIANTS.iter().copied().filter(is_meant).collect())
 }
 
 /// Single failures, oldest first, or sums of them, with the most fees missed first.

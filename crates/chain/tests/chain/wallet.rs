@@ -179,10 +179,9 @@ fn a_withdrawal_that_pays_too_little_is_raised() {
     assert!(world.chain.transaction(txid).unwrap().unwrap().height.is_some());
 }
 
-#[test]
-fn a_node_with_many_channels_splits_its_only_coin_once() {
-    let mut world = World::new(false);
-    for key in (100..420).map(ChannelKey) {
+/// Channels that peers have opened, and never fund.
+fn watch_unfunded(world: &World, keys: std::ops::Range<u64>) {
+    for key in keys.map(ChannelKey) {
         let watch = Watch {
             key,
             outpoint: OutPoint::null(),
@@ -194,6 +193,12 @@ fn a_node_with_many_channels_splits_its_only_coin_once() {
         };
         world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
     }
+}
+
+#[test]
+fn a_node_with_many_channels_splits_its_only_coin_once() {
+    let mut world = World::new(false);
+    watch_unfunded(&world, 100..420);
     (0..4).for_each(|_| world.block());
     let sent = world.chain.broadcasts().unwrap().into_iter().map(|sent| sent.tx);
     let sent = sent.filter(|tx| !picket_simchain::faucet::is_faucet(tx));
@@ -219,18 +224,7 @@ fn a_withdrawal_leaves_what_the_pending_htlcs_need() {
 #[test]
 fn channels_that_strangers_never_fund_do_not_lock_the_wallet() {
     let mut world = World::open(false);
-    for key in (100..1_100).map(ChannelKey) {
-        let watch = Watch {
-            key,
-            outpoint: OutPoint::null(),
-            output: TxOut::NULL,
-            worth: picket_channel::Msat::ZERO,
-            funder: Side::Remote,
-            depth: 1,
-            scid: None,
-        };
-        world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
-    }
+    watch_unfunded(&world, 100..1_100);
     (0..2).for_each(|_| world.block());
     let to = world.hosts[PEER].service().new_address().unwrap();
     let leaving = |sat| {

@@ -194,15 +194,21 @@ fn a_peer_that_missed_output_is_reset() {
     });
 }
 
+/// The first host has acknowledged a message that the log lacks, and is then lost.
+fn with_input_swallowed() -> (MemoryLog, Node, Peer) {
+    let (log, first, mut peer, conn) = resting();
+    let committed = log.so_far();
+    peer.send(&NOTE).unwrap();
+    first.expect_note(&peer, conn);
+    std::thread::sleep(QUIET);
+    unplug(1);
+    (committed, first, peer)
+}
+
 #[test]
 fn a_peer_whose_input_was_acknowledged_and_never_logged_is_reset() {
     isolated(|| {
-        let (log, first, mut peer, conn) = resting();
-        let committed = log.so_far();
-        peer.send(&NOTE).unwrap();
-        first.expect_note(&peer, conn);
-        std::thread::sleep(QUIET);
-        unplug(1);
+        let (committed, _first, mut peer) = with_input_swallowed();
         let second = lead(Start::of(2), &committed);
         let conn = expect_resumed(&second, &peer);
         peer.send(&NOTE).unwrap();
@@ -231,12 +237,7 @@ fn after_a_stall_a_peer_that_cannot_be_dialled_still_gets_time_to_retransmit() {
 #[test]
 fn after_a_stall_a_peer_whose_input_was_swallowed_is_soon_told_to_call_again() {
     isolated(|| {
-        let (log, first, mut peer, conn) = resting();
-        let committed = log.so_far();
-        peer.send(&NOTE).unwrap();
-        first.expect_note(&peer, conn);
-        std::thread::sleep(QUIET);
-        unplug(1);
+        let (committed, _first, peer) = with_input_swallowed();
         let second = lead(Start { follows_stall: true, ..Start::of(2) }, &committed);
         let (conn, started) = (expect_resumed(&second, &peer), Instant::now());
         second.expect_disconnected(&peer, conn, true);
