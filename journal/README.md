@@ -88,6 +88,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 
 | Entry | Decision |
 |---|---|
+| [module-layers](module-layers.md) | The program's modules without a circle of imports |
 | [api](api.md) | Committed answers that cost payments nothing |
 | [shared-settings](shared-settings.md) | Tokens, default fees and channel limits in the log |
 | [own-payments](own-payments.md) | Invoices and payments that a takeover neither loses nor repeats |

@@ -167,3 +167,9 @@ Of 28.6 minutes, the full-size runs take 17 and must have the machine to themsel
 | Tests that need the whole machine came up in mid-run, and it idled for about 100 s until a slow test ended | They go first |
 
 No test overlaps with a build, and no more tests run at once than before.
+
+## A bridge that changed its address
+
+`a_peer_that_has_backed_off_is_hurried` took 4.5 s, against its limit of 2, in 7 of 90 runs. We guessed at a lost packet, and hurried the peer again
+after each probe: 7 of 90 still failed. Timing the steps showed that the wait came before the address answered at all. The test's bridge had no hardware address of
+its own, and could lose the one that it had borrowed when a host was unplugged. With a fixed one, 150 of 150 passed, and the node is unchanged.
