@@ -26,6 +26,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The active fails at its work, and no standby is better. `picket status` says why.
+      - alert: PicketHistoryLost
+        expr: max(picket_history_lost) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Part of the history is on no host. Restore its files from a copy.
       - alert: PicketStoreFilling
         expr: picket_store_size_bytes / picket_store_quota_bytes > 0.8
         for: 5m
@@ -86,6 +92,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} reaches no peer or no chain source."
+      - alert: PicketHistoryIncomplete
+        expr: picket_history_missing + picket_history_unwritable > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks part of the history. Keep the other hosts' disks."
       - alert: PicketHostFilesIgnored
         expr: picket_warnings > 0
         for: 10m

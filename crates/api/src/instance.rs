@@ -52,7 +52,7 @@ impl Instance {
             lag_batches: status.lag_batches,
             quorum: status.quorum,
             reason: reason(&status, &health).unwrap_or_default(),
-            warnings: health.warnings,
+            warnings: health.history.remarks().chain(health.warnings).collect(),
             eligible: status.eligible,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             activity: self.activity(&status).await,

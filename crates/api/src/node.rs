@@ -40,6 +40,8 @@ pub struct Health {
     pub trouble: Option<String>,
     /// What the operator should put right, though work goes on.
     pub warnings: Vec<String>,
+    /// How much of the history its disk holds. It may take over without.
+    pub history: picket_history::Holding,
     /// Lines that never reached its standard error.
     pub lost_log_lines: u64,
 }

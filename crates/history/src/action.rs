@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{Archive, Error, Summary};
+use crate::archive::{Archive, Error};
 use crate::entry::{self, Entry};
 use crate::state::History;
 
@@ -66,7 +66,7 @@ impl Archive {
             found.len() < limit
         };
         let mut wants_more = take(&history.open);
-        for summary in self.with_catalog(history, <[Summary]>::to_vec)?.iter().rev() {
+        for summary in self.catalog_since(history, unix_ms.start)?.iter().rev() {
             let (first, last) = summary.actions_unix_ms.clone().into_inner();
             if wants_more && first < unix_ms.end && last >= unix_ms.start {
                 wants_more = take(self.read(summary.tip, history)?.entries());

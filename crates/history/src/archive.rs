@@ -1,25 +1,24 @@
-//! Segments on this host's disk. Every read is verified, and a bad file is fetched again.
+//! Finds segments: in the log, on this host's disk, or on another's. Every read is verified, and none
+//! writes, or waits for a write.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::ops::RangeInclusive;
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::thread::sleep;
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::entry::{self, Entry};
-use crate::own::{self, OwnMark};
+use crate::disk::Disk;
+use crate::keeping::Kept;
 use crate::segment::{Segment, Tip};
 use crate::state::History;
-use crate::{Action, Answer, Booking};
+use crate::summary::Summary;
 
 /// Where to get a segment that this host lacks.
 pub trait OtherHosts: Send + Sync {
-    /// Each reachable host's file for segment `number`, unverified, fetched as it is asked for.
-    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = Vec<u8>> + '_>;
+    /// Each host's file for segment `number`, unverified, fetched as it is asked for. The error is
+    /// [`ErrorKind::NotFound`] only if that host has said that it has none.
+    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_>;
 }
 
 /// Why history could not be read or kept. Trying again later may work.
@@ -31,6 +30,12 @@ pub enum Error {
          bring back a host that has it"
     )]
     Unavailable(u64),
+    /// Every host has answered, and none has a good copy.
+    #[error(
+        "history segment {0} is missing or damaged on all three hosts; \
+         put a copy of its file in `node/history` on any of them"
+    )]
+    Lost(u64),
     /// This host's disk failed.
     #[error("cannot write history to {path}: {source}; check that disk's space and permissions")]
     Disk {
@@ -41,159 +46,118 @@ pub enum Error {
     },
 }
 
-/// What a query needs to know of a segment to pass over it.
-#[derive(Clone)]
-pub(crate) struct Summary {
-    pub(crate) tip: Tip,
-    pub(crate) forwards: u64,
-    pub(crate) fees_msat: u64,
-    pub(crate) unix_ms: RangeInclusive<u64>,
-    pub(crate) own: Arc<[OwnMark]>,
-    pub(crate) actions_unix_ms: RangeInclusive<u64>,
-    /// Every question to the books needs all of these, and they are few beside the forwards.
-    pub(crate) bookings: Arc<[Booking]>,
-}
-
-impl Summary {
-    fn of(segment: &Segment) -> Self {
-        let (mut forwards, mut fees_msat, mut bookings) = (0, 0, Vec::new());
-        let (mut times, mut action_times) = ((u64::MAX, 0), (u64::MAX, 0));
-        let widen =
-            |span: &mut (u64, u64), unix_ms| *span = (span.0.min(unix_ms), span.1.max(unix_ms));
-        for entry in entry::decode(segment.entries()) {
-            match entry {
-                Entry::Forward(forward) => {
-                    (forwards, fees_msat) = (forwards + 1, fees_msat + forward.fee_msat);
-                    widen(&mut times, forward.unix_ms);
-                }
-                Entry::Action(Action { unix_ms, .. }) | Entry::Answer(Answer { unix_ms, .. }) => {
-                    widen(&mut action_times, unix_ms);
-                }
-                Entry::Booking(booking) => bookings.push(booking),
-                _ => {}
-            }
-        }
-        let (unix_ms, actions_unix_ms) = (times.0..=times.1, action_times.0..=action_times.1);
-        let (tip, bookings) = (segment.tip(), bookings.into());
-        let own = own::marks(segment.entries(), tip.number - 1).collect();
-        Self { tip, own, forwards, fees_msat, unix_ms, actions_unix_ms, bookings }
-    }
+/// A segment that has just been read.
+pub(crate) struct Found {
+    pub(crate) segment: Segment,
+    pub(crate) is_on_disk: bool,
 }
 
 /// This host's copy of the sealed segments. Its methods block on the disk and on other hosts.
 pub struct Archive {
-    folder: PathBuf,
+    pub(crate) disk: Disk,
+    pub(crate) kept: Mutex<Kept>,
     others: Box<dyn OtherHosts>,
-    /// Segments from the first on, each seen whole and synced on this disk since the process began.
-    catalog: Mutex<Vec<Summary>>,
-    held: Mutex<Tip>,
+    /// Of each segment that has been read since the process began, by number.
+    summaries: Mutex<HashMap<u64, Arc<Summary>>>,
 }
 
 impl Archive {
     /// An archive in `folder`, which may be missing, old or damaged: nothing in it is trusted.
     pub fn new(folder: PathBuf, others: Box<dyn OtherHosts>) -> Self {
-        Self { folder, others, catalog: Mutex::default(), held: Mutex::default() }
-    }
-
-    /// The chain that this host has verified and synced.
-    pub fn held(&self) -> Tip {
-        *self.held.lock()
+        Self {
+            disk: Disk::new(folder),
+            kept: Mutex::default(),
+            others,
+            summaries: Mutex::default(),
+        }
     }
 
     /// The file of segment `number` as it is, for another host to verify.
     pub fn file(&self, number: u64) -> io::Result<Vec<u8>> {
-        fs::read(self.path(number))
+        self.disk.read(number)
     }
 
-    /// Makes this disk hold every segment of `history`.
-    pub fn catch_up(&self, history: &History) -> Result<(), Error> {
-        self.with_catalog(history, |_| ())
+    /// The summaries of all of `history`'s segments, oldest first.
+    pub(crate) fn catalog(&self, history: &History) -> Result<Vec<Arc<Summary>>, Error> {
+        self.catalog_since(history, 0)
     }
 
-    /// Reads every segment again and repairs those that have been damaged since.
-    pub fn scrub(&self, history: &History) -> Result<(), Error> {
-        let catalog = self.with_catalog(history, <[Summary]>::to_vec)?;
-        catalog.iter().try_for_each(|summary| self.read(summary.tip, history).map(drop))
-    }
-
-    /// Shows `look` the summaries of all of `history`'s segments. A hash is known only from the
-    /// segment after it, so new ones are verified from the tip back to one that is already known.
-    pub(crate) fn with_catalog<T>(
+    /// The same, but it may stop at a gap, if something after the gap is from before `unix_ms`.
+    pub(crate) fn catalog_since(
         &self,
         history: &History,
-        look: impl FnOnce(&[Summary]) -> T,
-    ) -> Result<T, Error> {
-        let mut catalog = self.catalog.lock();
-        let mut newer = Vec::new();
-        let (mut tip, mut rest) = (history.tip, Duration::ZERO);
-        while tip.number > 0 && catalog.get(tip.number as usize - 1).is_none_or(|s| s.tip != tip) {
-            sleep(rest);
-            let (segment, began) = (self.read(tip, history)?, Instant::now());
-            // A process that died before its sync may have left this file in the page cache.
-            self.sync_file(tip.number).map_err(|source| self.disk_error(source))?;
-            rest = rest_after(began.elapsed());
-            newer.push(Summary::of(&segment));
-            tip = segment.previous();
-        }
-        if !newer.is_empty() {
-            self.sync_names().map_err(|source| self.disk_error(source))?;
-            catalog.truncate(tip.number as usize);
-            catalog.extend(newer.into_iter().rev());
-            *self.held.lock() = history.tip;
-        }
-        Ok(look(&catalog[..history.tip.number as usize]))
+        unix_ms: u64,
+    ) -> Result<Vec<Arc<Summary>>, Error> {
+        let (catalog, gap) = self.catalog_after_gap(history);
+        let is_older = |it: &Arc<Summary>| {
+            *it.unix_ms.start() < unix_ms || *it.actions_unix_ms.start() < unix_ms
+        };
+        gap.filter(|_| !catalog.iter().any(is_older)).map_or(Ok(catalog), Err)
+    }
+
+    /// The summaries of the segments after the newest that cannot be had, and why it cannot.
+    pub(crate) fn catalog_after_gap(
+        &self,
+        history: &History,
+    ) -> (Vec<Arc<Summary>>, Option<Error>) {
+        let mut catalog = Vec::new();
+        let gap = self.walk(history).try_for_each(|step| step.map(|(it, _)| catalog.push(it)));
+        catalog.reverse();
+        (catalog, gap.err())
+    }
+
+    /// Each segment's summary, newest first, with the segment if it had to be read. A hash is known
+    /// only from the segment after it, so **nothing vouches for what comes after an error**.
+    pub(crate) fn walk(
+        &self,
+        history: &History,
+    ) -> impl Iterator<Item = Result<(Arc<Summary>, Option<Found>), Error>> {
+        let mut next = Some(history.tip);
+        (1..=history.tip.number).rev().map(move |number| {
+            let (tip, known) = (next.take(), self.summaries.lock().get(&number).cloned());
+            let step = match known.filter(|known| tip.is_none_or(|tip| tip == known.tip)) {
+                Some(known) => (known, None),
+                None => {
+                    let found = self.find(number, tip, history)?;
+                    let summary = Arc::new(Summary::of(&found.segment));
+                    self.summaries.lock().insert(number, summary.clone());
+                    (summary, Some(found))
+                }
+            };
+            next = Some(step.0.previous);
+            Ok(step)
+        })
     }
 
     pub(crate) fn read(&self, tip: Tip, history: &History) -> Result<Segment, Error> {
-        let verify = |bytes| Segment::verify(tip, bytes);
-        if let Some(segment) = self.file(tip.number).ok().and_then(verify) {
-            return Ok(segment);
+        Ok(self.find(tip.number, Some(tip), history)?.segment)
+    }
+
+    /// The segment that `tip` names, or without one, any file of that number that is well formed.
+    pub(crate) fn find(
+        &self,
+        number: u64,
+        tip: Option<Tip>,
+        history: &History,
+    ) -> Result<Found, Error> {
+        if let Some(segment) = history.unsaved.iter().find(|it| Some(it.tip()) == tip) {
+            return Ok(Found { segment: segment.clone(), is_on_disk: false });
         }
-        let segment = match history.unsaved.iter().find(|segment| segment.tip() == tip) {
-            Some(segment) => segment.clone(),
-            None => {
-                tracing::warn!(
-                    segment = tip.number,
-                    "history segment missing or damaged; fetching"
-                );
-                let copy = self.others.copies(tip.number).find_map(verify);
-                copy.ok_or(Error::Unavailable(tip.number))?
+        let mut have_all_answered = true;
+        let mut take = |copy: io::Result<Vec<u8>>| {
+            let bytes = copy.map_err(|why| have_all_answered &= why.kind() == ErrorKind::NotFound);
+            match tip {
+                Some(tip) => Segment::verify(tip, bytes.ok()?),
+                None => Segment::well_formed(number, bytes.ok()?),
             }
         };
-        self.write(&segment).map_err(|source| self.disk_error(source))?;
-        Ok(segment)
-    }
-
-    fn write(&self, segment: &Segment) -> io::Result<()> {
-        fs::create_dir_all(&self.folder)?;
-        let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
-        file.write_all(segment.bytes())?;
-        file.persist(self.path(segment.tip().number))?;
-        self.sync_file(segment.tip().number)?;
-        self.sync_names()
-    }
-
-    fn sync_file(&self, number: u64) -> io::Result<()> {
-        File::open(self.path(number))?.sync_all()
-    }
-
-    fn sync_names(&self) -> io::Result<()> {
-        self.folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
-    }
-
-    fn path(&self, number: u64) -> PathBuf {
-        self.folder.join(format!("{number:010}.segment"))
-    }
-
-    fn disk_error(&self, source: io::Error) -> Error {
-        Error::Disk { path: self.folder.clone(), source }
-    }
-}
-
-/// A start verifies every segment, and must leave a slow disk to the store's commits.
-fn rest_after(sync: Duration) -> Duration {
-    match sync < Duration::from_millis(20) {
-        true => Duration::ZERO,
-        false => (20 * sync).min(Duration::from_secs(2)),
+        if let Some(segment) = take(self.disk.read(number)) {
+            return Ok(Found { segment, is_on_disk: true });
+        }
+        match self.others.copies(number).find_map(take) {
+            Some(segment) => Ok(Found { segment, is_on_disk: false }),
+            None if have_all_answered => Err(Error::Lost(number)),
+            None => Err(Error::Unavailable(number)),
+        }
     }
 }

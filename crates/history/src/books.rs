@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
+use std::sync::Arc;
 
-use crate::archive::{Archive, Error, Summary};
+use crate::archive::{Archive, Error};
 use crate::booking::{Block, Booking, Incoming, Kind, Line};
 use crate::entry::{self, Entry, Forward};
 use crate::state::History;
+use crate::summary::Summary;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -105,7 +107,7 @@ impl Days {
     }
 }
 
-fn bookings(catalog: &[Summary], history: &History) -> impl Iterator<Item = Booking> {
+fn bookings(catalog: &[Arc<Summary>], history: &History) -> impl Iterator<Item = Booking> {
     let sealed = catalog.iter().flat_map(|summary| summary.bookings.iter().cloned());
     sealed.chain(entry::bookings(&history.open))
 }
@@ -114,7 +116,7 @@ impl Archive {
     /// The books. No line of forwards spans an end of `period`, and only a segment that spans one,
     /// or a midnight, is read.
     pub fn books(&self, history: &History, period: Range<u64>) -> Result<Books, Error> {
-        let catalog = self.with_catalog(history, <[Summary]>::to_vec)?;
+        let catalog = self.catalog(history)?;
         let mut days = Days { period, sums: BTreeMap::new() };
         for summary in &catalog {
             let (first, last) = (*summary.unix_ms.start(), *summary.unix_ms.end());
@@ -138,7 +140,7 @@ impl Archive {
 
     /// The blocks of the best chain that concern the node, oldest first. No segment is read.
     pub fn blocks(&self, history: &History) -> Result<Vec<Block>, Error> {
-        let catalog = self.with_catalog(history, <[Summary]>::to_vec)?;
+        let catalog = self.catalog(history)?;
         let is_about_blocks =
             |it: &Booking| matches!(it, Booking::Connected(_) | Booking::Disconnected(..));
         Ok(Books::of(bookings(&catalog, history).filter(is_about_blocks)).blocks)

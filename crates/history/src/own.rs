@@ -1,10 +1,13 @@
 //! The node's own payments and invoices, once they have ended.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{Archive, Error, Summary};
+use crate::archive::{Archive, Error};
 use crate::entry::{self, Entry};
 use crate::state::History;
+use crate::summary::Summary;
 
 /// Which way the money was to go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +55,7 @@ pub struct OwnMark {
     pub is_paid: bool,
     kind: OwnKind,
     hash_start: [u8; 6],
-    /// Counts from 0. The entries that are not sealed yet follow the last segment.
+    /// Its number. The entries that are not sealed yet follow the last segment.
     segment: u64,
 }
 
@@ -74,6 +77,19 @@ pub(crate) fn marks(bytes: &[u8], segment: u64) -> impl Iterator<Item = OwnMark>
     })
 }
 
+fn wanted_marks(
+    catalog: &[Arc<Summary>],
+    history: &History,
+    kind: OwnKind,
+    is_wanted: impl Fn(&OwnMark) -> bool,
+) -> Vec<OwnMark> {
+    let sealed = catalog.iter().flat_map(|summary| summary.own.iter().copied());
+    let all = sealed.chain(marks(&history.open, history.tip.number + 1));
+    let mut found: Vec<_> = all.filter(|mark| mark.kind == kind && is_wanted(mark)).collect();
+    found.sort_unstable_by_key(|mark| mark.index);
+    found
+}
+
 impl Archive {
     /// The marks of one kind that are wanted, by index.
     pub fn own_marks(
@@ -82,17 +98,12 @@ impl Archive {
         kind: OwnKind,
         is_wanted: impl Fn(&OwnMark) -> bool,
     ) -> Result<Vec<OwnMark>, Error> {
-        let catalog = self.with_catalog(history, <[Summary]>::to_vec)?;
-        let sealed = catalog.iter().flat_map(|summary| summary.own.iter().copied());
-        let all = sealed.chain(marks(&history.open, history.tip.number));
-        let mut found: Vec<_> = all.filter(|mark| mark.kind == kind && is_wanted(mark)).collect();
-        found.sort_unstable_by_key(|mark| mark.index);
-        Ok(found)
+        Ok(wanted_marks(&self.catalog(history)?, history, kind, is_wanted))
     }
 
     /// The entries that [`own_marks`](Self::own_marks) gave these marks for, by index.
     pub fn own_entries(&self, history: &History, marks: &[OwnMark]) -> Result<Vec<Own>, Error> {
-        let mut segments: Vec<_> = marks.iter().map(|mark| mark.segment as usize).collect();
+        let mut segments: Vec<_> = marks.iter().map(|mark| mark.segment).collect();
         segments.sort_unstable();
         segments.dedup();
         let is_marked = |own: &Own| {
@@ -100,19 +111,23 @@ impl Archive {
             place.is_ok_and(|place| marks[place].kind == own.kind)
         };
         let mut found = Vec::new();
-        for segment in segments {
-            match self.with_catalog(history, |catalog| catalog.get(segment).map(|s| s.tip))? {
-                Some(tip) => {
-                    found.extend(entries(self.read(tip, history)?.entries()).filter(is_marked));
-                }
-                None => found.extend(entries(&history.open).filter(is_marked)),
+        if segments.pop_if(|last| *last > history.tip.number).is_some() {
+            found.extend(entries(&history.open).filter(is_marked));
+        }
+        let mut walk = self.walk(history);
+        while let Some(wanted) = segments.last() {
+            let tip = walk.next().expect("a mark's segment is in the history")?.0.tip;
+            if tip.number == *wanted {
+                found.extend(entries(self.read(tip, history)?.entries()).filter(is_marked));
+                segments.pop();
             }
         }
         found.sort_unstable_by_key(|own| own.index);
         Ok(found)
     }
 
-    /// The last one with this hash, or the one with this index too.
+    /// The last one with this hash, or the one with this index too. Across a gap it never says that
+    /// there is none, because the hash would then be paid again.
     pub fn find_own(
         &self,
         history: &History,
@@ -123,12 +138,13 @@ impl Archive {
         let may_be = |mark: &OwnMark| {
             hash.starts_with(&mark.hash_start) && index.is_none_or(|index| index == mark.index)
         };
-        for mark in self.own_marks(history, kind, may_be)?.into_iter().rev() {
+        let (catalog, gap) = self.catalog_after_gap(history);
+        for mark in wanted_marks(&catalog, history, kind, may_be).into_iter().rev() {
             if let Some(own) = self.own_entries(history, &[mark])?.pop().filter(|o| o.hash == hash)
             {
                 return Ok(Some(own));
             }
         }
-        Ok(None)
+        gap.map_or(Ok(None), Err)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::archive::{Archive, Error, Summary};
+use crate::archive::{Archive, Error};
 use crate::entry::{self, Entry, Forward};
 use crate::state::History;
 
@@ -26,8 +26,8 @@ impl Archive {
                 }
             }
         };
-        for summary in self.with_catalog(history, <[Summary]>::to_vec)? {
-            let (first, last) = summary.unix_ms.into_inner();
+        for summary in self.catalog_since(history, unix_ms.start)? {
+            let (first, last) = summary.unix_ms.clone().into_inner();
             if unix_ms.contains(&first) && unix_ms.contains(&last) && summary.forwards <= skip {
                 skip -= summary.forwards;
             } else if first < unix_ms.end && last >= unix_ms.start && page.len() < limit {
@@ -45,7 +45,7 @@ impl Archive {
             recent.map(|forward| forward.fee_msat).sum::<u64>()
         };
         let mut total = earned(&history.open);
-        for summary in self.with_catalog(history, <[Summary]>::to_vec)? {
+        for summary in self.catalog_since(history, unix_ms)? {
             if *summary.unix_ms.start() >= unix_ms {
                 total += summary.fees_msat;
             } else if *summary.unix_ms.end() >= unix_ms {
@@ -57,6 +57,9 @@ impl Archive {
 
     /// Shows `visit` every retired HTLC and its channel, oldest first. One channel alone can have
     /// more of them than fit in memory.
+    ///
+    /// Even with an error it has shown those of every segment that any host has. Those from before a
+    /// gap are unverified, which is enough to try them against a commitment's outputs.
     pub fn visit_retired_htlcs(
         &self,
         history: &History,
@@ -69,10 +72,15 @@ impl Archive {
                 }
             }
         };
-        for summary in self.with_catalog(history, <[Summary]>::to_vec)? {
-            take(self.read(summary.tip, history)?.entries());
+        let steps: Vec<_> = self.walk(history).map(|step| Ok(step?.0.tip)).collect();
+        let mut outcome = Ok(());
+        for tip in steps.into_iter().rev() {
+            match tip.and_then(|tip| self.read(tip, history)) {
+                Ok(segment) => take(segment.entries()),
+                Err(gap) => outcome = Err(gap),
+            }
         }
         take(&history.open);
-        Ok(())
+        outcome
     }
 }

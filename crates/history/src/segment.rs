@@ -4,6 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::entry::Entry;
+
+/// Entries are sealed once they take this much.
+pub(crate) const SEGMENT_BYTES: usize = 1 << 20;
 const FORMAT_VERSION: u8 = 1;
 const HEADER_BYTES: usize = 33;
 
@@ -31,6 +35,15 @@ impl Segment {
     /// The segment that `tip` names, if `bytes` are that segment.
     pub(crate) fn verify(tip: Tip, bytes: Vec<u8>) -> Option<Self> {
         Some(Self::hashed(tip.number, bytes)).filter(|segment| segment.tip == tip)
+    }
+
+    /// `bytes` as a segment, if they can be read as one. Nothing says that they are the true one.
+    pub(crate) fn well_formed(number: u64, bytes: Vec<u8>) -> Option<Self> {
+        let mut rest = bytes.get(HEADER_BYTES..).filter(|rest| rest.len() >= SEGMENT_BYTES)?;
+        while !rest.is_empty() {
+            rest = postcard::take_from_bytes::<Entry>(rest).ok()?.1;
+        }
+        Some(Self::hashed(number, bytes))
     }
 
     fn hashed(number: u64, bytes: Vec<u8>) -> Self {

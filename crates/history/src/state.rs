@@ -3,10 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Entry;
-use crate::segment::{Segment, Tip};
-
-/// Entries are sealed once they take this much.
-const SEGMENT_BYTES: usize = 1 << 20;
+use crate::segment::{SEGMENT_BYTES, Segment, Tip};
 
 /// Every checkpoint repeats the unsaved segments. Past this many, a majority of hosts is enough.
 const MAX_UNSAVED_SEGMENTS: usize = 32;
@@ -72,6 +69,11 @@ impl History {
     /// How many sealed segments the log still carries.
     pub fn unsaved_segments(&self) -> usize {
         self.unsaved.len()
+    }
+
+    /// How many it no longer carries.
+    pub(crate) fn saved_segments(&self) -> u64 {
+        self.tip.number - self.unsaved.len() as u64
     }
 
     /// What the log may forget, given the tip that each host, this one too, says that it holds.

@@ -12,8 +12,8 @@ use tempfile::TempDir;
 struct Folders(Vec<PathBuf>);
 
 impl OtherHosts for Folders {
-    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = Vec<u8>> + '_> {
-        Box::new(self.0.iter().filter_map(move |f| fs::read(f.join(name(number))).ok()))
+    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = std::io::Result<Vec<u8>>> + '_> {
+        Box::new(self.0.iter().map(move |f| fs::read(f.join(name(number)))))
     }
 }
 
@@ -49,7 +49,7 @@ fn saved(root: &TempDir) -> History {
     let history = history(60_000);
     let held = [0, 1, 2].map(|host| {
         let archive = archive(root, host);
-        archive.catch_up(&history).unwrap();
+        archive.save(&history).unwrap();
         Some(archive.held())
     });
     assert_eq!(history.saving(&held), Some(Saving::Everywhere(3)));
@@ -77,12 +77,12 @@ fn a_penalty_reads_ten_million_forwards() {
             History::apply(&mut history, Change::Add(Entry::RetiredHtlc { channel, htlc }));
         }
         if history.as_ref().unwrap().unsaved_segments() == 32 {
-            archive.catch_up(history.as_ref().unwrap()).unwrap();
+            archive.save(history.as_ref().unwrap()).unwrap();
             History::apply(&mut history, Change::Saved(archive.held().number));
         }
     }
     let history = history.unwrap();
-    archive.catch_up(&history).unwrap();
+    archive.save(&history).unwrap();
     for _ in 0..3 {
         let start = std::time::Instant::now();
         assert_eq!(retired_on_channel_7(&archive, &history).unwrap().len(), 5_000);
@@ -106,7 +106,7 @@ fn a_damaged_segment_is_repaired_from_the_host_with_a_good_copy() {
     let root = TempDir::new().unwrap();
     let history = saved(&root);
     let archive = archive(&root, 0);
-    archive.catch_up(&history).unwrap();
+    archive.mend(&history).unwrap();
     let good = archive.file(2).unwrap();
     let mut bad = good.clone();
     bad[5000] ^= 1;
@@ -125,7 +125,7 @@ fn a_segment_lost_everywhere_is_an_error_and_not_a_shorter_answer() {
         fs::write(folder(&root, host).join(name(1)), b"").unwrap();
     }
     let archive = archive(&root, 0);
-    assert!(matches!(retired_on_channel_7(&archive, &history), Err(Error::Unavailable(1))));
+    assert!(matches!(retired_on_channel_7(&archive, &history), Err(Error::Lost(1))));
     assert_eq!(archive.held().number, 0);
 }
 
@@ -263,4 +263,86 @@ fn an_action_is_found_with_its_answer_in_a_later_segment() {
     for id in (0..190_000).step_by(10_000) {
         assert_eq!(find(id * 1000..id * 1000 + 1, 5), [(id, true)]);
     }
+}
+
+fn grown(history: History, forwards: std::ops::Range<u64>) -> History {
+    let mut history = Some(history);
+    forwards.for_each(|n| History::apply(&mut history, Change::Add(Entry::Forward(forward(n)))));
+    history.unwrap()
+}
+
+#[test]
+fn a_file_that_this_process_has_not_synced_is_written_anew_before_it_is_held() {
+    use std::os::unix::fs::MetadataExt;
+    let (root, history) = (TempDir::new().unwrap(), history(20_000));
+    archive(&root, 0).save(&history).unwrap();
+    let inode = || fs::metadata(folder(&root, 0).join(name(1))).unwrap().ino();
+    let (left_behind, archive) = (inode(), archive(&root, 0));
+    archive.save(&history).unwrap();
+    assert_eq!(archive.held(), history.tip());
+    assert_ne!(inode(), left_behind);
+}
+
+#[test]
+fn a_disk_that_takes_no_writes_answers_every_query_and_holds_nothing() {
+    let root = TempDir::new().unwrap();
+    let history = grown(saved(&root), 60_000..120_000);
+    let archive = archive(&root, 0);
+    archive.save(&history).unwrap();
+    fs::remove_dir_all(folder(&root, 0)).unwrap();
+    fs::write(folder(&root, 0), b"not a folder").unwrap();
+    assert_eq!(retired_on_channel_7(&archive, &history).unwrap().len(), 600);
+    assert_eq!(archive.earned_msat(&history, 0).unwrap(), 120_000 * 1000);
+    assert!(matches!(archive.save(&history), Err(Error::Disk { .. })));
+    assert_eq!(archive.held().number, 0);
+    assert!(archive.holding(&history).fault.is_some());
+}
+
+#[test]
+fn a_read_that_hangs_is_answered_by_another_host() {
+    let root = TempDir::new().unwrap();
+    let (history, path) = (saved(&root), folder(&root, 0).join(name(2)));
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+    assert_eq!(retired_on_channel_7(&archive(&root, 0), &history).unwrap().len(), 600);
+}
+
+#[test]
+fn a_host_is_complete_only_while_its_own_disk_has_every_segment() {
+    let root = TempDir::new().unwrap();
+    let (history, archive) = (saved(&root), archive(&root, 0));
+    fs::remove_dir_all(folder(&root, 0)).unwrap();
+    retired_on_channel_7(&archive, &history).unwrap();
+    assert_eq!(archive.holding(&history).missing, 3);
+    archive.mend(&history).unwrap();
+    assert!(archive.holding(&history).is_complete() && folder(&root, 0).join(name(1)).exists());
+
+    // Host 2 cannot say what it has, so the segment is not known to be lost.
+    (0..2).for_each(|host| fs::remove_file(folder(&root, host).join(name(2))).unwrap());
+    fs::remove_dir_all(folder(&root, 2)).unwrap();
+    fs::write(folder(&root, 2), b"not a folder").unwrap();
+    assert!(matches!(archive.mend(&history), Err(Error::Unavailable(2))));
+    assert_eq!(archive.holding(&history).missing, 1);
+}
+
+#[test]
+fn a_lost_segment_costs_only_what_needs_it() {
+    let root = TempDir::new().unwrap();
+    let history = grown(saved(&root), 60_000..120_000);
+    (0..3).for_each(|host| fs::remove_file(folder(&root, host).join(name(2))).unwrap());
+    fs::remove_file(folder(&root, 0).join(name(1))).unwrap();
+    let archive = archive(&root, 0);
+    archive.save(&history).unwrap();
+    assert_eq!(archive.held(), history.tip());
+    assert!(matches!(archive.mend(&history), Err(Error::Lost(2))));
+    let holding = archive.holding(&history);
+    assert!(holding.is_complete() && holding.lost == 1 && archive.file(1).is_ok());
+
+    assert_eq!(archive.earned_msat(&history, 100_000).unwrap(), 20_000 * 1000);
+    assert!(archive.earned_msat(&history, 100).is_err());
+    assert!(archive.find_own(&history, OwnKind::Payment, [1; 32], None).is_err());
+    let mut seen = Vec::new();
+    let outcome = archive.visit_retired_htlcs(&history, |_, htlc| seen.push(htlc.to_vec()));
+    assert!(matches!(outcome, Err(Error::Lost(2))));
+    assert!([0, 59_999u64].iter().all(|n| seen.contains(&n.to_be_bytes().repeat(4))));
 }

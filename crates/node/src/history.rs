@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
-use picket_history::{Archive, History};
+use picket_history::{Archive, History, Holding};
 
 use crate::hosts::Hosts;
 
@@ -16,6 +16,10 @@ pub struct Historian {
 impl Historian {
     pub fn new(folder: PathBuf, hosts: Hosts) -> Self {
         Self { state: Mutex::default(), archive: Archive::new(folder, Box::new(hosts)) }
+    }
+
+    pub fn holding(&self) -> Holding {
+        self.archive.holding(self.state.lock().as_ref().unwrap_or(&History::default()))
     }
 
     /// A copy to query the archive with, so that no disk is read under the lock.

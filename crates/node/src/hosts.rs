@@ -1,5 +1,6 @@
 //! What instances ask each other, over mutual TLS: their marks, their health, and segments of history.
 
+use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use picket_config::{Config, Service};
 use picket_history::Tip;
 use picket_log::Report;
-use picket_mesh::{Bytes, Client};
+use picket_mesh::{Bytes, Client, Error, StatusCode};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 
@@ -71,7 +72,7 @@ impl picket_log::OtherHost for Host {
 }
 
 impl picket_history::OtherHosts for Hosts {
-    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = Vec<u8>> + '_> {
+    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
         let path = format!("/history/{number}");
         // Asking both at once keeps a silent host from costing time.
         let mut answers = tokio::task::JoinSet::new();
@@ -81,6 +82,10 @@ impl picket_history::OtherHosts for Hosts {
             answers.spawn_on(ask, &self.runtime);
         }
         let answers = std::iter::from_fn(move || self.runtime.block_on(answers.join_next()));
-        Box::new(answers.flatten().flatten().map(Vec::from))
+        Box::new(answers.map(|answer| match answer? {
+            Ok(file) => Ok(file.into()),
+            Err(Error::Refused(_, StatusCode::NOT_FOUND, _)) => Err(io::ErrorKind::NotFound.into()),
+            Err(error) => Err(io::Error::other(error)),
+        }))
     }
 }

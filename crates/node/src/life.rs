@@ -71,8 +71,12 @@ fn live(args: Args) -> Result<()> {
     })?;
     let history = Arc::new(Historian::new(folder.join("history"), hosts.clone()));
     let (handle, active) = (member.handle(), OnceLock::new());
-    let shown =
-        crate::api::Member { log: handle.clone(), health: health.clone(), shared: shared.clone() };
+    let shown = crate::api::Member {
+        log: handle.clone(),
+        health: health.clone(),
+        shared: shared.clone(),
+        history: history.clone(),
+    };
     let api = picket_api::Api::start(&config, shown, mesh)?;
     let instance = Arc::new(Instance {
         config,

@@ -77,6 +77,10 @@ fn add_health(m: &mut Metrics, health: &Health) {
         health.trouble.is_some(),
     );
     m.gauge("warnings", "Things to put right on this host", health.warnings.len() as u64);
+    let history = &health.history;
+    m.gauge("history_missing", "Segments that it has yet to check or copy", history.missing);
+    m.gauge("history_lost", "Segments that are lost on all three hosts", history.lost);
+    m.gauge("history_unwritable", "Whether its disk keeps no history", history.fault.is_some());
     m.counter("log_lines_lost", "Lines that never reached standard error", health.lost_log_lines);
 }
 

@@ -39,8 +39,10 @@ pub fn routes(instance: Arc<Instance>) -> Router {
 }
 
 fn is_ready(instance: &Instance, status: &Status) -> bool {
+    let health = instance.member.health();
     (instance.is_serving(status) || is_standing_by(status))
-        && instance.member.health().trouble.is_none()
+        && health.trouble.is_none()
+        && health.history.is_complete()
 }
 
 fn is_standing_by(status: &Status) -> bool {
@@ -51,7 +53,8 @@ fn health(instance: &Instance, passes: fn(&Instance, &Status) -> bool) -> Respon
     let status = instance.member.status();
     let code =
         if passes(instance, &status) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    let reason = reason(&status, &instance.member.health());
+    let health = instance.member.health();
+    let reason = reason(&status, &health).or_else(|| health.history.remarks().next());
     (code, Json(serde_json::json!({ "role": role_name(status.role), "reason": reason })))
         .into_response()
 }

@@ -45,6 +45,19 @@ fn health_is_told_by_status_code() {
 }
 
 #[test]
+fn a_host_that_lacks_history_shuts_the_gates_and_says_so() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().health.history.missing = 7;
+    for path in ["/health/ready", "/health/standby"] {
+        let (code, text) = cluster.get(1, path);
+        assert!(code == 503 && text.contains("copy 7 of"), "{code} {text}");
+    }
+    assert_eq!(cluster.get(0, "/health/active").0, 200);
+    assert!(cluster.get(1, "/metrics").1.contains("picket_history_missing 7"));
+    assert!(cluster.get(1, "/status.json").1.contains("copy 7 of"));
+}
+
+#[test]
 fn the_page_shows_roles_and_takeovers_and_keeps_text_as_text() {
     isolated(|| {
         let cluster = Cluster::start(&[Stage::Active; 2]);

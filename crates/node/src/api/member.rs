@@ -6,12 +6,14 @@ use picket_api::shared::{Choices, Outage};
 use picket_log::{Handle, Status, Takeover};
 
 use crate::health::Health;
+use crate::history::Historian;
 use crate::shared::Keeper;
 
 pub struct Member {
     pub log: Handle,
     pub health: Arc<Health>,
     pub shared: Arc<Keeper>,
+    pub history: Arc<Historian>,
 }
 
 impl picket_api::Member for Member {
@@ -35,6 +37,7 @@ impl picket_api::Member for Member {
         picket_api::Health {
             trouble: self.health.trouble(),
             warnings: self.shared.warnings(),
+            history: self.history.holding(),
             lost_log_lines: crate::logging::lost_lines(),
         }
     }

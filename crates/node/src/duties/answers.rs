@@ -55,7 +55,10 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
             "/history/{number}",
             get(async |State(node): Shared, Path(number)| {
                 let file = tokio::task::block_in_place(|| node.history.archive.file(number));
-                file.map_err(|error| (StatusCode::NOT_FOUND, error.to_string()))
+                file.map_err(|error| match error.kind() {
+                    std::io::ErrorKind::NotFound => (StatusCode::NOT_FOUND, error.to_string()),
+                    _ => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+                })
             }),
         )
         .with_state(instance.clone())

@@ -1,4 +1,6 @@
 //! Keeps this host's disk up with the history, and tells the log when all hosts are.
+//!
+//! Each has a thread, so that neither a long check nor a hung disk keeps segments in the store.
 
 use std::sync::Arc;
 use std::thread::sleep;
@@ -9,26 +11,22 @@ use picket_history::Saving;
 use crate::instance::Instance;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// A look at each segment's file takes a small part of this.
+const REST_PER_SEGMENT: Duration = Duration::from_micros(100);
+const RETRY_AFTER: Duration = Duration::from_secs(5);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 
 pub fn keep(instance: &Arc<Instance>) {
+    instance.spawn("history-save", save);
+    instance.spawn("history-mend", mend);
     let historian = &instance.history;
-    let mut scrubbed = Instant::now();
+    let active = instance.active.wait();
     loop {
         sleep(CHECK_EVERY);
         let history = historian.snapshot();
-        let mut outcome = historian.archive.catch_up(&history);
-        if outcome.is_ok() && scrubbed.elapsed() >= SCRUB_EVERY {
-            scrubbed = Instant::now();
-            outcome = historian.archive.scrub(&history);
-        }
-        if let Err(error) = outcome {
-            tracing::error!(%error, "this host's history is incomplete");
-            sleep(10 * CHECK_EVERY);
-        }
-        let Some(active) = instance.active.get().filter(|_| history.unsaved_segments() > 0) else {
+        if history.unsaved_segments() == 0 {
             continue;
-        };
+        }
         let [second, third] = instance.hosts.history_held();
         match history.saving(&[Some(historian.archive.held()), second, third]) {
             Some(Saving::Everywhere(number)) => active.journal.history_saved(number),
@@ -38,5 +36,35 @@ pub fn keep(instance: &Arc<Instance>) {
             }
             None => {}
         }
+    }
+}
+
+fn save(instance: &Arc<Instance>) {
+    let historian = &instance.history;
+    loop {
+        sleep(CHECK_EVERY / 2);
+        if let Err(error) = historian.archive.save(&historian.snapshot()) {
+            tracing::error!(%error, "this host cannot save new history");
+            sleep(RETRY_AFTER);
+        }
+    }
+}
+
+fn mend(instance: &Arc<Instance>) {
+    let historian = &instance.history;
+    let mut scrubbed = Instant::now();
+    loop {
+        let history = historian.snapshot();
+        let outcome = if scrubbed.elapsed() >= SCRUB_EVERY {
+            scrubbed = Instant::now();
+            historian.archive.scrub(&history)
+        } else {
+            historian.archive.mend(&history)
+        };
+        if let Err(error) = outcome {
+            tracing::error!(%error, "this host's history is incomplete");
+            sleep(RETRY_AFTER);
+        }
+        sleep(CHECK_EVERY + REST_PER_SEGMENT * history.tip().number as u32);
     }
 }

@@ -1,0 +1,174 @@
+//! Keeps every segment on this host's disk, and says how far that has got. No query waits for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use crate::archive::{Archive, Error, Found};
+use crate::segment::{Segment, Tip};
+use crate::state::History;
+use crate::summary::Summary;
+
+/// How much of the history a host holds, among the segments that the log no longer carries.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Holding {
+    /// How many such segments there are.
+    pub segments: u64,
+    /// Those that this host has yet to check or to copy.
+    pub missing: u64,
+    /// Those of which each of the three hosts has said that it has no good copy.
+    pub lost: u64,
+    /// Why its disk keeps no more.
+    pub fault: Option<String>,
+}
+
+impl Holding {
+    /// Whether another host's disk can go, and take no segment with it.
+    pub fn is_complete(&self) -> bool {
+        self.missing == 0 && self.fault.is_none()
+    }
+
+    /// What the operator should know.
+    pub fn remarks(&self) -> impl Iterator<Item = String> {
+        let Self { segments, missing, lost, fault } = self;
+        let missing = (*missing > 0).then(|| {
+            format!(
+                "it has yet to check or copy {missing} of {segments} history segments; \
+                 keep the other hosts' disks until it has"
+            )
+        });
+        let lost = (*lost > 0).then(|| {
+            format!("{lost} history segments are lost on all three hosts; restore them from a copy")
+        });
+        [fault.clone(), missing, lost].into_iter().flatten()
+    }
+}
+
+/// What this process has found out about its disk.
+#[derive(Default)]
+pub(crate) struct Kept {
+    /// The hash of each segment that it has written or checked, by number.
+    sound: BTreeMap<u64, [u8; 32]>,
+    /// Those of the log's segments that it has written and synced itself.
+    written: Vec<Tip>,
+    held: Tip,
+    lost: Vec<u64>,
+    saving_fault: Option<String>,
+    mending_fault: Option<String>,
+}
+
+impl Archive {
+    /// The segment up to which this disk durably holds all those that the log carries.
+    pub fn held(&self) -> Tip {
+        self.kept.lock().held
+    }
+
+    /// How much of `history` this disk holds. It waits for no disk.
+    pub fn holding(&self, history: &History) -> Holding {
+        let (kept, segments) = (self.kept.lock(), history.saved_segments());
+        let sound = (kept.sound.len() - kept.sound.range(segments + 1..).count()) as u64;
+        let lost = kept.lost.len() as u64;
+        let hung = self.disk.is_hung().then(|| {
+            format!("the disk under {} hangs, so it keeps no history", self.disk.folder.display())
+        });
+        let fault = hung.or(kept.saving_fault.clone()).or(kept.mending_fault.clone());
+        Holding { segments, missing: segments.saturating_sub(sound + lost), lost, fault }
+    }
+
+    /// Writes the segments that the log carries. A file that an earlier process left proves nothing,
+    /// because its sync may have failed.
+    pub fn save(&self, history: &History) -> Result<(), Error> {
+        let earlier = std::mem::take(&mut self.kept.lock().written);
+        let (mut written, mut outcome) = (Vec::new(), Ok(()));
+        for segment in &history.unsaved {
+            let tip = segment.tip();
+            if !(earlier.contains(&tip) && self.disk.has(tip.number, segment.bytes().len())) {
+                self.kept.lock().held = written.last().copied().unwrap_or_default();
+                outcome = self.write(segment);
+                if outcome.is_err() {
+                    break;
+                }
+            }
+            written.push(tip);
+        }
+        let mut kept = self.kept.lock();
+        (kept.held, kept.written) = (written.last().copied().unwrap_or_default(), written);
+        kept.saving_fault = outcome.as_ref().err().map(Error::to_string);
+        outcome
+    }
+
+    /// Checks the segments that the log no longer carries, and fetches those that this disk lacks.
+    /// Of one that it has checked before, it looks only at the file's size.
+    pub fn mend(&self, history: &History) -> Result<(), Error> {
+        self.check(history, false)
+    }
+
+    /// The same, but it reads every segment again.
+    pub fn scrub(&self, history: &History) -> Result<(), Error> {
+        self.check(history, true)
+    }
+
+    fn check(&self, history: &History, reads_all: bool) -> Result<(), Error> {
+        let (mut lost, mut outcome, mut fault) = (Vec::new(), Ok(()), None);
+        for step in self.walk(history) {
+            match step.and_then(|step| self.check_one(history, step, reads_all)) {
+                Ok(()) => {}
+                Err(error @ Error::Lost(number)) => {
+                    lost.push(number);
+                    outcome = outcome.and(Err(error));
+                }
+                Err(error) => {
+                    fault = matches!(error, Error::Disk { .. }).then(|| error.to_string());
+                    outcome = Err(error);
+                    break;
+                }
+            }
+        }
+        let mut kept = self.kept.lock();
+        lost.iter().for_each(|number| _ = kept.sound.remove(number));
+        (kept.lost, kept.mending_fault) = (lost, fault);
+        outcome
+    }
+
+    fn check_one(
+        &self,
+        history: &History,
+        (summary, found): (Arc<Summary>, Option<Found>),
+        reads_all: bool,
+    ) -> Result<(), Error> {
+        let Tip { number, hash } = summary.tip;
+        let was_sound = self.kept.lock().sound.get(&number) == Some(&hash);
+        if number > history.saved_segments()
+            || was_sound && !reads_all && self.disk.has(number, summary.bytes)
+        {
+            return Ok(());
+        }
+        let found = found.map_or_else(|| self.find(number, Some(summary.tip), history), Ok);
+        if found.as_ref().is_ok_and(|found| found.is_on_disk) {
+            self.kept.lock().sound.insert(number, hash);
+            return Ok(());
+        }
+        self.kept.lock().sound.remove(&number);
+        let (segment, began) = (found?.segment, Instant::now());
+        self.write(&segment)?;
+        tracing::warn!(segment = number, "fetched a history segment that was missing or damaged");
+        sleep(rest_after(began.elapsed()));
+        Ok(())
+    }
+
+    fn write(&self, segment: &Segment) -> Result<(), Error> {
+        let failed = |source| Error::Disk { path: self.disk.folder.clone(), source };
+        self.disk.write(segment).map_err(failed)?;
+        self.kept.lock().sound.insert(segment.tip().number, segment.tip().hash);
+        Ok(())
+    }
+}
+
+/// A copy of the whole history must leave a slow disk to the store's commits. A write has three syncs.
+fn rest_after(write: Duration) -> Duration {
+    match write < Duration::from_millis(60) {
+        true => Duration::ZERO,
+        false => (6 * write).min(Duration::from_secs(2)),
+    }
+}
