@@ -1,17 +1,19 @@
 //! Chooses among the chain sources, and judges whether the node's view of the chain can be trusted.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use bitcoin::{Block, OutPoint, Transaction};
+use bitcoin::{Block, BlockHash, OutPoint, Transaction};
 use picket_channel::Height;
 use picket_log::{Held, Position};
+use picket_onchain::Feerates;
+use picket_onchain::deadlines::{FINAL, REORG};
 
 use crate::Pulse;
-use crate::source::{Mempools, NEAR, News, Reading, Source};
+use crate::source::{Mempools, NEAR, News, Reading, Source, another_chain};
 
 /// How long the view stays trusted after it was last known to be near the tip. It rides out a
 /// dropped connection, and is a small part of one block, let alone of an expiry gap.
@@ -21,6 +23,17 @@ const FAR: u32 = 12;
 /// Blocks are fetched in batches that double while they stay below these limits.
 const MAX_BATCH: u32 = 128;
 const BATCH_BYTES: usize = 500_000;
+
+/// Consecutive blocks, the newest last.
+type Recent = VecDeque<(Height, BlockHash)>;
+
+/// The start of a chain that is longer than the node's.
+pub(crate) struct Branch {
+    /// The last block that it shares with the node's: the tip, unless this is a reorganisation.
+    pub fork: Height,
+    /// Some of the blocks after that. The first is its child.
+    pub blocks: Vec<Block>,
+}
 
 pub(crate) struct Follower {
     batch: u32,
@@ -45,20 +58,56 @@ impl Follower {
         self.ranked().into_iter().next().map(|(_, reading)| reading)
     }
 
-    /// Some blocks from `height` on, from the best source that has them.
-    pub fn blocks_from(&mut self, Height(first): Height) -> Result<Vec<Block>> {
+    /// The best source's fee rates, raised to those of the first that has estimates.
+    pub fn market(&self) -> Option<Feerates> {
+        let ranked = self.ranked();
+        let best = ranked.first()?.1.feerates;
+        let informed = ranked.iter().find(|(_, reading)| reading.has_estimates);
+        let Feerates { floor, normal, urgent } = informed.map_or(best, |(_, it)| it.feerates);
+        Some(Feerates {
+            floor: floor.max(best.floor),
+            normal: normal.max(best.normal),
+            urgent: urgent.max(best.urgent),
+        })
+    }
+
+    /// The blocks that a new node starts from. It has nothing in them, but needs their hashes to
+    /// follow a reorganisation.
+    pub fn first_blocks(&self) -> Option<Recent> {
+        self.ranked().iter().filter(|(_, reading)| reading.is_synced).find_map(|(source, it)| {
+            let [first, last] = [REORG, FINAL].map(|depth| it.info.blocks.saturating_sub(depth));
+            Some((first..).map(Height).zip(source.rpc.hashes(first..=last).ok()?).collect())
+        })
+    }
+
+    /// What follows `recent`, from the best source that has it.
+    pub fn next_branch(&mut self, recent: &Recent) -> Result<Branch> {
+        let (Height(tip), _) = *recent.back().expect("the node has a tip");
         let mut outcome = None.context("no chain source answers");
-        for (source, reading) in
-            self.ranked().iter().filter(|(_, reading)| reading.info.blocks >= first)
-        {
-            let last = reading.info.blocks.min(first + self.batch - 1);
-            outcome = outcome.or_else(|_| source.rpc.blocks(first..=last));
+        for (source, reading) in self.ranked().iter().filter(|(_, it)| it.info.blocks > tip) {
+            outcome = outcome.or_else(|_| self.branch_of(source, reading.info.blocks, recent));
         }
         let is_small =
-            |blocks: &Vec<Block>| blocks.iter().map(Block::total_size).sum::<usize>() < BATCH_BYTES;
+            |it: &Branch| it.blocks.iter().map(Block::total_size).sum::<usize>() < BATCH_BYTES;
         self.batch =
             if outcome.as_ref().is_ok_and(is_small) { (self.batch * 2).min(MAX_BATCH) } else { 1 };
         outcome
+    }
+
+    /// A source may have changed chains since it was last polled, so nothing is taken on trust.
+    fn branch_of(&self, Source { rpc, .. }: &Source, best: u32, recent: &Recent) -> Result<Branch> {
+        let after = |(fork, hash): (Height, BlockHash)| -> Result<Option<Branch>> {
+            let blocks = rpc.blocks(fork.0 + 1..=best.min(fork.0 + self.batch))?;
+            Ok((blocks[0].header.prev_blockhash == hash).then_some(Branch { fork, blocks }))
+        };
+        let (oldest, tip) = (recent[0], recent[recent.len() - 1]);
+        if let Some(branch) = after(tip)? {
+            return Ok(branch);
+        }
+        let theirs = rpc.hashes(oldest.0.0..=tip.0.0)?;
+        let shared = recent.iter().zip(theirs).rfind(|((_, ours), theirs)| ours == theirs);
+        let (fork, _) = shared.with_context(|| another_chain(rpc))?;
+        after(*fork)?.with_context(|| format!("the chain of {} changed as it was read", rpc.url()))
     }
 
     /// Whether a view at `tip` may be relied on for new forwards.

@@ -126,7 +126,8 @@ impl Funding {
     }
 
     fn review(&mut self, found: Option<ShortChannelId>, height: Height) -> Option<Finding> {
-        let has_moved = self.watch.scid.is_some() && self.watch.scid != found;
+        // Halfway through a reorganisation, a block that is not back yet may still hold it.
+        let has_moved = self.watch.scid.is_some_and(|it| it.block() <= height && found != Some(it));
         if has_moved || self.is_overdue(height) {
             // Said at every block, because a shard that is in doubt does not close at once.
             return Some(Finding::FundingLost);

@@ -17,7 +17,7 @@ use crate::books::Step;
 use crate::follower::GRACE;
 use crate::source::Source;
 use crate::state::Record;
-use crate::{Pulse, Purse, State, Worth};
+use crate::{Pulse, Purse, Rpc, State, Worth};
 
 /// A successor has heard from no source yet. For this long, that does not mean that none answers.
 const FIRST_READING_WITHIN: Duration = Duration::from_secs(2);
@@ -143,6 +143,13 @@ impl Handle {
     /// Whether any source has lately passed the test that [`probe`](crate::probe) makes.
     pub fn has_good_source(&self) -> bool {
         self.sources.iter().any(|source| source.last_good().elapsed() < GRACE)
+    }
+
+    /// The sources that are on the node's chain, and have all the blocks that it has examined.
+    pub fn sources_at_tip(&self) -> Vec<Rpc> {
+        let Some(tip) = self.pulse().tip else { return Vec::new() };
+        let is_at_tip = |it: &&Source| it.reading().is_some_and(|it| it.info.blocks >= tip.0);
+        self.sources.iter().filter(is_at_tip).map(|source| source.rpc.clone()).collect()
     }
 
     /// What the service's thread has lately achieved.

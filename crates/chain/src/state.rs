@@ -7,16 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
 use picket_channel::{ChannelKey, Height, NodeId, ShortChannelId, Side};
-use picket_onchain::deadlines::{FINAL, is_buried};
+use picket_onchain::deadlines::{REORG, is_buried};
 use picket_onchain::{Bid, CloseKind, Feerates, Progress, Spend, Trail, View};
 use serde::{Deserialize, Serialize};
 
 use crate::books::pruning::Pruning;
 use crate::books::{Books, Step};
 use crate::fundings::Fundings;
-
-/// The deepest reorganisation that can be followed.
-pub(crate) const REORG_WINDOW: usize = 288;
 
 /// The durable state of the chain service.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -279,7 +276,7 @@ impl State {
 
     fn connect(&mut self, Digest { height, hash, time, sightings, wallet, ended }: Digest) {
         self.time = time;
-        if self.recent.len() > REORG_WINDOW {
+        if self.recent.len() > REORG as usize {
             self.recent.pop_front();
         }
         self.recent.push_back((height, hash));
@@ -304,7 +301,7 @@ impl State {
             self.attempts.entry(txid).and_modify(|attempt| attempt.ended = Some(height));
         }
         self.attempts
-            .retain(|_, attempt| attempt.ended.is_none_or(|at| !is_buried(at, FINAL + 1, height)));
+            .retain(|_, attempt| attempt.ended.is_none_or(|at| !is_buried(at, REORG + 1, height)));
     }
 
     fn disconnect(&mut self) {
@@ -321,8 +318,11 @@ impl State {
         for trail in self.trails.values_mut() {
             trail.spends.retain(|_, spend| spend.height < height);
         }
-        for attempt in self.attempts.values_mut() {
-            attempt.ended.take_if(|ended| *ended == height);
-        }
+        // A claim that lost to a rival gave up its coins, which may have been spent again since.
+        let taken: BTreeSet<_> = self.live_attempts().flat_map(|(_, it)| it.inputs()).collect();
+        self.attempts.retain(|_, attempt| {
+            let is_revived = attempt.ended.take_if(|ended| *ended == height).is_some();
+            !is_revived || attempt.bid.is_none() || !attempt.inputs().any(|it| taken.contains(&it))
+        });
     }
 }

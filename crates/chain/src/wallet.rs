@@ -17,10 +17,14 @@ use bitcoin::{
 };
 use picket_channel::Height;
 use picket_onchain::Input;
+use picket_onchain::deadlines::REORG;
 
 use crate::State;
 
 const KEYCHAINS: [KeychainKind; 2] = [KeychainKind::External, KeychainKind::Internal];
+/// How many addresses past the last used one are watched. The address for change moves on by one a
+/// block at most, and back with a reorganisation, after which its payments confirm in any order.
+const LOOKAHEAD: u32 = REORG + 25;
 
 /// The wallet's private descriptors, for deposits and for change, as bitcoind imports them.
 pub fn descriptors(seed: &[u8; 32], network: Network) -> [String; 2] {
@@ -58,8 +62,8 @@ impl Wallet {
             descriptor(KeychainKind::External),
             descriptor(KeychainKind::Internal),
         );
-        let bdk =
-            bdk.network(network).create_wallet_no_persist().expect("BIP 84 descriptors are valid");
+        let bdk = bdk.network(network).lookahead(LOOKAHEAD);
+        let bdk = bdk.create_wallet_no_persist().expect("BIP 84 descriptors are valid");
         let mut wallet = Wallet { master, bdk, coins: Vec::new(), keys: HashMap::new() };
         if let Some(index) = state.revealed {
             wallet.bdk.reveal_addresses_to(KeychainKind::External, index).for_each(drop);

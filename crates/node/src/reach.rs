@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use picket_chain::Landmark;
 use picket_channel::NodeId;
 use picket_router::State;
 
@@ -24,12 +25,16 @@ type Sample = Vec<(NodeId, SocketAddr)>;
 
 /// The peers to try. A standby's replica keeps them up to date, and the active asks its workers.
 #[derive(Clone, Default)]
-pub struct Targets(Arc<Mutex<Sample>>);
+pub struct Targets {
+    peers: Arc<Mutex<Sample>>,
+    /// What a standby tests its chain sources against.
+    pub landmark: Landmark,
+}
 
 impl Targets {
     /// Call it after a change to `peer`.
     pub fn update(&self, state: &State, peer: NodeId) {
-        let mut targets = self.0.lock();
+        let mut targets = self.peers.lock();
         if targets.get(TARGET_PEERS - 1).is_none_or(|(last, _)| peer <= *last) {
             *targets = sample(state);
         }
@@ -40,11 +45,11 @@ impl Targets {
         let mut peers = samples.concat();
         peers.sort();
         peers.truncate(TARGET_PEERS);
-        *self.0.lock() = peers;
+        *self.peers.lock() = peers;
     }
 
     pub fn addresses(&self) -> Vec<SocketAddr> {
-        self.0.lock().iter().map(|(_, address)| *address).collect()
+        self.peers.lock().iter().map(|(_, address)| *address).collect()
     }
 }
 

@@ -50,7 +50,10 @@ impl picket_log::Replica for Replica {
                 Item::History(change) => {
                     picket_history::History::apply(&mut self.history.state.lock(), change);
                 }
-                Item::Chain(bytes) => self.chain.apply(&bytes)?,
+                Item::Chain(bytes) => {
+                    self.chain.apply(&bytes)?;
+                    self.targets.landmark.set(&self.chain);
+                }
                 Item::Endpoints(bytes) => self.routes.apply(&bytes)?,
                 Item::Shared(image) => self.shared.apply(&image)?,
                 item => {

@@ -22,6 +22,8 @@ pub const GRACE: u32 = 2;
 pub const CONFIRM: u32 = 8;
 /// Confirmations after which a reorganisation is not expected, so an HTLC may be failed upstream.
 pub const FINAL: u32 = 6;
+/// The deepest reorganisation that is followed.
+pub const REORG: u32 = 288;
 /// Confirmations after which BOLT 5 calls an output irrevocably resolved.
 pub const FORGET: u32 = 100;
 /// Blocks for which a cooperative close, a funding or a withdrawal waits on its own fee, before we

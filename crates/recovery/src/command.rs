@@ -96,7 +96,7 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     let (gate, _keeper) = Gate::detached();
     let sources: Vec<_> =
         config.chain.iter().map(|at| Rpc::gated(at.clone(), gate.clone())).collect();
-    picket_chain::probe(&config.chain, network)?;
+    picket_chain::probe(&config.chain, network, &Default::default())?;
     let listen = args.listen.unwrap_or(config.listen(Service::Peers));
     asker::start(&list, &keys, network, listen, gate.clone())?;
     println!("Asking the peers of {} channels to close.", list.channels.len());

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, ensure};
 use bitcoin::{Block, BlockHash};
 use picket_channel::Height;
 use picket_onchain::View;
@@ -11,33 +11,41 @@ use tracing::{info, warn};
 
 use super::{Running, TICK};
 use crate::State;
+use crate::follower::Branch;
 use crate::scan::Scanner;
-use crate::source::Reading;
-use crate::state::{REORG_WINDOW, Record};
+use crate::source::NEAR;
+use crate::state::Record;
 
 impl Running {
     /// Follows the best source for one tick at most. Returns whether that reached its tip.
     pub(super) fn catch_up(&mut self) -> Result<bool> {
-        let Some(best) = self.follower.best() else { return Ok(true) };
-        if std::mem::replace(&mut self.market, best.feerates) != best.feerates {
-            self.journal.record(Record::Market(self.market));
+        let Some((best, market)) = self.follower.best().zip(self.follower.market()) else {
+            return Ok(true);
+        };
+        if std::mem::replace(&mut self.market, market) != market {
+            self.journal.record(Record::Market(market));
             self.reviewed = None;
         }
         let until = Instant::now() + TICK;
-        while let Some((height, _)) = self.tip().or_else(|| self.begin(&best)) {
+        while let Some((height, _)) = self.tip().or_else(|| self.begin()) {
+            self.landmark.set(&self.journal.state());
             // A rival branch is followed only once it is longer.
             if height.0 >= best.info.blocks {
+                self.may_be_rewound = false;
                 break;
             } else if Instant::now() > until {
                 return Ok(false);
             }
-            let blocks = self.follower.blocks_from(height.plus(1))?;
+            let recent = self.journal.state().recent.clone();
+            let Branch { fork, blocks } = self.follower.next_branch(&recent)?;
             // A channel funded in one of these was announced to us before the block was made.
             self.take_commands();
+            if fork < height {
+                self.rewind(height, fork);
+            }
             for block in blocks {
                 let (height, hash) = self.tip().expect("the loop began with a tip");
                 if block.header.prev_blockhash != hash {
-                    self.disconnect(height)?;
                     break;
                 }
                 self.connect(&block, height.plus(1));
@@ -46,13 +54,21 @@ impl Running {
         Ok(true)
     }
 
-    /// A new node has nothing in older blocks. It starts far enough back to follow a reorganisation.
-    fn begin(&mut self, best: &Reading) -> Option<(Height, BlockHash)> {
-        let height = Height(best.info.blocks.saturating_sub(FINAL));
-        let hash =
-            self.follower.blocks_from(height).ok().filter(|_| best.is_synced)?[0].block_hash();
-        let state =
-            State { recent: [(height, hash)].into(), market: self.market, ..State::default() };
+    /// Fails halfway through a reorganisation, when spent coins may look unspent.
+    pub(super) fn ensure_whole_chain(&self) -> Result<()> {
+        let best = self.follower.best().context("no chain source answers; check `[[chain]]`")?;
+        let (height, _) = self.tip().context("the node has not reached the chain yet")?;
+        ensure!(
+            !self.may_be_rewound || height.0 + NEAR >= best.info.blocks,
+            "the node is at block {height} of {}; try again once it has caught up",
+            best.info.blocks
+        );
+        Ok(())
+    }
+
+    fn begin(&mut self) -> Option<(Height, BlockHash)> {
+        let recent = self.follower.first_blocks()?;
+        let state = State { recent, market: self.market, ..State::default() };
         self.journal.record(Record::Image(Box::new(state)));
         self.open_books();
         self.tip()
@@ -67,25 +83,21 @@ impl Running {
         self.book_connected(digest);
     }
 
-    fn disconnect(&mut self, height: Height) -> Result<()> {
-        if self.journal.state().recent.len() == 1 {
-            bail!(
-                "the chain source has none of the node's last blocks (it keeps {REORG_WINDOW}); \
-                 check that `[[chain]]` names the chain that the channels are on"
-            );
+    /// Undoes the blocks after `fork`.
+    fn rewind(&mut self, tip: Height, fork: Height) {
+        let blocks = tip.0 - fork.0;
+        info!(%fork, blocks, "a reorganisation took blocks out of the chain");
+        self.may_be_rewound = true;
+        if blocks > FINAL {
+            self.reorganised_at = tip;
         }
-        self.highest = self.highest.max(height);
-        info!(%height, "a reorganisation took a block out of the chain");
-        for (key, _) in
-            self.journal.state().fundings.iter().filter(|(_, scid)| scid.block() == height)
-        {
+        for (key, _) in self.journal.state().fundings.iter().filter(|(_, it)| it.block() > fork) {
             self.fundings.unsettle(*key);
         }
-        self.book_disconnected();
+        (0..blocks).for_each(|_| self.book_disconnected());
         let state = self.journal.state();
         self.scanner = Scanner::new(&state);
         self.wallet.reload(&state);
-        Ok(())
     }
 
     pub(super) fn complain(&mut self, error: Option<anyhow::Error>) {

@@ -24,7 +24,7 @@ use crate::follower::Follower;
 use crate::fundings::Fundings;
 use crate::node::{Command, Journal};
 use crate::scan::Scanner;
-use crate::source::Source;
+use crate::source::{Landmark, Source};
 use crate::state::Record;
 use crate::wallet::Wallet;
 use crate::{Handle, Needs, Node, Pulse, State};
@@ -47,6 +47,7 @@ pub struct Options {
 pub struct Service {
     options: Options,
     handle: Handle,
+    landmark: Landmark,
     inbox: Receiver<Command>,
 }
 
@@ -55,6 +56,7 @@ struct Running {
     commands: Sender<Command>,
     journal: Journal,
     follower: Follower,
+    landmark: Landmark,
     scanner: Scanner,
     fundings: Fundings,
     batches: batches::Batches,
@@ -68,8 +70,11 @@ struct Running {
     reviewed: Option<BlockHash>,
     /// The tip at which all live attempts were last broadcast.
     rebroadcast: Option<BlockHash>,
-    /// The highest block that a reorganisation has taken out.
-    highest: Height,
+    /// Whether it has yet to reach a source's tip since a reorganisation, or since a takeover,
+    /// which may have come in the middle of one.
+    may_be_rewound: bool,
+    /// The tip before the last deep reorganisation that this instance followed.
+    reorganised_at: Height,
     /// The watched outputs that have lost their unconfirmed spender since the last review.
     vacated: HashSet<OutPoint>,
     needs: Arc<Mutex<Needs>>,
@@ -86,10 +91,12 @@ impl Service {
     /// waits for this.
     pub fn new(options: Options, state: State, gate: Gate, node: Arc<dyn Node>) -> Service {
         let (commands, inbox) = mpsc::channel();
+        let landmark = Landmark::default();
+        landmark.set(&state);
         let start = |endpoint: &ChainEndpoint| {
             let commands = commands.clone();
             let wake = move || drop(commands.send(Command::Wake));
-            Source::start(endpoint.clone(), options.network, gate.clone(), wake)
+            Source::start(endpoint.clone(), options.network, landmark.clone(), gate.clone(), wake)
         };
         let sources = options.endpoints.iter().map(start).collect();
         let handle = Handle {
@@ -100,7 +107,7 @@ impl Service {
             needs: Arc::default(),
             pulse: Arc::new(Pulse::before_first_turn().into()),
         };
-        Service { options, handle, inbox }
+        Service { options, handle, landmark, inbox }
     }
 
     /// For the shards, checkpoints and the API.
@@ -119,7 +126,7 @@ impl Service {
     /// **Every channel must have been introduced with [`ToChain::introduce`] before this is
     /// called.** The service forgets the others, and would not notice a peer cheating on one.
     pub fn run(self) {
-        let Service { options: Options { network, seed, .. }, handle, inbox } = self;
+        let Service { options: Options { network, seed, .. }, handle, landmark, inbox } = self;
         let Handle { needs, commands, journal, sources, pulse, .. } = handle;
         let state = journal.state();
         let (scanner, wallet) = (Scanner::new(&state), Wallet::load(&seed, network, &state));
@@ -129,6 +136,7 @@ impl Service {
             inbox,
             commands,
             follower: Follower::new(sources),
+            landmark,
             scanner,
             fundings: Fundings::default(),
             batches: Default::default(),
@@ -140,7 +148,8 @@ impl Service {
             shown: None,
             reviewed: None,
             rebroadcast: None,
-            highest: Height(0),
+            may_be_rewound: true,
+            reorganised_at: Height(0),
             vacated: HashSet::new(),
             needs,
             markers: Vec::new(),
@@ -223,7 +232,9 @@ impl Running {
             }
             Command::Withdraw { output, feerate, reply } => {
                 (self.reviewed, self.rebroadcast) = (None, None);
-                reply.send(self.pay(None, &[output], feerate).map(|paid| paid[0].txid)).ok();
+                let paid =
+                    self.ensure_whole_chain().and_then(|()| self.pay(None, &[output], feerate));
+                reply.send(paid.map(|paid| paid[0].txid)).ok();
             }
             Command::Bump { txid, feerate, reply } => {
                 (self.reviewed, self.rebroadcast) = (None, None);
@@ -272,8 +283,7 @@ impl Running {
         let Some((height, hash)) = self.tip().filter(|_| self.follower.best().is_some()) else {
             return;
         };
-        // Halfway through a reorganisation, fundings look lost and outputs unspent.
-        if height < self.highest || self.reviewed.replace(hash) == Some(hash) {
+        if self.reviewed.replace(hash) == Some(hash) {
             return;
         }
         for (key, finding) in self.fundings.review(&self.journal, height) {
@@ -312,7 +322,11 @@ impl Running {
         let urgent = urgent.flat_map(|wanted| &wanted.claim.inputs);
         let urgent: HashMap<_, _> = urgent.map(|input| (input.outpoint, input)).collect();
         let state = self.journal.state();
-        for (txid, attempt) in state.live_attempts().filter(|(_, it)| it.is_due(&self.fundings)) {
+        let mut due =
+            Vec::from_iter(state.live_attempts().filter(|it| it.1.is_due(&self.fundings)));
+        // After a reorganisation one payment may spend an earlier one's change.
+        due.sort_by_key(|(_, it)| it.bid.is_none().then(|| it.tx().lock_time.to_consensus_u32()));
+        for (txid, attempt) in due {
             review.watched.extend(attempt.inputs().next());
             let has_gone = attempt.inputs().any(|outpoint| review.vacated.contains(&outpoint));
             if (is_new_tip || has_gone) && !sent.contains(txid) {

@@ -1,6 +1,7 @@
 //! The chain sources. Each has a thread that polls it and sends it every broadcast, so one that
 //! hangs delays no other.
 
+mod landmark;
 mod mempool;
 mod poller;
 mod rpc;
@@ -19,6 +20,8 @@ use picket_config::ChainEndpoint;
 use picket_log::{Gate, Held};
 use picket_onchain::Feerates;
 
+pub use self::landmark::Landmark;
+pub(crate) use self::landmark::another_chain;
 use self::mempool::Lookout;
 pub(crate) use self::mempool::{Mempools, News};
 use self::poller::Poller;
@@ -34,14 +37,16 @@ const MAX_MEDIAN_AGE: Duration = Duration::from_secs(5 * 3600);
 /// Packages that may wait for one source. Whatever is dropped is sent again at the next block.
 const MAX_QUEUED: usize = 50_000;
 
-/// The height of a chain source that answers and is up to date. It makes one read-only call
-/// to each until one is, so a standby may use it. The error is the last source's.
-pub fn probe(endpoints: &[ChainEndpoint], network: Network) -> Result<Height> {
+/// The height of a chain source that answers, is up to date and has the `landmark`. It makes only
+/// read-only calls, to each until one does, so a standby may use it. The error is the last source's.
+pub fn probe(endpoints: &[ChainEndpoint], network: Network, landmark: &Landmark) -> Result<Height> {
     let mut outcome = None.context("no `[[chain]]` is configured");
     for endpoint in endpoints {
         outcome = outcome.or_else(|_| {
-            let info = Rpc::probe(endpoint.clone(), network)?;
+            let rpc = Rpc::ungated(endpoint.clone());
+            let info = rpc.chain_info(network)?;
             ensure!(is_synced(&info, network), "{} is behind the chain", endpoint.url);
+            landmark.check(&rpc, &info)?;
             Ok(Height(info.blocks))
         });
     }
@@ -65,6 +70,8 @@ pub(crate) struct Reading {
     pub at: Instant,
     pub info: ChainInfo,
     pub feerates: Feerates,
+    /// Whether the rates are more than the least that its mempool takes.
+    pub has_estimates: bool,
     pub is_synced: bool,
 }
 
@@ -91,6 +98,7 @@ impl Source {
     pub fn start(
         endpoint: ChainEndpoint,
         network: Network,
+        landmark: Landmark,
         gate: Gate,
         changed: impl Fn() + Send + 'static,
     ) -> Source {
@@ -102,13 +110,13 @@ impl Source {
             queue: Mutex::default(),
             mempool: Lookout::default(),
         });
-        let poller = Poller { rpc: rpc.clone(), network, gate, shared: shared.clone() };
+        let poller = Poller { rpc: rpc.clone(), network, landmark, gate, shared: shared.clone() };
         let thread = thread::Builder::new().name("chain-source".into());
         let thread = thread.spawn(move || poller.run(changed)).expect("a thread can be started");
         Source { rpc, shared, thread: thread.thread().clone() }
     }
 
-    /// The latest answer, or none if the latest call failed.
+    /// The latest answer, or none if the latest call failed or it lacks the landmark.
     pub fn reading(&self) -> Option<Reading> {
         self.shared.reading.lock().clone()
     }

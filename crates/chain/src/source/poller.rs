@@ -11,14 +11,18 @@ use picket_onchain::Feerates;
 use tracing::{debug, info, warn};
 
 use super::rpc::Refused;
-use super::{Reading, Rpc, Shared, is_synced};
+use super::{Landmark, Reading, Rpc, Shared, is_synced};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const FEE_PERIOD: Duration = Duration::from_secs(1);
 
+/// A source's fee rates, and whether it has estimates.
+type Rates = (Feerates, bool);
+
 pub(super) struct Poller {
     pub rpc: Rpc,
     pub network: Network,
+    pub landmark: Landmark,
     pub gate: Gate,
     pub shared: Arc<Shared>,
 }
@@ -32,7 +36,7 @@ impl Poller {
             if self.gate.state() == GateState::Open {
                 let reading = self.read(&mut fees);
                 match &reading {
-                    Err(error) if !failing => warn!("a chain source is unreachable: {error:#}"),
+                    Err(error) if !failing => warn!("a chain source cannot be used: {error:#}"),
                     Ok(_) if failing => info!(url = self.rpc.url(), "a chain source is back"),
                     _ => {}
                 }
@@ -89,25 +93,29 @@ impl Poller {
         }
     }
 
-    fn read(&self, fees: &mut Option<(Instant, Feerates)>) -> Result<Reading> {
+    fn read(&self, fees: &mut Option<(Instant, Rates)>) -> Result<Reading> {
         let at = Instant::now();
         let info = self.rpc.chain_info(self.network)?;
         let moved = self.shared.reading.lock().as_ref().is_none_or(|last| last.info != info);
-        let feerates = match *fees {
-            Some((read_at, feerates)) if !moved && at < read_at + FEE_PERIOD => feerates,
-            _ => fees.insert((at, self.feerates()?)).1,
+        if moved {
+            self.landmark.check(&self.rpc, &info)?;
+        }
+        let (feerates, has_estimates) = match *fees {
+            Some((read_at, rates)) if !moved && at < read_at + FEE_PERIOD => rates,
+            _ => fees.insert((at, self.rates()?)).1,
         };
         let is_synced = is_synced(&info, self.network);
         if is_synced {
             *self.shared.last_good.lock() = at;
         }
-        Ok(Reading { at, info, feerates, is_synced })
+        Ok(Reading { at, info, feerates, has_estimates, is_synced })
     }
 
-    fn feerates(&self) -> Result<Feerates> {
+    fn rates(&self) -> Result<Rates> {
         let floor = Feerates::padded(self.rpc.relay_floor()?).max(Feerates::LEAST);
         let estimates = self.rpc.estimates(&[12, 2])?;
         let normal = estimates[0].unwrap_or(floor).max(floor);
-        Ok(Feerates { floor, normal, urgent: estimates[1].unwrap_or(normal).max(normal) })
+        let urgent = estimates[1].unwrap_or(normal).max(normal);
+        Ok((Feerates { floor, normal, urgent }, estimates.iter().any(Option::is_some)))
     }
 }

@@ -78,9 +78,9 @@ impl Rpc {
         Rpc { agent, endpoint }
     }
 
-    /// Asks for the tip, which is all that an instance without an epoch may do.
-    pub fn probe(endpoint: ChainEndpoint, network: Network) -> Result<ChainInfo> {
-        Rpc { agent: config().into(), endpoint }.chain_info(network)
+    /// The client of an instance without an epoch, which may only ask where the chain is.
+    pub(super) fn ungated(endpoint: ChainEndpoint) -> Rpc {
+        Rpc { agent: config().into(), endpoint }
     }
 
     /// Where it listens.
@@ -137,10 +137,14 @@ impl Rpc {
         Ok(info)
     }
 
+    /// The hashes of the blocks at `heights`, which it has even if it has pruned them.
+    pub fn hashes(&self, heights: RangeInclusive<u32>) -> Result<Vec<BlockHash>> {
+        self.batch("getblockhash", heights.map(|height| json!([height])).collect())
+    }
+
     /// The blocks at `heights`. A reorganisation meanwhile may leave them unconnected.
     pub fn blocks(&self, heights: RangeInclusive<u32>) -> Result<Vec<Block>> {
-        let hashes: Vec<BlockHash> =
-            self.batch("getblockhash", heights.map(|height| json!([height])).collect())?;
+        let hashes = self.hashes(heights)?;
         let texts: Vec<String> =
             self.batch("getblock", hashes.iter().map(|hash| json!([hash, 0])).collect())?;
         let check = |(hash, text): (BlockHash, String)| {

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use bitcoin::{Amount, Network, OutPoint, ScriptBuf, TxOut};
+use picket_chain::Landmark;
 use picket_channel::Closure;
+use picket_config::ChainEndpoint;
+use picket_onchain::deadlines::REORG;
 use picket_onchain::{ToChain, Watch};
-use picket_simchain::{Sender, Service};
+use picket_simchain::{Args, Sender, Server, Service};
 
-use crate::host::KEY;
+use crate::host::{Host, KEY};
 use crate::world::{DEPOSIT, PEER, US, World, eventually};
 
 fn is_fresh(world: &World) -> bool {
@@ -149,9 +152,9 @@ fn a_probe_names_the_cause() {
     let world = World::new(false);
     let mut endpoints = world.hosts[US].options.endpoints[..1].to_vec();
     let cause = |endpoints: &[_], network| {
-        format!("{:#}", picket_chain::probe(endpoints, network).unwrap_err())
+        format!("{:#}", picket_chain::probe(endpoints, network, &Landmark::default()).unwrap_err())
     };
-    picket_chain::probe(&endpoints, Network::Regtest).unwrap();
+    picket_chain::probe(&endpoints, Network::Regtest, &Landmark::default()).unwrap();
     assert!(cause(&endpoints, Network::Signet).contains("`network` is signet"));
     world.chain.set_service(0, Service::StuckAt(1)).unwrap();
     assert!(cause(&endpoints, Network::Regtest).contains("behind"));
@@ -186,4 +189,117 @@ fn a_block_with_a_huge_witness_is_followed() {
     world.chain.mine_with(vec![tx]).unwrap();
     world.mine(0);
     assert_eq!(world.hosts[US].wallet().to_sat(), 2 * DEPOSIT);
+}
+
+/// Another chain of the same name, of this many blocks.
+fn other_chain(world: &World, blocks: u32) -> (Server, ChainEndpoint) {
+    let listen = vec!["127.0.0.1:0".parse().unwrap()];
+    let server = Server::start(Args { listen, block_ms: 0 }).unwrap();
+    server.client().mine(blocks).unwrap();
+    let url = format!("http://{}", server.addresses()[0]).parse().unwrap();
+    (server, ChainEndpoint { url, ..world.hosts[US].options.endpoints[0].clone() })
+}
+
+/// A channel that is younger than the node's oldest remembered block, which is not the first.
+fn channel_on_a_long_chain() -> World {
+    let mut world = World::new(false);
+    world.mine(REORG + 10);
+    world.with_channel()
+}
+
+#[test]
+fn nothing_is_undone_for_a_source_on_another_chain() {
+    let mut world = channel_on_a_long_chain();
+    let (_server, other) = other_chain(&world, 1_000);
+    let good = std::mem::replace(&mut world.hosts[US].options.endpoints, vec![other]);
+    world.hosts[US].take_over();
+    world.until("the complaint", |world| {
+        let obstacle = world.hosts[US].service().pulse().obstacle;
+        obstacle.is_some_and(|text| text.contains("none of the node's last blocks"))
+    });
+    assert_eq!(world.hosts[US].service().pulse().tip, Some(world.height()));
+    world.hosts[US].options.endpoints = good;
+    world.hosts[US].take_over();
+    world.mine(1);
+    assert_eq!(world.channel(US).closure(), None);
+}
+
+#[test]
+fn a_source_on_a_longer_chain_does_not_displace_a_good_one() {
+    let mut world = channel_on_a_long_chain();
+    let (_server, other) = other_chain(&world, 1_000);
+    world.hosts[US].options.endpoints.insert(0, other.clone());
+    world.hosts[US].take_over();
+    let landmark = Landmark::default();
+    world.hosts[US].service().with_state(|state| landmark.set(state));
+    let probe = |endpoints: &[_]| picket_chain::probe(endpoints, Network::Regtest, &landmark).ok();
+    assert_eq!(probe(&[other]), None);
+    assert_eq!(probe(&world.hosts[US].options.endpoints), Some(world.height()));
+    (0..3).for_each(|_| world.block());
+    world.until("a fresh view", is_fresh);
+    assert_eq!(world.channel(US).closure(), None);
+}
+
+#[test]
+fn a_source_that_is_behind_is_not_offered_for_checking_the_graph() {
+    let mut world = World::new(false);
+    world.chain.set_service(0, Service::StuckAt(world.height().0)).unwrap();
+    world.mine(1);
+    let sources = world.hosts[US].service().sources_at_tip();
+    let urls = Vec::from_iter(sources.iter().map(|source| source.url()));
+    assert_eq!(urls, [world.hosts[US].options.endpoints[1].url.as_str()]);
+}
+
+#[test]
+fn a_first_source_without_estimates_does_not_hide_the_seconds() {
+    let mut world = World::new(false);
+    world.chain.set_service(0, Service::WithoutEstimates).unwrap();
+    world.set_fees(1, 1, 50);
+    world.mine(1);
+    world.settle();
+    assert_eq!(world.hosts[US].view().unwrap().feerates.normal.to_sat_per_vb_floor(), 50);
+}
+
+#[test]
+fn a_new_node_follows_a_reorganisation_deeper_than_its_age() {
+    let mut world = World::new(false);
+    world.mine(REORG + 10);
+    world.hosts[US].crash();
+    let address = world.hosts[US].options.endpoints[0].url.socket_addrs(|| None).unwrap();
+    world.hosts[US] = Host::start(3, &address);
+    world.mine(0);
+    world.chain.reorg(REORG, Vec::new()).unwrap();
+    world.deposit(US, DEPOSIT);
+    world.mine(1);
+    assert_eq!(world.hosts[US].wallet().to_sat(), DEPOSIT);
+}
+
+#[test]
+fn a_withdrawal_is_remembered_through_the_deepest_reorganisation() {
+    let mut world = World::new(true);
+    let to = world.hosts[PEER].service().new_address().unwrap();
+    let paid = world.hosts[US].service().withdraw(&to, Amount::from_sat(1_000_000), None).unwrap();
+    world.block();
+    world.mine(REORG - 1);
+    world.chain.reorg(REORG, Vec::new()).unwrap();
+    world.mine(0);
+    assert_eq!(world.hosts[US].service().purse().unwrap().unconfirmed.len(), 1);
+    assert_eq!(world.hosts[US].wallet(), Amount::ZERO, "its coin is not free");
+    world.block();
+    assert!(world.chain.transaction(paid).unwrap().unwrap().height.is_some());
+}
+
+#[test]
+fn change_is_found_in_whatever_order_it_confirms_again() {
+    const BLOCKS: u32 = 40;
+    let mut world = World::new(false);
+    let (mut paid, value) = (Vec::new(), Amount::from_sat(100_000));
+    for _ in 0..BLOCKS {
+        let script_pubkey = world.hosts[US].view().unwrap().close_script;
+        paid.push(world.chain.fund(vec![TxOut { value, script_pubkey }]).unwrap());
+        world.mine(1);
+    }
+    world.chain.reorg(BLOCKS, vec![paid.pop().unwrap()]).unwrap();
+    world.mine(1);
+    assert_eq!(world.hosts[US].wallet(), Amount::from_sat(DEPOSIT) + value * BLOCKS.into());
 }

@@ -66,28 +66,33 @@ pub fn sync(instance: &Arc<Instance>) {
 
 fn audit(instance: &Arc<Instance>) {
     let active = instance.active.wait();
-    let gated = |endpoint: &_| Rpc::gated(Clone::clone(endpoint), active.journal.log.gate());
     let network = instance.config.network.name().parse().expect("the chain service has read it");
-    let sources = instance.config.chain.iter().map(|endpoint| Source(gated(endpoint), network));
-    let (mut auditor, mut swept) = (Auditor::default(), Instant::now());
-    for source in Vec::from_iter(sources).iter().cycle() {
+    let (mut auditor, mut swept, mut failures) = (Auditor::default(), Instant::now(), 0);
+    loop {
         let mut step = || {
+            // One that is behind would refute every newer channel.
+            let sources = active.chain.sources_at_tip();
+            let rpc = sources.get(failures % sources.len().max(1));
+            let Some(source) = rpc.map(|rpc| Source(rpc.clone(), network)) else {
+                return Ok(false);
+            };
             if swept.elapsed() >= SWEEP_EVERY {
                 swept = Instant::now();
-                auditor.sweep(&active.network, source)?;
+                auditor.sweep(&active.network, &source)?;
             }
-            auditor.check_new(&active.network, source)
+            auditor.check_new(&active.network, &source)
         };
-        let error = loop {
-            match step() {
-                Ok(true) => {}
-                Ok(false) => sleep(4 * IDLE),
-                Err(error) => break error,
+        match step() {
+            Ok(true) => {}
+            Ok(false) => sleep(4 * IDLE),
+            // The chain service reports a source that fails.
+            Err(error) => {
+                let error = format!("{error:#}");
+                tracing::debug!(error, "cannot check the graph against the chain");
+                failures += 1;
+                sleep(RETRY_AFTER);
             }
-        };
-        // The chain service reports a source that fails.
-        tracing::debug!(error = format!("{error:#}"), "cannot check the graph against the chain");
-        sleep(RETRY_AFTER);
+        }
     }
 }
 

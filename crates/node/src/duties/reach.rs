@@ -11,6 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
+use picket_chain::Landmark;
 use picket_log::{Gate, GateState};
 use picket_transport::reach::any_answers;
 
@@ -48,7 +49,7 @@ fn keep(instance: &Instance, targets: &Targets, lane: u32, origin: Instant) {
             peers = present;
         }
         let turn = (round * LANES + lane) as usize;
-        let (answered, chain) = test(instance, &peers, gate.as_ref(), turn);
+        let (answered, chain) = test(instance, &peers, &targets.landmark, gate.as_ref(), turn);
 
         // Parking resets the test's own sockets.
         let was_open = gate.as_ref().is_none_or(|gate| gate.state() == GateState::Open)
@@ -80,6 +81,7 @@ fn present_peers(instance: &Instance, targets: &Targets) -> Vec<SocketAddr> {
 fn test(
     instance: &Instance,
     peers: &[SocketAddr],
+    landmark: &Landmark,
     gate: Option<&Gate>,
     turn: usize,
 ) -> (Option<bool>, bool) {
@@ -98,7 +100,7 @@ fn test(
             if !accepts && gate.is_none() {
                 instance.health.note_probe(&Err(anyhow!("no `[[chain]]` accepts a connection")));
             }
-            accepts && has_good_source(instance)
+            accepts && has_good_source(instance, landmark)
         });
         let answered = (!peers.is_empty()).then(|| answers(&peers));
         let has_returned = instance.health.reach.lock().note_peers(answered);
@@ -112,13 +114,13 @@ fn test(
 
 /// Whether this host's bitcoind is of use, which a connection alone does not show. A standby
 /// knows at the first failure, and the active allows it some seconds.
-fn has_good_source(instance: &Instance) -> bool {
+fn has_good_source(instance: &Instance, landmark: &Landmark) -> bool {
     if let Some(active) = instance.active.get() {
         return active.chain.has_good_source();
     }
     let config = &instance.config;
     let network = config.network.name().parse().expect("the names agree");
-    let outcome = picket_chain::probe(&config.chain, network);
+    let outcome = picket_chain::probe(&config.chain, network, landmark);
     if instance.active.get().is_none() {
         instance.health.note_probe(&outcome);
     }
