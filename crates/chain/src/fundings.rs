@@ -7,6 +7,7 @@ use picket_channel::{ChannelKey, Height, ShortChannelId};
 use picket_onchain::deadlines::{FUNDING, is_buried};
 use picket_onchain::{Finding, Watch};
 
+use crate::State;
 use crate::node::Journal;
 use crate::state::Record;
 
@@ -90,6 +91,13 @@ impl Fundings {
     /// Whether the output has failed to confirm for so long that the channel can be dropped.
     pub fn is_abandoned(&self, key: ChannelKey, height: Height) -> bool {
         self.all.get(&key).is_some_and(|funding| funding.is_overdue(height))
+    }
+
+    /// The confirmed channels whose output is not in its place, each with the block that held it.
+    pub fn moved(&self, state: &State) -> Vec<(ChannelKey, Height)> {
+        let known = self.unsettled.iter().filter_map(|key| Some((key, self.all[key].watch.scid?)));
+        let moved = known.filter(|(key, scid)| state.fundings.get(key) != Some(scid));
+        moved.map(|(key, scid)| (*key, scid.block())).collect()
     }
 
     /// What the shards have not been told yet.

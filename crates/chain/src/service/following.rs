@@ -5,8 +5,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Block, BlockHash};
 use picket_channel::Height;
-use picket_onchain::View;
-use picket_onchain::deadlines::FINAL;
+use picket_onchain::{Finding, View};
 use tracing::{info, warn};
 
 use super::{Running, TICK};
@@ -88,9 +87,6 @@ impl Running {
         let blocks = tip.0 - fork.0;
         info!(%fork, blocks, "a reorganisation took blocks out of the chain");
         self.may_be_rewound = true;
-        if blocks > FINAL {
-            self.reorganised_at = tip;
-        }
         for (key, _) in self.journal.state().fundings.iter().filter(|(_, it)| it.block() > fork) {
             self.fundings.unsettle(*key);
         }
@@ -114,11 +110,17 @@ impl Running {
         if payout != self.journal.state().payout {
             self.journal.record(Record::Payout(payout));
         }
-        let view = self.journal.state().view(self.follower.is_fresh(height));
+        let moved = self.fundings.moved(&self.journal.state());
+        let is_whole = moved.iter().all(|(_, block)| *block <= height);
+        let view = self.journal.state().view(self.follower.is_fresh(height) && is_whole);
         let view = View { wallet: self.funds, ..view };
         if self.shown.as_ref() != Some(&view) {
             if !view.is_fresh && self.shown.as_ref().is_some_and(|shown| shown.is_fresh) {
                 warn!(%height, "the chain source is unreachable or behind, so new forwards stop");
+            }
+            // A shard must know of these before it forwards on this view.
+            for (key, _) in moved.into_iter().filter(|(_, block)| *block <= height) {
+                self.journal.node.report(key, Finding::FundingLost);
             }
             self.journal.node.show(self.shown.insert(view).clone());
         }

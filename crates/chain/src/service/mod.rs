@@ -73,8 +73,6 @@ struct Running {
     /// Whether it has yet to reach a source's tip since a reorganisation, or since a takeover,
     /// which may have come in the middle of one.
     may_be_rewound: bool,
-    /// The tip before the last deep reorganisation that this instance followed.
-    reorganised_at: Height,
     /// The watched outputs that have lost their unconfirmed spender since the last review.
     vacated: HashSet<OutPoint>,
     needs: Arc<Mutex<Needs>>,
@@ -149,7 +147,6 @@ impl Service {
             reviewed: None,
             rebroadcast: None,
             may_be_rewound: true,
-            reorganised_at: Height(0),
             vacated: HashSet::new(),
             needs,
             markers: Vec::new(),
