@@ -9,13 +9,11 @@ use picket_consensus::Order;
 use picket_kv::{Freshness, Request, Response};
 use picket_log::keys::HEAD;
 use picket_mesh::{Client, Error};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::{Report, member, mesh, parent};
 
 const READ_WITHIN: Duration = Duration::from_secs(3);
-const PROBE_WITHIN: Duration = Duration::from_millis(500);
 
 /// Run this host's member of the store
 #[derive(clap::Args)]
@@ -113,17 +111,6 @@ async fn dispatch(config: &Config, command: Option<Command>) -> Result<()> {
 
 async fn order(config: &Config, order: Order) -> Result<()> {
     let client = Client::new(&config.tls()?);
-    let report = mesh::report_of(config, &client, config.host).await?;
-    if let Some(status) = report.status.filter(|it| it.waiting.is_some() && it.hears.len() == 1) {
-        let missing = HostId::ALL[status.id.third(status.hears[0]).index()];
-        // The kernel accepts for a member that is frozen, and that one can wake with its promises.
-        let dial = TcpStream::connect(config.address(missing, Service::StorePeer));
-        ensure!(
-            !matches!(timeout(PROBE_WITHIN, dial).await, Ok(Ok(_))),
-            "the member of {missing} still runs, though it does not answer. Restart \
-             `picket-store` there, or power that host off"
-        );
-    }
     match mesh::order(config, &client, order).await {
         Err(Error::Refused(_, _, refusal)) => bail!("{refusal}; see `picket store status`"),
         outcome => outcome?,

@@ -9,6 +9,7 @@ mod log_access;
 mod member;
 mod memory;
 mod mesh;
+mod missing;
 mod parent;
 mod report;
 mod sealed;

@@ -13,35 +13,62 @@ use picket_consensus::Order;
 use picket_mesh::{Client, Error};
 use tokio::sync::oneshot;
 
-use crate::Report;
 use crate::member::{Event, Events};
+use crate::{Report, missing};
 
 /// The supervisors of 0.3.0 answer under `/v1` on the same port.
 const REPORT_PATH: &str = "/v2/report";
 const ORDER_PATH: &str = "/v2/order";
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 
-type Shared = State<(Arc<Mutex<Report>>, Events)>;
+#[derive(Clone)]
+struct Shared {
+    config: Arc<Config>,
+    client: Arc<Client>,
+    report: Arc<Mutex<Report>>,
+    events: Events,
+}
 
-pub fn router(report: Arc<Mutex<Report>>, events: Events) -> Router {
+pub fn router(
+    config: &Config,
+    client: Client,
+    report: Arc<Mutex<Report>>,
+    events: Events,
+) -> Router {
+    let report_now = async |State(shared): State<Shared>| Json(shared.report.lock().clone());
+    let reach = async |State(shared): State<Shared>, Json(host): Json<HostId>| {
+        Json(missing::is_in_reach(&shared.config, host).await)
+    };
     Router::new()
-        .route(REPORT_PATH, get(async |State((report, _)): Shared| Json(report.lock().clone())))
+        .route(REPORT_PATH, get(report_now))
         .route(ORDER_PATH, post(obey))
-        .with_state((report, events))
+        .route(missing::REACH_PATH, post(reach))
+        .with_state(Shared { config: config.clone().into(), client: client.into(), report, events })
 }
 
 async fn obey(
-    State((report, events)): Shared,
+    State(Shared { config, client, report, events }): State<Shared>,
     Json(order): Json<Order>,
-) -> Result<Json<()>, (StatusCode, &'static str)> {
+) -> Result<Json<()>, (StatusCode, String)> {
+    let refuse = |refusal: &str| (StatusCode::CONFLICT, refusal.to_owned());
     // An order must not lie in wait for a state that its giver has not seen.
-    if report.lock().status.is_none() {
-        return Err((StatusCode::CONFLICT, "this member has not loaded its disk"));
+    let status =
+        || report.lock().status.clone().ok_or(refuse("this member has not loaded its disk"));
+    let before = status()?;
+    if let [heard] = before.hears[..]
+        && before.waiting.is_some()
+    {
+        let [heard, missing] = [heard, before.id.third(heard)].map(|id| HostId::ALL[id.index()]);
+        let outcome = missing::check_is_off(&config, &client, missing, heard).await;
+        outcome.map_err(|refusal| refuse(&refusal))?;
+    }
+    let now = status()?;
+    if (now.hears, now.waiting) != (before.hears, before.waiting) {
+        return Err(refuse("this member's state changed meanwhile"));
     }
     let (answer, answered) = oneshot::channel();
     _ = events.send(Event::Order(order, answer)).await;
-    let outcome = answered.await.unwrap_or(Err("this member is stopping"));
-    outcome.map(Json).map_err(|refusal| (StatusCode::CONFLICT, refusal))
+    answered.await.unwrap_or(Err("this member is stopping")).map(Json).map_err(refuse)
 }
 
 /// Asks the three members at once. The answers are in host order.

@@ -46,6 +46,14 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (&self.status, &self.problem) {
+            (Some(_), _)
+                if self.set_aside.is_some() && self.waiting() == Some(Waiting::NotFounded) =>
+            {
+                f.write_str(
+                    "waiting: no member has a store. Do not run `picket store init`, and delete \
+                     nothing: see \"A damaged disk\" in the runbooks",
+                )?;
+            }
             (Some(status), _) => f.write_str(&describe(status))?,
             (None, Some(problem)) => write!(f, "failed: {problem}")?,
             (None, None) => f.write_str("loading its disk")?,

@@ -12,6 +12,8 @@ use picket_consensus::Image;
 use picket_kv::Pair;
 
 use super::image::Pace;
+use super::log::KINDS;
+use super::scan::files_in;
 use super::{SPARE_BYTES, Trouble, image, unless_missing};
 
 const REASON: &str = "reason";
@@ -25,8 +27,9 @@ pub fn init(config: &Config) -> Result<()> {
         folder.store.display()
     );
     ensure!(
-        is_founded(config) || !folder.damaged().exists(),
-        "{} holds a store that was set aside; `picket store` rebuilds it from the other hosts",
+        is_founded(config) || matches!(folder.damaged().try_exists(), Ok(false)),
+        "{} holds a store that was set aside; `picket store` rebuilds it from the other hosts. If \
+         they have none, that may be the only copy: see \"A damaged disk\" in the runbooks",
         folder.damaged().display()
     );
     found(config, 0, [])
@@ -52,7 +55,7 @@ pub fn found(
         image::write(&folder, &draft, &Image::founded(generation, pairs), Pace::Hurried)?;
         // A member that runs may have been sent an image meanwhile.
         renameat2(AT_FDCWD, &draft, AT_FDCWD, &folder.image(), RenameFlags::RENAME_NOREPLACE)?;
-        anyhow::Ok(folder.sync()?)
+        anyhow::Ok(folder.sync(&[])?)
     };
     write().with_context(|| format!("cannot write {} (under `data_dir`)", folder.raft().display()))
 }
@@ -91,6 +94,10 @@ impl Folder {
         self.raft().join("log")
     }
 
+    pub(super) fn count(&self) -> PathBuf {
+        self.raft().join("synced")
+    }
+
     fn damaged(&self) -> PathBuf {
         self.store.join("damaged")
     }
@@ -103,18 +110,44 @@ impl Folder {
         }
     }
 
-    /// Leaves an empty disk. Only the last one that was set aside is kept.
+    /// Leaves an empty disk. Any that was set aside may be the best copy left, so all are kept.
     pub fn set_aside(&self, reason: &str) -> io::Result<()> {
-        tracing::error!(reason, "the disk is damaged, and will be rebuilt from the other hosts");
-        unless_missing(fs::remove_dir_all(self.damaged()))?;
-        fs::rename(self.raft(), self.damaged())?;
-        fs::write(self.damaged().join(REASON), reason)?;
+        fs::create_dir_all(self.damaged())?;
+        let kept = self.damaged().join((self.last_set_aside()?.unwrap_or(0) + 1).to_string());
+        tracing::error!(reason, kept = %kept.display(), "the disk is set aside, and will be rebuilt from the other hosts");
+        // A disk that is too full for the reason is still reported.
+        _ = fs::write(self.raft().join(REASON), reason);
+        fs::rename(self.raft(), kept)?;
+        sync(&self.damaged())?;
         sync(&self.store)
     }
 
+    /// Why the last disk that is still kept was set aside. Releases up to 0.5.0 kept one, unnumbered.
     pub fn reason_for_setting_aside(&self) -> Option<String> {
-        let reason = fs::read_to_string(self.damaged().join(REASON)).ok()?;
+        let last = self.last_set_aside().ok()?;
+        let kept = last.map_or(self.damaged(), |number| self.damaged().join(number.to_string()));
+        let reason = fs::read_to_string(kept.join(REASON)).ok();
+        let reason = reason.or(last.map(|_| "the reason could not be saved".into()))?;
         Some(reason.replace(char::is_control, " "))
+    }
+
+    fn last_set_aside(&self) -> io::Result<Option<u64>> {
+        fs::read_dir(self.damaged())?.try_fold(None, |last, entry| {
+            Ok(last.max(entry?.file_name().to_str().and_then(|name| name.parse().ok())))
+        })
+    }
+
+    /// Reads every byte of the disk.
+    pub fn read_through(&self) -> Result<(), Trouble> {
+        let read = |path: &PathBuf| {
+            let copied = File::open(path).and_then(|mut it| io::copy(&mut it, &mut io::sink()));
+            unless_missing(copied).map(drop)
+        };
+        read(&self.image()).map_err(|error| Trouble::reading("raft/image", error))?;
+        read(&self.count()).map_err(|error| Trouble::reading("raft/synced", error))?;
+        let read_log = |extension| files_in(&self.log(), extension)?.iter().try_for_each(read);
+        let outcome = KINDS.into_iter().try_for_each(read_log);
+        outcome.map_err(|error| Trouble::reading("raft/log", error))
     }
 
     pub(super) fn check_room(&self, bytes: u64) -> Result<(), Trouble> {
@@ -127,16 +160,15 @@ impl Folder {
         }
     }
 
-    /// Syncs the log's files and every name that leads to them, all at once.
-    pub(super) fn sync(&self) -> io::Result<()> {
-        let mut paths: Vec<_> = self.log().ancestors().take(4).map(Path::to_owned).collect();
-        for file in unless_missing(fs::read_dir(self.log()))?.into_iter().flatten() {
-            paths.push(file?.path());
+    /// Syncs the files that were `written`, and every name that leads to the log, all at once.
+    pub(super) fn sync(&self, written: &[File]) -> io::Result<()> {
+        let mut files = written.iter().map(File::try_clone).collect::<io::Result<Vec<_>>>()?;
+        for path in self.log().ancestors().take(4) {
+            files.extend(unless_missing(File::open(path))?);
         }
         thread::scope(|scope| {
-            let syncs = paths.iter().map(|path| scope.spawn(|| unless_missing(sync(path))));
-            let syncs: Vec<_> = syncs.collect();
-            syncs.into_iter().try_for_each(|it| it.join().expect("a sync does not panic").map(drop))
+            let syncs: Vec<_> = files.iter().map(|file| scope.spawn(|| file.sync_all())).collect();
+            syncs.into_iter().try_for_each(|it| it.join().expect("a sync does not panic"))
         })
     }
 }

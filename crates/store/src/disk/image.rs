@@ -65,7 +65,9 @@ pub(super) fn load(folder: &Folder) -> Result<Image, Trouble> {
 
 /// Reads as far as the first record.
 pub(super) fn open(folder: &Folder) -> Result<Option<(Header, File)>, Trouble> {
-    let Some(mut input) = unless_missing(File::open(folder.image()))? else { return Ok(None) };
+    let Some(mut input) = unless_missing(File::open(folder.image())).map_err(unreadable)? else {
+        return Ok(None);
+    };
     let path = folder.store.display();
     let format: u32 = sealed::read(&mut input).map_err(unreadable)?;
     if format != FORMAT {

@@ -30,10 +30,14 @@ pub(super) struct Tail {
 }
 
 /// Opens the end of the log, unless the whole disk can be read within `patience`, or has to be.
-pub(super) fn open_tail(folder: &Folder, patience: Duration) -> Result<Option<Tail>, Trouble> {
+pub(super) fn open_tail(
+    folder: &Folder,
+    patience: Duration,
+    had: u64,
+) -> Result<Option<Tail>, Trouble> {
     let deadline = Instant::now() + patience;
     let Some((header, _)) = image::open(folder)? else { return Ok(None) };
-    let mut scan = Scan::new(folder)?;
+    let mut scan = Scan::new(folder).map_err(unreadable)?;
     while Instant::now() < deadline {
         if !(scan.read_log().map_err(unreadable)? || scan.read_image().map_err(unreadable)?) {
             return Ok(None);
@@ -44,7 +48,8 @@ pub(super) fn open_tail(folder: &Folder, patience: Duration) -> Result<Option<Ta
         let cut = scan.cuts.get(cuts - 1).cloned();
         let is_whole = cut.is_none();
         // Whatever is wrong shows again when more is read.
-        if let Ok(log) = Log::open(&folder.log(), View { cut, is_brief: true })
+        let view = View { cut, is_brief: true, ..View::default() };
+        if let Ok(log) = Log::open(&folder.log(), view, had)
             && let Ok(Some(stored)) = log.load_tail(header.at)
         {
             let through = stored.unread.expect("it is a tail");
@@ -71,7 +76,7 @@ impl Disk {
         // A leader's image may have replaced ours meanwhile.
         let _saved = self.saved.lock();
         let image = image::load(&self.folder)?;
-        self.log.reopen(View { cut: cut_before_image(&scan), is_brief: false })?;
+        self.log.reopen(View { cut: cut_before_image(&scan), ..View::default() })?;
         if !self.log.follows(image.at())? {
             self.log.reopen(View::default())?;
         }

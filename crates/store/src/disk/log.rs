@@ -1,7 +1,8 @@
 //! The entries and the vote, in raft-engine.
 
+use std::any::Any;
 use std::ops::RangeInclusive;
-use std::panic::catch_unwind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,9 +17,12 @@ use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, Readable
 use serde::{Deserialize, Serialize};
 
 use super::Trouble;
+use super::scan::files_in;
 use super::view::View;
 use crate::sealed;
 
+/// The extensions of raft-engine's files. It always has one of each.
+pub(super) const KINDS: [&str; 2] = ["raftlog", "rewrite"];
 const GROUP: u64 = 1;
 pub(super) const STATE: &[u8] = b"state";
 /// A new file holds up appends for three syncs. So one is begun after each image if a recent sync
@@ -31,7 +35,7 @@ const LARGEST_FILE: ReadableSize = ReadableSize::mb(512);
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct State {
     pub hard: HardState,
-    appends: u64,
+    pub appends: u64,
 }
 
 struct Indexed;
@@ -63,8 +67,9 @@ impl From<Error> for Trouble {
 }
 
 impl Log {
-    pub fn open(folder: &Path, view: View) -> Result<Self, Trouble> {
-        let engine = open_engine(folder, view)?;
+    /// Opens a log that is known to have `had` so many appends.
+    pub fn open(folder: &Path, view: View, had: u64) -> Result<Self, Trouble> {
+        let engine = open_engine(folder, view, had)?;
         let appends = state(&engine)?.appends;
         let (folder, engine) = (folder.to_owned(), Some(engine).into());
         Ok(Self { folder, engine, appends: appends.into(), last_quick_append: appends.into() })
@@ -74,9 +79,7 @@ impl Log {
     pub fn reopen(&self, view: View) -> Result<(), Trouble> {
         let mut slot = self.engine.write();
         *slot = None;
-        let engine = open_engine(&self.folder, view)?;
-        check_count(state(&engine)?.appends, self.appends())?;
-        *slot = Some(engine);
+        *slot = Some(open_engine(&self.folder, view, self.appends())?);
         Ok(())
     }
 
@@ -197,20 +200,12 @@ impl Log {
     }
 }
 
-/// Fails if a log has fewer appends than it is known to have `had`.
-pub(super) fn check_count(has: u64, had: u64) -> Result<(), Trouble> {
-    match had.saturating_sub(has) {
-        0 => Ok(()),
-        lost => Err(Trouble::Damaged(format!("raft/log has lost its last {lost} writes"))),
-    }
-}
-
-/// Cuts the newest file off at its first bad checksum, as a write that was torn requires.
-fn open_engine(folder: &Path, view: View) -> Result<Engine<View>, Trouble> {
+/// Cuts a torn write off the newest file. A log that is damaged or out of reach is left as it is.
+fn open_engine(folder: &Path, view: View, had: u64) -> Result<Engine<View>, Trouble> {
+    let out_of_reach = |error| Trouble::reading("raft/log", error);
     // A full disk can leave the next file made but not begun, and it must not pass for the newest.
-    for file in fs::read_dir(folder)? {
-        let path = file?.path();
-        if path.extension().is_some_and(|it| it == "raftlog") && path.metadata()?.len() == 0 {
+    for path in files_in(folder, "raftlog").map_err(out_of_reach)? {
+        if path.metadata().map_err(out_of_reach)?.len() == 0 {
             fs::remove_file(path)?;
         }
     }
@@ -222,12 +217,31 @@ fn open_engine(folder: &Path, view: View) -> Result<Engine<View>, Trouble> {
         enable_log_recycle: false,
         ..Config::default()
     };
-    catch_unwind(|| Engine::open_with_file_system(config, view.into()))
-        .map_err(|_| Trouble::Damaged("raft/log has a gap".into()))?
-        .map_err(|error| match error {
-            Error::Io(error) => Trouble::reading("raft/log", error),
+    let findings = view.findings.clone();
+    let opened =
+        catch_unwind(AssertUnwindSafe(|| Engine::open_with_file_system(config, view.into())));
+    findings.check_reads().map_err(out_of_reach)?;
+    let engine =
+        opened.map_err(|panic| trouble_of_panic(&*panic))?.map_err(|error| match error {
+            Error::Io(error) => out_of_reach(error),
             error => error.into(),
-        })
+        })?;
+    let had = had.max(findings.appends_synced().map_err(out_of_reach)?);
+    if let lost @ 1.. = had.saturating_sub(state(&engine)?.appends) {
+        return Err(Trouble::Damaged(format!("raft/log has lost its last {lost} writes")));
+    }
+    findings.cut_off_ends()?;
+    Ok(engine)
+}
+
+/// raft-engine panics at a gap in the entries, but also when it cannot make a thread or sync a file.
+pub(super) fn trouble_of_panic(panic: &(dyn Any + Send)) -> Trouble {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no cause is given");
+    match ["has a hole", "overwrite compacted"].iter().any(|gap| text.contains(gap)) {
+        true => Trouble::Damaged("raft/log has a gap".into()),
+        false => Trouble::Io(io::Error::other(format!("raft/log cannot be opened: {text}"))),
+    }
 }
 
 fn unreadable(error: &Error) -> Trouble {

@@ -4,9 +4,10 @@
 //! store/raft/image    all keys and values as of one entry, and whose they are
 //! store/raft/log/     the entries since, and the vote
 //! store/raft/synced   how many writes the log had a moment ago
-//! store/damaged/      the last `raft/` that was set aside, and the `reason`
+//! store/damaged/N/    each `raft/` that was set aside, with its `reason`
 //! ```
 
+mod findings;
 mod folder;
 mod image;
 mod loading;
@@ -15,6 +16,7 @@ mod scan;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod unsynced;
 mod view;
 mod watch;
 
@@ -30,7 +32,7 @@ use picket_consensus::{Damage, Image, LogId, Stored, Write};
 pub use self::folder::{Folder, found, init, is_founded};
 use self::image::Pace;
 use self::loading::{Tail, Unread};
-use self::log::Log;
+use self::log::{KINDS, Log};
 pub use self::threads::Threads;
 use self::view::View;
 use self::watch::{Pinned, Watch};
@@ -44,6 +46,9 @@ pub enum Trouble {
     /// It must be set aside.
     #[error("{0}")]
     Damaged(String),
+    /// The device or the file system reports an error, which may pass.
+    #[error("the disk reports an error for {0}: {1}")]
+    Unreadable(&'static str, io::Error),
     /// It must be left alone.
     #[error("{0}")]
     Foreign(String),
@@ -65,12 +70,13 @@ impl From<Damage> for Trouble {
 
 impl Trouble {
     /// Tells a file that is damaged from one that is out of reach for now.
-    fn reading(what: &str, error: io::Error) -> Self {
-        let is_garbled = matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof);
-        let is_lost = matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG));
-        match is_garbled || is_lost {
-            true => Self::Damaged(format!("{what} is unreadable: {error}")),
-            false => Self::Io(error),
+    fn reading(what: &'static str, error: io::Error) -> Self {
+        match (error.kind(), error.raw_os_error()) {
+            (ErrorKind::InvalidData | ErrorKind::UnexpectedEof, _) => {
+                Self::Damaged(format!("{what} is unreadable: {error}"))
+            }
+            (_, Some(libc::EIO | libc::EBADMSG)) => Self::Unreadable(what, error),
+            _ => Self::Io(error),
         }
     }
 }
@@ -95,20 +101,25 @@ impl Disk {
     /// Opens the disk, or makes an empty one. All that it returns has been synced. If the disk takes
     /// longer than `patience` to read, that may be only the end of the log.
     pub fn open(folder: Folder, patience: Duration) -> Result<(Self, Stored), Trouble> {
-        let is_new = !folder.log().exists();
         fs::create_dir_all(folder.log())?;
         unless_missing(fs::remove_file(folder.draft()))?;
         folder.check_room(0)?;
         let file = Pinned::new(folder.image())?;
+        let had = Watch::count(&folder)?;
+        let written = unsynced::write_again(&folder.log())
+            .map_err(|error| Trouble::reading("raft/log", error))?;
         let (tail, log) = thread::scope(|scope| {
-            // A process that was killed may have left writes that only the kernel holds.
-            let syncing = (!is_new).then(|| scope.spawn(|| folder.sync()));
-            let opened = match loading::open_tail(&folder, patience)? {
+            let syncing =
+                (written.len() == KINDS.len()).then(|| scope.spawn(|| folder.sync(&written)));
+            let opened = match loading::open_tail(&folder, patience, had)? {
                 Some(Tail { log, stored, unread }) => (Some((stored, unread)), log),
-                None => (None, Log::open(&folder.log(), View::default())?),
+                None => (None, Log::open(&folder.log(), View::default(), had)?),
             };
-            syncing
-                .map_or_else(|| folder.sync(), |it| it.join().expect("a sync does not panic"))?;
+            match syncing {
+                Some(it) => it.join().map_err(|_| io::Error::other("no thread is left"))??,
+                // raft-engine has only now made its files.
+                None => folder.sync(&unsynced::write_again(&folder.log())?)?,
+            }
             Ok::<_, Trouble>(opened)
         })?;
         let watch = Mutex::new(Watch::begin(&folder, &log)?);

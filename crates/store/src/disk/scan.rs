@@ -38,14 +38,10 @@ pub(super) struct Scan {
 impl Scan {
     pub fn new(folder: &Folder) -> io::Result<Self> {
         let mut log = Vec::new();
-        for entry in fs::read_dir(folder.log())? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|it| it == "raftlog") {
-                let (file, length) = open(&path)?;
-                log.push((path, file, length));
-            }
+        for path in files_in(&folder.log(), "raftlog")? {
+            let (file, length) = open(&path)?;
+            log.push((path, file, length));
         }
-        log.sort_by(|a, b| a.0.cmp(&b.0));
         let image = unless_missing(open(&folder.image()))?;
         Ok(Self { log, image, cuts: Vec::new(), buffer: Vec::new() })
     }
@@ -55,8 +51,7 @@ impl Scan {
         while self.log.pop_if(|(.., unread)| *unread == 0).is_some() {}
         let Some((path, file, unread)) = self.log.last_mut() else { return Ok(false) };
         read_back(file, unread, &mut self.buffer)?;
-        let mut keys = memmem::find_iter(&self.buffer, STATE);
-        let found = keys.find_map(|key| end_of_append(&self.buffer, key));
+        let found = appends_in(&self.buffer).next();
         self.cuts.extend(found.map(|(end, State { hard, .. })| Cut {
             file: path.clone(),
             offset: *unread + end as u64,
@@ -70,6 +65,32 @@ impl Scan {
         let Some((file, unread @ 1..)) = &mut self.image else { return Ok(false) };
         read_back(file, unread, &mut self.buffer).map(|()| true)
     }
+}
+
+/// The log's files of one kind, oldest first.
+pub(super) fn files_in(log: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(log)?.map(|entry| Ok(entry?.path()));
+    let mut paths: Vec<_> = paths.collect::<io::Result<_>>()?;
+    paths.retain(|path| path.extension().is_some_and(|it| it == extension));
+    paths.sort();
+    Ok(paths)
+}
+
+/// Where each append seems to end, and its state.
+pub(super) fn appends_in(bytes: &[u8]) -> impl Iterator<Item = (usize, State)> {
+    memmem::find_iter(bytes, STATE).filter_map(|key| end_of_append(bytes, key))
+}
+
+/// The state of the last append that seems to end after `offset`.
+pub(super) fn last_append_after(file: &File, offset: u64) -> io::Result<Option<State>> {
+    let (mut unread, mut buffer) = (file.metadata()?.len(), Vec::new());
+    while unread > offset {
+        read_back(file, &mut unread, &mut buffer)?;
+        if let Some((end, state)) = appends_in(&buffer).last() {
+            return Ok((unread + end as u64 > offset).then_some(state));
+        }
+    }
+    Ok(None)
 }
 
 /// With no read-ahead, nothing is left for the disk to do between two steps.

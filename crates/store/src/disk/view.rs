@@ -6,17 +6,22 @@
 //! On a slow disk, the room that it allocates is also filled with zeros. Syncing a block for the first
 //! time costs the file system a commit of its journal, and this way one serves many appends.
 
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::path::Path;
+use std::fs;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
+use nix::errno::Errno;
+use nix::fcntl::{FallocateFlags, fallocate};
+use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
+use super::findings::Findings;
 use super::log::QUICK_SYNC;
-use super::scan::Cut;
+use super::scan::{Cut, last_append_after};
 
 /// Each file begins with this much, which is always shown.
 const HEADER_BYTES: usize = 69;
@@ -29,19 +34,22 @@ pub(super) struct View {
     /// The engine will be closed before it begins another file. Cutting off the newest one's unused
     /// end is then not worth a sync, because the next start would do it again.
     pub is_brief: bool,
+    pub findings: Arc<Findings>,
 }
 
 pub(super) struct File {
-    whole: Arc<<DefaultFileSystem as FileSystem>::Handle>,
+    whole: fs::File,
+    path: PathBuf,
     /// How much is left out after the header.
     hidden_bytes: usize,
+    is_newest: bool,
     is_brief: bool,
     is_written: AtomicBool,
     is_slow: AtomicBool,
+    findings: Arc<Findings>,
 }
 
 pub(super) struct Cursor {
-    whole: <DefaultFileSystem as FileSystem>::Writer,
     file: Arc<File>,
     offset: usize,
     /// The end of the allocated room, until that is filled.
@@ -49,10 +57,17 @@ pub(super) struct Cursor {
 }
 
 impl View {
-    fn show(&self, whole: <DefaultFileSystem as FileSystem>::Handle, from: usize) -> File {
-        let (whole, hidden_bytes) = (whole.into(), from.saturating_sub(HEADER_BYTES));
-        let (is_brief, is_slow) = (self.is_brief, self.cut.is_some().into());
-        File { whole, hidden_bytes, is_brief, is_written: false.into(), is_slow }
+    fn show(&self, whole: fs::File, path: &Path, from: u64, is_newest: bool) -> File {
+        File {
+            whole,
+            path: path.to_owned(),
+            hidden_bytes: (from as usize).saturating_sub(HEADER_BYTES),
+            is_newest,
+            is_brief: self.is_brief,
+            is_written: false.into(),
+            is_slow: self.cut.is_some().into(),
+            findings: self.findings.clone(),
+        }
     }
 }
 
@@ -62,27 +77,35 @@ impl FileSystem for View {
     type Writer = Cursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File> {
-        Ok(self.show(DefaultFileSystem.create(path)?, 0))
+        let path = path.as_ref();
+        // An earlier try may have made the file and its header, but no more.
+        let mut options = fs::File::options();
+        let whole = options.read(true).write(true).create(true).truncate(false).open(path)?;
+        match whole.metadata()?.len() > HEADER_BYTES as u64 {
+            true => Err(ErrorKind::AlreadyExists.into()),
+            false => Ok(self.show(whole, path, 0, true)),
+        }
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<File> {
-        let (path, whole) = (path.as_ref(), DefaultFileSystem.open(&path, permission)?);
+        let (path, is_newest) = (path.as_ref(), permission == Permission::ReadWrite);
+        let whole = fs::File::options().read(true).write(is_newest).open(path)?;
         let from = match &self.cut {
-            Some(cut) if path == cut.file => cut.offset as usize,
+            Some(cut) if path == cut.file => cut.offset,
             Some(cut) if path < cut.file && path.extension() == cut.file.extension() => {
-                whole.file_size()?
+                whole.metadata()?.len()
             }
             _ => 0,
         };
-        Ok(self.show(whole, from))
+        Ok(self.show(whole, path, from, is_newest))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        DefaultFileSystem.delete(path)
+        fs::remove_file(path)
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
-        DefaultFileSystem.rename(from, to)
+        fs::rename(from, to)
     }
 
     fn new_reader(&self, file: Arc<File>) -> io::Result<Cursor> {
@@ -90,34 +113,48 @@ impl FileSystem for View {
     }
 
     fn new_writer(&self, file: Arc<File>) -> io::Result<Cursor> {
-        let whole = DefaultFileSystem.new_writer(file.whole.clone())?;
-        Ok(Cursor { whole, file, offset: 0, unfilled_to: None })
+        Ok(Cursor { file, offset: 0, unfilled_to: None })
     }
 }
 
 impl File {
-    fn true_offset(&self, shown: usize) -> usize {
-        if shown < HEADER_BYTES { shown } else { shown + self.hidden_bytes }
+    fn true_offset(&self, shown: usize) -> u64 {
+        (if shown < HEADER_BYTES { shown } else { shown + self.hidden_bytes }) as u64
     }
 }
 
 impl Handle for File {
-    /// Only a sound append after the cut proves that the cut is between two.
+    /// Only a replay calls this, for what it takes to be a torn write.
     fn truncate(&self, offset: usize) -> io::Result<()> {
-        match self.hidden_bytes > 0 && offset <= HEADER_BYTES {
-            true => Err(io::Error::other("no append follows the cut")),
-            false => self.whole.truncate(self.true_offset(offset)),
+        let damaged = |what| Err(io::Error::new(ErrorKind::InvalidData, what));
+        if self.hidden_bytes > 0 && offset == HEADER_BYTES {
+            // Only a sound append after the cut proves that the cut is between two.
+            Err(io::Error::other("no append follows the cut"))
+        } else if !self.is_newest {
+            damaged("the last append of an older file does not match its checksum")
+        } else if offset >= HEADER_BYTES {
+            self.findings.note_end(&self.path, self.true_offset(offset));
+            Ok(())
+        } else if last_append_after(&self.whole, 0)?.is_some() {
+            damaged("a file with appends has lost its header")
+        } else {
+            self.whole.set_len(0)
         }
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        Ok(self.whole.file_size()?.saturating_sub(self.hidden_bytes))
+        let size = match self.findings.end_of(&self.path) {
+            Some(end) => end,
+            None => self.findings.note_read(self.whole.metadata())?.len(),
+        };
+        Ok((size as usize).saturating_sub(self.hidden_bytes))
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.findings.check_syncs()?;
         if self.is_written.swap(false, Relaxed) || !self.is_brief {
             let began = Instant::now();
-            self.whole.sync()?;
+            self.findings.note_sync(self.whole.sync_data())?;
             self.is_slow.store(began.elapsed() >= QUICK_SYNC, Relaxed);
         }
         Ok(())
@@ -125,32 +162,35 @@ impl Handle for File {
 }
 
 impl Cursor {
-    /// Places the true file, and returns how many of `wanted` bytes lie there in one piece.
-    fn place(&mut self, wanted: usize) -> io::Result<usize> {
-        self.whole.seek(SeekFrom::Start(self.file.true_offset(self.offset) as u64))?;
-        Ok(if self.offset < HEADER_BYTES { wanted.min(HEADER_BYTES - self.offset) } else { wanted })
+    /// The place in the true file, and how many of `wanted` bytes lie there in one piece.
+    fn place(&self, wanted: usize) -> (u64, usize) {
+        let room = if self.offset < HEADER_BYTES { HEADER_BYTES - self.offset } else { wanted };
+        (self.file.true_offset(self.offset), wanted.min(room))
     }
 }
 
 impl Read for Cursor {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        let length = self.place(bytes.len())?;
-        self.whole.read(&mut bytes[..length]).inspect(|read| self.offset += read)
+        let (place, length) = self.place(bytes.len());
+        let read = self.file.whole.read_at(&mut bytes[..length], place);
+        self.file.findings.note_read(read).inspect(|read| self.offset += read)
     }
 }
 
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let length = self.place(bytes.len())?;
+        self.file.findings.check_syncs()?;
+        let (place, length) = self.place(bytes.len());
         self.file.is_written.store(true, Relaxed);
-        let written = self.whole.write(&bytes[..length])?;
-        self.offset += written;
+        self.file.whole.write_all_at(&bytes[..length], place)?;
+        self.offset += length;
         let gains =
-            self.file.is_slow.load(Relaxed) && self.offset > HEADER_BYTES && written < LARGE_BYTES;
+            self.file.is_slow.load(Relaxed) && self.offset > HEADER_BYTES && length < LARGE_BYTES;
         if let Some(end) = self.unfilled_to.take_if(|_| gains) {
-            self.whole.write_all(&vec![0; end.saturating_sub(self.offset)])?;
+            let zeros = vec![0; end.saturating_sub(self.offset)];
+            self.file.whole.write_all_at(&zeros, place + length as u64)?;
         }
-        Ok(written)
+        Ok(length)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -160,7 +200,7 @@ impl Write for Cursor {
 
 impl Seek for Cursor {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        let SeekFrom::Start(offset) = to else { return Err(io::ErrorKind::Unsupported.into()) };
+        let SeekFrom::Start(offset) = to else { return Err(ErrorKind::Unsupported.into()) };
         self.offset = offset as usize;
         Ok(offset)
     }
@@ -169,12 +209,16 @@ impl Seek for Cursor {
 impl WriteExt for Cursor {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
         (self.offset, self.unfilled_to) = (offset, None);
-        self.whole.truncate(self.file.true_offset(offset))
+        self.file.whole.set_len(self.file.true_offset(offset))
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
-        self.whole.allocate(self.file.true_offset(offset), size)?;
-        self.unfilled_to = Some(offset + size);
+        self.file.findings.check_syncs()?;
+        let place = self.file.true_offset(offset);
+        match fallocate(&self.file.whole, FallocateFlags::empty(), place as _, size as _) {
+            Ok(()) | Err(Errno::EOPNOTSUPP) => self.unfilled_to = Some(offset + size),
+            Err(error) => return Err(error.into()),
+        }
         Ok(())
     }
 }

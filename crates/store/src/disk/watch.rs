@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
-use super::log::{Log, check_count};
+use super::log::Log;
 use super::{Folder, Trouble, unless_missing};
 use crate::sealed;
 
@@ -41,16 +41,20 @@ pub(super) struct Watch {
 }
 
 impl Watch {
+    /// How many appends the log is known to have had.
+    pub fn count(folder: &Folder) -> Result<u64, Trouble> {
+        let count = unless_missing(File::open(folder.count()).and_then(sealed::read));
+        match count.map_err(|error| Trouble::reading("raft/synced", error)) {
+            Err(Trouble::Damaged(_)) => Ok(0),
+            count => Ok(count?.unwrap_or(0)),
+        }
+    }
+
     pub fn begin(folder: &Folder, log: &Log) -> Result<Self, Trouble> {
-        let count_path = folder.raft().join("synced");
-        let count_file = File::options()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(&count_path)?;
-        let (had, count) = (sealed::read(&count_file).unwrap_or(0), log.appends());
-        check_count(count, had)?;
+        let count_path = folder.count();
+        let count_file =
+            File::options().write(true).create(true).truncate(false).open(&count_path)?;
+        let count = log.appends();
         count_file.write_all_at(&sealed::encode(&count), 0)?;
         Ok(Self { count_path, count_file, count, newest: Pinned::new(log.newest_file()?)? })
     }

@@ -5,6 +5,7 @@ mod driver;
 mod listener;
 mod outbox;
 mod peers;
+mod unreadable;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use picket_consensus::{
     Call, ClientId, Entry, Frame, Image, Member, Memory, Order, SessionId, Settings, WriteNumber,
 };
 use picket_kv::{MemberId, Reply, Request};
+use picket_mesh::Client;
+use tokio::select;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -60,7 +63,7 @@ pub async fn run(config: &Config) -> Result<()> {
     let (tls, folder) = (config.tls()?, Folder::of(config));
     let (events, inbox) = mpsc::channel(QUEUED_EVENTS);
     let report = Arc::new(Mutex::new(Report { pid: std::process::id(), ..Report::default() }));
-    let router = mesh::router(report.clone(), events.clone());
+    let router = mesh::router(config, Client::new(&tls), report.clone(), events.clone());
     tokio::spawn(picket_mesh::serve(config.listen(Service::StoreMesh), &tls, router)?);
 
     let id = MemberId::ALL[config.host.index()];
@@ -77,7 +80,10 @@ pub async fn run(config: &Config) -> Result<()> {
                 if report.lock().problem.replace(trouble.to_string()).is_none() {
                     tracing::error!("the member cannot start: {trouble}");
                 }
-                sleep(LOAD_AGAIN_AFTER).await;
+                match trouble {
+                    Trouble::Unreadable(..) => unreadable::outlast(config, memory).await?,
+                    _ => sleep(LOAD_AGAIN_AFTER).await,
+                }
             }
         }
     };
@@ -87,6 +93,10 @@ pub async fn run(config: &Config) -> Result<()> {
     let threads = Threads::start(disk, &events)?;
     peers::start(config, &tls, &events).await?;
     clients::start(config, &tls, &events).await?;
+    let fail = |trouble: &Trouble| {
+        let (pid, problem) = (std::process::id(), Some(trouble.to_string()));
+        *report.lock() = Report { pid, problem, ..Report::default() };
+    };
     match Driver::new(member, &memory_file, threads, report.clone()).run(inbox, stop).await {
         Ending::Left => sleep(LINGER).await,
         Ending::Trouble(Trouble::Damaged(reason)) => {
@@ -94,10 +104,18 @@ pub async fn run(config: &Config) -> Result<()> {
         }
         Ending::Trouble(Trouble::Filled) => tracing::info!("{}", Trouble::Filled),
         Ending::Trouble(full @ Trouble::Full(_)) => {
-            let (pid, problem) = (std::process::id(), Some(full.to_string()));
-            *report.lock() = Report { pid, problem, ..Report::default() };
+            fail(&full);
             sleep(FULL_PAUSE).await;
             return Err(full.into());
+        }
+        Ending::Trouble(trouble @ Trouble::Unreadable(..)) => {
+            tracing::error!("the member cannot go on: {trouble}");
+            fail(&trouble);
+            let (mut stop, (_, memory)) = (Stop::listen()?, MemoryFile::inherit()?);
+            select! {
+                outcome = unreadable::outlast(config, memory) => outcome?,
+                () = stop.asked() => {}
+            }
         }
         Ending::Trouble(trouble) => return Err(trouble.into()),
     }

@@ -1,6 +1,7 @@
 //! Disks that are damaged, emptied or swapped, and rebuild themselves.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use picket_log::keys::HEAD;
 use picket_store::Waiting;
 use tokio::time::sleep;
 
-use crate::fixture::{ALL, Cluster, copy};
+use crate::fixture::{ALL, Cluster, copy, member};
 
 const LOG: &str = "raft/log/0000000000000001.raftlog";
 
@@ -68,6 +69,33 @@ async fn a_flipped_bit_in_an_image_is_named_and_repaired() {
         assert_set_aside(&cluster, ALL[0], "raft/image").await;
         assert_rebuilt(&mut cluster, ALL[0], "the head").await;
     }
+}
+
+#[tokio::test]
+async fn a_disk_that_cannot_be_read_is_set_aside_only_once_the_others_have_its_data() {
+    let mut cluster = Cluster::running().await;
+    let [lasting, passing, _] = ALL;
+    let image = |host| cluster.config(host).store_dir().join("raft/image");
+    let images = [lasting, passing].map(image);
+    for (host, image) in [lasting, passing].into_iter().zip(&images) {
+        cluster.kill_host(host).await;
+        fs::rename(image, image.with_extension("kept")).unwrap();
+        // Its first page gives the error of a bad sector.
+        symlink("/proc/self/mem", image).unwrap();
+        cluster.start(host);
+    }
+    sleep(Duration::from_secs(4)).await;
+    for host in [lasting, passing] {
+        cluster.until(host, "the cause", |it| it.to_string().contains("failed: the disk")).await;
+        assert!(!cluster.config(host).store_dir().join("damaged").exists());
+    }
+    fs::rename(images[1].with_extension("kept"), &images[1]).unwrap();
+    cluster.waits(passing, Waiting::Unvouched { missing: member(lasting) }).await;
+    cluster.kill_host(lasting).await;
+    cluster.command(passing, "confirm disk-not-restored").unwrap();
+    cluster.start(lasting);
+    assert_set_aside(&cluster, lasting, "raft/image").await;
+    assert_rebuilt(&mut cluster, lasting, "old").await;
 }
 
 /// Every checksum on that disk is right, so only a comparison can tell.

@@ -1,6 +1,9 @@
 //! An operator's statement is refused where the store can tell that it is false.
 
+use std::fs;
+
 use nix::sys::signal::Signal;
+use picket_config::Config;
 use picket_store::Waiting;
 
 use crate::fixture::{ALL, Cluster, copy, member};
@@ -63,4 +66,36 @@ async fn a_frozen_host_is_not_taken_for_one_that_is_off() {
     }
     cluster.signal(frozen, Signal::SIGCONT);
     cluster.all_hold("old").await;
+}
+
+#[tokio::test]
+async fn a_member_that_cannot_load_its_disk_is_not_taken_for_one_that_is_off() {
+    let mut cluster = Cluster::running().await;
+    let [failed, restarted, _] = ALL;
+    cluster.kill_host(failed).await;
+    fs::create_dir(cluster.config(failed).store_dir().join("raft/image.new")).unwrap();
+    cluster.start(failed);
+    cluster.until(failed, "its failure", |report| report.problem.is_some()).await;
+    cluster.kill_host(restarted).await;
+    cluster.start(restarted);
+    cluster.waits(restarted, Waiting::Unvouched { missing: member(failed) }).await;
+    let refusal = cluster.command(restarted, "override --accept-data-loss").unwrap_err();
+    assert!(refusal.contains("still runs"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_frozen_host_that_only_the_other_reaches_is_not_taken_for_one_that_is_off() {
+    let mut cluster = Cluster::running().await;
+    let [frozen, restarted, other] = ALL;
+    cluster.signal(frozen, Signal::SIGSTOP);
+    cluster.kill_host(restarted).await;
+    let Config { path, .. } = cluster.config(restarted);
+    let address = cluster.config(frozen).ip(frozen).to_string();
+    let astray = fs::read_to_string(path).unwrap().replace(&address, &format!("{address}0"));
+    fs::write(path, astray).unwrap();
+    cluster.start(restarted);
+    cluster.waits(restarted, Waiting::Unvouched { missing: member(frozen) }).await;
+    cluster.until_status(other, "its silence", |status| status.hears.len() == 1).await;
+    let refusal = cluster.command(restarted, "confirm disk-not-restored").unwrap_err();
+    assert!(refusal.contains(&format!("{other} reaches it")), "{refusal}");
 }

@@ -1,5 +1,6 @@
 //! What a disk gives back after a crash or damage.
 
+mod errors;
 mod tail;
 
 use std::path::Path;
