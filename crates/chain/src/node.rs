@@ -54,6 +54,10 @@ pub trait Node: Send + Sync {
 pub struct Needs {
     /// What the wallet must hold so that every pending HTLC can be enforced in a fee spike.
     pub reserve: Amount,
+    /// What it has [towards that](picket_onchain::reserve::funds).
+    pub funds: Amount,
+    /// Transactions that no source has taken, although they were sent again at a new block.
+    pub refused: u32,
     /// Claims that are worth making and have missed their deadline.
     pub overdue_claims: u32,
 }

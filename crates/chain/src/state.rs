@@ -60,13 +60,6 @@ pub struct Balance {
     pub starved_claims: u32,
 }
 
-impl Balance {
-    /// The most that can be counted on to pay for claims: no more comes back than was put in.
-    pub fn at_hand(&self) -> Amount {
-        self.confirmed + self.unconfirmed.min(self.reserved)
-    }
-}
-
 /// A channel that is closing or has closed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Close {
@@ -205,7 +198,8 @@ impl State {
     pub(crate) fn view(&self, is_fresh: bool) -> View {
         let (height, hash) = self.tip().unwrap_or((Height(0), BlockHash::all_zeros()));
         let (feerates, close_script) = (self.market, self.payout.clone());
-        let wallet = self.balance.at_hand();
+        // Only the loaded wallet can tell its coins from dust.
+        let wallet = Amount::ZERO;
         View { height, hash, feerates, close_script, wallet, is_fresh }
     }
 

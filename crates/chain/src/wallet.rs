@@ -5,16 +5,12 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Result, anyhow};
+use bdk_wallet::KeychainKind;
 use bdk_wallet::descriptor::calc_checksum;
 use bdk_wallet::template::Bip84;
-use bdk_wallet::{KeychainKind, SignOptions};
-use bitcoin::absolute::LockTime;
 use bitcoin::bip32::{DerivationPath, Xpriv};
 use bitcoin::secp256k1::{PublicKey, SecretKey};
-use bitcoin::{
-    Address, Amount, Block, FeeRate, Network, OutPoint, Psbt, ScriptBuf, Transaction, TxOut,
-};
+use bitcoin::{Address, Amount, Block, Network, OutPoint, ScriptBuf, Transaction, TxOut};
 use picket_channel::Height;
 use picket_onchain::Input;
 use picket_onchain::deadlines::REORG;
@@ -160,32 +156,6 @@ impl Wallet {
     /// stays within the gap that a successor scans without having to be logged.
     pub fn payout_script(&mut self) -> ScriptBuf {
         self.bdk.next_unused_address(KeychainKind::Internal).script_pubkey()
-    }
-
-    /// A signed transaction that pays `outputs` without touching `reserved`, and its fee. Its lock
-    /// time is `tip`, which later tells how long it has waited.
-    pub fn pay(
-        &mut self,
-        outputs: &[TxOut],
-        rate: FeeRate,
-        reserved: Vec<OutPoint>,
-        tip: Height,
-    ) -> Result<(Transaction, Amount)> {
-        let change = self.payout_script();
-        let mut builder = self.bdk.build_tx();
-        let recipients = outputs.iter().map(|output| (output.script_pubkey.clone(), output.value));
-        builder.set_recipients(recipients.collect()).drain_to(change);
-        builder.fee_rate(rate).unspendable(reserved).nlocktime(LockTime::from_consensus(tip.0));
-        let psbt = builder.finish().map_err(|error| anyhow!("the wallet cannot pay: {error}"))?;
-        let fee = psbt.fee()?;
-        Ok((self.finish(psbt), fee))
-    }
-
-    fn finish(&self, mut psbt: Psbt) -> Transaction {
-        psbt.sign(&self.master, self.bdk.secp_ctx()).expect("every input is the wallet's");
-        let is_final = self.bdk.finalize_psbt(&mut psbt, SignOptions::default()).unwrap_or(false);
-        assert!(is_final, "the wallet signs for every coin that it lists");
-        psbt.extract_tx_unchecked_fee_rate()
     }
 }
 

@@ -128,7 +128,8 @@ impl Standing {
         }
         let active = instance.active.get_or_init(|| active).clone();
         instance.spawn("chain", move |instance| {
-            // The service must know every channel before it looks at a block.
+            // The service must know every channel before it looks at a block, and what their HTLCs
+            // cost before it pays anything. It has asked that already, so the answers come first.
             instance.runtime.block_on(active.workers.ask_each(|_| ()));
             service.run();
         });

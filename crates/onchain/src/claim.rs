@@ -17,6 +17,8 @@ use crate::bid::price_of_patience;
 
 /// The longest DER signature with a low S, and its sighash byte.
 const SIGNATURE_BYTES: usize = 72;
+/// This many of the heaviest kind leave room for coins and change in a standard transaction.
+const MAX_INPUTS: usize = 400;
 
 /// Outputs to spend together.
 #[derive(Clone)]
@@ -149,6 +151,25 @@ impl Claim {
     pub fn due_by(self, deadline: Height, stake: Amount) -> Claim {
         // The quarter that is left pays for a later sweep.
         Claim { deadline: Some(deadline), stake, budget: self.budget + stake * 3 / 4, ..self }
+    }
+
+    /// The most that its transaction may pay, whatever coins, change or replacement that takes.
+    pub fn limit(&self) -> Amount {
+        self.budget.max(self.stake / 2)
+    }
+
+    /// Takes in the outputs of `other`, if one transaction can spend them all. Returns whether so.
+    pub fn absorb(&mut self, other: &Claim) -> bool {
+        let form = |it: &Claim| (it.lock_time, it.outputs.is_empty(), it.deadline.is_some());
+        let fits =
+            form(self) == form(other) && self.inputs.len() + other.inputs.len() <= MAX_INPUTS;
+        if fits {
+            self.inputs.extend_from_slice(&other.inputs);
+            self.outputs.extend_from_slice(&other.outputs);
+            self.deadline = self.deadline.min(other.deadline);
+            (self.stake, self.budget) = (self.stake + other.stake, self.budget + other.budget);
+        }
+        fits
     }
 
     /// Whether its own inputs cannot pay its fee.

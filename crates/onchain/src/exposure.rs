@@ -4,6 +4,8 @@
 //! for. A peer can hold either until it expires, and then take it.
 //! `journal/unclaimable-htlcs.md` has the reasons for the figures.
 
+use std::ops::{Add, Sub};
+
 use bitcoin::{Amount, FeeRate, Weight};
 use picket_channel::Limits;
 
@@ -30,6 +32,53 @@ pub struct Burden {
     pub fees: Amount,
 }
 
+impl Burden {
+    /// Of one channel's HTLCs in one direction, at the [least rate](reserve::least_rate) `spike`.
+    pub fn of(htlcs: &[Amount], spike: FeeRate) -> Burden {
+        let value = htlcs.iter().copied().sum();
+        let fees: Amount = htlcs.iter().map(|amount| reserve::for_htlc(*amount, spike)).sum();
+        Burden { value, fees: fees + reserve::for_close(value, spike) }
+    }
+}
+
+impl Add for Burden {
+    type Output = Burden;
+
+    fn add(self, other: Burden) -> Burden {
+        Burden { value: self.value + other.value, fees: self.fees + other.fees }
+    }
+}
+
+impl Sub for Burden {
+    type Output = Burden;
+
+    fn sub(self, other: Burden) -> Burden {
+        Burden { value: self.value - other.value, fees: self.fees - other.fees }
+    }
+}
+
+/// What the whole node may have pending in one direction. Either limit suffices.
+#[derive(Clone, Copy)]
+pub struct Cover {
+    /// This direction's half of the wallet. With one shared sum, incoming HTLCs could take all of
+    /// it and wait for outgoing ones that find none.
+    pub funds: Amount,
+    /// Whatever the wallet holds.
+    pub undefended: Amount,
+}
+
+impl Cover {
+    /// As the wallet is now.
+    pub fn new(limits: &Limits, chain: &View) -> Cover {
+        Cover { funds: chain.wallet / 2, undefended: Amount::from_sat(limits.max_undefended_sat) }
+    }
+
+    /// Whether the node may have this burden.
+    pub fn bears(&self, total: Burden) -> bool {
+        total.fees <= self.funds || total.value <= self.undefended
+    }
+}
+
 /// Why an HTLC has to wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lack {
@@ -48,18 +97,15 @@ struct Band {
 }
 
 /// What one channel holds in one direction, and may hold. Dust has a limit of its own.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Exposure {
     bands: [Band; 3],
     dust_limit: Amount,
-    value: Amount,
-    htlc_fees: Amount,
+    htlcs: Vec<Amount>,
     spike: FeeRate,
-    /// This direction's half of the wallet. With one shared sum, incoming HTLCs could take all of
-    /// it and wait for outgoing ones that find none.
-    funds: Amount,
-    /// What the channel, and what the whole node, may have pending whatever the wallet holds.
-    undefended: [Amount; 2],
+    cover: Cover,
+    /// What the channel may have pending whatever the wallet holds.
+    undefended: Amount,
 }
 
 impl Exposure {
@@ -74,11 +120,10 @@ impl Exposure {
         Self {
             bands: [(chain.feerates.normal, USUAL_DIVISOR), SPIKES[0], SPIKES[1]].map(band),
             dust_limit,
-            value: Amount::ZERO,
-            htlc_fees: Amount::ZERO,
+            htlcs: Vec::new(),
             spike: reserve::least_rate(&chain.feerates),
-            funds: chain.wallet / 2,
-            undefended: [capacity / USUAL_DIVISOR, Amount::from_sat(limits.max_undefended_sat)],
+            cover: Cover::new(limits, chain),
+            undefended: capacity / USUAL_DIVISOR,
         }
     }
 
@@ -88,15 +133,30 @@ impl Exposure {
             for band in self.bands.iter_mut().filter(|band| amount < band.threshold) {
                 band.held += amount;
             }
-            self.value += amount;
-            self.htlc_fees += reserve::for_htlc(amount, self.spike);
+            self.htlcs.push(amount);
         }
     }
 
     /// This channel's part of the node's burden.
     pub fn burden(&self) -> Burden {
-        let fees = self.htlc_fees + reserve::for_close(self.value, self.spike);
-        Burden { value: self.value, fees }
+        Burden::of(&self.htlcs, self.spike)
+    }
+
+    /// The HTLCs that make it.
+    pub fn htlcs(&self) -> &[Amount] {
+        &self.htlcs
+    }
+
+    /// Those, with one more of `amount` unless that is dust.
+    pub fn htlcs_with(&self, amount: Amount) -> Vec<Amount> {
+        self.htlcs.iter().copied().chain((amount >= self.dust_limit).then_some(amount)).collect()
+    }
+
+    /// Whether one more HTLC would pass the channel's own allowance, which keeps a channel that ties
+    /// up the wallet from stopping all others.
+    pub fn needs_cover(&self, amount: Amount) -> bool {
+        let value: Amount = self.htlcs.iter().copied().sum();
+        amount >= self.dust_limit && value + amount > self.undefended
     }
 
     /// Whether one more HTLC may be added, while the node's `other` channels have their burden.
@@ -107,13 +167,8 @@ impl Exposure {
         } else if self.bands.iter().any(is_over) {
             return Err(Lack::Room);
         }
-        let mut after = *self;
-        after.add(amount);
-        let (own, [for_channel, for_node]) = (after.burden(), self.undefended);
-        // The channel's own allowance keeps one that ties up the wallet from stopping all others.
-        let is_allowed = own.fees + other.fees <= self.funds
-            || own.value <= for_channel
-            || own.value + other.value <= for_node;
+        let own = Burden::of(&self.htlcs_with(amount), self.spike);
+        let is_allowed = !self.needs_cover(amount) || self.cover.bears(own + other);
         is_allowed.then_some(()).ok_or(Lack::Funds)
     }
 }
@@ -174,7 +229,7 @@ mod tests {
     #[test]
     fn an_empty_wallet_leaves_the_node_one_allowance_and_each_channel_a_small_one() {
         let exposure = exposure(100_000_000, 1, Amount::ZERO);
-        assert_eq!(fill(exposure, 200_000, Burden::default()), 1_000_000);
+        assert_eq!(fill(exposure.clone(), 200_000, Burden::default()), 1_000_000);
         let other = Burden { value: Amount::ONE_BTC, fees: Amount::ONE_BTC };
         assert_eq!(fill(exposure, 200_000, other), 200_000);
     }

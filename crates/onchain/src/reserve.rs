@@ -11,6 +11,8 @@ const SPIKE: FeeRate = FeeRate::from_sat_per_kwu(200 * 250);
 const CLOSE: Weight = Weight::from_wu(1_124 + 720);
 /// An HTLC's output, and an HTLC transaction of its own with a coin and change.
 const HTLC: Weight = Weight::from_wu(172 + 706 + 400);
+/// One of the wallet's coins, as an input.
+const COIN: Weight = Weight::from_wu(272);
 /// HTLCs come and go faster than an operator can deposit, so one channel in this many counts as busy.
 const BUSY_ONE_IN: usize = 8;
 
@@ -20,8 +22,22 @@ pub fn rate(market: &Feerates) -> FeeRate {
 }
 
 /// The same without room to overshoot. Forwards are limited once the wallet cannot pay even this.
-pub(crate) fn least_rate(market: &Feerates) -> FeeRate {
+pub fn least_rate(market: &Feerates) -> FeeRate {
     FeeRate::from_sat_per_kwu(rate(market).to_sat_per_kwu() / 2)
+}
+
+/// What a coin of `value` brings to a transaction that pays `rate`.
+pub fn once_spent(value: Amount, rate: FeeRate) -> Amount {
+    value.checked_sub(rate * COIN).unwrap_or_default()
+}
+
+/// What `coins` count for, in the reserve and as cover for forwards. Each claim's cost takes in one
+/// coin, so one that can pay for a claim alone counts in full, and any other once spent. Anybody can
+/// send the wallet coins that could pay for nothing.
+pub fn funds(coins: impl IntoIterator<Item = Amount>, market: &Feerates) -> Amount {
+    let rate = least_rate(market);
+    let worth = |value| if value >= rate * HTLC { value } else { once_spent(value, rate) };
+    coins.into_iter().map(worth).sum()
 }
 
 pub(crate) fn for_htlc(amount: Amount, rate: FeeRate) -> Amount {

@@ -31,6 +31,8 @@ pub(crate) enum Letter {
     Acknowledge(ChannelKey, Source),
     /// To the shard with the invoices, which from now on is the only one that may fail the HTLC.
     Receive(PaymentHash, Part),
+    /// To a channel's shard: the wallet can now cover an HTLC that waits there.
+    Covered(ChannelKey),
 }
 
 #[derive(Clone, Debug)]

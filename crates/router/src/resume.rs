@@ -31,6 +31,7 @@ pub fn resume(
     *directory.replays.lock() = std::mem::take(&mut state.replays);
     directory.deal_hubs(state.links().map(|link| link.channel.peer()));
     let forwarded = Arc::new(state.links().flat_map(sources).chain(state.own.received()).collect());
+    directory.inherit_burdens(&state, &forwarded);
     let ended_ahead = Arc::new(crate::shard::ended_ahead(&state));
     let share = |id| Share {
         id,

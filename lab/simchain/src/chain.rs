@@ -16,6 +16,8 @@ pub(crate) type Verdict = Result<(), Rejection>;
 pub(crate) struct Chain {
     pub ledger: Ledger,
     pub mempool: Mempool,
+    /// What an endpoint that is [cut off](Service::CutOff) has in its place.
+    pub stale_mempool: Mempool,
     pub fees: Fees,
     /// Whether blocks come by the clock.
     pub mining: bool,
@@ -29,12 +31,20 @@ impl Chain {
         Chain {
             ledger: Ledger::new(),
             mempool: Mempool::default(),
+            stale_mempool: Mempool::default(),
             fees: Fees::default(),
             mining: true,
             services: HashMap::new(),
             requests: Vec::new(),
             broadcasts: Vec::new(),
         }
+    }
+
+    pub fn set_service(&mut self, endpoint: usize, service: Service) -> Option<Service> {
+        if matches!(service, Service::CutOff) {
+            self.stale_mempool = self.mempool.clone();
+        }
+        self.services.insert(endpoint, service)
     }
 
     pub fn find(&self, txid: &Txid) -> Option<Found> {

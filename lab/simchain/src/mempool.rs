@@ -23,7 +23,7 @@ pub(crate) struct Entry {
     pub fee: Amount,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Mempool {
     /// Each with its place in the order of arrival, in which parents precede children.
     entries: HashMap<Txid, (u64, Entry)>,

@@ -122,6 +122,8 @@ pub enum Service {
     WithoutEstimates,
     /// It names no unconfirmed spender of any output, as if those had gone straight to miners.
     HidesSpenders,
+    /// Its mempool stays as it is now, and what it is sent reaches no miner.
+    CutOff,
 }
 
 /// One JSON-RPC call that the chain received.

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 
 use crate::chain::Chain;
+use crate::mempool::Mempool;
 use crate::protocol::Uptime;
 use crate::{Rejection, Request, Sender, Service};
 
@@ -60,6 +61,7 @@ impl Session<'_> {
         let headers = self.chain.ledger.tip().height;
         let height = match self.service {
             Service::Normal | Service::WithoutEstimates | Service::HidesSpenders => headers,
+            Service::CutOff => headers,
             Service::StuckAt(height) => height.min(headers),
             Service::WarmingUp => return Err(error(IN_WARMUP, "Loading block index…")),
         };
@@ -107,7 +109,7 @@ impl Session<'_> {
                 let outputs: Vec<Value> = param(params, 0)?;
                 outputs.into_iter().map(|output| self.with_spender(output)).collect()
             }
-            "getrawtransaction" => match self.chain.mempool.get(&param(params, 0)?) {
+            "getrawtransaction" => match self.mempool().get(&param(params, 0)?) {
                 Some(entry) => Ok(json!(serialize_hex(&entry.tx))),
                 None => Err(error(INVALID_ADDRESS_OR_KEY, "No such mempool transaction")),
             },
@@ -121,6 +123,9 @@ impl Session<'_> {
                 }),
                 None => json!({ "errors": ["Insufficient data or no feerate found"], "blocks": 0 }),
             }),
+            "sendrawtransaction" | "submitpackage" if matches!(self.service, Service::CutOff) => {
+                Err(error(VERIFY_REJECTED, "txn-mempool-conflict"))
+            }
             "sendrawtransaction" => self.send(decode(&param::<String>(params, 0)?)?),
             "submitpackage" => {
                 let package: Vec<String> = param(params, 0)?;
@@ -135,6 +140,13 @@ impl Session<'_> {
         }
     }
 
+    fn mempool(&self) -> &Mempool {
+        match self.service {
+            Service::CutOff => &self.chain.stale_mempool,
+            _ => &self.chain.mempool,
+        }
+    }
+
     fn block(&self, hash: BlockHash, tip: u32) -> Result<&Block, Error> {
         let found = self.chain.ledger.block(&hash).filter(|(height, _)| *height <= tip);
         Ok(&found.ok_or(error(INVALID_ADDRESS_OR_KEY, "Block not found"))?.1)
@@ -143,7 +155,7 @@ impl Session<'_> {
     fn with_spender(&self, mut output: Value) -> Result<Value, Error> {
         let fields = json!([output["txid"], output["vout"]]);
         let outpoint = OutPoint::new(param(&fields, 0)?, param(&fields, 1)?);
-        if let Some(txid) = self.chain.mempool.spender(&outpoint) {
+        if let Some(txid) = self.mempool().spender(&outpoint) {
             output["spendingtxid"] = json!(txid);
         }
         Ok(output)

@@ -191,7 +191,7 @@ fn answer_lab(chain: &mut Chain, call: Call, at: Uptime) -> Response {
             reply(crate::Traffic { polls: calls("getblockchaininfo"), transactions })
         }
         Call::SetMining(mining) => reply(std::mem::replace(&mut chain.mining, mining)),
-        Call::SetService(endpoint, service) => reply(chain.services.insert(endpoint, service)),
+        Call::SetService(endpoint, service) => reply(chain.set_service(endpoint, service)),
         Call::SetNextTime(time) => reply(chain.ledger.next_time.replace(time)),
         Call::Requests => reply(&chain.requests),
         Call::Broadcasts => reply(&chain.broadcasts),

@@ -1,112 +1,167 @@
 //! Builds one claim's transaction: its coins, its fee and its change.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use bitcoin::{Amount, FeeRate, Transaction, TxOut, Txid, Weight};
-use picket_onchain::{Claim, Feerates, Input};
+use bitcoin::{Amount, FeeRate, Transaction, TxOut, Txid};
+use picket_onchain::{Claim, Feerates, Input, reserve};
 
 use super::{Bidder, parent_weight};
 
 /// What Bitcoin Core asks of a replacement, on top of the fees of all that it evicts.
 const INCREMENT: FeeRate = Feerates::LEAST;
-const COIN_WEIGHT: Weight = Weight::from_wu(272);
-const CHANGE_WEIGHT: Weight = Weight::from_wu(124);
 /// Together these keep a child within the 10,000 vB that Bitcoin Core admits past a parent's limits.
 const MAX_COINS: usize = 64;
 const MAX_PIECES: usize = 100;
-/// Change may be split this many ways however little the claim is worth.
+/// Change may be split this many ways however much of it that costs.
 pub(super) const FEW_PIECES: usize = 4;
 
 pub(super) struct Built {
     pub tx: Transaction,
     pub fee: Amount,
-    /// With its parent.
+    /// What it really pays, with its parent.
     pub rate: FeeRate,
     pub replaces: BTreeSet<Txid>,
 }
 
-impl Bidder<'_> {
-    /// Adds coins until `claim` pays `rate`, in place of the attempts `own`. If they run out, it pays
-    /// what they allow, unless no mempool would take that.
+/// A claim's coins, and what they let it pay with one change output.
+#[derive(Clone, Default)]
+struct Plan<'a> {
+    coins: Vec<&'a Input>,
+    /// For the fee and the change.
+    spare: Amount,
+    fee: Amount,
+    replaces: BTreeSet<Txid>,
+    /// Those of them that it must pay for.
+    rivals: BTreeSet<Txid>,
+}
+
+impl<'a> Bidder<'a> {
+    /// Makes `claim` pay `rate`, in place of the attempts `own`. If the coins or its limit do not
+    /// allow that, it pays the best rate that they do, unless no mempool would take that.
     pub(super) fn build(
         &self,
         claim: &Claim,
         rate: FeeRate,
         own: &BTreeSet<Txid>,
     ) -> Option<Built> {
-        let paid_out: Amount = claim.outputs.iter().map(|output| output.value).sum();
-        let mut spare = claim.inputs.iter().map(|input| input.value).sum::<Amount>() - paid_out;
-        let (mut coins, mut replaces) = (Vec::<&Input>::new(), own.clone());
-        let fee_for = |rate, coins: usize, pieces: usize, replaces: &BTreeSet<Txid>| {
-            self.fee(claim, rate, self.weight(claim, coins, pieces), own, replaces)
+        let siblings = self.purse.siblings(claim);
+        let mut at_hand: Vec<_> = (self.purse.coins_of(own).chain(self.purse.coins_of(&siblings)))
+            .chain(self.purse.free().take(MAX_COINS))
+            .collect();
+        let rate_of = |plan: &Plan| self.rate_paid(claim, plan.fee, plan.coins.len(), 1);
+        let mut plan = self.plan(claim, rate, own, &at_hand);
+        if plan.as_ref().is_none_or(|plan| rate_of(plan) < rate) {
+            // Its own coins may be so small that their weight is what holds it down.
+            at_hand.sort_by_key(|coin| Reverse(coin.value));
+            plan =
+                self.plan(claim, rate, own, &at_hand).into_iter().chain(plan).max_by_key(rate_of);
+        }
+        let Plan { coins, spare, fee, mut replaces, rivals } = plan?;
+
+        let (dust, wanted) = (self.dust(), self.purse.pieces(coins.len(), spare - fee, rate));
+        let fee_with = |pieces| (pieces, self.fee(claim, rate, coins.len(), pieces, &rivals));
+        let is_affordable = |&(pieces, fee): &(usize, Amount)| {
+            fee <= claim.limit()
+                && fee + dust * pieces as u64 <= spare
+                && (pieces <= FEW_PIECES || fee <= spare / 2)
         };
-        let (dust, limit) = (self.payout.minimal_non_dust(), claim.budget.max(claim.stake / 2));
+        let splits = (2..=wanted.min(MAX_PIECES)).rev();
+        let (pieces, fee) = splits.map(fee_with).find(is_affordable).unwrap_or((1, fee));
+        let value = (spare - fee) / pieces as u64;
+        let mut change = vec![TxOut { value, script_pubkey: self.payout.clone() }; pieces];
+        change[0].value += (spare - fee) % pieces as u64;
+        replaces.extend(siblings.into_iter().filter(|txid| self.purse.serves_no_claim(txid)));
+        let rate = self.rate_paid(claim, fee, coins.len(), pieces);
+        Some(Built { tx: claim.transaction(&coins, change), fee, rate, replaces })
+    }
+
+    /// Adds coins, those `at_hand` first, until `claim` pays `rate` or more would not help.
+    fn plan(
+        &self,
+        claim: &Claim,
+        rate: FeeRate,
+        own: &BTreeSet<Txid>,
+        at_hand: &[&'a Input],
+    ) -> Option<Plan<'a>> {
+        let paid_out: Amount = claim.outputs.iter().map(|output| output.value).sum();
+        let spare = claim.inputs.iter().map(|input| input.value).sum::<Amount>() - paid_out;
+        let mut plan =
+            Plan { spare, replaces: own.clone(), rivals: own.clone(), ..Plan::default() };
+        if !self.purse.covers(claim, own) && !self.can_pay(claim, FeeRate::ZERO, own) {
+            // A batch that the peer has broken up must not hold back its parts.
+            plan.rivals.retain(|txid| !self.purse.attempt(txid).is_contested);
+        }
         // A child takes no other claim's coin. Alone it may not replace anything, as it adds an
         // unconfirmed input (BIP 125, rule 2), and with its parent only under narrow rules.
         let others = self.purse.held().take(if claim.parent.is_none() { MAX_COINS } else { 0 });
-        let mut candidates =
-            self.purse.coins_of(own).chain(self.purse.free().take(MAX_COINS)).chain(others);
-        while spare < fee_for(rate, coins.len(), 1, &replaces) + dust && coins.len() < MAX_COINS {
-            let Some(coin) = candidates.next() else { break };
-            let mut with = replaces.clone();
-            with.extend(self.purse.spender(&coin.outpoint));
-            let is_too_dear =
-                with != replaces && fee_for(FeeRate::ZERO, coins.len() + 1, 1, &with) > limit;
-            let is_taken = coins.iter().any(|taken| taken.outpoint == coin.outpoint);
-            if coin.value > rate * COIN_WEIGHT && !is_too_dear && !is_taken {
-                (replaces, spare) = (with, spare + coin.value);
-                coins.push(coin);
+        let others = others.map(|coin| (coin, self.purse.spenders(&coin.outpoint).next()));
+        let mut candidates = at_hand.iter().map(|coin| (*coin, None)).chain(others);
+        let fee_at = |rate, plan: &Plan| self.fee(claim, rate, plan.coins.len(), 1, &plan.rivals);
+        let rate_of = |plan: &Plan| self.rate_paid(claim, plan.fee, plan.coins.len(), 1);
+        let mut best = None;
+        loop {
+            let most = plan.spare.checked_sub(self.dust()).unwrap_or_default().min(claim.limit());
+            plan.fee = most.min(fee_at(rate, &plan));
+            if plan.fee == fee_at(rate, &plan) {
+                return Some(plan);
+            } else if fee_at(self.market.floor, &plan) <= most {
+                best = [plan.clone()].into_iter().chain(best).max_by_key(rate_of);
+            }
+            let with = |(coin, holder): (&'a Input, Option<Txid>)| {
+                let is_taken = plan.coins.iter().any(|taken| taken.outpoint == coin.outpoint);
+                if is_taken || reserve::once_spent(coin.value, rate) == Amount::ZERO {
+                    return None;
+                }
+                let mut next = Plan { spare: plan.spare + coin.value, ..plan.clone() };
+                next.coins.push(coin);
+                let holder = holder.filter(|txid| next.replaces.insert(*txid));
+                next.rivals.extend(holder.filter(|txid| !self.purse.attempt(txid).is_kept_out));
+                (fee_at(FeeRate::ZERO, &next) <= claim.limit()).then_some(next)
+            };
+            let may_grow = most < claim.limit() && plan.coins.len() < MAX_COINS;
+            match may_grow.then(|| candidates.find_map(with)).flatten() {
+                Some(next) => plan = next,
+                None => return best,
             }
         }
-
-        let (least, most) = (fee_for(rate, coins.len(), 1, &replaces), spare.checked_sub(dust)?);
-        let (rate, pieces, fee) = if least <= most {
-            let affordable = limit.checked_sub(least).unwrap_or_default().to_sat()
-                / (rate * CHANGE_WEIGHT).to_sat().max(1);
-            let wanted = self.purse.pieces(coins.len(), spare - least, rate);
-            let pieces = wanted.min((1 + affordable as usize).clamp(FEW_PIECES, MAX_PIECES));
-            // Outbidding another claim's rate can make each piece far dearer than `rate` does.
-            let is_dear = fee_for(rate, coins.len(), pieces, &replaces) > limit.min(most / 2);
-            let pieces = if is_dear { pieces.min(FEW_PIECES) } else { pieces };
-            (rate, pieces, fee_for(rate, coins.len(), pieces, &replaces))
-        } else if fee_for(self.market.floor, coins.len(), 1, &replaces) <= most {
-            let paid = most + claim.parent.as_ref().map_or(Amount::ZERO, |parent| parent.fee);
-            let weight = self.weight(claim, coins.len(), 1) + parent_weight(claim);
-            (rate.min(paid / weight), 1, most)
-        } else {
-            return None;
-        };
-        let piece = spare.checked_sub(fee)? / pieces as u64;
-        let change = vec![TxOut { value: piece, script_pubkey: self.payout.clone() }; pieces];
-        let fee = spare - piece * pieces as u64;
-        (piece >= dust).then(|| Built {
-            tx: claim.transaction(&coins, change),
-            fee,
-            rate,
-            replaces,
-        })
     }
 
-    /// The least that brings a transaction of `weight`, with its parent, to `rate`, and lets it
-    /// replace `rivals`: it must pay for them all and for its own relay, at a higher rate than each.
+    /// Whether its limit lets `claim` pay `rate` in place of `own`, given a coin that is large enough.
+    pub(super) fn can_pay(&self, claim: &Claim, rate: FeeRate, own: &BTreeSet<Txid>) -> bool {
+        let coins = claim.needs_coin() || self.purse.coins_of(own).next().is_some();
+        self.fee(claim, rate, coins.into(), 1, own) <= claim.limit()
+    }
+
+    /// The least that brings a transaction, with its parent, to `rate`, and lets it replace `rivals`:
+    /// it must pay for them, their descendants and its own relay, at a higher rate than each.
     fn fee(
         &self,
         claim: &Claim,
         rate: FeeRate,
-        weight: Weight,
-        own: &BTreeSet<Txid>,
+        coins: usize,
+        pieces: usize,
         rivals: &BTreeSet<Txid>,
     ) -> Amount {
+        let weight = self.weight(claim, coins, pieces);
         let short = claim
             .parent
             .as_ref()
             .and_then(|parent| (rate * parent_weight(claim)).checked_sub(parent.fee));
         let fee = rate * weight + short.unwrap_or_default();
-        let rivals = rivals.iter().map(|txid| (own.contains(txid), self.purse.attempt(txid)));
-        let rivals = rivals.filter(|(is_own, rival)| *is_own || !rival.is_kept_out);
-        let relay = INCREMENT * weight;
-        let outbid = rivals.clone().map(|(_, rival)| rival.fee / rival.weight * weight + relay);
-        let owed = rivals.map(|(_, rival)| rival.fee).sum::<Amount>() + relay;
-        outbid.fold(fee.max(owed), Amount::max)
+        let evicted =
+            rivals.iter().map(|it| self.purse.attempt(it).fee + self.lineage.fees_behind(it));
+        let (rivals, relay) = (rivals.iter().map(|it| self.purse.attempt(it)), INCREMENT * weight);
+        let outbid = rivals.map(|rival| rival.fee / rival.weight * weight + relay);
+        outbid.fold(fee.max(evicted.sum::<Amount>() + relay), Amount::max)
+    }
+
+    fn rate_paid(&self, claim: &Claim, fee: Amount, coins: usize, pieces: usize) -> FeeRate {
+        let fee = fee + claim.parent.as_ref().map_or(Amount::ZERO, |parent| parent.fee);
+        fee / (self.weight(claim, coins, pieces) + parent_weight(claim))
+    }
+
+    fn dust(&self) -> Amount {
+        self.payout.minimal_non_dust()
     }
 }

@@ -2,20 +2,25 @@
 
 mod build;
 mod bump;
+mod payment;
 mod purse;
 mod round;
-
-use std::collections::BTreeSet;
+mod vetting;
 
 use bitcoin::transaction::{InputWeightPrediction, predict_weight};
-use bitcoin::{ScriptBuf, Txid, Weight};
+use bitcoin::{FeeRate, ScriptBuf, Txid, Weight};
 use picket_channel::{ChannelKey, Height};
+use picket_onchain::deadlines::CONFIRM;
 use picket_onchain::{Bid, Claim, Feerates};
+use tracing::error;
 
+use self::build::Built;
+pub(crate) use self::payment::Payment;
 use self::purse::Purse;
+pub(crate) use self::vetting::{Allowance, Lineage, is_oversize};
 use crate::node::Journal;
 use crate::source::Mempools;
-use crate::state::{Attempt, Record};
+use crate::state::Attempt;
 use crate::wallet::Wallet;
 
 /// A claim, and what it is for.
@@ -31,7 +36,7 @@ pub(crate) struct Wanted {
 /// What became of a claim.
 #[derive(Clone, Copy, PartialEq)]
 enum Outcome {
-    /// It is out at the rate that it asks for, or its parent pays that alone.
+    /// It is out at the rate that it asks for or at the best that it may pay, or its parent pays that.
     Out,
     /// It is not worth a fee.
     Idle,
@@ -44,6 +49,7 @@ pub(crate) struct Bidder<'a> {
     journal: &'a Journal,
     wallet: &'a Wallet,
     purse: Purse<'a>,
+    lineage: Lineage,
     payout: ScriptBuf,
     height: Height,
     market: Feerates,
@@ -62,11 +68,14 @@ impl<'a> Bidder<'a> {
         market: Feerates,
     ) -> Self {
         let payout = wallet.payout_script();
-        let purse = Purse::new(&journal.state(), wallet.coins(), mempools, market.urgent);
+        let lineage = Lineage::of(&journal.state());
+        lineage.drop_rivals(journal);
+        let purse = Purse::new(&journal.state(), &lineage, wallet.coins(), mempools, market.urgent);
         Bidder {
             journal,
             wallet,
             purse,
+            lineage,
             payout,
             height,
             market,
@@ -76,37 +85,42 @@ impl<'a> Bidder<'a> {
     }
 
     /// Makes or raises a claim. Its coins are then safe from the claims that come after it.
-    fn pursue(&mut self, Wanted { key, claim, since }: &Wanted) -> Outcome {
+    fn pursue(&mut self, wanted: &Wanted) -> Outcome {
+        let outcome = self.raise(wanted);
+        self.purse.protect(&self.purse.attempts_for(&wanted.claim));
+        outcome
+    }
+
+    fn raise(&mut self, wanted @ Wanted { claim, since, .. }: &Wanted) -> Outcome {
         let own = self.purse.attempts_for(claim);
         let bare = (claim.parent.as_ref())
             .map(|parent| Bid { rate: parent.fee / parent_weight(claim), height: *since });
         let last = self.purse.last_bid(claim, &own);
-        let standing = bare.max(last.filter(|_| self.purse.covers(claim, &own)));
+        let standing = bare.max(last.filter(|_| self.purse.covers(claim, &own))).map(|it| it.rate);
         let weight = self.package_weight(claim);
-        let outcome =
-            match claim.bid(weight, last.max(bare), self.height, self.is_crowded, &self.market) {
-                None => Outcome::Idle,
-                Some(bid) if standing.is_some_and(|standing| bid.rate <= standing.rate) => {
-                    Outcome::Out
-                }
-                Some(bid) => match self.build(claim, bid.rate, &own) {
-                    Some(built) if standing.is_none_or(|standing| standing.rate < built.rate) => {
-                        let package = claim.parent.iter().map(|parent| parent.tx.clone());
-                        let attempt = Attempt {
-                            key: *key,
-                            package: package.chain([built.tx]).collect(),
-                            fee: built.fee,
-                            bid: Some(Bid { rate: built.rate, ..bid }),
-                            ended: None,
-                        };
-                        self.record(attempt, built.replaces);
-                        if built.rate < bid.rate { Outcome::Starved } else { Outcome::Out }
-                    }
-                    _ => Outcome::Starved,
-                },
-            };
-        self.purse.protect(&self.purse.attempts_for(claim));
-        outcome
+        let bid = claim.bid(weight, last.max(bare), self.height, self.is_crowded, &self.market);
+        let Some(bid) = bid.filter(|_| !self.purse.is_spent_by_payment(claim)) else {
+            return Outcome::Idle;
+        };
+        let evictions = self.lineage.evicted_by(self.purse.inputs_of(&own));
+        if standing >= Some(bid.rate) || !evictions.is_empty() && self.can_wait(claim, standing) {
+            return Outcome::Out;
+        }
+        let is_within_limit = self.can_pay(claim, bid.rate, &own);
+        let built = self.build(claim, bid.rate, &own).filter(|built| standing < Some(built.rate));
+        let allowance = Allowance { fee: claim.limit(), evictions };
+        match built.and_then(|built| self.record(wanted, built, &allowance)).or(standing) {
+            Some(rate) if rate >= bid.rate || !is_within_limit => Outcome::Out,
+            None if !is_within_limit => Outcome::Idle,
+            _ => Outcome::Starved,
+        }
+    }
+
+    /// Whether a claim that a payment descends from can stay at the `standing` rate. Raising it
+    /// cancels the payment, which is better only than missing a deadline.
+    fn can_wait(&self, claim: &Claim, standing: Option<FeeRate>) -> bool {
+        let needed = if standing >= Some(self.market.urgent) { CONFIRM / 2 } else { CONFIRM };
+        claim.deadline.is_none_or(|by| by > self.height.plus(needed))
     }
 
     /// The weight that the fee rate of `claim` is paid on, with one coin if it needs any.
@@ -124,13 +138,22 @@ impl<'a> Bidder<'a> {
         billed(weight)
     }
 
-    fn record(&mut self, attempt: Attempt, replaces: BTreeSet<Txid>) {
-        let txid = attempt.tx().compute_txid();
+    /// Logs `built`, and returns the rate that it pays.
+    fn record(&mut self, wanted: &Wanted, built: Built, allowance: &Allowance) -> Option<FeeRate> {
+        let Built { tx, fee, rate, replaces } = built;
+        let (txid, bid) = (tx.compute_txid(), Some(Bid { rate, height: self.height }));
+        let package = wanted.claim.parent.iter().map(|parent| parent.tx.clone()).chain([tx]);
+        let attempt =
+            Attempt { key: wanted.key, package: package.collect(), fee, bid, ended: None };
+        let logged = self.lineage.log(self.journal, &attempt, &replaces, allowance);
+        logged.inspect_err(|why| error!(%txid, "a claim was not sent: {why}")).ok()?;
+        for payment in &allowance.evictions {
+            error!(%payment, "a claim that is near its deadline has cancelled a payment that spent it");
+        }
         replaces.iter().for_each(|replaced| self.purse.remove(replaced));
-        self.purse.insert(txid, &attempt, false);
+        self.purse.insert(txid, &attempt, &Mempools::default(), true);
         self.raised.push(txid);
-        self.journal
-            .record(Record::Attempted { attempt, replaces: replaces.into_iter().collect() });
+        Some(rate)
     }
 }
 

@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use bitcoin::{Amount, FeeRate, OutPoint, Txid, Weight};
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid, Weight};
 use picket_onchain::{Bid, Claim, Input};
 
+use super::Lineage;
 use crate::State;
 use crate::source::Mempools;
 use crate::state::Attempt;
@@ -17,16 +18,21 @@ const PIECE_PAYS_FOR: Weight = Weight::from_wu(4_400);
 /// Largest first.
 type Coins<'a> = BTreeMap<(Reverse<Amount>, OutPoint), &'a Input>;
 
+/// A parent's first input, which its rivals share, and its id. A split has a null one.
+type ParentId = (OutPoint, Option<Txid>);
+
 /// What bidding needs to know about a live attempt.
 pub(super) struct Live {
     pub fee: Amount,
     pub weight: Weight,
     /// Whether somebody else's transaction is known to keep it out of the mempool.
     pub is_kept_out: bool,
+    /// Whether that is so in any mempool.
+    pub is_contested: bool,
+    is_replaceable: bool,
     bid: Option<Bid>,
     inputs: Vec<OutPoint>,
-    /// The first input of its parent.
-    parent: Option<OutPoint>,
+    parent: Option<ParentId>,
     /// Its outputs that are coins of use.
     change: usize,
     /// Its claim's place in the pass. One that serves no claim comes last.
@@ -41,9 +47,10 @@ pub(super) struct Purse<'a> {
     /// would send its claim to take the next one's, and so on down the line.
     held: BTreeMap<(Reverse<usize>, OutPoint), &'a Input>,
     live: HashMap<Txid, Live>,
-    spenders: HashMap<OutPoint, Txid>,
-    /// By the first input of their parent, or the null outpoint for a split.
-    children: HashMap<OutPoint, Txid>,
+    /// The children of rival parents share coins, as only one of them can confirm.
+    spenders: HashMap<OutPoint, Vec<Txid>>,
+    /// By the first input of their parent.
+    children: HashMap<OutPoint, Vec<Txid>>,
     /// The most that was bid for outputs by attempts that have ended or been replaced.
     earlier: HashMap<OutPoint, Bid>,
     smallest: Amount,
@@ -55,7 +62,13 @@ pub(super) struct Purse<'a> {
 }
 
 impl<'a> Purse<'a> {
-    pub fn new(state: &State, coins: &'a [Input], mempools: &Mempools, rate: FeeRate) -> Self {
+    pub fn new(
+        state: &State,
+        lineage: &Lineage,
+        coins: &'a [Input],
+        mempools: &Mempools,
+        rate: FeeRate,
+    ) -> Self {
         let mut purse = Purse {
             coins: coins.iter().map(|coin| (coin.outpoint, coin)).collect(),
             free: coins.iter().map(|coin| (place(coin), coin)).collect(),
@@ -71,7 +84,7 @@ impl<'a> Purse<'a> {
         };
         for (txid, attempt) in &state.attempts {
             match (attempt.ended, attempt.bid) {
-                (None, _) => purse.insert(*txid, attempt, mempools.keep_out(&attempt.package)),
+                (None, _) => purse.insert(*txid, attempt, mempools, !lineage.carries_payment(txid)),
                 (_, Some(bid)) => attempt.inputs().for_each(|input| purse.note_bid(input, bid)),
                 _ => {}
             }
@@ -82,24 +95,42 @@ impl<'a> Purse<'a> {
         purse
     }
 
-    pub fn insert(&mut self, txid: Txid, attempt: &Attempt, is_kept_out: bool) {
+    pub fn insert(
+        &mut self,
+        txid: Txid,
+        attempt: &Attempt,
+        mempools: &Mempools,
+        is_replaceable: bool,
+    ) {
         let (tx, inputs) = (attempt.tx(), Vec::from_iter(attempt.inputs()));
-        for coin in inputs.iter().filter_map(|outpoint| self.coins.get(outpoint)) {
-            self.free.remove(&place(coin));
-            // A payment is never replaced.
-            self.held.extend(attempt.bid.map(|_| ((Reverse(usize::MAX), coin.outpoint), *coin)));
+        for outpoint in &inputs {
+            let spenders = self.spenders.entry(*outpoint).or_default();
+            if let Some(coin) = self.coins.get(outpoint) {
+                self.free.remove(&place(coin));
+                match spenders.first() {
+                    Some(other) => {
+                        _ = self.held.remove(&(Reverse(self.live[other].turn), *outpoint))
+                    }
+                    None if is_replaceable => {
+                        _ = self.held.insert((Reverse(usize::MAX), *outpoint), coin)
+                    }
+                    None => {}
+                }
+            }
+            spenders.push(txid);
         }
-        self.spenders.extend(inputs.iter().map(|outpoint| (*outpoint, txid)));
         let parent = match &attempt.package[..] {
-            [parent, _] => Some(parent.input[0].previous_output),
-            _ => attempt.is_split().then(OutPoint::null),
+            [parent, _] => Some(id_of(parent)),
+            _ => attempt.is_split().then(|| (OutPoint::null(), None)),
         };
-        self.children.extend(parent.map(|outpoint| (outpoint, txid)));
+        parent.inspect(|(first, _)| self.children.entry(*first).or_default().push(txid));
         let change = tx.output.iter().filter(|output| output.script_pubkey.is_p2wpkh());
         let live = Live {
             fee: attempt.fee,
             weight: tx.weight(),
-            is_kept_out,
+            is_kept_out: mempools.keep_out(&attempt.package),
+            is_contested: mempools.contest(attempt.tx()),
+            is_replaceable,
             bid: attempt.bid,
             inputs,
             parent,
@@ -112,11 +143,13 @@ impl<'a> Purse<'a> {
 
     pub fn remove(&mut self, txid: &Txid) {
         let live = self.live.remove(txid).expect("only a live attempt is replaced");
-        live.parent.map(|outpoint| self.children.remove(&outpoint));
+        let siblings = live.parent.and_then(|(first, _)| self.children.get_mut(&first));
+        siblings.into_iter().for_each(|all| all.retain(|other| other != txid));
         for outpoint in &live.inputs {
-            self.spenders.remove(outpoint);
             live.bid.inspect(|bid| self.note_bid(*outpoint, *bid));
-            if let Some(coin) = self.coins.get(outpoint) {
+            let spenders = self.spenders.entry(*outpoint).or_default();
+            spenders.retain(|other| other != txid);
+            if let Some(coin) = self.coins.get(outpoint).filter(|_| spenders.is_empty()) {
                 self.held.remove(&(Reverse(live.turn), coin.outpoint));
                 self.free.insert(place(coin), coin);
             }
@@ -155,13 +188,33 @@ impl<'a> Purse<'a> {
         }
     }
 
-    /// The attempts that a new transaction for `claim` takes the place of. For a commitment that
-    /// includes the child of a rival commitment.
+    /// The attempts that a new transaction for `claim` takes the place of. None is a payment.
     pub fn attempts_for(&self, claim: &Claim) -> BTreeSet<Txid> {
-        let parent = claim.parent.as_ref().map(|parent| parent.tx.input[0].previous_output);
-        let parent = parent.or(claim.inputs.is_empty().then(OutPoint::null));
-        let spenders = claim.inputs.iter().filter_map(|input| self.spender(&input.outpoint));
-        spenders.chain(parent.and_then(|outpoint| self.children.get(&outpoint).copied())).collect()
+        let spenders = claim.inputs.iter().flat_map(|input| self.spenders(&input.outpoint));
+        let spenders = spenders.filter(|txid| self.live[txid].bid.is_some());
+        spenders.chain(self.children_beside(claim, true)).collect()
+    }
+
+    /// The children of the rivals of its parent, such as the channel's other commitments.
+    pub fn siblings(&self, claim: &Claim) -> BTreeSet<Txid> {
+        self.children_beside(claim, false).filter(|txid| self.live[txid].is_replaceable).collect()
+    }
+
+    fn children_beside(&self, claim: &Claim, of_its_parent: bool) -> impl Iterator<Item = Txid> {
+        let parent = claim.parent.as_ref().map(|parent| id_of(&parent.tx));
+        let parent = parent.or(claim.inputs.is_empty().then(|| (OutPoint::null(), None)));
+        let all = parent.and_then(|(first, _)| self.children.get(&first)).into_iter().flatten();
+        all.copied().filter(move |txid| (self.live[txid].parent == parent) == of_its_parent)
+    }
+
+    pub fn serves_no_claim(&self, txid: &Txid) -> bool {
+        self.live[txid].turn == usize::MAX && !self.live[txid].is_protected
+    }
+
+    /// After a reorganisation, a payment may spend the very output that a child would.
+    pub fn is_spent_by_payment(&self, claim: &Claim) -> bool {
+        let mut spenders = claim.inputs.iter().flat_map(|input| self.spenders(&input.outpoint));
+        spenders.any(|txid| self.live[&txid].bid.is_none())
     }
 
     /// Whether `own` is one attempt, for the very outputs of `claim`.
@@ -171,24 +224,30 @@ impl<'a> Purse<'a> {
         own.len() == 1 && claimed.eq(claim.inputs.iter().map(|input| &input.outpoint))
     }
 
-    /// The highest bid yet for `claim`. A peer that voids a batch does not send it back to the start.
+    /// The highest bid yet for `claim`. A peer that voids a batch, or swaps commitments, does not send
+    /// it back to the start.
     pub fn last_bid(&self, claim: &Claim, own: &BTreeSet<Txid>) -> Option<Bid> {
         let earlier = claim.inputs.iter().filter_map(|input| self.earlier.get(&input.outpoint));
         let earlier = earlier.copied().max().filter(|_| claim.deadline.is_some());
-        own.iter().filter_map(|txid| self.live[txid].bid).max().or(earlier)
+        let highest =
+            |txids: &BTreeSet<Txid>| txids.iter().filter_map(|it| self.live[it].bid).max();
+        highest(own).or_else(|| highest(&self.siblings(claim)).max(earlier))
     }
 
     pub fn attempt(&self, txid: &Txid) -> &Live {
         &self.live[txid]
     }
 
-    pub fn spender(&self, outpoint: &OutPoint) -> Option<Txid> {
-        self.spenders.get(outpoint).copied()
+    pub fn spenders(&self, outpoint: &OutPoint) -> impl Iterator<Item = Txid> {
+        self.spenders.get(outpoint).into_iter().flatten().copied()
+    }
+
+    pub fn inputs_of(&self, txids: &BTreeSet<Txid>) -> impl Iterator<Item = OutPoint> {
+        txids.iter().flat_map(|txid| &self.live[txid].inputs).copied()
     }
 
     pub fn coins_of(&self, txids: &BTreeSet<Txid>) -> impl Iterator<Item = &'a Input> {
-        let inputs = txids.iter().flat_map(|txid| &self.live[txid].inputs);
-        inputs.filter_map(|outpoint| self.coins.get(outpoint).copied())
+        self.inputs_of(txids).filter_map(|outpoint| self.coins.get(&outpoint).copied())
     }
 
     /// The coins that nothing spends, largest first.
@@ -215,6 +274,10 @@ impl<'a> Purse<'a> {
             if coins == 0 { 0 } else { (self.wanted + coins).saturating_sub(self.expected) };
         missing.min(fair.min(useful) as usize).max(1)
     }
+}
+
+fn id_of(parent: &Transaction) -> ParentId {
+    (parent.input[0].previous_output, Some(parent.compute_txid()))
 }
 
 fn smallest_piece(rate: FeeRate) -> Amount {

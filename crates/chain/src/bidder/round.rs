@@ -1,6 +1,7 @@
 //! Decides which claims come first when coins or block space are short, and keeps coins available.
 
 use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
 
 use bitcoin::{Amount, FeeRate, Transaction, Weight};
 use picket_channel::Height;
@@ -8,7 +9,7 @@ use picket_onchain::deadlines::{CONFIRM, COOPERATIVE};
 use picket_onchain::{Claim, Parent};
 
 use super::build::FEW_PIECES;
-use super::{Bidder, Outcome, Wanted};
+use super::{Bidder, Outcome, Wanted, is_oversize};
 use crate::fundings::Fundings;
 
 /// Our claims would bid against each other if more were out than a block can hold. It also bounds
@@ -46,7 +47,8 @@ struct Rank {
 
 impl Bidder<'_> {
     /// Makes or raises `claims`, and the payments that have waited long enough.
-    pub fn run(mut self, mut claims: Vec<Wanted>, fundings: &Fundings) -> Round {
+    pub fn run(mut self, claims: Vec<Wanted>, fundings: &Fundings) -> Round {
+        let mut claims = self.keep_batches_whole(claims);
         let payments = self.payments(fundings);
         let is_slow = |payment: &&Wanted| payment.since.plus(COOPERATIVE) <= self.height;
         claims.extend(payments.iter().filter(is_slow).cloned());
@@ -85,7 +87,7 @@ impl Bidder<'_> {
                 Outcome::Starved | Outcome::Idle => {}
             }
         }
-        if needy == 0 && self.market.normal <= CALM {
+        if needy == 0 {
             self.keep_coins_split();
         }
         let state = self.journal.state();
@@ -93,11 +95,36 @@ impl Bidder<'_> {
         Round { raised: live.map(|attempt| attempt.package.clone()).collect(), ..round }
     }
 
+    /// Joins the claims that share a standing batch, if one of them could not pay to replace it.
+    fn keep_batches_whole(&self, claims: Vec<Wanted>) -> Vec<Wanted> {
+        let batches_of = |claim: &Claim| {
+            let mut own = self.purse.attempts_for(claim);
+            own.retain(|txid| claim.parent.is_none() && !self.purse.attempt(txid).is_contested);
+            own
+        };
+        let too_dear = claims.iter().flat_map(|Wanted { claim, .. }| {
+            Some(batches_of(claim)).filter(|own| !self.can_pay(claim, FeeRate::ZERO, own))
+        });
+        let too_dear: HashSet<_> = too_dear.flatten().collect();
+        let (mut joined, mut places) = (Vec::<Wanted>::new(), HashMap::new());
+        for wanted in claims {
+            let batch = batches_of(&wanted.claim).into_iter().find(|txid| too_dear.contains(txid));
+            let place = batch.map(|txid| *places.entry(txid).or_insert(joined.len()));
+            let first = place.and_then(|place| joined.get_mut(place));
+            if !first.is_some_and(|first| first.claim.absorb(&wanted.claim)) {
+                joined.push(wanted);
+            }
+        }
+        joined
+    }
+
     fn rank(&self, claim: &Claim) -> Rank {
         let ceiling = claim.ceiling(self.package_weight(claim), self.height, &self.market);
-        let last = self.purse.last_bid(claim, &self.purse.attempts_for(claim));
-        let has_stalled =
-            last.is_some_and(|last| last.height < self.height && last.rate >= ceiling);
+        let own = self.purse.attempts_for(claim);
+        let is_at_limit =
+            self.purse.covers(claim, &own) && !self.can_pay(claim, FeeRate::ZERO, &own);
+        let has_stalled = (self.purse.last_bid(claim, &own))
+            .is_some_and(|last| last.height < self.height && (last.rate >= ceiling || is_at_limit));
         // The incoming HTLC leaves a timeout some slack. A late success can lose at once.
         let slack = if claim.is_timeout() { CONFIRM } else { 0 };
         let steps = |by: Height| (by.plus(slack).0.saturating_sub(self.height.0) / CONFIRM).min(4);
@@ -114,13 +141,9 @@ impl Bidder<'_> {
         let payments = state.live_attempts().map(|(_, attempt)| attempt);
         let payments = payments.filter(|attempt| attempt.bid.is_none() && attempt.is_due(fundings));
         payments
+            .filter(|payment| !is_oversize(payment.tx()))
             .filter_map(|payment| {
                 let (tx, change) = (payment.tx(), self.wallet.coin_in(payment.tx())?);
-                // After a reorganisation a later payment may spend it, and none is ever replaced.
-                let spender = self.purse.spender(&change.outpoint);
-                if spender.is_some_and(|txid| state.attempts[&txid].bid.is_none()) {
-                    return None;
-                }
                 let (parent, locked) = (Parent { tx: tx.clone(), fee: payment.fee }, change.value);
                 let since = Height(tx.lock_time.to_consensus_u32());
                 Some(Wanted {
@@ -129,7 +152,15 @@ impl Bidder<'_> {
                     since,
                 })
             })
+            .filter(|child| !self.would_evict(&child.claim))
             .collect()
+    }
+
+    /// Whether a new transaction for `claim` would cancel a payment.
+    fn would_evict(&self, claim: &Claim) -> bool {
+        let own = self.purse.attempts_for(claim);
+        self.purse.is_spent_by_payment(claim)
+            || own.iter().any(|it| self.lineage.carries_payment(it))
     }
 
     /// Hurries back a coin for `starved`: one that a less urgent claim holds, which `starved` may
@@ -138,7 +169,8 @@ impl Bidder<'_> {
         let split = self.split();
         let has_split = !self.purse.attempts_for(&split.claim).is_empty();
         let held = self.purse.held().next().map(|coin| (coin.value, &split));
-        let held = held.filter(|_| has_split || starved.parent.is_some());
+        let held = held
+            .filter(|_| (has_split || starved.parent.is_some()) && !self.would_evict(&split.claim));
         let changes = payments.iter().map(|payment| (payment.claim.inputs[0].value, payment));
         let Some((value, source)) = changes.chain(held).max_by_key(|(value, _)| *value) else {
             return;
@@ -148,13 +180,13 @@ impl Bidder<'_> {
         self.pursue(&Wanted { claim, ..*source });
     }
 
-    /// Splits the largest coin once half of those wanted are missing.
+    /// Splits the largest coin once half of those wanted are missing, and raises a split that is out.
     fn keep_coins_split(&mut self) {
         let (mut split, rate) = (self.split(), self.market.normal);
         let own = self.purse.attempts_for(&split.claim);
         let largest = self.purse.coins_of(&own).chain(self.purse.free()).next();
         let Some(value) = largest.map(|coin| coin.value) else { return };
-        let is_due = 2 * self.purse.expected <= self.purse.wanted;
+        let is_due = rate <= CALM && 2 * self.purse.expected <= self.purse.wanted;
         if !own.is_empty() || is_due && self.purse.pieces(1, value / 10 * 9, rate) > 1 {
             split.claim.budget = value / 10;
             self.pursue(&split);

@@ -1,6 +1,6 @@
 //! One closed channel: what to broadcast and claim for it, and what to tell its shard and the log.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bitcoin::{Amount, FeeRate, Transaction};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage};
@@ -63,7 +63,7 @@ impl Case {
             None => {
                 let (displaced, is_slow) =
                     (state.displaced.get(&key), since.plus(COOPERATIVE) <= height);
-                let (tx, child) = self.closing_transaction(
+                let (tx, children) = self.closing_transaction(
                     displaced,
                     wallet,
                     mempools,
@@ -80,7 +80,8 @@ impl Case {
                     }
                 }
                 let limbo = self.enforcer.channel().balances().local.floor();
-                let (claims, outcomes) = (Vec::from_iter(child.filter(|_| is_funded)), Vec::new());
+                let (claims, outcomes) =
+                    (if is_funded { children } else { Vec::new() }, Vec::new());
                 Plan {
                     claims,
                     outcomes,
@@ -108,7 +109,7 @@ impl Case {
         plan.claims
     }
 
-    /// What should spend the funding output, and the claim that can raise its fee.
+    /// What should spend the funding output, and a child for each transaction that may do so.
     fn closing_transaction(
         &mut self,
         displaced: Option<&Transaction>,
@@ -116,7 +117,7 @@ impl Case {
         mempools: &Mempools,
         is_slow: bool,
         rate: FeeRate,
-    ) -> (Option<Transaction>, Option<Claim>) {
+    ) -> (Option<Transaction>, Vec<Claim>) {
         let own = match self.enforcer.channel().closure() {
             Some(Closure::Forced) => Some(self.enforcer.commitment().clone()),
             Some(Closure::Cooperative(tx)) => Some(tx.clone()),
@@ -127,14 +128,18 @@ impl Case {
         let (terms, txid) =
             (self.enforcer.channel().terms(), own.as_ref().map(|tx| tx.compute_txid()));
         let rivals = mempools.spenders(&terms.funding).filter(|(rival, _)| Some(*rival) != txid);
-        let mut candidates = rivals.map(|(_, tx)| tx).chain(&own);
-        let child = candidates.find_map(|tx| self.enforcer.raise(tx, rate)).or_else(|| {
-            let tx = own.as_ref().filter(|_| is_slow)?;
-            let (parent, share) =
-                (Parent::closing(tx.clone(), terms.capacity), wallet.coin_in(tx)?);
-            Some(Claim::child_of(parent, share.clone(), share.value))
+        let rivals = rivals.filter_map(|(txid, tx)| Some((txid, self.enforcer.raise(tx, rate)?)));
+        let rivals: Vec<_> = rivals.collect();
+        // Any one source may be the only one that has the miners' mempool.
+        let is_kept_out = rivals.len() >= mempools.count.max(1);
+        let child = own.as_ref().filter(|_| !is_kept_out).and_then(|tx| {
+            self.enforcer.raise(tx, rate).or_else(|| {
+                let share = wallet.coin_in(tx).filter(|_| is_slow)?;
+                let parent = Parent::closing(tx.clone(), terms.capacity);
+                Some(Claim::child_of(parent, share.clone(), share.value))
+            })
         });
-        (own, child)
+        (own, child.into_iter().chain(BTreeMap::from_iter(rivals).into_values()).collect())
     }
 
     fn summary(&self, trail: Option<&Trail>, plan: &Plan, since: Height) -> Close {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use picket_channel::{ChannelKey, Height, Keys};
 use picket_config::ChainEndpoint;
 use picket_log::Gate;
-use picket_onchain::{Feerates, Finding, ToChain, View};
+use picket_onchain::{Feerates, Finding, ToChain, View, reserve};
 
 use crate::bidder::Bidder;
 use crate::closes::{Closes, Review};
@@ -65,6 +65,7 @@ struct Running {
     market: Feerates,
     /// What could pay for claims at the last review.
     funds: Amount,
+    stuck: stranded::Stuck,
     shown: Option<View>,
     /// The tip at the last review, if nothing else has changed since.
     reviewed: Option<BlockHash>,
@@ -88,6 +89,8 @@ impl Service {
     /// Starts polling the sources. All slower work waits for [`Service::run`], because a takeover
     /// waits for this.
     pub fn new(options: Options, state: State, gate: Gate, node: Arc<dyn Node>) -> Service {
+        // Asked now, so that the answer is there when the first payment is judged.
+        node.htlc_fees(reserve::rate(&state.market));
         let (commands, inbox) = mpsc::channel();
         let landmark = Landmark::default();
         landmark.set(&state);
@@ -123,12 +126,13 @@ impl Service {
     ///
     /// **Every channel must have been introduced with [`ToChain::introduce`] before this is
     /// called.** The service forgets the others, and would not notice a peer cheating on one.
+    /// The node must also have answered the [`Node::htlc_fees`] that [`Service::new`] asked.
     pub fn run(self) {
         let Service { options: Options { network, seed, .. }, handle, landmark, inbox } = self;
         let Handle { needs, commands, journal, sources, pulse, .. } = handle;
         let state = journal.state();
         let (scanner, wallet) = (Scanner::new(&state), Wallet::load(&seed, network, &state));
-        let (market, funds) = (state.market, state.balance.at_hand());
+        let market = state.market;
         drop(state);
         let running = Running {
             inbox,
@@ -142,7 +146,8 @@ impl Service {
             journal,
             wallet,
             market,
-            funds,
+            funds: Amount::ZERO,
+            stuck: Default::default(),
             shown: None,
             reviewed: None,
             rebroadcast: None,
@@ -164,6 +169,7 @@ impl Running {
     fn serve(mut self) {
         self.take_commands();
         self.forget_strays();
+        self.funds = self.balance(0).1;
         while !self.is_stopped {
             self.open_books();
             let outcome = self.catch_up();

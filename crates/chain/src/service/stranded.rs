@@ -1,63 +1,104 @@
-//! Payments that spend a coin which a reorganisation has taken away.
+//! Transactions of ours that cannot confirm as things stand.
 //!
-//! Such a payment is valid again if the coin comes back, so it cannot just be forgotten: a funding
-//! would then confirm with no channel. Spending its other coins ends it for certain, and frees them.
+//! A payment is stranded if a reorganisation has taken away one of its coins, or if it is too large
+//! to relay. It is valid if the coin comes back, or a miner is handed it, so it cannot just be
+//! forgotten: a funding would then confirm with no channel. Spending another of its coins ends it for
+//! certain, and frees the rest.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::time::{Duration, Instant};
 
-use bitcoin::{Amount, OutPoint, TxOut, Txid};
+use anyhow::Result;
+use bitcoin::{OutPoint, Txid};
 use picket_channel::Height;
-use picket_onchain::Claim;
-use tracing::warn;
+use tracing::{debug, warn};
 
 use super::Running;
-use crate::state::{Attempt, Record};
+use crate::bidder::{Allowance, Lineage, Payment, is_oversize};
+use crate::state::Attempt;
 
-/// A day after the payment was made. A displaced deposit usually confirms again at once.
+/// A day. A displaced deposit usually confirms again at once.
 const CANCEL_AFTER_BLOCKS: u32 = 144;
+/// Time for a source to be sent a transaction again, and to show it.
+const SHOWN_WITHIN: Duration = Duration::from_secs(3);
+
+/// How long each has been that way.
+#[derive(Default)]
+pub(super) struct Stuck {
+    /// None until the first review.
+    stranded: Option<HashMap<Txid, Height>>,
+    /// For each that no mempool holds, the tip at which that began, and when the next came. They go
+    /// by their first input, which a replacement keeps.
+    missing: HashMap<OutPoint, (Height, Instant)>,
+}
 
 impl Running {
     pub(super) fn stranded_payments(&self) -> HashSet<Txid> {
         let coins: HashSet<_> = self.wallet.coins().iter().map(|coin| coin.outpoint).collect();
         let state = self.journal.state();
         let payments = state.live_attempts().filter(|(_, attempt)| attempt.bid.is_none());
-        let stranded = payments.filter(|(_, it)| it.inputs().any(|input| !coins.contains(&input)));
+        let stranded = payments.filter(|(_, it)| {
+            is_oversize(it.tx()) || it.inputs().any(|input| !coins.contains(&input))
+        });
         stranded.map(|(txid, _)| *txid).collect()
     }
 
-    /// Pays the wallet the coins of those that have waited long enough.
+    /// Pays the wallet a coin of each that has waited long enough.
     pub(super) fn cancel_stranded_payments(&mut self, height: Height) {
-        let stranded = self.stranded_payments();
-        for txid in &stranded {
+        let (stranded, known) = (self.stranded_payments(), self.stuck.stranded.take());
+        let mut since = HashMap::new();
+        for &txid in &stranded {
             let state = self.journal.state();
-            let payment = &state.attempts[txid];
-            if height < Height(payment.tx().lock_time.to_consensus_u32()).plus(CANCEL_AFTER_BLOCKS)
-            {
-                continue;
-            }
-            let mut left: HashSet<OutPoint> = payment.inputs().collect();
-            let others = state.live_attempts().filter(|(other, _)| !stranded.contains(*other));
-            others.flat_map(|(_, other)| other.inputs()).for_each(|input| _ = left.remove(&input));
+            let payment = &state.attempts[&txid];
+            let made = Height(payment.tx().lock_time.to_consensus_u32());
+            let from = known.as_ref().map_or(made, |all| all.get(&txid).copied().unwrap_or(height));
+            since.insert(txid, from);
+            let is_live = |txid| state.attempts.get(&txid).is_some_and(|it| it.ended.is_none());
+            let is_coming = payment.inputs().any(|input| is_live(input.txid));
+            let is_due =
+                is_oversize(payment.tx()) || from.plus(CANCEL_AFTER_BLOCKS) <= height && !is_coming;
+            let (inputs, lineage) = (HashSet::from_iter(payment.inputs()), Lineage::of(&state));
             drop(state);
-            if let Some(attempt) = self.payment_to_ourselves(&left) {
-                warn!(%txid, "cancelling a payment: a reorganisation took away one of its coins");
-                self.journal.record(Record::Attempted { attempt, replaces: Vec::new() });
+            let evictions = lineage.evicted_by(inputs.iter().copied());
+            // Any other payment that needs these coins is a cancellation that is out already.
+            if is_due && evictions.iter().all(|other| stranded.contains(other)) {
+                match self.cancel(&inputs, &lineage, evictions, height) {
+                    Ok(()) => warn!(%txid, "cancelling a payment that cannot confirm"),
+                    Err(why) => debug!(%txid, "a stranded payment cannot be cancelled: {why}"),
+                }
             }
         }
+        self.stuck.stranded = Some(since);
     }
 
-    fn payment_to_ourselves(&mut self, outpoints: &HashSet<OutPoint>) -> Option<Attempt> {
-        let script_pubkey = self.wallet.payout_script();
-        let coins = self.wallet.coins().iter().filter(|coin| outpoints.contains(&coin.outpoint));
-        let coins: Vec<_> = coins.collect();
-        let paying = |value| {
-            let change = TxOut { value, script_pubkey: script_pubkey.clone() };
-            Claim::sweep(Vec::new(), Amount::ZERO).transaction(&coins, vec![change])
+    fn cancel(
+        &mut self,
+        inputs: &HashSet<OutPoint>,
+        lineage: &Lineage,
+        evictions: BTreeSet<Txid>,
+        tip: Height,
+    ) -> Result<()> {
+        let (rate, change) = (self.market.normal, self.wallet.payout_script());
+        let coins = self.wallet.coins().iter().filter(|coin| inputs.contains(&coin.outpoint));
+        let payment = Payment { key: None, outputs: &[], rate, change, tip };
+        let (attempt, fee) = payment.sign(coins.collect())?;
+        lineage.log(&self.journal, &attempt, &BTreeSet::new(), &Allowance { fee, evictions })
+    }
+
+    /// How many transactions no source has taken, although they were sent again at a new block.
+    pub(super) fn count_refused(&mut self) -> u32 {
+        let (mempools, state) = (self.follower.mempools(), self.journal.state());
+        let before = std::mem::take(&mut self.stuck.missing);
+        let Some((tip, _)) = state.tip().filter(|_| mempools.count > 0) else { return 0 };
+        let due = state.live_attempts().map(|(_, it)| it).filter(|it| it.is_due(&self.fundings));
+        // A child's parent may have a rival that does as well, and a claim may have lost a race.
+        let is_missing = |it: &&Attempt| {
+            !mempools.hold(it.tx()) && (it.bid.is_none() || !mempools.keep_out(&it.package))
         };
-        let total: Amount = coins.iter().map(|coin| coin.value).sum();
-        // A byte for each signature, which may come out longer the second time.
-        let fee = self.market.normal.fee_vb((paying(total).vsize() + coins.len()) as u64)?;
-        let value = total.checked_sub(fee).filter(|it| *it >= script_pubkey.minimal_non_dust())?;
-        Some(Attempt { key: None, package: vec![paying(value)], fee, bid: None, ended: None })
+        for first in due.filter(is_missing).filter_map(|attempt| attempt.inputs().next()) {
+            let known = before.get(&first).copied().filter(|(since, _)| *since < tip);
+            self.stuck.missing.insert(first, known.unwrap_or((tip, Instant::now())));
+        }
+        self.stuck.missing.values().filter(|(_, at)| at.elapsed() >= SHOWN_WITHIN).count() as u32
     }
 }

@@ -1,6 +1,6 @@
 //! Payments out of the wallet, and its balance.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -11,8 +11,8 @@ use tracing::error;
 
 use super::Running;
 use crate::Balance;
-use crate::bidder::Bidder;
-use crate::state::{Attempt, Record};
+use crate::bidder::{Allowance, Bidder, Lineage, Payment};
+use crate::state::Record;
 
 /// How often the shards are asked about their HTLCs.
 const SIZING_PERIOD: Duration = Duration::from_secs(1);
@@ -22,7 +22,7 @@ const MAX_RATE: FeeRate = FeeRate::from_sat_per_kwu(10_000 * 250);
 impl Running {
     /// `rate`, or the estimate, if a mempool would take it.
     fn checked_rate(&self, rate: Option<FeeRate>) -> Result<FeeRate> {
-        ensure!(self.follower.best().is_some(), "no chain source answers; check `[[chain]]`");
+        self.ensure_whole_chain()?;
         let (rate, floor) = (rate.unwrap_or(self.market.normal), self.market.floor);
         let floor_sat_vb = floor.to_sat_per_vb_floor();
         ensure!(
@@ -54,20 +54,27 @@ impl Running {
             balance.confirmed.to_sat()
         );
 
-        let reserved = self.reserved().into_iter().collect();
         let (tip, _) = self.tip().context("the node has not reached the chain yet")?;
-        let (tx, fee) = self.wallet.pay(outputs, rate, reserved, tip)?;
+        let (reserved, change) = (self.reserved(), self.wallet.payout_script());
+        let free = self.wallet.coins().iter().filter(|coin| !reserved.contains(&coin.outpoint));
+        let (attempt, fee) = Payment { key, outputs, rate, change, tip }.sign(free.collect())?;
+        let tx = attempt.tx();
+        let spent = attempt.inputs().filter_map(|coin| self.wallet.value_of(&coin));
+        // Money that goes to one of the wallet's own addresses is not counted on.
+        let change = tx.output.iter().filter(|it| !outputs.contains(it)).map(|it| it.value);
         let reserve = self.reserve(key.map_or(0, |_| outputs.len()));
         ensure!(
-            funds >= value + fee + reserve,
+            funds + reserve::funds(change, &self.market)
+                >= reserve::funds(spent, &self.market) + reserve,
             "the wallet must keep {} sat to pay for claims; deposit more, or spend less than {sat} sat",
             reserve.to_sat()
         );
         let txid = tx.compute_txid();
         let vout = |output| tx.output.iter().position(|paid| paid == output).expect("it is paid");
         let outpoints = outputs.iter().map(|it| OutPoint::new(txid, vout(it) as u32)).collect();
-        let attempt = Attempt { key, package: vec![tx], fee, bid: None, ended: None };
-        self.journal.record(Record::Attempted { attempt, replaces: Vec::new() });
+        let lineage = Lineage::of(&self.journal.state());
+        let allowance = Allowance { fee, evictions: BTreeSet::new() };
+        lineage.log(&self.journal, &attempt, &BTreeSet::new(), &allowance)?;
         Ok(outpoints)
     }
 
@@ -96,15 +103,16 @@ impl Running {
     pub(super) fn size_reserve(&mut self) {
         if self.sized_at.is_none_or(|at| at.elapsed() >= SIZING_PERIOD) {
             self.sized_at = Some(Instant::now());
-            let reserve = self.reserve(0);
-            self.needs.lock().reserve = reserve;
+            let (reserve, refused) = (self.reserve(0), self.count_refused());
+            let needs = &mut *self.needs.lock();
+            (needs.reserve, needs.funds, needs.refused) = (reserve, self.funds, refused);
         }
     }
 
     pub(super) fn record_balance(&mut self, starved_claims: u32) {
         let ((balance, funds), before) =
             (self.balance(starved_claims), self.journal.state().balance);
-        self.funds = funds;
+        (self.funds, self.needs.lock().funds) = (funds, funds);
         if balance.starved_claims > before.starved_claims {
             error!(
                 claims = starved_claims,
@@ -122,7 +130,7 @@ impl Running {
 
     /// Also what can be counted on to pay for claims. That takes in change, and not what an
     /// unconfirmed claim would win, which the peer may yet take.
-    fn balance(&self, starved_claims: u32) -> (Balance, Amount) {
+    pub(super) fn balance(&self, starved_claims: u32) -> (Balance, Amount) {
         let (reserved, mut balance) =
             (self.reserved(), Balance { starved_claims, ..Balance::default() });
         for coin in self.wallet.coins() {
@@ -142,11 +150,20 @@ impl Running {
             }
             _ => self.wallet.value_of(&spent),
         };
-        let mut funds = balance.confirmed;
+        let free = self.wallet.coins().iter().filter(|coin| !reserved.contains(&coin.outpoint));
+        let mut funds = reserve::funds(free.map(|coin| coin.value), &self.market);
+        let mut spent = HashSet::new();
         for (_, attempt) in last {
-            let received = self.wallet.received(attempt.tx());
-            balance.unconfirmed += received;
-            funds += received.min(attempt.inputs().filter_map(own_value).sum());
+            // Of those that share a coin, only one can confirm.
+            if attempt.inputs().any(|input| spent.contains(&input)) {
+                continue;
+            }
+            spent.extend(attempt.inputs());
+            let received = attempt.tx().output.iter().filter(|output| self.wallet.owns(output));
+            let received = received.map(|output| output.value);
+            balance.unconfirmed += received.clone().sum();
+            let put_in = reserve::funds(attempt.inputs().filter_map(own_value), &self.market);
+            funds += reserve::funds(received, &self.market).min(put_in);
         }
         (balance, funds)
     }

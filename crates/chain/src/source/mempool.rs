@@ -46,25 +46,41 @@ pub(crate) struct News {
 
 /// The spenders of the watched outputs, in the mempools of all sources.
 #[derive(Default)]
-pub(crate) struct Mempools(HashMap<OutPoint, Vec<(Txid, Arc<Transaction>)>>);
+pub(crate) struct Mempools {
+    /// One for each mempool that holds one.
+    spenders: HashMap<OutPoint, Vec<(Txid, Arc<Transaction>)>>,
+    /// How many mempools there are.
+    pub count: usize,
+}
 
 impl Mempools {
     pub fn spenders(
         &self,
         outpoint: &OutPoint,
     ) -> impl Iterator<Item = (Txid, &Transaction)> + use<'_> {
-        self.0.get(outpoint).into_iter().flatten().map(|(txid, tx)| (*txid, &**tx))
+        self.spenders.get(outpoint).into_iter().flatten().map(|(txid, tx)| (*txid, &**tx))
     }
 
     /// Whether every mempool that shows a spend of some input of `package` shows another's.
     pub fn keep_out(&self, package: &[Transaction]) -> bool {
-        let is_rivalled = |tx: &Transaction| {
-            let spenders =
-                || tx.input.iter().flat_map(|input| self.spenders(&input.previous_output));
-            let own = tx.compute_txid();
-            spenders().next().is_some() && spenders().all(|(txid, _)| txid != own)
-        };
-        package.iter().any(is_rivalled)
+        package.iter().any(|tx| self.contest(tx) && !self.hold(tx))
+    }
+
+    /// Whether any mempool shows another's spend of an input of `tx`.
+    pub fn contest(&self, tx: &Transaction) -> bool {
+        self.is_each_spend(tx).any(|is_own| !is_own)
+    }
+
+    /// Whether any mempool shows `tx`.
+    pub fn hold(&self, tx: &Transaction) -> bool {
+        self.is_each_spend(tx).any(|is_own| is_own)
+    }
+
+    /// For each spend of an input of `tx`, whether it is `tx`.
+    fn is_each_spend(&self, tx: &Transaction) -> impl Iterator<Item = bool> {
+        let own = tx.compute_txid();
+        let spends = tx.input.iter().flat_map(|input| self.spenders(&input.previous_output));
+        spends.map(move |(txid, _)| txid == own)
     }
 }
 
@@ -88,9 +104,10 @@ impl Lookout {
 
     pub fn add_to(&self, mempools: &mut Mempools) {
         let seen = self.0.lock();
+        mempools.count += 1;
         for (outpoint, txid) in &seen.spenders {
             let known = seen.transactions.get(txid).map(|tx| (*txid, tx.clone()));
-            mempools.0.entry(*outpoint).or_default().extend(known);
+            mempools.spenders.entry(*outpoint).or_default().extend(known);
         }
     }
 

@@ -1,11 +1,11 @@
 //! A seeded peer that mixes every trick with fee spikes, a mempool that evicts, reorganisations and
 //! takeovers. `PICKET_SEEDS` sets how many are run.
 
-use bitcoin::{Amount, Transaction, Weight};
+use bitcoin::{Amount, FeeRate, Transaction, Txid, Weight};
 use picket_channel::{Height, Limits, Outcome};
 use picket_onchain::deadlines::must_close;
 use picket_onchain::exposure::{Burden, Exposure};
-use picket_simchain::Room;
+use picket_simchain::{Fees, Room, Service};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -17,6 +17,7 @@ use crate::world::{CAPACITY, DEPOSIT, PEER, Payment, US, World};
 /// The least `fees.expiry_delta`: an incoming HTLC may expire this soon after its outgoing one.
 const DELTA: u32 = 40;
 const PEAK_SAT_VB: u64 = 40;
+const WITHDRAWAL_SAT: u64 = 200_000;
 
 struct Game {
     world: World,
@@ -30,6 +31,9 @@ struct Game {
     commitment: Transaction,
     is_revoked: bool,
     coins: Vec<Transaction>,
+    /// What the operator has been told is paid.
+    withdrawals: Vec<Txid>,
+    gift_sat: u64,
 }
 
 impl Game {
@@ -46,8 +50,8 @@ impl Game {
         let (count, most) =
             if is_default { (140, 15_000) } else { (rng.random_range(0..40), 3_000) };
         let (view, dust_limit) = (world.hosts[US].view().unwrap(), world.channel(US).dust_limit());
-        let mut exposures =
-            [Exposure::new(Amount::from_sat(CAPACITY), dust_limit, &limits, &view); 2];
+        let mut exposures = [US, PEER]
+            .map(|_| Exposure::new(Amount::from_sat(CAPACITY), dust_limit, &limits, &view));
         for _ in 0..count {
             let (from, sat) = (rng.random_range(US..=PEER), rng.random_range(600..most));
             if exposures[from].check(Amount::from_sat(sat), Burden::default()).is_err() {
@@ -86,6 +90,8 @@ impl Game {
             commitment,
             is_revoked,
             coins,
+            withdrawals: Vec::new(),
+            gift_sat: 0,
         }
     }
 
@@ -118,6 +124,40 @@ impl Game {
             };
             world.chain.broadcast(txs).unwrap();
         }
+    }
+
+    /// A stranger fills the wallet with small coins, and a source is left with the peer's commitment.
+    fn clutter(&mut self) {
+        let (world, rng) = (&mut self.world, &mut self.rng);
+        let script_pubkey = world.hosts[US].service().new_address().unwrap().script_pubkey();
+        let coin = |_| {
+            let value = Amount::from_sat(rng.random_range(294..4_000));
+            bitcoin::TxOut { value, script_pubkey: script_pubkey.clone() }
+        };
+        let gift = world.chain.fund((0..200).map(coin).collect()).unwrap();
+        self.gift_sat = gift.output.iter().map(|output| output.value.to_sat()).sum();
+        world.mine(1);
+        if rng.random_bool(0.5) {
+            world.chain.broadcast(vec![self.commitment.clone()]).unwrap();
+            world.chain.set_service(1, Service::CutOff).unwrap();
+            let room = world.chain.set_room(Room { mempool: Weight::ZERO, ..Room::default() });
+            world.chain.set_room(room.unwrap()).unwrap();
+        }
+    }
+
+    /// The operator withdraws, and the estimate creeps.
+    fn meddle(&mut self) {
+        let (world, rng) = (&mut self.world, &mut self.rng);
+        if self.withdrawals.len() < 4 && rng.random_bool(0.4) {
+            self.withdrawals.extend(world.withdraw(WITHDRAWAL_SAT, None));
+        }
+        let block_floor = FeeRate::from_sat_per_kwu(self.rate_sat_vb * 250);
+        let estimate =
+            Some(FeeRate::from_sat_per_kwu(self.rate_sat_vb * 250 + rng.random_range(1..9)));
+        world.chain.set_fees(Fees { block_floor, estimate, ..Fees::default() }).unwrap();
+        // A successor reads the estimate at once.
+        world.hosts[US].take_over();
+        world.settle();
     }
 
     fn turn(&mut self) {
@@ -170,8 +210,11 @@ impl Game {
     }
 }
 
-fn play(seed: u64, limits: Limits) {
+fn play(seed: u64, limits: Limits, has_wallet_tricks: bool) {
     let mut game = Game::new(seed, limits);
+    if has_wallet_tricks {
+        game.clutter();
+    }
     while !must_close(game.world.channel(US), game.world.height()) {
         game.world.mine(1);
     }
@@ -179,9 +222,12 @@ fn play(seed: u64, limits: Limits) {
     game.world.hosts[US].force_close();
     while !game.check() {
         game.turn();
+        if has_wallet_tricks {
+            game.meddle();
+        }
     }
 
-    let Game { mut world, offered, earned, small_sat, .. } = game;
+    let Game { mut world, offered, earned, small_sat, withdrawals, gift_sat, .. } = game;
     world.set_fees(1, 1, 1);
     for _ in 0..5 {
         (0..2).for_each(|_| world.block());
@@ -191,6 +237,8 @@ fn play(seed: u64, limits: Limits) {
     let paid: u64 =
         offered.iter().filter(|(payment, _)| is_paid(payment)).map(|(_, sat)| sat).sum();
     let due = DEPOSIT - CAPACITY / 2 - paid + earned.iter().map(|(_, sat)| sat).sum::<u64>();
+    world.check_fee_limits();
+    let due = due + gift_sat - world.check_withdrawals(&withdrawals, WITHDRAWAL_SAT);
     let lost = due.saturating_sub(world.hosts[US].wallet().to_sat());
     // Twice the peak rate for the commitment, its child and each large HTLC, and all the small ones.
     let commitment = world.spender(world.funding).unwrap().tx;
@@ -203,10 +251,15 @@ fn play(seed: u64, limits: Limits) {
 
 #[test]
 fn no_mix_of_tricks_costs_more_than_fees() {
-    for_each_seed(12, |seed| play(seed, Limits::uniform()));
+    for_each_seed(12, |seed| play(seed, Limits::uniform(), false));
 }
 
 #[test]
 fn under_the_default_limits_small_htlcs_add_no_more_than_their_budget() {
-    for_each_seed(6, |seed| play(seed, Limits::default()));
+    for_each_seed(6, |seed| play(seed, Limits::default(), false));
+}
+
+#[test]
+fn nor_do_small_coins_withdrawals_and_a_second_mempool() {
+    for_each_seed(6, |seed| play(seed, Limits::uniform(), true));
 }

@@ -35,6 +35,9 @@ pub struct Ties {
     findings: Mutex<Vec<(ChannelKey, Finding)>>,
     /// What its HTLCs cost to enforce, for each channel.
     htlc_fees: Mutex<HashMap<ChannelKey, Amount>>,
+    /// Whether the shards have told this instance that, and whether they are too busy to.
+    are_fees_known: Mutex<bool>,
+    are_shards_busy: Mutex<bool>,
     retired: Mutex<Vec<RetiredHtlc>>,
 }
 
@@ -71,7 +74,9 @@ impl Node for Ties {
     }
 
     fn htlc_fees(&self, _: FeeRate) -> Amount {
-        self.htlc_fees.lock().values().copied().sum()
+        let mut are_known = self.are_fees_known.lock();
+        *are_known |= !*self.are_shards_busy.lock();
+        self.htlc_fees.lock().values().copied().filter(|_| *are_known).sum()
     }
 
     fn retired_htlcs(&self, breaches: &Breaches) -> anyhow::Result<picket_chain::Retired> {
@@ -95,6 +100,8 @@ pub struct Host {
     pub outcomes: HashMap<(ChannelKey, HtlcId), Outcome>,
     pub funded: Option<Result<OutPoint, String>>,
     pub is_resolved: bool,
+    /// Whether they answer nothing more once the service runs.
+    pub has_busy_shards: bool,
     pub options: Options,
     gate: Gate,
     running: Option<(Handle, JoinHandle<()>)>,
@@ -123,6 +130,8 @@ impl Host {
                 view: Mutex::default(),
                 findings: Mutex::default(),
                 htlc_fees: Mutex::default(),
+                are_fees_known: Mutex::default(),
+                are_shards_busy: Mutex::default(),
                 retired: Mutex::default(),
             }),
             channel: None,
@@ -132,6 +141,7 @@ impl Host {
             outcomes: HashMap::new(),
             funded: None,
             is_resolved: false,
+            has_busy_shards: false,
             options: Options { endpoints, network: Network::Regtest, seed: [seed; 32] },
             gate,
             running: None,
@@ -168,12 +178,14 @@ impl Host {
 
     pub fn take_over(&mut self) {
         self.crash();
+        (*self.ties.are_fees_known.lock(), *self.ties.are_shards_busy.lock()) = (false, false);
         let service =
             Service::new(self.options.clone(), self.replay(), self.gate.clone(), self.ties.clone());
         let handle = service.handle();
         let channels = self.channel.iter().chain(self.others.values());
         channels.flat_map(ToChain::introduce).for_each(|message| handle.send(message));
         handle.checkpoint();
+        *self.ties.are_shards_busy.lock() = self.has_busy_shards;
         self.running = Some((handle, std::thread::spawn(|| service.run())));
     }
 

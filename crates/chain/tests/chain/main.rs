@@ -9,6 +9,8 @@ mod fees;
 mod flood;
 mod following;
 mod host;
+mod limits;
+mod payments;
 mod penalties;
 mod pinning;
 mod random;

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use bitcoin::{Amount, OutPoint, Transaction, Weight};
 use picket_channel::Outcome;
 use picket_onchain::deadlines::{CONFIRM, GRACE};
-use picket_simchain::{Rejection, Room};
+use picket_simchain::{Rejection, Room, Service};
 
 use crate::tricks::child;
 use crate::world::{PEER, Payment, US, World};
@@ -217,5 +217,33 @@ fn a_batch_that_the_peer_voids_keeps_its_bid() {
         world.mine(0);
         let after = rate_paid_for(&mut world, htlc);
         assert!(before > 10 && after > before * 5 / 4, "the bid went from {before} to {after}");
+    }
+}
+
+#[test]
+fn our_commitment_is_raised_with_the_only_coin_while_another_source_holds_the_peers() {
+    for is_ours_with_miners in [true, false] {
+        let mut world = World::open(false);
+        let coin = world.peers_coin();
+        let payment = world.lock_in(US, 1_500_000, 20);
+        world.mine_to(payment.expiry.plus(GRACE));
+        let mut commitments = [PEER, US].map(|host| world.commitment_of(host));
+        commitments.rotate_left(usize::from(!is_ours_with_miners));
+        let [elsewhere, with_miners] = commitments;
+        world.hosts[PEER].crash();
+        world.pin(&elsewhere, &coin, 0);
+        world.chain.set_service(1, Service::CutOff).unwrap();
+        world.chain.set_room(Room { mempool: Weight::ZERO, ..Room::default() }).unwrap();
+        world.chain.set_room(Room::default()).unwrap();
+        world.mine(4);
+        world.pin(&with_miners, &coin, 2);
+        // Only a bid that rises from block to block gets in.
+        world.set_fees(1, 10, 2);
+        let before = world.hosts[US].wallet();
+        world.hosts[US].force_close();
+        (0..2).for_each(|_| world.settle());
+        assert!(world.hosts[US].view().unwrap().wallet <= before, "the coin is counted once");
+        world.confirm_by([world.funding], world.height().plus(CONFIRM));
+        assert_eq!(world.spender(world.funding).unwrap().tx, with_miners);
     }
 }

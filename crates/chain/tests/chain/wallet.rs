@@ -209,6 +209,18 @@ fn a_node_with_many_channels_splits_its_only_coin_once() {
 }
 
 #[test]
+fn a_split_that_is_out_is_raised_however_high_fees_go() {
+    let mut world = World::new(false);
+    world.set_fees(1, 30, 2);
+    watch_unfunded(&world, 100..420);
+    world.block();
+    assert_eq!(world.hosts[US].wallet(), Amount::ZERO, "the split holds the coin");
+    world.set_fees(1, 30, 30);
+    (0..3).for_each(|_| world.block());
+    assert!(world.hosts[US].wallet().to_sat() > DEPOSIT * 9 / 10);
+}
+
+#[test]
 fn a_withdrawal_leaves_what_the_pending_htlcs_need() {
     let mut world = World::open(false);
     (0..20).for_each(|n| _ = world.lock_in(US, 80_000 + n, 100));

@@ -28,8 +28,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
 
     let (wallet, needs) = (active.chain.with_state(|chain| chain.balance()), active.chain.needs());
     let (starved, overdue) = (wallet.starved_claims as usize, needs.overdue_claims as usize);
-    activity.wallet_shortfall_sat =
-        needs.reserve.to_sat().saturating_sub(wallet.at_hand().to_sat());
+    activity.wallet_shortfall_sat = needs.reserve.to_sat().saturating_sub(needs.funds.to_sat());
     let unsaved = instance.history.state.lock().as_ref().map_or(0, |all| all.unsaved_segments());
     let alerts = [
         (
@@ -55,6 +54,12 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
             "hosts are short of disk space under `data_dir`; with two, new forwards fail",
         ),
         (overdue, 1, "on-chain claims are past their deadline; the log has bitcoind's refusals"),
+        (
+            needs.refused as usize,
+            1,
+            "transactions are refused by every chain source; `picket transactions` lists them, \
+             and the log has bitcoind's reasons",
+        ),
         (unsaved, MANY_UNSAVED_SEGMENTS, "history segments wait in the store for a missing host"),
     ];
     let raised = alerts.into_iter().filter(|(count, threshold, _)| count >= threshold);

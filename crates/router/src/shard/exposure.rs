@@ -3,50 +3,27 @@
 //! [`Exposure`] has the limits. Honest payments end within seconds and make room, so only HTLCs
 //! that are held make others fail. Nothing here is logged: a successor routes what waited afresh.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bitcoin::{Amount, FeeRate};
 use picket_channel::{
-    ChannelKey, Direction, FailureCode, HtlcId, IncomingHtlc, Msat, Outcome, Route, Source,
+    Channel, ChannelKey, Direction, FailureCode, HtlcId, IncomingHtlc, Msat, Outcome, Route, Source,
 };
-use picket_onchain::exposure::{Burden, Exposure, Lack};
+use picket_onchain::exposure::{Burden, Cover, Exposure, Lack};
+use picket_onchain::reserve;
 
 use super::Shard;
-use crate::Directory;
-use crate::mail::Settle;
+use crate::mail::{Letter, Settle};
+use crate::{Directory, State};
 
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 /// A backlog lengthens that wait by so much at most.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(30);
+const DIRECTIONS: [Direction; 2] = [Direction::Incoming, Direction::Outgoing];
 /// For how long a forward that failed for want of funds is reported.
 const REPORTED_FOR: Duration = Duration::from_secs(600);
-
-/// What the wallet must be ready to pay for, over all shards.
-#[derive(Debug, Default)]
-pub(crate) struct Burdens {
-    by_channel: HashMap<(ChannelKey, Direction), Burden>,
-    totals: [Burden; 2],
-}
-
-impl Burdens {
-    fn without(&self, key: ChannelKey, direction: Direction) -> Burden {
-        let own = self.by_channel.get(&(key, direction)).copied().unwrap_or_default();
-        let total = self.totals[direction as usize];
-        Burden { value: total.value - own.value, fees: total.fees - own.fees }
-    }
-
-    fn set(&mut self, key: ChannelKey, direction: Direction, own: Burden) {
-        let other = self.without(key, direction);
-        self.totals[direction as usize] =
-            Burden { value: other.value + own.value, fees: other.fees + own.fees };
-        if own == Burden::default() {
-            self.by_channel.remove(&(key, direction));
-        } else {
-            self.by_channel.insert((key, direction), own);
-        }
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Exposures {
@@ -58,6 +35,8 @@ pub(super) struct Exposures {
     full_since: HashMap<ChannelKey, Duration>,
     /// The forwards that have failed for want of funds, and when the last did.
     unfunded: (usize, Duration),
+    /// The wallet and the rate by which HTLCs were last judged.
+    terms: Option<(Amount, FeeRate)>,
 }
 
 /// What to do with an HTLC.
@@ -73,40 +52,88 @@ pub(super) struct Gauge {
     key: ChannelKey,
     direction: Direction,
     exposure: Exposure,
+    cover: Cover,
+    /// Whether the wallet may hold more than is known.
+    is_stale: bool,
     directory: Arc<Directory>,
     now: Duration,
     /// An HTLC's wait is counted from this at the earliest.
     full_since: Duration,
     caught_up_at: Duration,
     has_waiting: bool,
+    /// Whether it has admitted one. The rest then go too, under the same signature.
+    has_turn: bool,
+    /// When the first that waits for cover came, and what it would add.
+    in_line: Option<(Duration, Burden)>,
     unfunded: usize,
 }
 
 impl Gauge {
-    /// Judges an HTLC that came at `since`. If it then goes on, [`add`](Self::add) it.
+    /// Judges an HTLC that came at `since`, and in the same step takes its cover. If it then goes on,
+    /// [`add`](Self::add) it, or the cover is given back.
     pub(super) fn admit(&mut self, amount: Msat, since: Duration) -> Admission {
-        let other = self.directory.burdens.lock().without(self.key, self.direction);
-        let Err(lack) = self.exposure.check(amount.floor(), other) else { return Admission::Go };
-        let may_clear = [other, self.exposure.burden()] != [Burden::default(); 2];
-        if may_clear
-            && self.now
-                < since.max(self.full_since).max(self.caught_up_at.min(since + LONGEST_BACKLOG))
-                    + WAIT_FOR_ROOM
-        {
-            self.has_waiting = true;
-            return Admission::Wait;
+        let mut burdens = self.directory.burdens.lock();
+        let (lane, amount) = (burdens.lane(self.direction), amount.floor());
+        lane.set(self.key, self.exposure.htlcs());
+        let (other, with) = (lane.without(self.key), self.exposure.htlcs_with(amount));
+        let (verdict, need) = (self.exposure.check(amount, other), lane.would_add(self.key, &with));
+        // A line that moves is a backlog too.
+        let moved_at = if verdict == Err(Lack::Room) { Duration::ZERO } else { lane.moved_at };
+        let backlog = self.caught_up_at.max(moved_at).min(since + LONGEST_BACKLOG);
+        let from = since.max(self.full_since).max(backlog);
+        let has_time = self.now < from + WAIT_FOR_ROOM;
+        let may_clear = self.is_stale || [other, self.exposure.burden()] != [Burden::default(); 2];
+        let must_yield = || {
+            let needs_cover = self.exposure.needs_cover(amount) && !self.has_turn;
+            needs_cover && has_time && !lane.is_turn_of(self.key, since, need, &self.cover)
+        };
+        match verdict {
+            Ok(()) if !must_yield() => {
+                lane.set(self.key, &with);
+                self.has_turn |= self.exposure.needs_cover(amount);
+                if self.has_turn && since < self.now {
+                    lane.moved_at = lane.moved_at.max(self.now);
+                }
+                Admission::Go
+            }
+            Err(lack) if !(may_clear && has_time) => {
+                self.unfunded += usize::from(lack == Lack::Funds);
+                Admission::Fail
+            }
+            _ => {
+                self.in_line =
+                    self.in_line.or((verdict != Err(Lack::Room)).then_some((since, need)));
+                self.has_waiting = true;
+                Admission::Wait
+            }
         }
-        self.unfunded += usize::from(lack == Lack::Funds);
-        Admission::Fail
     }
 
     pub(super) fn add(&mut self, amount: Msat) {
         self.exposure.add(amount.floor());
-        self.publish();
     }
 
     fn publish(&self) {
-        self.directory.burdens.lock().set(self.key, self.direction, self.exposure.burden());
+        self.directory.burdens.lock().lane(self.direction).set(self.key, self.exposure.htlcs());
+    }
+}
+
+impl Directory {
+    /// Counts every channel's HTLCs before any shard admits one. Those that are not `forwarded` or
+    /// paid will ask for cover again.
+    pub(crate) fn inherit_burdens(&self, state: &State, forwarded: &HashSet<Source>) {
+        let mut burdens = self.burdens.lock();
+        for link in state.links().filter(|link| link.has_htlcs()) {
+            let (channel, key) = (&link.channel, link.channel.key());
+            let waits = |it: &IncomingHtlc| {
+                !it.is_settled() && !forwarded.contains(&Source { channel: key, htlc: it.id })
+            };
+            for direction in DIRECTIONS {
+                let mut htlcs = at_stake(channel, direction, waits);
+                htlcs.retain(|amount| *amount >= channel.dust_limit());
+                burdens.lane(direction).set(key, &htlcs);
+            }
+        }
     }
 }
 
@@ -128,20 +155,49 @@ impl Shard {
         let Exposures { changed, unrouted, full_since, .. } = &mut self.exposures;
         changed.extend(unrouted.keys());
         full_since.retain(|key, _| self.queues.contains_key(key));
+        self.hand_on_cover(true);
+    }
+
+    /// The cover that an HTLC of the channel waits for has come free.
+    pub(super) fn retry_covered(&mut self, key: ChannelKey) {
+        self.exposures.changed.insert(key);
+        self.scheduler.touch(self.queues.contains_key(&key).then_some(key));
+    }
+
+    fn hand_on_cover(&mut self, is_forced: bool) {
+        let cover = Cover::new(&self.settings.limits, &self.chain);
+        let mut burdens = self.directory.burdens.lock();
+        let woken = DIRECTIONS.map(|direction| burdens.lane(direction).wake(&cover, is_forced));
+        drop(burdens);
+        for key in woken.into_iter().flatten() {
+            let shard = self.directory.shard_of_channel(key);
+            shard.into_iter().for_each(|shard| self.post(shard, Letter::Covered(key)));
+        }
     }
 
     /// Brings the node's burden up to date, and routes the HTLCs that now have room.
     pub(super) fn weigh_channels(&mut self) {
+        let terms @ (_, spike) = (self.chain.wallet, reserve::least_rate(&self.chain.feerates));
+        if self.exposures.terms.replace(terms) != Some(terms) {
+            let set_rate =
+                |direction| self.directory.burdens.lock().lane(direction).set_rate(spike);
+            DIRECTIONS.into_iter().for_each(set_rate);
+            self.retry_unrouted();
+            self.scheduler.touch(self.exposures.full_since.keys().copied());
+        }
+        let has_changes = !self.exposures.changed.is_empty();
         while let Some(key) = self.exposures.changed.pop_first() {
             self.gauge(key, Direction::Outgoing).publish();
             let mut gauge = self.gauge(key, Direction::Incoming);
-            gauge.publish();
             let mut unrouted = self.exposures.unrouted.remove(&key).unwrap_or_default();
             unrouted.retain(|&(since, id)| self.try_to_route(&mut gauge, since, id));
             if !unrouted.is_empty() {
                 self.exposures.unrouted.insert(key, unrouted);
             }
             self.put_down(gauge);
+        }
+        if has_changes {
+            self.hand_on_cover(false);
         }
     }
 
@@ -173,45 +229,59 @@ impl Shard {
         let terms = channel.map(|channel| (channel.terms().capacity, channel.dust_limit()));
         let (capacity, dust_limit) = terms.unwrap_or_default();
         let mut exposure = Exposure::new(capacity, dust_limit, &self.settings.limits, &self.chain);
-        let full_since = match direction {
-            Direction::Outgoing => {
-                let htlcs = channel.iter().flat_map(|channel| channel.outgoing());
-                htlcs.filter(|it| !it.is_resolved()).for_each(|it| exposure.add(it.amount.floor()));
-                self.exposures.full_since.get(&key).copied().unwrap_or(now)
-            }
-            Direction::Incoming => {
-                let unrouted = self.exposures.unrouted.get(&key);
-                let waits = |id| {
-                    unrouted.is_some_and(|all| all.binary_search_by_key(&id, |it| it.1).is_ok())
-                };
-                let htlcs = channel.iter().flat_map(|channel| channel.incoming());
-                let routed = htlcs.filter(|it| is_at_stake(it) && !waits(it.id));
-                routed.for_each(|it| exposure.add(it.amount.floor()));
-                Duration::ZERO
-            }
+        let unrouted = self.exposures.unrouted.get(&key);
+        let waits = |htlc: &IncomingHtlc| {
+            unrouted.is_some_and(|all| all.binary_search_by_key(&htlc.id, |it| it.1).is_ok())
         };
-        let (directory, has_waiting, unfunded) = (self.directory.clone(), false, 0);
-        let caught_up_at = self.scheduler.caught_up_at();
+        let htlcs = channel.into_iter().flat_map(|channel| at_stake(channel, direction, waits));
+        htlcs.for_each(|amount| exposure.add(amount));
+        let full_since = match direction {
+            Direction::Outgoing => self.exposures.full_since.get(&key).copied().unwrap_or(now),
+            Direction::Incoming => Duration::ZERO,
+        };
         Gauge {
             key,
             direction,
             exposure,
-            directory,
+            cover: Cover::new(&self.settings.limits, &self.chain),
+            is_stale: !self.chain.is_fresh,
+            directory: self.directory.clone(),
             now,
             full_since,
-            caught_up_at,
-            has_waiting,
-            unfunded,
+            caught_up_at: self.scheduler.caught_up_at(),
+            has_waiting: false,
+            has_turn: false,
+            in_line: None,
+            unfunded: 0,
         }
     }
 
     /// Keeps what a gauge has found.
     pub(super) fn put_down(&mut self, gauge: Gauge) {
+        gauge.publish();
+        self.directory.burdens.lock().lane(gauge.direction).line_up(gauge.key, gauge.in_line);
         if gauge.direction == Direction::Outgoing && gauge.has_waiting {
             self.exposures.full_since.insert(gauge.key, gauge.full_since);
         }
         if gauge.unfunded > 0 {
             self.exposures.unfunded = (self.unfunded_forwards() + gauge.unfunded, gauge.now);
+        }
+    }
+}
+
+/// The channel's HTLCs that the node may have to claim on chain, but for incoming ones that `wait`.
+fn at_stake(
+    channel: &Channel,
+    direction: Direction,
+    waits: impl Fn(&IncomingHtlc) -> bool,
+) -> Vec<Amount> {
+    match direction {
+        Direction::Outgoing => {
+            channel.outgoing().filter(|it| !it.is_resolved()).map(|it| it.amount.floor()).collect()
+        }
+        Direction::Incoming => {
+            let routed = channel.incoming().filter(|it| is_at_stake(it) && !waits(it));
+            routed.map(|it| it.amount.floor()).collect()
         }
     }
 }

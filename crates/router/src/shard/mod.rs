@@ -2,6 +2,7 @@
 
 mod announcing;
 mod books;
+mod burdens;
 mod checkpoint;
 mod closing;
 mod connections;
@@ -39,10 +40,10 @@ use rand_chacha::ChaCha20Rng;
 use self::announcing::Announcing;
 pub use self::books::Stock;
 pub(crate) use self::books::ended_ahead;
+pub(crate) use self::burdens::Burdens;
 use self::checkpoint::Checkpoint;
 use self::connections::Peers;
 use self::expiries::Deadlines;
-pub(crate) use self::exposure::Burdens;
 use self::exposure::Exposures;
 use self::gossip::Audience;
 pub use self::observing::{HtlcEvent, HtlcStep, Legs};
@@ -236,6 +237,7 @@ impl Shard {
             Letter::Forward(key, forward) => self.enqueue(key, forward),
             Letter::Settle(settle) if settle.source.is_own() => self.settle_attempt(settle),
             Letter::Settle(settle) => self.settle(settle),
+            Letter::Covered(key) => self.retry_covered(key),
             Letter::Receive(hash, part) => self.gather_part(hash, part),
             Letter::Acknowledge(Source::OWN, source) => self.part_acknowledged(source),
             Letter::Refuse(settle, reason) => self.settle_for(settle, Some(reason)),

@@ -155,3 +155,39 @@ fn random_payments_stay_within_the_default_limits_and_all_end() {
         assert!([PAYER, RECEIVER].iter().all(|peer| node.channel(*peer).is_live()), "seed {seed}");
     }
 }
+
+/// A node with this `wallet` that has forwarded 200,000 sat to `peer`, who holds them. Claiming that
+/// costs 78,050 sat at 100 sat/vB, and 312,200 at 400.
+fn hold_one(peer: usize, sat_vb: u64, wallet_sat: u64) -> Fixture {
+    let limits = Limits { max_undefended_sat: 0, ..Limits::default() };
+    let mut node = Fixture::configured(|settings| settings.limits = limits);
+    node.peers.iter_mut().for_each(|peer| peer.holds = true);
+    show(&mut node, &[PAYER, RECEIVER], &chain(sat_vb, Amount::from_sat(wallet_sat)));
+    node.pay(Payment { scid: scid(peer), ..payment(0, 200_000) });
+    node.wait(1);
+    assert_eq!(node.peers[peer].received.len(), 1);
+    node
+}
+
+#[test]
+fn held_htlcs_are_weighed_at_the_present_rate() {
+    for (before, after, wallet_sat, offered) in [(1, 400, 900_000, 0), (400, 1, 400_000, 1)] {
+        let mut node = hold_one(RECEIVER, before, 900_000);
+        show(&mut node, &[PAYER, RECEIVER], &chain(after, Amount::from_sat(wallet_sat)));
+        // It leaves by the other channel, so that only the node's total can stop it.
+        node.pay(Payment { scid: scid(PAYER), ..payment(2, 100_000) });
+        node.wait(2);
+        assert_eq!(node.channel(PAYER).outgoing().len(), offered, "from {before} to {after}");
+    }
+}
+
+#[test]
+fn cover_that_comes_free_is_handed_on_at_once() {
+    let mut node = hold_one(PAYER, 1, 250_000);
+    node.pay(payment(2, 100_000));
+    node.wait(2);
+    assert_eq!(node.peers[RECEIVER].received.len(), 0);
+    node.peers[PAYER].fulfil(0, payment(0, 0).preimage);
+    node.settle();
+    assert_eq!(node.peers[RECEIVER].received.len(), 1);
+}

@@ -1,0 +1,102 @@
+//! Builds a funding or a withdrawal, from as few coins as will do.
+
+use std::cmp::Reverse;
+
+use anyhow::{Result, bail, ensure};
+use bitcoin::absolute::LockTime;
+use bitcoin::transaction::{InputWeightPrediction, predict_weight};
+use bitcoin::{Amount, FeeRate, ScriptBuf, TxOut, Weight};
+use picket_channel::{ChannelKey, Height};
+use picket_onchain::{Claim, Input, reserve};
+use rand::seq::SliceRandom;
+
+use super::billed;
+use crate::state::Attempt;
+
+/// The standard limit, less room for a child.
+const MAX_WEIGHT: Weight = Weight::from_wu(360_000);
+/// Enough for a child to pay all that it may for a small payment.
+const AMPLE_CHANGE: Amount = Amount::from_sat(100_000);
+
+/// A payment that has no coins yet.
+pub(crate) struct Payment<'a> {
+    /// The channel or batch that it funds.
+    pub key: Option<ChannelKey>,
+    pub outputs: &'a [TxOut],
+    pub rate: FeeRate,
+    pub change: ScriptBuf,
+    /// Its lock time, which later tells how long it has waited.
+    pub tip: Height,
+}
+
+impl Payment<'_> {
+    /// Signs it with some of `coins`. Also returns the most that it should pay.
+    pub fn sign(&self, coins: Vec<&Input>) -> Result<(Attempt, Amount)> {
+        for output in self.outputs {
+            let least = output.script_pubkey.minimal_non_dust();
+            ensure!(
+                output.value >= least,
+                "that address takes no less than {} sat",
+                least.to_sat()
+            );
+        }
+        let coins = self.select(coins)?;
+        let spare = coins.iter().map(|coin| coin.value).sum::<Amount>() - self.value();
+        let (fee, dust) = (self.rate * self.weight(coins.len(), true), self.dust());
+        let change = spare.checked_sub(fee).filter(|change| *change >= dust);
+        let mut outputs = self.outputs.to_vec();
+        outputs.extend(change.map(|value| TxOut { value, script_pubkey: self.change.clone() }));
+        outputs.shuffle(&mut rand::rng());
+        let lock_time = LockTime::from_consensus(self.tip.0);
+        let tx = Claim { lock_time, ..Claim::sweep(Vec::new(), fee) }.transaction(&coins, outputs);
+        let paid = spare - change.unwrap_or_default();
+        Ok((
+            Attempt { key: self.key, package: vec![tx], fee: paid, bid: None, ended: None },
+            fee + dust,
+        ))
+    }
+
+    /// The smallest coin that leaves ample change, so that larger ones stay free, or else the largest.
+    fn select<'a>(&self, mut coins: Vec<&'a Input>) -> Result<Vec<&'a Input>> {
+        coins.retain(|coin| reserve::once_spent(coin.value, self.rate) > Amount::ZERO);
+        coins.sort_unstable_by_key(|coin| (Reverse(coin.value), coin.outpoint));
+        let ample = self.value() + self.rate * self.weight(1, true) + AMPLE_CHANGE;
+        if let Some(coin) = coins.iter().rfind(|coin| coin.value >= ample) {
+            return Ok(vec![coin]);
+        }
+        let (mut total, mut most) = (Amount::ZERO, Amount::ZERO);
+        for (count, coin) in (1..).zip(&coins) {
+            ensure!(
+                self.weight(count, true) <= MAX_WEIGHT,
+                "that takes too many coins for a transaction to be relayed; one can carry {} sat at most",
+                most.to_sat()
+            );
+            total += coin.value;
+            // Only the wallet's last coin must go without change, which a child needs.
+            let has_change = count < coins.len() || self.outputs.is_empty();
+            let kept = if has_change { self.dust() } else { Amount::ZERO };
+            let cost = self.rate * self.weight(count, has_change) + kept;
+            most = total.checked_sub(cost).unwrap_or_default();
+            if total >= cost + self.value() {
+                return Ok(coins[..count].to_vec());
+            }
+        }
+        bail!("the wallet cannot pay: after fees its free coins come to {} sat", most.to_sat())
+    }
+
+    fn value(&self) -> Amount {
+        self.outputs.iter().map(|output| output.value).sum()
+    }
+
+    fn dust(&self) -> Amount {
+        self.change.minimal_non_dust()
+    }
+
+    fn weight(&self, coins: usize, has_change: bool) -> Weight {
+        let scripts = self.outputs.iter().map(|output| output.script_pubkey.len());
+        billed(predict_weight(
+            std::iter::repeat_n(InputWeightPrediction::P2WPKH_MAX, coins),
+            scripts.chain(has_change.then(|| self.change.len())),
+        ))
+    }
+}

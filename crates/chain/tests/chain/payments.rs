@@ -1,0 +1,198 @@
+//! A withdrawal that the node has confirmed is paid, once, and for no more than it needs.
+
+use std::collections::HashMap;
+
+use bitcoin::absolute::LockTime;
+use bitcoin::{Address, Amount, FeeRate, Network, ScriptBuf, Transaction, TxIn, Txid};
+use picket_chain::Node;
+use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, GRACE};
+
+use crate::world::{DEPOSIT, PEER, US, World};
+
+impl World {
+    pub fn withdraw(&self, sat: u64, sat_vb: Option<u32>) -> anyhow::Result<Txid> {
+        let to = Address::p2wsh(&ScriptBuf::new(), Network::Regtest);
+        let rate = sat_vb.map(FeeRate::from_sat_per_vb_u32);
+        self.hosts[US].service().withdraw(&to, Amount::from_sat(sat), rate)
+    }
+
+    /// Checks that just these withdrawals of `sat` were paid, but for any whose coin the chain has
+    /// lost. Returns what they took from the wallet.
+    #[track_caller]
+    pub fn check_withdrawals(&self, confirmed: &[Txid], sat: u64) -> u64 {
+        let mut taken = 0;
+        let sent = self.chain.broadcasts().unwrap().into_iter().map(|sent| sent.tx);
+        let is_withdrawal = |tx: &Transaction| {
+            tx.output.iter().any(|output| output.script_pubkey == ScriptBuf::new().to_p2wsh())
+        };
+        let sent: HashMap<_, _> =
+            sent.filter(is_withdrawal).map(|tx| (tx.compute_txid(), tx)).collect();
+        assert_eq!(sent.len(), confirmed.len());
+        for txid in confirmed {
+            if self.is_paid(*txid) {
+                taken += sat + self.chain.transaction(*txid).unwrap().unwrap().fee.to_sat();
+            } else {
+                let mut coins = sent[txid].input.iter().map(|input| input.previous_output.txid);
+                assert!(!coins.all(|coin| self.is_paid(coin)), "{txid} was never paid");
+            }
+        }
+        taken
+    }
+
+    pub fn is_paid(&self, txid: Txid) -> bool {
+        self.chain.transaction(txid).unwrap().is_some_and(|found| found.height.is_some())
+    }
+}
+
+#[test]
+fn a_withdrawal_too_large_to_relay_is_refused_with_an_amount_that_is_not() {
+    let mut world = World::new(false);
+    world.scatter(2_000, 100_000);
+    let refusal = world.withdraw(180_000_000, None).unwrap_err().to_string();
+    let most = refusal.split(' ').filter_map(|word| word.parse().ok()).next_back();
+    let txid = world.withdraw(most.expect(&refusal), None).unwrap();
+    world.block();
+    assert!(world.is_paid(txid) && most > Some(130_000_000));
+}
+
+#[test]
+fn a_strangers_dust_is_not_spent() {
+    let mut world = World::new(false);
+    world.scatter(300, 546);
+    for _ in 0..3 {
+        let txid = world.withdraw(100_000, Some(50)).unwrap();
+        world.block();
+        assert!(world.chain.transaction(txid).unwrap().unwrap().fee.to_sat() < 8_000);
+    }
+}
+
+#[test]
+fn a_strangers_dust_is_neither_cover_nor_reserve() {
+    let mut world = World::open(true);
+    let before = world.hosts[US].view().unwrap().wallet;
+    world.scatter(1_000, 294);
+    assert_eq!(world.hosts[US].view().unwrap().wallet, before);
+    let refusal = world.withdraw(before.to_sat() - 20_000, None).unwrap_err();
+    assert!(refusal.to_string().contains("must keep"), "{refusal}");
+}
+
+/// Spends the coin of the last block, which is then reorganised out while fees rise.
+fn withdraw_and_reorganise(world: &mut World, sat: u64) -> Txid {
+    let txid = world.withdraw(sat, None).unwrap();
+    world.settle();
+    world.set_fees(1, 1, 20);
+    world.chain.reorg(1, Vec::new()).unwrap();
+    world.mine(0);
+    txid
+}
+
+#[test]
+fn the_child_of_a_cooperative_close_leaves_the_withdrawal_that_spends_it() {
+    let mut world = World::open(false);
+    world.hosts[PEER].act(|channel, env, effects| channel.shutdown(env, effects));
+    world.set_fees(1, 20, 1);
+    world.exchange();
+    world.hosts[PEER].crash();
+    world.until_closing();
+    world.mine(COOPERATIVE - 1);
+    world.until("the close", |world| world.spender(world.funding).is_some());
+    world.chain.mine_with(vec![world.spender(world.funding).unwrap().tx]).unwrap();
+    world.mine(0);
+    let txid = withdraw_and_reorganise(&mut world, 7_000_000);
+    world.block();
+    assert!(world.is_paid(txid));
+}
+
+#[test]
+fn a_revived_sweep_leaves_the_withdrawal_that_spends_it() {
+    let mut world = World::open(false);
+    world.hosts[PEER].force_close();
+    world.confirm(world.funding);
+    world.hosts[PEER].crash();
+    world.block();
+    let txid = withdraw_and_reorganise(&mut world, 7_000_000);
+    world.block();
+    assert!(world.is_paid(txid));
+}
+
+#[test]
+fn a_revived_timeout_evicts_the_withdrawal_that_spends_it_only_to_meet_its_deadline() {
+    for block_sat_vb in [1, 20] {
+        let mut world = World::open(false);
+        let payment = world.lock_in(US, 500_000, 20);
+        world.hosts[PEER].crash();
+        world.hosts[US].force_close();
+        let htlc = World::output(&world.confirm(world.funding), 500_000);
+        world.mine_to(payment.expiry);
+        world.confirm(htlc);
+        // It pays too little to pull the timeout into a full block.
+        let txid = world.withdraw(DEPOSIT / 2, Some(block_sat_vb as u32)).unwrap();
+        world.settle();
+        world.set_fees(1, block_sat_vb, block_sat_vb.max(2));
+        world.chain.reorg(1, Vec::new()).unwrap();
+        world.mine(0);
+        world.confirm_by([htlc], payment.expiry.plus(GRACE + 2 * CONFIRM));
+        assert_eq!(world.is_paid(txid), block_sat_vb == 1);
+    }
+}
+
+#[test]
+fn a_successor_whose_shards_are_busy_keeps_the_reserve() {
+    let mut world = World::open(false);
+    (0..20).for_each(|n| _ = world.lock_in(US, 80_000 + n, 100));
+    world.hosts[US].has_busy_shards = true;
+    world.hosts[US].take_over();
+    let refusal = world.withdraw(5_000_000, None).unwrap_err();
+    assert!(refusal.to_string().contains("must keep 1370200 sat"), "{refusal}");
+}
+
+#[test]
+fn an_oversize_withdrawal_from_0_5_0_gives_its_coins_back() {
+    let mut world = World::new(false);
+    world.scatter(1_500, 100_000);
+    let (before, purse) = (world.hosts[US].wallet(), world.hosts[US].service().purse().unwrap());
+    let input = |coin: &picket_chain::Coin| TxIn {
+        previous_output: coin.outpoint,
+        witness: [vec![0; 72], vec![0; 33]].as_slice().into(),
+        ..TxIn::default()
+    };
+    let tx = Transaction {
+        version: bitcoin::transaction::Version::TWO,
+        lock_time: LockTime::from_consensus(world.height().0),
+        input: purse.coins.iter().map(input).collect(),
+        output: vec![purse.coins[0].output.clone()],
+    };
+    world.hosts[US].crash();
+    // `Attempted`, with no key, bid or end, and replacing nothing.
+    let record = (3u8, 0u8, vec![tx], Amount::from_sat(110_000), [0u8; 3]);
+    world.hosts[US].ties.append(&postcard::to_stdvec(&record).unwrap());
+    world.set_fees(1, 2, 1);
+    world.hosts[US].take_over();
+    world.block();
+    assert_eq!(world.hosts[US].wallet(), Amount::ZERO, "it may yet be mined");
+    world.until("the alert", |world| world.hosts[US].service().needs().refused == 1);
+
+    world.set_fees(1, 1, 1);
+    world.block();
+    assert!(before - world.hosts[US].wallet() < Amount::from_sat(200));
+    world.until("its end", |world| world.hosts[US].service().needs().refused == 0);
+}
+
+#[test]
+fn a_revived_child_gives_up_the_coin_that_a_withdrawal_has_taken() {
+    let mut world = World::open(false);
+    let theirs = world.commitment_of(PEER);
+    world.hosts[PEER].crash();
+    world.set_fees(1, 1, 20);
+    world.mine(1);
+    world.hosts[US].force_close();
+    world.settle();
+    world.chain.mine_with(vec![theirs]).unwrap();
+    world.mine(0);
+    let txid = world.withdraw(1_000_000, Some(2)).unwrap();
+    world.settle();
+    world.chain.reorg(1, vec![world.commitment_of(US)]).unwrap();
+    world.mine(0);
+    world.block();
+    assert!(world.is_paid(txid));
+}
