@@ -98,6 +98,13 @@ impl Clients {
         self.unsent.push_back((tag.serial, Waiter { call, since: self.now, what }));
     }
 
+    /// A write of the member's own, which nobody waits for and which always has room.
+    pub fn own_write(&mut self, txn: Txn) -> Bytes {
+        self.serial += 1;
+        let tag = Tag { incarnation: self.incarnation, serial: self.serial };
+        encode(&Command::Write { tag, room_bytes: u64::MAX, txn })
+    }
+
     /// Takes the oldest write that waits for a leader, to give it to the one of `term`.
     pub fn send_write(&mut self, term: u64) -> Option<Bytes> {
         let (serial, Waiter { call, since, what }) = self.unsent.pop_front()?;

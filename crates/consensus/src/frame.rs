@@ -5,10 +5,11 @@
 use bytes::Bytes;
 use picket_kv::{MemberId, Phase};
 use raft::prelude::{Message, MessageType};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::comparison::Sample;
 use crate::disk::raft_id;
+use crate::doubt::Word;
 use crate::pact::Pledge;
 use crate::recovery::{Answer, Question, Standing};
 use crate::settings::Ticks;
@@ -18,7 +19,16 @@ use crate::{Entry, LogId};
 /// One message of a session. Its keys and values come to at most
 /// [`Settings::frame_bytes`](crate::Settings::frame_bytes) and one largest transaction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Frame(pub(crate) Body);
+pub struct Frame(
+    pub(crate) Body,
+    /// 0.5.0 ends its frames before this, and ignores it in ours.
+    #[serde(deserialize_with = "if_present")]
+    pub(crate) Option<Word>,
+);
+
+fn if_present<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Word>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or(None))
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
@@ -111,5 +121,21 @@ impl RaftMessage {
             context: self.context,
             ..Message::default()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clients::encode;
+
+    #[test]
+    fn frames_pass_both_ways_between_this_release_and_one_that_gives_no_word() {
+        let body = Body::Propose { term: 7, data: "write".into() };
+        let word = Some(Word::assumed(true));
+        let (old, new) = (encode(&body), encode(&Frame(body, word)));
+        assert!(matches!(postcard::from_bytes(&new), Ok(Body::Propose { term: 7, .. })));
+        assert_eq!(postcard::from_bytes::<Frame>(&new).unwrap().1, word);
+        assert_eq!(postcard::from_bytes::<Frame>(&old).unwrap().1, None);
     }
 }

@@ -11,6 +11,7 @@
 //! | Nothing from an earlier process of a member counts again | `sessions.rs`, `member/peers.rs` |
 //! | A member votes as if its disk had forgotten nothing | `recovery.rs` |
 //! | One witness may answer for a missing host | `pact.rs` |
+//! | If the store may have lost a write, it says so before it takes another | `doubt.rs` |
 //! | A vote or an acknowledgement waits for the disk | `member/replication.rs` |
 //! | A member votes before it has read all of its disk | `member/loading.rs` |
 //! | Damage is found, and never copied | `machine.rs`, `comparison.rs`, `transfer.rs` |
@@ -18,6 +19,7 @@
 mod clients;
 mod comparison;
 mod disk;
+pub mod doubt;
 mod effect;
 mod election;
 mod frame;

@@ -105,6 +105,10 @@ impl Image {
         self.size_bytes
     }
 
+    pub(crate) fn contains(&self, key: &str) -> bool {
+        self.records.contains_key(key)
+    }
+
     /// Its records in key order, each checked as it is taken.
     pub fn records(&self) -> impl ExactSizeIterator<Item = Result<&Record, Damage>> {
         self.records.values().map(|record| record.checked())

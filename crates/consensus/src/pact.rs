@@ -38,6 +38,13 @@ pub struct Pledge {
     vouches: bool,
 }
 
+impl Pledge {
+    /// Whether it makes or repeats a promise.
+    pub fn promises(&self) -> bool {
+        matches!(self.promise, Promise::Made(_))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Promise {
     /// The sender cannot yet tell what it promised before, or what it has helped to commit.

@@ -16,6 +16,7 @@ use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
 use crate::LogId;
+use crate::doubt::Word;
 use crate::pact::Pact;
 
 /// A term, and the end of a log.
@@ -53,6 +54,7 @@ pub struct Memory {
     durable: LogId,
     has_forgotten: bool,
     pact: Option<Pact>,
+    is_sure: bool,
 }
 
 impl Memory {
@@ -95,13 +97,16 @@ pub struct Recovery {
     id: MemberId,
     floor: Option<Standing>,
     is_whole: bool,
+    /// Whether the floor holds however many disks have forgotten: see [`crate::doubt`].
+    is_sure: bool,
     /// Whether this disk is known to have lost something that it has not got back.
     has_forgotten: bool,
     /// Whether it may have been empty only because the store is new.
     is_new: bool,
     greeted: [bool; 3],
-    /// The latest answer of each member to a question that was asked after both had greeted.
-    answers: [Option<Answer>; 3],
+    /// The latest answer of each member to a question that was asked after both had greeted, and
+    /// whether it was sure.
+    answers: [Option<(Answer, bool)>; 3],
 }
 
 impl Recovery {
@@ -111,6 +116,7 @@ impl Recovery {
             id,
             floor: memory.floor,
             is_whole: false,
+            is_sure: memory.is_sure,
             has_forgotten: memory.has_forgotten || last < memory.durable || last.index == 0,
             is_new: false,
             greeted: [false; 3],
@@ -132,6 +138,16 @@ impl Recovery {
             Some(_) if self.is_whole => Phase::Whole,
             Some(_) => Phase::Behind,
         }
+    }
+
+    /// Whether it is [sure](crate::doubt).
+    pub fn is_sure(&self) -> bool {
+        self.is_sure
+    }
+
+    /// Only for a member that has a floor.
+    pub fn set_sure(&mut self, is_sure: bool) {
+        self.is_sure = is_sure;
     }
 
     /// Once it has a floor, the member must go on in no lower term, with its vote [spent](spent_vote).
@@ -163,7 +179,13 @@ impl Recovery {
     }
 
     /// Takes an answer. `pact` is the one that binds this member, once it has seen that answer.
-    pub fn handle_answer(&mut self, peer: MemberId, answer: Answer, pact: Option<Pact>) {
+    pub fn handle_answer(
+        &mut self,
+        peer: MemberId,
+        answer: Answer,
+        word: Word,
+        pact: Option<Pact>,
+    ) {
         if self.is_whole {
             return;
         }
@@ -171,27 +193,26 @@ impl Recovery {
             && (pact.is_some_and(|pact| pact.witness == peer) || sabotaged("no_inherited_pact"))
             && (answer.standing.last >= promise.last || sabotaged("unripe_pact"))
         {
-            self.lower(Standing {
-                term: answer.standing.term.max(promise.term),
-                ..answer.standing
-            });
+            let floor =
+                Standing { term: answer.standing.term.max(promise.term), ..answer.standing };
+            self.lower(floor, word.answers_surely && word.holds_sure_promise);
         }
         if answer.question.is_fenced {
-            self.answers[peer.index()] = Some(answer);
+            self.answers[peer.index()] = Some((answer, word.answers_surely));
         }
         if sabotaged("no_asking_both") {
-            self.lower(answer.standing);
+            self.lower(answer.standing, word.answers_surely);
         }
         if let [Some(one), Some(other)] = self.id.others().map(|peer| self.answers[peer.index()])
             && !self.knows_two_forgot()
         {
-            self.lower(one.standing.covering(other.standing));
+            self.lower(one.0.standing.covering(other.0.standing), one.1 && other.1);
         }
     }
 
     /// Whether two disks have lost data, so that the third may lack a commit too.
     pub fn knows_two_forgot(&self) -> bool {
-        let others = self.answers.iter().flatten().filter(|answer| answer.has_forgotten);
+        let others = self.answers.iter().flatten().filter(|(answer, _)| answer.has_forgotten);
         others.count() + usize::from(self.counts_as_loss()) >= 2 && !sabotaged("no_count_of_losses")
     }
 
@@ -202,7 +223,7 @@ impl Recovery {
 
     /// Takes a floor on an operator's word.
     pub fn assume(&mut self, floor: Standing) {
-        self.floor = Some(floor);
+        (self.floor, self.is_sure) = (Some(floor), sabotaged("operator_makes_sure"));
     }
 
     /// The disk has everything up to `durable`. Another disk may forget once this member is whole,
@@ -220,7 +241,13 @@ impl Recovery {
             true => Standing { term: floor.term.max(durable.term), ..durable },
             false => floor.covering(durable),
         });
-        Memory { floor, durable: durable.last, has_forgotten: self.has_forgotten, pact }
+        Memory {
+            floor,
+            durable: durable.last,
+            has_forgotten: self.has_forgotten,
+            pact,
+            is_sure: self.is_sure,
+        }
     }
 
     fn counts_as_loss(&self) -> bool {
@@ -228,8 +255,11 @@ impl Recovery {
     }
 
     /// Each floor is enough by itself, so the least will do. The first one's term has been adopted.
-    fn lower(&mut self, floor: Standing) {
+    fn lower(&mut self, floor: Standing, is_sure: bool) {
         let known = self.floor.get_or_insert(floor);
+        let stays_sure = floor.last >= known.last || is_sure || sabotaged("lowered_floor_is_sure");
+        let becomes_sure = is_sure && floor.last <= known.last && floor.term <= known.term;
+        self.is_sure = self.is_sure && stays_sure || becomes_sure;
         known.last = known.last.min(floor.last);
     }
 }

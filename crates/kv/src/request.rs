@@ -12,6 +12,12 @@ pub const LARGEST_TXN_BYTES: usize = 4 << 20;
 /// A read ends with the item that takes its keys and values past this.
 pub const LARGEST_ANSWER_BYTES: usize = 8 << 20;
 
+/// The store puts this key when it may have lost a committed write, before it takes another. A client
+/// that must not act on an old state names it in [`Txn::absent`], and deletes it once it has taken note.
+pub const DOUBT_KEY: &str = "picket/doubt";
+/// The store puts this key once all three members run a release that puts [`DOUBT_KEY`].
+pub const REPORTS_DOUBT_KEY: &str = "picket/cluster-reports-doubt";
+
 /// A key and its value.
 pub type Pair = (String, Bytes);
 

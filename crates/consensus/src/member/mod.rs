@@ -1,5 +1,6 @@
 //! One member: raft-rs, with the recovery rules in front of it.
 
+mod doubting;
 mod leading;
 mod loading;
 mod orders;
@@ -19,6 +20,7 @@ use self::syncing::Syncing;
 use crate::clients::Clients;
 use crate::comparison::Comparison;
 use crate::disk::{member_id, raft_id};
+use crate::doubt::Doubts;
 use crate::election::Election;
 use crate::frame::Body;
 use crate::log::Log;
@@ -35,6 +37,11 @@ pub struct Member {
     node: RawNode<Log>,
     recovery: Recovery,
     pacts: Pacts,
+    doubts: Doubts,
+    /// Which members were last heard to run a release that reports doubt.
+    gives_word: [bool; 3],
+    /// Whether this leader has seen to it that the store says so.
+    has_declared: bool,
     sessions: Sessions,
     election: Election,
     leading: Leading,
@@ -78,6 +85,9 @@ impl Member {
             node,
             recovery: Recovery::new(id, standing.last, memory),
             pacts: Pacts::new(id, memory.pact()),
+            doubts: Doubts::default(),
+            gives_word: [false; 3],
+            has_declared: false,
             sessions: Sessions::new(settings.missing_ticks()),
             election: Election::new(settings.failover_ticks(), id.index() as Ticks),
             leading: Leading::default(),
@@ -128,6 +138,7 @@ impl Member {
     /// What the process must now do, in order.
     pub fn poll(&mut self) -> Vec<Effect> {
         if self.damage.is_none() {
+            self.tend_doubt();
             self.send_writes();
             self.advance();
             self.release_synced();
@@ -177,7 +188,7 @@ impl Member {
 
     fn send(&mut self, to: MemberId, body: Body) {
         if self.sessions.is_greeted(to) {
-            self.effects.push(Effect::Send(to, Frame(body)));
+            self.effects.push(Effect::Send(to, Frame(body, Some(self.word_for(to)))));
         }
     }
 

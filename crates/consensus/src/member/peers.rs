@@ -7,6 +7,7 @@ use raft::Progress;
 use super::Member;
 use crate::comparison::Sample;
 use crate::disk::{member_id, raft_id};
+use crate::doubt::Word;
 use crate::frame::{Body, Report};
 use crate::recovery::Answer;
 use crate::settings::ticks;
@@ -29,8 +30,9 @@ impl Member {
             self.void_acknowledgements(peer);
         }
         self.pacts.handle_session(peer);
+        self.doubts.handle_session(peer);
         self.comparison.forget(peer);
-        self.effects.push(Effect::Send(peer, Frame(Body::Hello)));
+        self.effects.push(Effect::Send(peer, Frame(Body::Hello, Some(self.word_for(peer)))));
         true
     }
 
@@ -45,10 +47,11 @@ impl Member {
     }
 
     /// A frame has come. Those of one session must come in order, with none left out.
-    pub fn handle_frame(&mut self, peer: MemberId, session: SessionId, Frame(body): Frame) {
+    pub fn handle_frame(&mut self, peer: MemberId, session: SessionId, Frame(body, word): Frame) {
         if self.damage.is_some() || !self.sessions.hear(peer, session) {
             return;
         }
+        let word = self.hear_word(peer, word);
         match body {
             Body::Hello => {
                 self.recovery.handle_greeting(peer);
@@ -60,11 +63,12 @@ impl Member {
                 let answer = self.recovery.answer(question, self.standing(), self.pacts.held(peer));
                 self.send(peer, Body::Tell(answer));
             }
-            Body::Tell(answer) => self.handle_answer(peer, answer),
-            Body::Report(report) => self.handle_report(peer, report),
+            Body::Tell(answer) => self.handle_answer(peer, answer, word),
+            Body::Report(report) => self.handle_report(peer, report, word),
             _ if !self.works_with(peer) => {}
             Body::Raft(message) => {
                 if let Some(message) = message.unpack(peer, self.id()) {
+                    self.weigh(peer, word, &message);
                     self.step(peer, message);
                 }
             }
@@ -74,7 +78,10 @@ impl Member {
                 }
             }
             Body::Lead => self.consider_passing_lead(peer),
-            Body::Part(part) => self.handle_part(peer, part),
+            Body::Part(part) => {
+                self.weigh_leader(word, part.term);
+                self.handle_part(peer, part);
+            }
             Body::NextPart => self.send_part(peer),
         }
     }
@@ -149,20 +156,23 @@ impl Member {
         *raft.mut_prs().get_mut(raft_id(peer)).expect("the membership is fixed") = fresh;
     }
 
-    fn handle_answer(&mut self, peer: MemberId, answer: Answer) {
+    fn handle_answer(&mut self, peer: MemberId, answer: Answer, word: Word) {
         let phase = self.phase();
         self.pacts.inherit(peer, phase, answer.promise());
-        self.recovery.handle_answer(peer, answer, self.pacts.own());
+        self.recovery.handle_answer(peer, answer, word, self.pacts.own());
         if phase == Phase::Asking {
             self.adopt_floor();
         }
     }
 
-    fn handle_report(&mut self, peer: MemberId, report: Report) {
+    fn handle_report(&mut self, peer: MemberId, report: Report, word: Word) {
         self.sessions.set_report(peer, report);
         self.sessions.inherit_silence(self.id().third(peer), report.third_missing.unwrap_or(0));
         let (before, ignored) = (self.pacts.clone(), self.pacts.ignored());
         self.pacts.handle_pledge(peer, report.pledge);
+        if report.pledge.promises() {
+            self.doubts.handle_promise(peer, word);
+        }
         if let Some(ignored) = ignored.filter(|_| self.pacts.own().is_none()) {
             self.void_acknowledgements(ignored);
         }

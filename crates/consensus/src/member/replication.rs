@@ -72,6 +72,7 @@ impl Member {
         let before = vote(&self.node.raft);
         // It fails only for messages that members do not send.
         _ = self.node.step(message);
+        self.tend_doubt();
         let raft = &self.node.raft;
         if vote(raft) != before
             && raft.leader_id == raft::INVALID_ID

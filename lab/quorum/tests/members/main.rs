@@ -1,6 +1,7 @@
 //! What the members do in each named case, in simulated time.
 
 mod damage;
+mod doubt;
 mod fixture;
 mod leadership;
 mod loading;

@@ -7,6 +7,9 @@ use std::{env, fs};
 
 const LOST: &str = "not true that no write is lost";
 const LED_TWICE: &str = "not true that no term is led twice";
+const HIDDEN: &str = "not true that no loss is hidden";
+const BOTH_COPIES: &str =
+    "model::doubt::one_copy_of_a_write_goes_back_under_its_parent_and_the_other_without";
 const STORM: &str = "sabotage::storm";
 
 /// Each fault, a test that it must fail, and what that test must then say.
@@ -21,7 +24,9 @@ macro_rules! caught {
 }
 
 caught! {
+    any_promise_is_sure: "model::doubt::a_pact_after_both_copies_went_back", HIDDEN;
     disk_keeps_vote: "model::a_backup_with_a_vote_that_was_since_forgotten", LED_TWICE;
+    lowered_floor_is_sure: BOTH_COPIES, HIDDEN;
     no_asking_again: "model::a_floor_that_names_an_entry_that_is_gone", "that the store resumes";
     no_asking_both: "model::a_follower_that_has_not_synced", LOST;
     no_count_of_losses: "waits::two_empty_disks_wait_and_three_are_no_store", "right: None";
@@ -33,18 +38,24 @@ caught! {
     no_ignoring: "model::a_pact_and_two_power_losses", LOST;
     no_inherited_pact: "model::a_pact_and_two_power_losses", LOST;
     no_letting_go: "model::a_pact_and_two_power_losses", LOST;
+    no_notice: BOTH_COPIES, HIDDEN;
     no_raising_term: "model::an_election", LED_TWICE;
     no_record_checksum: STORM, "panicked";
     no_spending_vote: "model::an_election", LED_TWICE;
     no_voiding_acks: STORM, "panicked";
     no_waiting_for_sync: STORM, "a quorum could";
+    old_notice_clears: "model::doubt::two_go_back_behind_a_leader_that_has_cleared_them_once", HIDDEN;
+    operator_makes_sure: "doubt::an_operators_word_is_reported", "the loss is hidden";
     override_ends_pact: "waits::an_override_ends_no_pact", "a quorum could";
     pact_before_whole: "model::a_pact_at_any_moment", LOST;
     parent_forgets_pact: "model::a_pact_at_any_moment", LOST;
     parent_trusts_disk: "model::a_follower_that_has_not_synced", LOST;
     read_tag_reused:
         "requests::late_heartbeat_answers_do_not_let_a_deposed_leader_serve_a_read", "is stale";
+    sure_while_behind: BOTH_COPIES, HIDDEN;
     unripe_pact: "model::a_pact_at_any_moment", LOST;
+    unsure_leader_counts: BOTH_COPIES, HIDDEN;
+    unsure_supporter_counts: BOTH_COPIES, HIDDEN;
     whole_before_term: "model::a_term_that_only_two_disks_know", LED_TWICE;
 }
 

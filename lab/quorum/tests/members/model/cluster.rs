@@ -1,5 +1,6 @@
 //! Three hosts, their sessions, and what each step does to them.
 
+use picket_consensus::doubt::{Doubts, Word};
 use picket_consensus::pact::{Pacts, Pledge};
 use picket_consensus::recovery::{Answer, Question};
 use picket_consensus::{LogId, Memory};
@@ -63,6 +64,7 @@ pub struct Message {
     pub from: MemberId,
     pub to: MemberId,
     body: Body,
+    word: Word,
 }
 
 impl Message {
@@ -88,6 +90,12 @@ pub struct Cluster {
     pub backup: Option<(MemberId, Disk)>,
     committed: Log,
     has_forked: bool,
+    /// Whether a leader has committed over a lost write, with no notice of doubt after the loss.
+    pub hides_a_loss: bool,
+    /// Whether members follow the rules for doubt. Its notices multiply the states.
+    minds_doubt: bool,
+    /// The log that was committed before the last fork, until a notice has committed after it.
+    lost: Option<Log>,
     /// A bit for each term.
     led: u16,
     has_led_twice: bool,
@@ -99,12 +107,13 @@ pub fn pairs() -> impl Iterator<Item = (MemberId, MemberId)> {
 
 impl Cluster {
     /// All three are whole and have one entry, and the first leads.
-    pub fn new() -> Self {
+    pub fn new(minds_doubt: bool) -> Self {
         let disk = Disk { term: 1, vote: Some(MemberId::ALL[0]), log: Log::default().and(1) };
         let mut hosts = MemberId::ALL.map(|id| Host::start(id, disk, Memory::default(), false));
         for host in &mut hosts {
             host.trust_disk();
             host.check_disk();
+            host.recovery.set_sure(minds_doubt);
         }
         hosts[0].role = Role::Leader([0; 3]);
         Self {
@@ -114,6 +123,9 @@ impl Cluster {
             backup: None,
             committed: disk.log,
             has_forked: false,
+            hides_a_loss: false,
+            minds_doubt,
+            lost: None,
             led: 1 << 1,
             has_led_twice: false,
         }
@@ -226,17 +238,28 @@ impl Cluster {
 
     /// Changes a host, and draws what follows for its phase and for the commits.
     fn change(&mut self, id: MemberId, change: impl FnOnce(&mut Host)) {
+        let covers = MemberId::ALL.map(|peer| peer != id && self.is_connected(id, peer));
         let host = &mut self.hosts[id.index()];
         change(host);
         host.check_disk();
+        if self.minds_doubt {
+            host.tend_doubt(covers);
+        } else {
+            host.doubts = Doubts::default();
+        }
         let Role::Leader(acked) = &mut host.role else { return };
         let mut counts = *acked;
         counts[id.index()] = host.disk.log.len;
         counts.sort();
         let log = host.now.log.prefix(counts[1]);
         if log.term() == host.now.term && !self.committed.starts_with(log) {
-            self.has_forked |= !log.starts_with(self.committed);
+            if !log.starts_with(self.committed) {
+                (self.has_forked, self.lost) = (true, Some(self.committed));
+            }
+            self.hides_a_loss |= self.lost.is_some_and(|it| !host.now.log.has_notice_beyond(it));
+            self.lost.take_if(|lost| log.has_notice_beyond(*lost));
             self.committed = log;
+            host.doubts.handle_commit(log.len.into(), &mut host.recovery);
         }
         for len in
             acked.iter_mut().filter(|it| self.committed.starts_with(host.now.log.prefix(**it)))
@@ -263,6 +286,7 @@ impl Cluster {
                 acked[peer.index()] = 0;
             }
             host.pacts.handle_session(peer);
+            host.doubts.handle_session(peer);
             if host.phase() != Phase::Whole {
                 host.recovery.handle_greeting(peer);
             }
@@ -282,7 +306,7 @@ impl Cluster {
             (Request::Append(len), Role::Leader(_), _) => Body::Append(term, log.prefix(len)),
             _ => return,
         };
-        self.post(Message { from, to, body }, timing);
+        self.post(Message { from, to, body, word: host.word(to) }, timing);
     }
 
     fn oldest(&self, from: MemberId, to: MemberId) -> Option<usize> {
@@ -302,15 +326,20 @@ impl Cluster {
         }
     }
 
-    fn deliver(&mut self, Message { from, to, body }: Message, timing: Timing) {
+    fn deliver(&mut self, Message { from, to, body, word }: Message, timing: Timing) {
         let (mut reply, mut elected) = (None, 0);
         self.change(to, |host| match body {
             Body::Ask(question) => {
                 let answer = host.recovery.answer(question, host.standing(), host.pacts.held(from));
                 reply = Some(Body::Tell(answer));
             }
-            Body::Tell(answer) => host.handle_answer(from, answer),
-            Body::Pledge(pledge) => host.pacts.handle_pledge(from, pledge),
+            Body::Tell(answer) => host.handle_answer(from, answer, word),
+            Body::Pledge(pledge) => {
+                host.pacts.handle_pledge(from, pledge);
+                if pledge.promises() {
+                    host.doubts.handle_promise(from, word);
+                }
+            }
             _ if !host.works_with(from) => {}
             Body::RequestVote(term, last)
                 if term >= host.now.term && host.recovery.admits(last) =>
@@ -323,12 +352,14 @@ impl Cluster {
             }
             // A candidate counts no vote before it has synced its own.
             Body::Vote(term) if (term, host.role) == (host.now.term, Role::Candidate) => {
+                host.doubts.handle_supporter(from, word, &mut host.recovery);
                 (host.disk, host.role, elected) = (host.now, Role::Leader([0; 3]), 1 << term);
                 host.now.log = host.now.log.and(term);
             }
             Body::Append(term, log) if term >= host.now.term => {
                 host.raise_term(term);
                 host.role = Role::Follower;
+                Doubts::handle_leader(word, &mut host.recovery);
                 if !host.now.log.starts_with(log) {
                     host.now.log = log;
                 }
@@ -336,6 +367,7 @@ impl Cluster {
             }
             Body::Ack(term, len) if term == host.now.term => {
                 if let Role::Leader(acked) = &mut host.role {
+                    host.doubts.handle_supporter(from, word, &mut host.recovery);
                     acked[from.index()] = len.max(acked[from.index()]);
                 }
             }
@@ -348,6 +380,6 @@ impl Cluster {
             self.take(Action::Sync(to));
         }
         let timing = if timing == Timing::LateReply { Timing::LateRequest } else { Timing::Prompt };
-        self.post(Message { from: to, to: from, body }, timing);
+        self.post(Message { from: to, to: from, body, word: self.host(to).word(from) }, timing);
     }
 }

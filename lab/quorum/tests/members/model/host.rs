@@ -1,5 +1,6 @@
 //! One member of a small Raft, behind the production [`Recovery`] and [`Pacts`].
 
+use picket_consensus::doubt::{Doubts, Word};
 use picket_consensus::pact::Pacts;
 use picket_consensus::recovery::{Answer, Recovery, Standing, spent_vote};
 use picket_consensus::{LogId, Memory};
@@ -8,7 +9,9 @@ use picket_kv::{MemberId, Phase};
 /// The term of each entry. That names it, since no term may be led twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Log {
-    terms: [u8; 7],
+    terms: [u8; 12],
+    /// A bit for each entry that is a notice of doubt.
+    notices: u16,
     pub len: u8,
 }
 
@@ -27,12 +30,21 @@ impl Log {
 
     pub fn prefix(mut self, len: u8) -> Self {
         self.terms[len.into()..].fill(0);
-        Self { len, ..self }
+        Self { len, notices: self.notices & ((1 << len) - 1), ..self }
     }
 
     pub fn and(mut self, term: u8) -> Self {
         self.terms[usize::from(self.len)] = term;
         Self { len: self.len + 1, ..self }
+    }
+
+    pub fn and_notice(self, term: u8) -> Self {
+        Self { notices: self.notices | 1 << self.len, ..self.and(term) }
+    }
+
+    /// Whether it has a notice that `other` lacks.
+    pub fn has_notice_beyond(&self, other: Self) -> bool {
+        self.notices >> self.shared_with(other).len != 0
     }
 
     pub fn starts_with(&self, other: Self) -> bool {
@@ -70,6 +82,7 @@ pub struct Host {
     pub role: Role,
     pub recovery: Recovery,
     pub pacts: Pacts,
+    pub doubts: Doubts,
     /// Whether its disk has forgotten something, and the member has not been whole since.
     pub has_forgotten: bool,
 }
@@ -79,7 +92,8 @@ impl Host {
         let disk = Disk { vote: spent_vote(id, disk.vote), ..disk };
         let recovery = Recovery::new(id, disk.log.id(), memory);
         let (role, pacts) = (Role::Follower, Pacts::new(id, memory.pact()));
-        let mut host = Self { id, now: disk, disk, role, recovery, pacts, has_forgotten };
+        let doubts = Doubts::default();
+        let mut host = Self { id, now: disk, disk, role, recovery, pacts, doubts, has_forgotten };
         host.adopt_floor();
         host
     }
@@ -120,10 +134,24 @@ impl Host {
         self.adopt_floor();
     }
 
-    pub fn handle_answer(&mut self, peer: MemberId, answer: Answer) {
+    pub fn word(&self, peer: MemberId) -> Word {
+        self.doubts.word(peer, &self.recovery, self.now.log.id())
+    }
+
+    /// Follows every step. `covers` names the members that it has a session with.
+    pub fn tend_doubt(&mut self, covers: [bool; 3]) {
+        if !matches!(self.role, Role::Leader(_)) {
+            self.doubts.handle_not_leading();
+        } else if self.doubts.is_notice_due(&self.recovery) {
+            self.now.log = self.now.log.and_notice(self.now.term);
+            self.doubts.handle_notice(self.now.log.len.into(), covers);
+        }
+    }
+
+    pub fn handle_answer(&mut self, peer: MemberId, answer: Answer, word: Word) {
         let phase = self.phase();
         self.pacts.inherit(peer, phase, answer.promise());
-        self.recovery.handle_answer(peer, answer, self.pacts.own());
+        self.recovery.handle_answer(peer, answer, word, self.pacts.own());
         if phase == Phase::Asking {
             self.adopt_floor();
         }
@@ -135,9 +163,11 @@ impl Host {
         self.recovery.handle_durable(durable);
         if before != Phase::Whole && self.phase() == Phase::Whole {
             let term = self.recovery.term_to_adopt().filter(|term| *term > durable.term);
+            let is_sure = self.recovery.is_sure();
             self.recovery = Recovery::new(self.id, durable.last, Memory::default());
             self.recovery.assume(Standing { term: term.unwrap_or(0), ..Standing::default() });
             self.recovery.handle_durable(durable);
+            self.recovery.set_sure(is_sure);
             self.has_forgotten = false;
         }
     }

@@ -108,9 +108,56 @@ fn a_backup_with_a_vote_that_was_since_forgotten() {
     Bounds { elections: 1, crashes: 1, ..NONE }.check_after(&opening);
 }
 
+/// Any disks forget, also two at once.
+mod doubt {
+    use super::cluster::Action::{Connect, Sync};
+    use super::cluster::Request::Append;
+    use super::*;
+
+    /// A write has committed on A and B, and C lags.
+    pub const WRITTEN: [Action; 3] = [Write(A), Sync(A), Send(A, B, Append(2), Prompt)];
+
+    /// Two lose power and come back with `disk`, and each gets a floor from the others.
+    fn power_cut(ids: [MemberId; 2], disk: Option<Disk>) -> Vec<Action> {
+        let asks = |id: MemberId| id.others().map(|peer| Send(id, peer, Ask, Prompt));
+        let sessions = [Connect(A, B), Connect(A, C), Connect(B, C)];
+        [&ids.map(|id| PowerLoss(id, disk))[..], &sessions, ids.map(asks).as_flattened()].concat()
+    }
+
+    #[test]
+    fn one_copy_of_a_write_goes_back_under_its_parent_and_the_other_without() {
+        let lost = [Crash(A, first_disk()), PowerLoss(B, first_disk())];
+        Bounds { elections: 2, ..NONE }.check_doubt_after(&[&WRITTEN[..], &lost].concat());
+    }
+
+    #[test]
+    fn a_pact_after_both_copies_went_back() {
+        let lost = power_cut([A, B], first_disk());
+        let opening = [&WRITTEN[..], &lost, &pacts(&[(B, C)]), &[PowerLoss(B, None)]].concat();
+        Bounds { elections: 1, ..NONE }.check_doubt_after(&opening);
+    }
+
+    #[test]
+    fn two_go_back_behind_a_leader_that_has_cleared_them_once() {
+        let cleared =
+            [Append(1), Append(2), Append(2)].map(|it| [B, C].map(|to| Send(A, to, it, Prompt)));
+        let elected = [Stand(B), Send(B, C, Vote, Prompt), Send(B, C, Append(3), Prompt), Sync(B)];
+        let old = Disk { term: 1, vote: None, log: Log::default().and(1).and_notice(1) };
+        let (first, second) = (power_cut([B, C], None), power_cut([B, C], Some(old)));
+        let opening = [&first[..], cleared.as_flattened(), &elected, &second].concat();
+        Bounds { writes: 1, elections: 1, ..NONE }.check_doubt_after(&opening);
+    }
+}
+
 /// These are for `make simulate`.
 mod large {
     use super::*;
+
+    #[test]
+    #[ignore = "takes a minute or more"]
+    fn any_two_restarts_on_any_disks_hide_no_loss() {
+        ELECTION.check_doubt_after(&doubt::WRITTEN);
+    }
 
     #[test]
     #[ignore = "takes a minute or more"]

@@ -33,20 +33,39 @@ pub struct Bounds {
 
 type State = (Cluster, Bounds);
 
-struct Search(State);
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Forgetting {
+    OneDiskAtATime,
+    AnyDisks,
+}
+
+struct Search(State, Forgetting);
 
 impl Bounds {
     /// Searches from the end of `opening`, whose steps do not count against the bounds.
     #[track_caller]
     pub fn check_after(self, opening: &[Action]) {
-        let mut cluster = Cluster::new();
+        self.check(opening, Forgetting::OneDiskAtATime);
+    }
+
+    /// The same while any disks forget at any time. Writes are then lost, but never in silence.
+    #[track_caller]
+    pub fn check_doubt_after(self, opening: &[Action]) {
+        self.check(opening, Forgetting::AnyDisks);
+    }
+
+    #[track_caller]
+    fn check(self, opening: &[Action], forgetting: Forgetting) {
+        let mut cluster = Cluster::new(forgetting == Forgetting::AnyDisks);
         for action in opening {
-            assert!(steps(&cluster).contains(action), "{action:?} is not possible");
+            assert!(steps(&cluster, forgetting).contains(action), "{action:?} is not possible");
             cluster.take(*action);
         }
         let threads = std::env::var("MODEL_THREADS").map_or(1, |it| it.parse().expect("a number"));
-        let checker =
-            Search((cluster, self)).checker().threads(threads).finish_when(HasDiscoveries::Any);
+        let checker = Search((cluster, self), forgetting)
+            .checker()
+            .threads(threads)
+            .finish_when(HasDiscoveries::Any);
         let checker = checker.spawn_bfs().join();
         println!("{} states", checker.unique_state_count());
         if let Some((promise, path)) = checker.discoveries().into_iter().next() {
@@ -58,8 +77,9 @@ impl Bounds {
 
 /// What a member's disk may turn into, unless another has forgotten: any shorter log with any
 /// lower term, down to an empty disk, or a backup.
-fn old_disks(cluster: &Cluster, id: MemberId) -> Vec<Disk> {
-    if id.others().iter().any(|other| cluster.host(*other).has_forgotten) {
+fn old_disks(cluster: &Cluster, id: MemberId, forgetting: Forgetting) -> Vec<Disk> {
+    let is_second = id.others().iter().any(|other| cluster.host(*other).has_forgotten);
+    if is_second && forgetting == Forgetting::OneDiskAtATime {
         return Vec::new();
     }
     let disk = cluster.host(id).disk;
@@ -69,14 +89,14 @@ fn old_disks(cluster: &Cluster, id: MemberId) -> Vec<Disk> {
     earlier.chain(cluster.backup.filter(|(of, _)| *of == id).map(|(_, disk)| disk)).collect()
 }
 
-fn steps(cluster: &Cluster) -> Vec<Action> {
+fn steps(cluster: &Cluster, forgetting: Forgetting) -> Vec<Action> {
     let mut actions = Vec::new();
-    MemberId::ALL.into_iter().for_each(|id| own_steps(cluster, id, &mut actions));
+    MemberId::ALL.into_iter().for_each(|id| own_steps(cluster, id, forgetting, &mut actions));
     pairs().for_each(|(from, to)| shared_steps(cluster, from, to, &mut actions));
     actions
 }
 
-fn own_steps(cluster: &Cluster, id: MemberId, actions: &mut Vec<Action>) {
+fn own_steps(cluster: &Cluster, id: MemberId, forgetting: Forgetting, actions: &mut Vec<Action>) {
     let host = cluster.host(id);
     let leads = matches!(host.role, Role::Leader(_));
     let may_confirm = host.phase() == Phase::Asking
@@ -93,7 +113,7 @@ fn own_steps(cluster: &Cluster, id: MemberId, actions: &mut Vec<Action>) {
         (witness.is_some_and(|it| cluster.is_off(it)), Action::WitnessIsOff(id)),
     ];
     actions.extend(steps.into_iter().filter_map(|(is_possible, step)| is_possible.then_some(step)));
-    for disk in old_disks(cluster, id).into_iter().map(Some).chain([None]) {
+    for disk in old_disks(cluster, id, forgetting).into_iter().map(Some).chain([None]) {
         actions.extend([Action::Crash(id, disk), Action::PowerLoss(id, disk)]);
     }
 }
@@ -169,7 +189,7 @@ impl Model for Search {
     }
 
     fn actions(&self, (cluster, _): &State, actions: &mut Vec<Action>) {
-        *actions = steps(cluster);
+        *actions = steps(cluster, self.1);
     }
 
     fn next_state(&self, (before, left): &State, action: Action) -> Option<State> {
@@ -184,6 +204,11 @@ impl Model for Search {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        if self.1 == Forgetting::AnyDisks {
+            return vec![Property::<Self>::always("no loss is hidden", |_, (it, _)| {
+                !it.hides_a_loss
+            })];
+        }
         vec![
             Property::<Self>::always("no write is lost", |_, (it, _)| !it.loses_a_write()),
             Property::<Self>::always("no term is led twice", |_, (it, _)| !it.leads_twice()),

@@ -1,0 +1,67 @@
+//! The writes that a leader makes by itself, by the rules of [`crate::doubt`].
+
+use bytes::Bytes;
+use picket_kv::{DOUBT_KEY, MemberId, Phase, REPORTS_DOUBT_KEY, Txn};
+use raft::StateRole;
+use raft::prelude::Message;
+use raft::prelude::MessageType::{MsgAppend, MsgHeartbeat};
+
+use super::Member;
+use crate::doubt::{Doubts, Word};
+
+impl Member {
+    pub(super) fn word_for(&self, peer: MemberId) -> Word {
+        self.doubts.word(peer, &self.recovery, self.standing().last)
+    }
+
+    /// What a frame from `peer` says, or stands for if it comes from 0.5.0.
+    pub(super) fn hear_word(&mut self, peer: MemberId, word: Option<Word>) -> Word {
+        self.gives_word[peer.index()] = word.is_some();
+        let is_whole = || self.sessions.report(peer).is_some_and(|it| it.phase == Phase::Whole);
+        word.unwrap_or_else(|| Word::assumed(is_whole()))
+    }
+
+    /// Comes before `message` is stepped.
+    pub(super) fn weigh(&mut self, peer: MemberId, word: Word, message: &Message) {
+        if [MsgAppend, MsgHeartbeat].contains(&message.msg_type) {
+            self.weigh_leader(word, message.term);
+        } else if [StateRole::Candidate, StateRole::Leader].contains(&self.node.raft.state) {
+            self.doubts.handle_supporter(peer, word, &mut self.recovery);
+        }
+    }
+
+    pub(super) fn weigh_leader(&mut self, word: Word, term: u64) {
+        if term >= self.node.raft.term {
+            Doubts::handle_leader(word, &mut self.recovery);
+        }
+    }
+
+    /// Comes after every step, and before any client's write is proposed.
+    pub(super) fn tend_doubt(&mut self) {
+        if !self.is_leader() {
+            self.has_declared = false;
+            return self.doubts.handle_not_leading();
+        }
+        if self.doubts.is_notice_due(&self.recovery) {
+            self.node.raft.abort_leader_transfer();
+            let covers = MemberId::ALL.map(|peer| self.sessions.is_greeted(peer));
+            self.doubts.handle_notice(self.standing().last.index + 1, covers);
+            self.put(DOUBT_KEY);
+        }
+        self.doubts.handle_commit(self.node.raft.raft_log.committed, &mut self.recovery);
+
+        let all_report = self.id().others().iter().all(|peer| self.gives_word[peer.index()]);
+        if all_report && !self.has_declared && !self.is_loading() && self.takes_proposals() {
+            self.has_declared = true;
+            if !self.image().contains(REPORTS_DOUBT_KEY) {
+                self.put(REPORTS_DOUBT_KEY);
+            }
+        }
+    }
+
+    fn put(&mut self, key: &str) {
+        let txn = Txn { puts: vec![(key.into(), Bytes::new())], ..Txn::default() };
+        let data = self.clients.own_write(txn);
+        self.propose(data);
+    }
+}

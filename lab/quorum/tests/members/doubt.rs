@@ -1,0 +1,107 @@
+//! After which restarts the store says that it may have lost a write.
+
+use picket_consensus::Order;
+use picket_kv::{DOUBT_KEY, MemberId, REPORTS_DOUBT_KEY, Request, Response, Txn};
+use picket_quorum::{Disk, Stop, ms};
+
+use crate::fixture::{A_WHILE, FOR_GOOD, Store, in_every_order, put};
+
+/// Whether a write that must not commit in doubt is turned down. The notice is then taken away.
+fn takes_notice(store: &mut Store, through: MemberId) -> bool {
+    let careful = Txn { absent: vec![DOUBT_KEY.into()], ..put("state", "acted on") };
+    let response = loop {
+        match store.write(through, careful.clone()) {
+            Response::Failed => assert!(store.quorum.now() < ms(60_000), "there is no quorum"),
+            response => break response,
+        }
+    };
+    let delete = Some(DOUBT_KEY.into()..format!("{DOUBT_KEY}\0"));
+    store.wait(ms(500));
+    assert_eq!(store.write(through, Txn { delete, ..Txn::default() }), Response::Committed);
+    response != Response::Committed
+}
+
+/// Runs `test` on a store whose founding has been taken note of.
+fn on_a_sure_store(test: impl Fn(&mut Store, [MemberId; 3])) {
+    in_every_order(|store, members| {
+        assert!(takes_notice(store, members[0]), "only disks speak for a new store");
+        assert!(store.value(members[0], REPORTS_DOUBT_KEY).is_some());
+        test(store, members);
+    });
+}
+
+#[test]
+fn two_disks_that_go_back_behind_a_member_that_was_cut_off_are_reported_once() {
+    on_a_sure_store(|store, [cut_off, a, b]| {
+        store.quorum.expect_loss();
+        store.quorum.cut_off(cut_off, ms(1_000));
+        store.commits_within(a, ms(900));
+        for id in [a, b] {
+            store.quorum.stop_regardless(id, Stop::PowerLoss, Disk::Old, ms(1_000));
+        }
+        store.wait(ms(1_000));
+        assert!(takes_notice(store, cut_off), "the loss is hidden");
+        store.quorum.stop(store.leader(), Stop::Crash, Disk::Sound, ms(0));
+        store.wait(ms(500));
+        assert!(!takes_notice(store, cut_off));
+    });
+}
+
+#[test]
+fn an_operators_word_is_reported() {
+    for order in [Order::DiskNotRestored, Order::AcceptDataLoss] {
+        on_a_sure_store(|store, [gone, restarted, other]| {
+            store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+            store.quorum.stop(restarted, Stop::PowerLoss, Disk::Sound, ms(0));
+            store.wait(A_WHILE);
+            store.quorum.order(restarted, order).unwrap();
+            assert!(takes_notice(store, other), "the loss is hidden");
+        });
+    }
+}
+
+#[test]
+fn restarts_in_turn_and_crashes_together_raise_no_doubt() {
+    on_a_sure_store(|store, members| {
+        for how in [Stop::Reboot, Stop::PowerLoss, Stop::Crash] {
+            for (id, disk) in members.into_iter().zip([Disk::Sound, Disk::Old, Disk::Wiped]) {
+                store.quorum.stop(id, how, disk, ms(100));
+                store.heals();
+            }
+        }
+        members.into_iter().for_each(|id| store.quorum.stop(id, Stop::Crash, Disk::Sound, ms(0)));
+        store.wait(ms(500));
+        assert!(!takes_notice(store, members[0]));
+    });
+}
+
+#[test]
+fn with_one_host_gone_a_goodbye_or_a_pact_raises_no_doubt() {
+    on_a_sure_store(|store, [gone, a, b]| {
+        store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        for (id, how) in [(a, Stop::Reboot), (b, Stop::PowerLoss), (a, Stop::PowerLoss)] {
+            store.quorum.stop(id, how, Disk::Old, ms(100));
+            store.wait(A_WHILE);
+        }
+        store.quorum.restart(gone);
+        store.heals();
+        assert!(!takes_notice(store, gone));
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug quota 2")]
+fn a_write_that_was_under_way_at_the_cut_waits_for_the_notice() {
+    on_a_sure_store(|store, _| {
+        let leader = store.leader();
+        store.quorum.cut_off(leader, ms(1_200));
+        let careful = Txn { absent: vec![DOUBT_KEY.into()], ..put("close", "forced") };
+        store.send(leader, Request::Write(careful));
+        for id in leader.others() {
+            store.quorum.stop(id, Stop::PowerLoss, Disk::Sound, ms(1_200));
+        }
+        store.wait(A_WHILE);
+        assert!(store.value(leader, DOUBT_KEY).is_some());
+        assert_eq!(store.value(leader, "close"), None, "known bug quota 2");
+    });
+}
