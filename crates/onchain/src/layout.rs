@@ -11,7 +11,7 @@ use picket_channel::commitment::{
     to_remote_script,
 };
 use picket_channel::{
-    Channel, ChannelSecrets, CommitmentNumber, Direction, Height, Keys, RetiredHtlc, curve,
+    Channel, ChannelSecrets, CommitmentNumber, Direction, Height, HtlcId, Keys, RetiredHtlc, curve,
 };
 
 use crate::{CloseKind, Trail};
@@ -25,6 +25,15 @@ pub(crate) struct HtlcOutput {
     pub hash160: [u8; 20],
     pub expiry: Height,
     pub path: Path,
+    /// Unless the commitment is revoked. Twins have their ids in no order that the peer must keep.
+    pub id: Option<HtlcId>,
+}
+
+impl HtlcOutput {
+    /// What twins share. Nothing on chain tells their outputs apart.
+    pub fn terms(&self) -> (Direction, [u8; 20], Height, Amount) {
+        (self.direction, self.hash160, self.expiry, self.value)
+    }
 }
 
 /// The branch of an HTLC's script that is open to us.
@@ -96,6 +105,13 @@ impl Layout {
         }
     }
 
+    /// The HTLC outputs, each with its twins.
+    pub fn twins(&self) -> impl Iterator<Item = Vec<&HtlcOutput>> {
+        let mut twins = HashMap::<_, Vec<_>>::new();
+        self.htlcs.iter().for_each(|output| twins.entry(output.terms()).or_default().push(output));
+        twins.into_values()
+    }
+
     /// Nothing is kept of a revoked commitment, so its outputs are found by their scripts.
     fn revoked(
         channel: &Channel,
@@ -125,7 +141,7 @@ impl Layout {
             let RetiredHtlc { direction, hash160, expiry, .. } = **htlc;
             let (value, script) = (output.value, script.clone());
             let path = Path::Penalty(key, keys.revocation);
-            Some(HtlcOutput { outpoint, value, script, direction, hash160, expiry, path })
+            Some(HtlcOutput { outpoint, value, script, direction, hash160, expiry, path, id: None })
         });
 
         let others = [
@@ -158,6 +174,7 @@ fn known_htlcs(commitment: &Commitment, paths: impl Iterator<Item = Path>) -> Ve
             hash160: output.htlc.hash.hash160(),
             expiry: output.htlc.expiry,
             path,
+            id: Some(output.htlc.id),
         })
         .collect()
 }

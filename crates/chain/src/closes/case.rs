@@ -31,7 +31,8 @@ impl Case {
 
     pub fn learn_preimages(&mut self, journal: &Journal, known: &HashMap<PaymentHash, Preimage>) {
         let channel = self.enforcer.channel();
-        for htlc in channel.outgoing().filter(|htlc| !htlc.is_resolved()) {
+        // Only a block decides our own payments, since the preimage may be another payer's.
+        for htlc in channel.outgoing().filter(|htlc| !htlc.is_resolved() && !htlc.source.is_own()) {
             if let Some(&preimage) = known.get(&htlc.hash)
                 && self.reported.insert(htlc.id)
             {

@@ -15,5 +15,6 @@ mod penalties;
 mod pinning;
 mod random;
 mod tricks;
+mod twins;
 mod wallet;
 mod world;

@@ -3,7 +3,7 @@
 mod rights;
 mod settlement;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use bitcoin::{Amount, FeeRate, OutPoint, Script, Sequence, Transaction};
 use picket_channel::commitment::{ANCHOR, anchor_script};
@@ -152,8 +152,13 @@ impl Enforcer {
         let preimages: HashMap<_, _> =
             preimages.map(|preimage| (preimage.hash(), preimage)).collect();
         let unresolved = || self.channel.outgoing().filter(|htlc| !htlc.is_resolved());
+        // Anybody's preimage collects a forward. Our own payment is made only if its money has gone.
+        let taken = taken_by_peer(&self.channel, layout, trail);
+        let is_paid = |htlc: &OutgoingHtlc| {
+            !htlc.source.is_own() || layout.kind == CloseKind::Unknown || taken.contains(&htlc.id)
+        };
         let outcomes: Vec<_> = unresolved()
-            .filter_map(|htlc| match preimages.get(&htlc.hash) {
+            .filter_map(|htlc| match preimages.get(&htlc.hash).filter(|_| is_paid(htlc)) {
                 Some(preimage) => Some((htlc.id, Outcome::Fulfilled(*preimage))),
                 None => has_failed(htlc, layout, trail, height).then(|| (htlc.id, failed())),
             })
@@ -191,6 +196,27 @@ impl Enforcer {
 
 fn failed() -> Outcome {
     Outcome::Failed(Failure::Local(FailureCode::PermanentChannelFailure))
+}
+
+/// The outgoing HTLCs whose outputs the peer has spent with the preimage. Among twins, such an output
+/// is put down first to one that was paid already, and last to a payment of our own.
+fn taken_by_peer(channel: &Channel, layout: &Layout, trail: &Trail) -> HashSet<HtlcId> {
+    let mut taken = HashSet::new();
+    for twins in layout.twins().filter(|twins| twins[0].direction == Direction::Outgoing) {
+        let spends = twins.iter().filter_map(|output| trail.spends.get(&output.outpoint));
+        let count = spends.filter(|spend| spend.preimage.is_some()).count();
+        let is_twin = |htlc: &&OutgoingHtlc| {
+            (Direction::Outgoing, htlc.hash.hash160(), htlc.expiry, htlc.amount.floor())
+                == twins[0].terms()
+                && twins.iter().any(|output| output.id.is_none_or(|id| id == htlc.id))
+        };
+        if count > 0 {
+            let mut htlcs: Vec<_> = channel.outgoing().filter(is_twin).collect();
+            htlcs.sort_by_key(|htlc| (!htlc.is_paid(), htlc.source.is_own()));
+            taken.extend(htlcs.iter().take(count).map(|htlc| htlc.id));
+        }
+    }
+    taken
 }
 
 /// Whether the peer can no longer be paid for `htlc`: the commitment is final, and so is the spend

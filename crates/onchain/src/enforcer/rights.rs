@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::absolute::LockTime;
-use bitcoin::{Amount, EcdsaSighashType, Sequence, TxOut, ecdsa};
+use bitcoin::{Amount, EcdsaSighashType, OutPoint, Sequence, TxOut, ecdsa};
 use picket_channel::{Channel, Direction, Height, Keys, Preimage};
 
 use crate::layout::{HtlcOutput, Layout, Path};
@@ -56,18 +56,33 @@ pub(super) fn of(channel: &Channel, keys: &Keys, layout: &Layout, trail: &Trail)
     if picket_sabotage::sabotaged("no_penalty") && layout.kind == CloseKind::Breach {
         return Vec::new();
     }
-    let preimages =
-        channel.incoming().filter_map(|htlc| Some((htlc.hash.hash160(), htlc.preimage()?)));
-    let preimages: HashMap<_, _> = preimages.collect();
+    let preimages = earned(channel, layout, trail);
     let htlcs = layout
         .htlcs
         .iter()
-        .filter_map(|htlc| on_htlc(htlc, preimages.get(&htlc.hash160), channel, layout, trail));
+        .filter_map(|htlc| on_htlc(htlc, preimages.get(&htlc.outpoint), channel, layout, trail));
     on_balance(channel, keys, trail)
         .into_iter()
         .chain(on_delayed(channel, layout, trail))
         .chain(htlcs)
         .collect()
+}
+
+/// The outputs of the incoming HTLCs that were settled with a preimage, and of no other HTLC with
+/// the same hash. Of twins it takes as many as were settled, and last those that the peer has taken.
+fn earned(channel: &Channel, layout: &Layout, trail: &Trail) -> HashMap<OutPoint, Preimage> {
+    let mut earned = HashMap::new();
+    for mut twins in layout.twins().filter(|twins| twins[0].direction == Direction::Incoming) {
+        let settled = twins.iter().filter_map(|it| channel.incoming_htlc(it.id?)?.preimage());
+        let mut settled: Vec<_> = settled.collect();
+        let spend = |output: &HtlcOutput| trail.spends.get(&output.outpoint);
+        let claimed_with = |output: &HtlcOutput| spend(output)?.preimage;
+        twins.sort_by_key(|output| (claimed_with(output).is_none(), spend(output).is_some()));
+        for output in twins {
+            earned.extend(settled.pop().or(claimed_with(output)).map(|it| (output.outpoint, it)));
+        }
+    }
+    earned
 }
 
 fn sweep(input: Input, from: Height) -> Right {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::{Amount, OutPoint, TxOut};
-use picket_channel::commitment::Contents;
+use picket_channel::commitment::{Contents, Htlc};
 use picket_channel::{Channel, Direction, Msat, Side};
 use picket_history::Kind;
 
@@ -134,18 +134,22 @@ fn htlcs(
     layout: &Layout,
     is_held: impl Fn(&OutPoint) -> bool,
 ) {
-    let mut outputs = HashMap::<_, Vec<_>>::new();
-    for output in &layout.htlcs {
-        let name = (output.direction, output.hash160, output.expiry, output.value);
-        outputs.entry(name).or_default().push(output.outpoint);
+    let is_counted = |htlc: &Htlc| match htlc.direction {
+        Direction::Incoming => {
+            channel.incoming_htlc(htlc.id).is_some_and(|it| it.preimage().is_some())
+        }
+        Direction::Outgoing => channel.outgoing_htlc(htlc.id).is_some_and(|it| !it.is_paid()),
+    };
+    // Of twins, those that the channel's worth counts get the outputs that we hold.
+    let mut outputs = HashMap::new();
+    for twins in layout.twins() {
+        let mut outpoints: Vec<_> = twins.iter().map(|output| output.outpoint).collect();
+        outpoints.sort_by_key(&is_held);
+        outputs.insert(twins[0].terms(), outpoints);
     }
-    for htlc in &contents.htlcs {
-        let is_counted = match htlc.direction {
-            Direction::Incoming => {
-                channel.incoming_htlc(htlc.id).is_some_and(|it| it.preimage().is_some())
-            }
-            Direction::Outgoing => channel.outgoing_htlc(htlc.id).is_some_and(|it| !it.is_paid()),
-        };
+    let mut htlcs: Vec<_> = contents.htlcs.iter().map(|htlc| (is_counted(htlc), htlc)).collect();
+    htlcs.sort_by_key(|(is_counted, _)| !is_counted);
+    for (is_counted, htlc) in htlcs {
         let (amount, value) = (msat(htlc.amount), htlc.amount.floor());
         let name = (htlc.direction, htlc.hash.hash160(), htlc.expiry, value);
         let output = outputs.get_mut(&name).and_then(Vec::pop);
