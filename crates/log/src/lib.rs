@@ -48,8 +48,8 @@ pub use format::head::{Head, Release};
 pub use format::keys;
 pub use format::takeover::{Cause, Takeover, Takeovers};
 pub use gate::{
-    Callback, Gate, GateState, Gatekeeper, Held, Kernel, KernelTimer, Pass, Registration, Released,
-    Subscription,
+    Callback, Filter, Gate, GateState, Gatekeeper, Held, Kernel, KernelTimer, Pass, Registration,
+    Released, Subscription,
 };
 pub use ids::{Epoch, HolderId, Position, Sequence};
 pub use log::{Checkpoint, Log};

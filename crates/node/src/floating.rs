@@ -1,13 +1,13 @@
 //! Ties the floating address to the configuration and the log.
 
 use std::net::{IpAddr, SocketAddr};
-use std::thread::JoinHandle;
 
 use anyhow::{Result, bail};
 use picket_config::{Config, Service};
 use picket_log::Position;
 use picket_router::Item;
-use picket_transport::floating::{FloatingAddress, RouteLog, remove_at_death};
+use picket_transport::Deathwatch;
+use picket_transport::floating::{FloatingAddress, RouteLog};
 
 use crate::journal::Journal;
 
@@ -24,15 +24,13 @@ pub fn prepare(config: &Config) -> Result<(SocketAddr, Option<FloatingAddress>)>
     }
 }
 
-/// For the parent: keeps the death of its `instance` from costing sessions. Join the thread once the
-/// instance has ended.
-pub fn watch(config: &Config, instance: u32) -> Result<Option<JoinHandle<()>>> {
-    match config.cluster.floating_address.map(|floating| floating.ip) {
-        Some(IpAddr::V4(ip)) if config.node.resume_sessions => {
-            Ok(Some(remove_at_death(ip, instance)?))
-        }
-        _ => Ok(None),
-    }
+/// For the parent: sees that its `instance` falls silent as it dies.
+pub fn watch(config: &Config, instance: u32) -> Result<Deathwatch> {
+    let floating = match config.cluster.floating_address.map(|floating| floating.ip) {
+        Some(IpAddr::V4(ip)) => Some(ip),
+        _ => None,
+    };
+    Ok(Deathwatch::start(instance, floating, config.node.resume_sessions)?)
 }
 
 impl RouteLog for Journal {

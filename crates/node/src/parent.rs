@@ -5,7 +5,6 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitStatus};
-use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{env, thread};
 
@@ -77,7 +76,7 @@ fn supervise(
     let mut stopping = false;
     loop {
         if let Some(status) = child.try_wait()? {
-            watch.map(JoinHandle::join);
+            watch.finish();
             return Ok((status, stopping));
         }
         if signals.wait().any(|signal| signal != SIGCHLD) {

@@ -9,22 +9,26 @@
 mod connection;
 mod control;
 mod crowd;
+mod deathwatch;
 mod dial_plan;
 mod endpoint;
 mod event;
 pub mod floating;
 mod names;
+mod netlink;
 pub mod noise;
 mod options;
 mod outbox;
 mod prepared;
 pub mod reach;
+mod remains;
 mod sender;
 mod socket;
 mod socks;
 mod tcp_options;
 mod turns;
 
+pub use deathwatch::Deathwatch;
 pub use endpoint::Endpoint;
 pub use event::{ConnId, Event};
 pub use mio::Waker;

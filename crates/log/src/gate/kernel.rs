@@ -1,6 +1,7 @@
 //! The kernel timer: a freeze between checking the lease and sending ends in death, not in a send.
 
 use std::io;
+use std::os::fd::BorrowedFd;
 
 use nix::sys::signal::{SigEvent, SigevNotify, Signal};
 use nix::sys::timer::{Expiration, Timer, TimerSetTimeFlags};
@@ -8,6 +9,7 @@ use nix::time::ClockId;
 use parking_lot::Mutex;
 use picket_sabotage::sabotaged;
 
+use super::Filter;
 use crate::Time;
 
 /// What the gate needs of the operating system. A simulation supplies its own.
@@ -17,10 +19,18 @@ pub trait Kernel: Send + Sync {
 
     /// Has this process killed at `time`, in place of any earlier request.
     fn kill_at(&self, time: Time);
+
+    /// Has `socket` fall silent at that time too, however long the process takes to die.
+    fn enlist(&self, _socket: BorrowedFd<'_>) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A POSIX timer that delivers `SIGKILL`. It needs no privilege and kills a stopped process too.
-pub struct KernelTimer(Mutex<ProcessTimer>);
+pub struct KernelTimer {
+    timer: Mutex<ProcessTimer>,
+    filter: Option<Filter>,
+}
 
 struct ProcessTimer(Timer);
 
@@ -31,7 +41,13 @@ impl KernelTimer {
     /// A timer that is not yet armed.
     pub fn new() -> io::Result<Self> {
         let kill = SigEvent::new(SigevNotify::SigevSignal { signal: Signal::SIGKILL, si_value: 0 });
-        Ok(Self(Mutex::new(ProcessTimer(Timer::new(ClockId::CLOCK_BOOTTIME, kill)?))))
+        let timer = Mutex::new(ProcessTimer(Timer::new(ClockId::CLOCK_BOOTTIME, kill)?));
+        Ok(Self { timer, filter: None })
+    }
+
+    /// Has it shut `filter` as it kills.
+    pub fn with(self, filter: Option<Filter>) -> Self {
+        Self { filter: filter.filter(|_| !sabotaged("no_kernel_timer")), ..self }
     }
 }
 
@@ -45,8 +61,13 @@ impl Kernel for KernelTimer {
             return;
         }
         let expiration = Expiration::OneShot(time.since(Time::default()).into());
-        let armed = self.0.lock().0.set(expiration, TimerSetTimeFlags::TFD_TIMER_ABSTIME);
+        let armed = self.timer.lock().0.set(expiration, TimerSetTimeFlags::TFD_TIMER_ABSTIME);
         armed.expect("a valid timer accepts any time");
+        self.filter.iter().for_each(|filter| filter.pass_until(time));
+    }
+
+    fn enlist(&self, socket: BorrowedFd<'_>) -> io::Result<()> {
+        self.filter.iter().try_for_each(|filter| filter.enlist(socket))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The only way out: open while the lease is valid, and only for what is committed.
 
+mod filter;
 mod held;
 mod keeper;
 mod kernel;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use picket_sabotage::sabotaged;
 use slab::Slab;
 
+pub use self::filter::Filter;
 pub use self::held::{Held, Released};
 pub use self::keeper::Gatekeeper;
 pub use self::kernel::{Kernel, KernelTimer};

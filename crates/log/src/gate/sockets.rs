@@ -26,6 +26,7 @@ impl Gate {
     /// owner then sees `ECONNRESET`.
     pub fn register<S: AsFd>(&self, socket: S) -> io::Result<Registration<S>> {
         SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+        self.0.kernel.enlist(socket.as_fd())?;
         let slot = self.0.sockets.lock().insert(socket.as_fd().as_raw_fd());
         Ok(Registration { socket, gate: self.clone(), slot })
     }

@@ -1,16 +1,21 @@
 //! The network device that carries the address, and that the kernel removes with our descriptor.
 //!
 //! It is a TUN device that never comes up and carries no traffic. Linux accepts packets to any
-//! local address on any interface.
+//! local address on any interface. The address has a lifetime, because a process that cgroup v1 has
+//! frozen neither dies nor closes anything.
 
+use std::ffi::CStr;
 use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use nix::ifaddrs::getifaddrs;
+use nix::net::if_::if_nametoindex;
 use nix::sys::socket::{SockaddrIn, SockaddrLike};
 use socket2::{Domain, Socket, Type};
+
+use crate::netlink::{Netlink, attribute};
 
 nix::ioctl_readwrite_bad!(create_tun, libc::TUNSETIFF, libc::ifreq);
 nix::ioctl_write_ptr_bad!(set_interface_address, libc::SIOCSIFADDR, libc::ifreq);
@@ -18,12 +23,17 @@ nix::ioctl_write_ptr_bad!(set_interface_address, libc::SIOCSIFADDR, libc::ifreq)
 /// The kernel adds the first free number.
 const NAME_PREFIX: &str = "picket";
 
+/// The least that Linux allows.
+const LIFETIME_S: u32 = 1;
+
 type Name = [libc::c_char; libc::IFNAMSIZ];
 
 pub struct Device {
     descriptor: OwnedFd,
     control: Socket,
+    routing: Netlink,
     name: Name,
+    index: u32,
     address: Ipv4Addr,
 }
 
@@ -37,7 +47,10 @@ impl Device {
         // SAFETY: the descriptor is open, and the request is an `ifreq` that outlives the call.
         unsafe { create_tun(descriptor.as_raw_fd(), &mut request) }?;
         let control = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
-        Ok(Self { descriptor: descriptor.into(), control, name: request.ifr_name, address })
+        let (routing, name) = (Netlink::open(libc::NETLINK_ROUTE)?, request.ifr_name);
+        // SAFETY: the kernel has ended the name with a zero.
+        let index = if_nametoindex(unsafe { CStr::from_ptr(name.as_ptr()) })?;
+        Ok(Self { descriptor: descriptor.into(), control, routing, name, index, address })
     }
 
     /// Has the address go before the sockets when the process dies, so that their resets never
@@ -47,12 +60,19 @@ impl Device {
         Ok(())
     }
 
+    /// Adds the address, or starts its lifetime again.
     pub fn add_address(&self) -> io::Result<()> {
-        set_address(&self.control, self.name, self.address)
+        // A `struct ifaddrmsg` and a `struct ifa_cacheinfo`.
+        let head = [[libc::AF_INET as u8, 32, 0, 0], self.index.to_ne_bytes()].concat();
+        let lifetimes = [LIFETIME_S, LIFETIME_S, 0, 0].map(u32::to_ne_bytes).concat();
+        let local = attribute(libc::IFA_LOCAL, &self.address.octets());
+        let request = [head, local, attribute(libc::IFA_CACHEINFO, &lifetimes)].concat();
+        let flags = libc::NLM_F_CREATE | libc::NLM_F_REPLACE | libc::NLM_F_ACK;
+        self.routing.ask(libc::RTM_NEWADDR, flags, &request).map(drop)
     }
 
     pub fn remove_address(&self) -> io::Result<()> {
-        set_address(&self.control, self.name, Ipv4Addr::UNSPECIFIED)
+        clear_address(&self.control, self.name)
     }
 }
 
@@ -61,7 +81,7 @@ pub fn strip(address: Ipv4Addr) -> io::Result<()> {
     let control = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
     for interface in getifaddrs()?.filter(|it| it.interface_name.starts_with(NAME_PREFIX)) {
         if interface.address.and_then(|it| Some(it.as_sockaddr_in()?.ip())) == Some(address) {
-            match set_address(&control, name(&interface.interface_name), Ipv4Addr::UNSPECIFIED) {
+            match clear_address(&control, name(&interface.interface_name)) {
                 // The kernel was quicker.
                 Err(error) if error.raw_os_error() == Some(libc::ENODEV) => {}
                 outcome => outcome?,
@@ -75,8 +95,8 @@ fn name(text: &str) -> Name {
     std::array::from_fn(|i| text.as_bytes().get(i).map_or(0, |&c| c as libc::c_char))
 }
 
-fn set_address(control: &Socket, name: Name, address: Ipv4Addr) -> io::Result<()> {
-    let address = SockaddrIn::from(SocketAddrV4::new(address, 0));
+fn clear_address(control: &Socket, name: Name) -> io::Result<()> {
+    let address = SockaddrIn::from(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
     // SAFETY: a `sockaddr_in` is a `sockaddr` of the same size.
     let ifru_addr = unsafe { address.as_ptr().read() };
     let request =
@@ -84,4 +104,37 @@ fn set_address(control: &Socket, name: Name, address: Ipv4Addr) -> io::Result<()
     // SAFETY: the socket is open, and the request is an `ifreq` that outlives the call.
     unsafe { set_interface_address(control.as_raw_fd(), &request) }?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    /// How long the host keeps the address once nothing renews it.
+    fn time_to_lapse() -> Duration {
+        let address = Ipv4Addr::new(192, 0, 2, 100);
+        let (device, began) = (Device::create(address).unwrap(), Instant::now());
+        device.add_address().unwrap();
+        while UdpSocket::bind((address, 0)).is_ok() {
+            assert!(began.elapsed() < Duration::from_secs(9), "the address stays");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        began.elapsed()
+    }
+
+    #[test]
+    fn the_address_of_a_frozen_holder_lapses_by_itself() {
+        picket_testbed::isolated(|| assert!(time_to_lapse() > Duration::from_millis(900)));
+    }
+
+    #[test]
+    fn known_bug_quota_4_the_address_of_a_frozen_holder_goes_with_its_lease() {
+        picket_testbed::isolated(|| {
+            let is_right = time_to_lapse() <= picket_log::Timings::SHORTEST_LEASE;
+            assert!(!is_right, "this is expected to fail, and has passed");
+        });
+    }
 }

@@ -21,7 +21,8 @@ const REPEAT_AFTER_MS: [u64; 6] = [50, 550, 1_000, 4_000, 15_000, 60_000];
 const MOST_ABANDONED: usize = 65_536;
 /// Packets sent before the gate and the inbox are looked at again.
 const PACKETS_PER_TURN: usize = 64;
-const RETRY_CLAIM_AFTER: Duration = Duration::from_millis(500);
+/// The address lapses a second after it was last added. A claim that failed is tried as often.
+const RENEW_EVERY: Duration = Duration::from_millis(200);
 /// Removing an address takes a lock that other programs can hold for long. Parking runs against
 /// the kernel timer, so it asks this thread and waits no longer than this.
 const PARKING_WAITS: Duration = Duration::from_millis(5);
@@ -55,6 +56,7 @@ pub struct Keeper {
     schedule: BinaryHeap<Reverse<(Instant, Packet, usize)>>,
     forgotten: Vec<RouteId>,
     has_left: bool,
+    renew_at: Instant,
 }
 
 impl Keeper {
@@ -76,15 +78,27 @@ impl Keeper {
         gate.on_park(&_on_park);
         let _subscription = gate.subscribe(Arc::new(move || drop(notices.send(Notice::Changed))));
         let (forgotten, has_left) = (Vec::new(), false);
-        Self { device, gate, _subscription, _on_park, shared, schedule, forgotten, has_left }
+        Self {
+            device,
+            gate,
+            _subscription,
+            _on_park,
+            shared,
+            schedule,
+            forgotten,
+            has_left,
+            renew_at: now,
+        }
     }
 
     pub fn run(mut self, inbox: &Receiver<Notice>) {
         loop {
-            let mut wake_at = Instant::now() + RETRY_CLAIM_AFTER;
+            let mut wake_at = Instant::now() + RENEW_EVERY;
             if self.follow_gate() {
                 self.send_due();
-                wake_at = self.schedule.peek().map_or(wake_at, |Reverse((due, ..))| *due);
+                wake_at = self.renew();
+                wake_at =
+                    self.schedule.peek().map_or(wake_at, |Reverse((due, ..))| wake_at.min(*due));
             }
             if !self.forgotten.is_empty() {
                 let record = Record::Forgotten(std::mem::take(&mut self.forgotten));
@@ -126,6 +140,7 @@ impl Keeper {
         }
         let is_claimed = wanted && changed.is_ok();
         if is_claimed {
+            self.renew_at = Instant::now() + RENEW_EVERY;
             // Before any dial or ACK, or their answers would go to the previous holder.
             self.send(Packet::Announcement, 0);
             self.shared.claimed.store(true, Ordering::Release);
@@ -137,6 +152,17 @@ impl Keeper {
             thread.spawn(move || court.run()).expect("the system can start a thread");
         }
         is_claimed
+    }
+
+    /// Keeps the address from lapsing, and says when to do so again.
+    fn renew(&mut self) -> Instant {
+        if Instant::now() >= self.renew_at {
+            self.renew_at = Instant::now() + RENEW_EVERY;
+            if let Err(error) = self.device.add_address() {
+                tracing::error!(%error, "cannot renew the floating address");
+            }
+        }
+        self.renew_at
     }
 
     fn send_due(&mut self) {

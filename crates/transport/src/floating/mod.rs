@@ -9,7 +9,6 @@
 //! connection and resets it, and the peer is free.
 
 mod arp;
-mod deathwatch;
 mod device;
 mod inheritance;
 mod keeper;
@@ -32,8 +31,8 @@ use mio::Waker;
 use parking_lot::{Mutex, RwLock};
 use picket_log::{Epoch, Gate, Position};
 
-pub use self::deathwatch::remove_at_death;
 use self::device::Device;
+pub(crate) use self::device::strip;
 pub(crate) use self::inheritance::{Heirloom, Restored};
 use self::keeper::{Keeper, Notice};
 pub(crate) use self::leaving::Stage;

@@ -1,6 +1,8 @@
 //! Endpoints on real sockets, against hand-driven peers and against each other.
 
 mod addresses;
+mod deathwatch;
+mod filter;
 mod fixture;
 mod floating;
 mod fuzz;

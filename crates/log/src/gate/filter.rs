@@ -1,0 +1,133 @@
+//! The packet filter: the kernel drops what the gate's sockets send once the process is due to die.
+//!
+//! A killed process closes its sockets late: after its memory is freed, one at a time, and never while
+//! a disk or a freezer holds one of its threads. Until then they go on retransmitting.
+//!
+//! Each socket carries this process's tag as its priority, and nftables passes its packets only while
+//! the tag is in a set with timeouts. A datagram renews the tag, so that the lease never waits for the
+//! lock on the host's rules. Its length chooses the timeout, and the filter swallows it.
+
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, UdpSocket};
+use std::os::fd::AsFd;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use socket2::SockRef;
+
+use crate::Time;
+
+const FIRST_TAG: u32 = 0x7000_0000;
+/// The bits in which tags differ. The lowest four choose a queue, and stay those of ordinary traffic.
+const TAG_BITS: u32 = 0x00ff_fff0;
+const SHORTEST: Duration = Duration::from_millis(10);
+/// Each timeout is a tenth longer than the one before, and the last is over a minute.
+const TIMEOUTS: usize = 96;
+const UDP_HEADER_BYTES: usize = 8;
+const RESTORE_EVERY: Duration = Duration::from_secs(1);
+
+/// One process's place in its host's packet filter.
+#[derive(Clone)]
+pub struct Filter(Arc<Shared>);
+
+struct Shared {
+    tag: u32,
+    /// Connected to itself.
+    renewals: UdpSocket,
+    until: Mutex<Time>,
+}
+
+impl Filter {
+    /// Adds the table `inet picket`, which must outlive the process, and restores it if the host's
+    /// rules are flushed. It needs `CAP_NET_ADMIN` and the program `nft`.
+    pub fn install() -> io::Result<Self> {
+        let tag = FIRST_TAG | (rand::random::<u32>() & TAG_BITS);
+        let renewals = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+        renewals.connect(renewals.local_addr()?)?;
+        SockRef::from(&renewals).set_priority(tag)?;
+        load_rules()?;
+        let filter = Self(Arc::new(Shared { tag, renewals, until: Mutex::default() }));
+        let restorer = filter.clone();
+        std::thread::Builder::new().name("filter".into()).spawn(move || restorer.restore())?;
+        Ok(filter)
+    }
+
+    /// Puts a TCP socket under the filter. Its reset always passes, and frees its peer.
+    pub fn enlist(&self, socket: impl AsFd) -> io::Result<()> {
+        SockRef::from(&socket).set_priority(self.0.tag)
+    }
+
+    /// Lets packets pass until `time`, less a tenth of what is left at most, in place of any earlier
+    /// request. It never blocks.
+    pub fn pass_until(&self, time: Time) {
+        *self.0.until.lock() = time;
+        let left = time.since(Time::now());
+        let longer = timeouts().skip(1).take_while(|timeout| *timeout <= left).count();
+        // The filter's drop comes back as an error.
+        _ = SockRef::from(&self.0.renewals)
+            .send_with_flags(&[0; TIMEOUTS][..longer], libc::MSG_DONTWAIT);
+    }
+
+    /// A renewal arrives only if the rules are gone.
+    fn restore(&self) {
+        let socket = SockRef::from(&self.0.renewals);
+        let mut byte = [std::mem::MaybeUninit::uninit()];
+        loop {
+            if socket.recv(&mut byte).is_err() {
+                continue;
+            }
+            match load_rules() {
+                Ok(()) => {
+                    tracing::warn!("the table `inet picket` was gone from nftables, and is back")
+                }
+                Err(error) => tracing::error!(%error, "cannot restore the packet filter"),
+            }
+            while socket.recv_with_flags(&mut byte, libc::MSG_DONTWAIT).is_ok() {}
+            let until = *self.0.until.lock();
+            self.pass_until(until);
+            std::thread::sleep(RESTORE_EVERY);
+        }
+    }
+}
+
+fn timeouts() -> impl Iterator<Item = Duration> {
+    std::iter::successors(Some(SHORTEST), |last| Some(*last + *last / 10)).take(TIMEOUTS)
+}
+
+/// One transaction, which leaves the tags of other processes as they are.
+fn rules() -> String {
+    let is_tagged = format!("meta priority & {} == {FIRST_TAG}", !TAG_BITS);
+    let renew = |(longer, timeout): (usize, Duration)| {
+        let (length, ms) = (UDP_HEADER_BYTES + longer, timeout.as_millis());
+        format!(
+            "add rule inet picket renew udp length {length} \
+             update @alive {{ meta priority timeout {ms}ms }} drop\n"
+        )
+    };
+    let renewals: String = timeouts().enumerate().map(renew).collect();
+    // A tunnel's own datagrams carry the tag too, so a renewal is known by its address.
+    format!(
+        "add table inet picket
+add set inet picket alive {{ typeof meta priority; size 4096; flags dynamic, timeout; }}
+add chain inet picket renew
+add chain inet picket gate {{ type filter hook output priority raw; }}
+flush chain inet picket gate
+flush chain inet picket renew
+add rule inet picket gate {is_tagged} ip daddr 127.0.0.1 meta l4proto udp jump renew
+add rule inet picket gate {is_tagged} tcp flags & rst == 0 meta priority != @alive drop
+{renewals}"
+    )
+}
+
+fn load_rules() -> io::Result<()> {
+    let mut nft = Command::new("nft");
+    let nft = nft.args(["-f", "-"]).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    let mut nft = nft.map_err(|error| io::Error::other(format!("cannot run `nft`: {error}")))?;
+    nft.stdin.take().expect("it is piped").write_all(rules().as_bytes())?;
+    let output = nft.wait_with_output()?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    let complaint = || format!("`nft` failed: {}", complaint.lines().next().unwrap_or_default());
+    output.status.success().then_some(()).ok_or_else(|| io::Error::other(complaint()))
+}

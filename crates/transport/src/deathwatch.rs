@@ -1,0 +1,110 @@
+//! The parent silences an instance that is dying, where the kernel would be too late.
+//!
+//! The kernel removes the floating address only after it has freed the instance's memory. Until then
+//! it goes on acknowledging what peers send, nobody logs that, and each of those sessions is lost.
+//! And it closes nothing at all while a thread [cannot end](crate::remains).
+
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::atomic::AtomicU32;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
+use nix::errno::Errno;
+
+use crate::floating::strip;
+use crate::remains;
+
+const LOOK_EVERY: Duration = Duration::from_millis(2);
+
+/// A thread that waits for one instance's death.
+pub struct Deathwatch {
+    thread: JoinHandle<()>,
+    ended: Sender<()>,
+}
+
+impl Deathwatch {
+    /// Watches `process`, which may come to hold the `floating` address. If a successor `resumes`
+    /// its sessions, the address goes before the sockets, so that their resets never leave.
+    pub fn start(process: u32, floating: Option<Ipv4Addr>, resumes: bool) -> io::Result<Self> {
+        let (ended, has_ended) = bounded(0);
+        let remove_address = move || {
+            if let Some(Err(error)) = floating.map(strip) {
+                tracing::warn!(%error, "the floating address goes only when the instance has ended");
+            }
+        };
+        let thread = thread::Builder::new().name("deathwatch".into()).spawn(move || {
+            if let Err(error) = wait_until_dying(process) {
+                return tracing::warn!(%error, "cannot watch for the instance's death");
+            }
+            if resumes {
+                remove_address();
+            }
+            if reset_if_held(process, &has_ended) {
+                remove_address();
+            }
+        })?;
+        Ok(Self { thread, ended })
+    }
+
+    /// The process has ended.
+    pub fn finish(self) {
+        drop(self.ended);
+        self.thread.join().expect("the deathwatch does not panic");
+    }
+}
+
+/// Waits until `process` has ended, or is found unable to. Returns true for the latter.
+fn reset_if_held(process: u32, has_ended: &Receiver<()>) -> bool {
+    while has_ended.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
+        let sockets = remains::held_open_by(process);
+        if sockets.is_empty() {
+            continue;
+        }
+        match remains::reset(&sockets) {
+            Ok(()) => tracing::warn!("the instance is slow to end, so its connections were reset"),
+            Err(error) => tracing::error!(
+                %error,
+                "the instance is slow to end, and its connections cannot be reset without \
+                 CAP_NET_ADMIN; if it stays, check this host's disk, or cut the host off"
+            ),
+        }
+        return true;
+    }
+    false
+}
+
+/// `waitpid` and a pidfd report a death when it is complete. A lock that inherits priority is given
+/// up before anything is freed, and its word may name any thread as the owner.
+fn wait_until_dying(process: u32) -> io::Result<()> {
+    let (lock, no_timeout) = (AtomicU32::new(process), std::ptr::null::<libc::timespec>());
+    // SAFETY: the kernel uses the word only during the call, since nobody else waits for the lock.
+    let locked = unsafe {
+        libc::syscall(libc::SYS_futex, lock.as_ptr(), libc::FUTEX_LOCK_PI, 0, no_timeout)
+    };
+    match Errno::result(locked) {
+        Ok(_) | Err(Errno::ESRCH) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn the_wait_ends_with_the_process_and_no_sooner() {
+        let mut child = Command::new("sleep").arg("60").spawn().unwrap();
+        let process = child.id();
+        let watch = thread::spawn(move || wait_until_dying(process));
+        thread::sleep(Duration::from_millis(200));
+        assert!(!watch.is_finished());
+        child.kill().unwrap();
+        watch.join().unwrap().unwrap();
+        child.wait().unwrap();
+        wait_until_dying(process).unwrap();
+    }
+}

@@ -1,0 +1,51 @@
+//! One request to the kernel over netlink, and its answer.
+
+use std::io::{self, Read, Write};
+
+use socket2::{Domain, Protocol, Socket, Type};
+
+const HEADER_BYTES: usize = size_of::<libc::nlmsghdr>();
+
+pub(crate) struct Netlink(Socket);
+
+impl Netlink {
+    pub fn open(protocol: libc::c_int) -> io::Result<Self> {
+        let (domain, protocol) = (Domain::from(libc::AF_NETLINK), Protocol::from(protocol));
+        Socket::new(domain, Type::DGRAM, Some(protocol)).map(Self)
+    }
+
+    /// Gives the body of each message of the answer. `flags` must ask for a dump or for an ACK.
+    pub fn ask(&self, kind: u16, flags: libc::c_int, body: &[u8]) -> io::Result<Vec<Vec<u8>>> {
+        let length = ((HEADER_BYTES + body.len()) as u32).to_ne_bytes();
+        let flags = ((flags | libc::NLM_F_REQUEST) as u16).to_ne_bytes();
+        (&self.0).write_all(&[&length[..], &kind.to_ne_bytes(), &flags, &[0; 8], body].concat())?;
+
+        let (mut bodies, mut buffer) = (Vec::new(), [0; 32 << 10]);
+        loop {
+            let length = (&self.0).read(&mut buffer)?;
+            let mut rest = &buffer[..length];
+            while !rest.is_empty() {
+                let message;
+                (message, rest) = rest.split_at(u32::from_ne_bytes(field(rest, 0)) as usize);
+                let body = &message[HEADER_BYTES..];
+                let kind = libc::c_int::from(u16::from_ne_bytes(field(message, 4)));
+                if kind == libc::NLMSG_DONE || kind == libc::NLMSG_ERROR {
+                    return match i32::from_ne_bytes(field(body, 0)) {
+                        0 => Ok(bodies),
+                        negated => Err(io::Error::from_raw_os_error(-negated)),
+                    };
+                }
+                bodies.push(body.to_vec());
+            }
+        }
+    }
+}
+
+/// An attribute whose value is whole words.
+pub(crate) fn attribute(kind: u16, value: &[u8]) -> Vec<u8> {
+    [&(4 + value.len() as u16).to_ne_bytes()[..], &kind.to_ne_bytes(), value].concat()
+}
+
+pub(crate) fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
+    *bytes[at..].first_chunk().expect("the kernel sends whole messages")
+}

@@ -1,0 +1,79 @@
+//! The TCP sockets that a killed process still has, because one of its threads cannot end.
+//!
+//! A thread that waits for a hung disk does not act on `SIGKILL`, and the process's files stay open
+//! until its last thread has gone. The kernel meanwhile goes on sending what the sockets hold.
+
+use std::collections::HashSet;
+use std::{fs, io};
+
+use crate::netlink::{Netlink, field};
+
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const SOCK_DESTROY: u16 = 21;
+
+/// A `struct inet_diag_sockid`. Its cookie tells the socket from a later one between the same ports.
+type SocketId = [u8; 48];
+
+struct Listed {
+    family: u8,
+    id: SocketId,
+    inode: u64,
+    unsent_bytes: u32,
+}
+
+/// The inodes of the sockets that `process` has open, if one of its threads is held in the kernel.
+pub(crate) fn held_open_by(process: u32) -> HashSet<u64> {
+    let is_held = |thread: &fs::DirEntry| {
+        let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('D'))
+    };
+    let inode = |file: fs::DirEntry| {
+        let target = fs::read_link(file.path()).ok()?;
+        target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
+    };
+    // Threads and files that go while they are read need no help.
+    let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten();
+    let held = entries(format!("/proc/{process}/task").into()).filter(is_held);
+    held.map(|thread| entries(thread.path().join("fd")).filter_map(inode).collect::<HashSet<_>>())
+        .find(|sockets| !sockets.is_empty())
+        .unwrap_or_default()
+}
+
+/// Resets the TCP sockets among `inodes`, first those that have most to send. It needs
+/// `CAP_NET_ADMIN`.
+pub(crate) fn reset(inodes: &HashSet<u64>) -> io::Result<()> {
+    let kernel = Netlink::open(libc::NETLINK_SOCK_DIAG)?;
+    let mut sockets = Vec::new();
+    for family in [libc::AF_INET, libc::AF_INET6] {
+        sockets.extend(ask(&kernel, SOCK_DIAG_BY_FAMILY, libc::NLM_F_DUMP, family as u8, [0; 48])?);
+    }
+    sockets.retain(|socket| inodes.contains(&socket.inode));
+    sockets.sort_by_key(|socket| std::cmp::Reverse(socket.unsent_bytes));
+    for Listed { family, id, .. } in sockets {
+        match ask(&kernel, SOCK_DESTROY, libc::NLM_F_ACK, family, id) {
+            // Its peer was quicker.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            outcome => drop(outcome?),
+        }
+    }
+    Ok(())
+}
+
+/// Sends a `struct inet_diag_req_v2`, and reads each `struct inet_diag_msg` of the answer.
+fn ask(
+    kernel: &Netlink,
+    kind: u16,
+    flags: libc::c_int,
+    family: u8,
+    id: SocketId,
+) -> io::Result<Vec<Listed>> {
+    let every_state = [0xff; 4];
+    let request = [&[family, libc::IPPROTO_TCP as u8, 0, 0][..], &every_state, &id].concat();
+    let read = |body: &Vec<u8>| Listed {
+        family: body[0],
+        id: field(body, 4),
+        unsent_bytes: u32::from_ne_bytes(field(body, 60)),
+        inode: u32::from_ne_bytes(field(body, 68)).into(),
+    };
+    Ok(kernel.ask(kind, flags, &request)?.iter().map(read).collect())
+}

@@ -1,0 +1,50 @@
+//! A dying instance that a disk keeps from ending.
+
+use std::io::{ErrorKind, Read};
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::process::Command;
+use std::time::Duration;
+
+use picket_testbed::isolated;
+use picket_transport::Deathwatch;
+
+/// Its first thread ends. Another waits in the kernel, as for a disk, until the pipe is opened.
+const HELD_PROCESS: &str = "
+import ctypes, os, sys, threading, time
+def wait():
+    time.sleep(0.2)
+    os.posix_spawn('/bin/true', ['true'], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 3, sys.argv[1], os.O_RDONLY, 0)])
+    os._exit(0)
+threading.Thread(target=wait).start()
+ctypes.CDLL(None).syscall(int(sys.argv[2]), 0)
+";
+
+#[test]
+fn the_connections_of_a_process_that_cannot_end_are_reset_and_no_others() {
+    isolated(|| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let [(ours, mut peer), (_bystander, mut its_peer)] = [(); 2].map(|()| {
+            let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            (near, listener.accept().unwrap().0)
+        });
+        let folder = tempfile::tempdir().unwrap();
+        let pipe = folder.path().join("pipe");
+        nix::unistd::mkfifo(&pipe, nix::sys::stat::Mode::S_IRWXU).unwrap();
+        let mut process = Command::new("python3")
+            .args(["-c", HELD_PROCESS, pipe.to_str().unwrap(), &libc::SYS_exit.to_string()])
+            .stdin(OwnedFd::from(ours))
+            .spawn()
+            .unwrap();
+        let watch = Deathwatch::start(process.id(), None, true).unwrap();
+
+        peer.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        let (heard, status) = (peer.read(&mut [0]), process.try_wait().unwrap());
+        std::fs::write(pipe, "").unwrap();
+        process.wait().unwrap();
+        watch.finish();
+        assert_eq!((heard.unwrap_err().kind(), status), (ErrorKind::ConnectionReset, None));
+        its_peer.set_nonblocking(true).unwrap();
+        assert_eq!(its_peer.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    });
+}

@@ -1,0 +1,72 @@
+//! The packet filter silences sockets that their process has not closed.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use picket_log::{Filter, Gatekeeper, Kernel, KernelTimer, Registration, Time};
+use picket_testbed::isolated;
+
+use crate::fixture::wait_until;
+
+const LEASE: Duration = Duration::from_millis(200);
+
+/// A socket under a gate whose process is never killed, and its peer.
+fn connect(filter: &Filter) -> (Registration<TcpStream>, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    peer.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    let keeper = Gatekeeper::new(Box::new(KernelTimer::new().unwrap().with(Some(filter.clone()))));
+    (keeper.gate().register(listener.accept().unwrap().0).unwrap(), peer)
+}
+
+/// Whether a byte gets through within the time of two retransmissions.
+fn passes(ours: &mut TcpStream, peer: &mut TcpStream) -> bool {
+    ours.write_all(&[7]).unwrap();
+    peer.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    peer.read(&mut [0]).is_ok()
+}
+
+#[test]
+fn a_socket_falls_silent_when_its_process_is_due_to_die_and_can_still_reset_its_peer() {
+    isolated(|| {
+        let filter = Filter::install().unwrap();
+        let (mut ours, mut peer) = connect(&filter);
+        filter.pass_until(Time::NEVER);
+        assert!(passes(&mut ours, &mut peer));
+        filter.pass_until(Time::now() + LEASE);
+        sleep(LEASE + Duration::from_millis(20));
+
+        // Another instance on the same host has a tag of its own, which its timer renews.
+        let successor = Filter::install().unwrap();
+        let (mut its, mut its_peer) = connect(&successor);
+        successor.pass_until(Time::default());
+        sleep(LEASE);
+        let timer = KernelTimer::new().unwrap().with(Some(successor));
+        timer.kill_at(Time::now() + Duration::from_secs(600));
+        assert!(passes(&mut its, &mut its_peer));
+
+        assert!(!passes(&mut ours, &mut peer));
+        drop(ours);
+        assert_eq!(peer.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    });
+}
+
+#[test]
+fn the_filter_outlasts_a_flush_of_the_hosts_rules() {
+    isolated(|| {
+        let nft = |line: &str| Command::new("nft").args(line.split(' ')).output().unwrap().stdout;
+        let filter = Filter::install().unwrap();
+        let (mut ours, mut peer) = connect(&filter);
+        nft("flush ruleset");
+        filter.pass_until(Time::NEVER);
+        let has_tag = || String::from_utf8(nft("list ruleset")).unwrap().contains("elements");
+        wait_until("the rules are back", has_tag);
+        assert!(passes(&mut ours, &mut peer));
+        filter.pass_until(Time::default());
+        sleep(LEASE);
+        assert!(!passes(&mut ours, &mut peer));
+    });
+}

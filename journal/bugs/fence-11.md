@@ -1,0 +1,28 @@
+# fence 11: with a hung disk, a superseded instance goes on sending to peers
+
+Rank 1. Fixed where the node has `CAP_NET_ADMIN`, as the packaged unit and every floating address have. Open without it.
+
+**Found** by an independent tester, a model.
+
+**Showed.** With the data disk frozen, a killed instance sent 15 packets of data from 1 s after the takeover, and kept
+its connections. With `resume_sessions` off it kept the floating address too.
+
+**Cause.** A thread in the disk does not act on `SIGKILL`, and the table of files lives until the last thread has gone.
+
+**Fix.** The parent's deathwatch now always runs. If the dying instance has a thread held in the kernel, the parent
+resets every TCP socket of that thread's table with `SOCK_DESTROY`, those with unsent bytes first, and removes the
+address. It does not matter which thread is held, or in what.
+
+**Not taken.**
+- A table of files of their own for the disk's threads. Five kinds of thread touch the disk, and some wake the shared
+  runtime, whose descriptor's number would then name some other file.
+- A helper process that shares the table and closes it, which needs no privilege. Where cgroup v2 freezes both, it
+  would keep the sockets of a killed instance open, and that case works today.
+
+**What stays.** Without the capability the parent can only say so. Resetting takes time for each socket, and the lease's
+margin is 20 to 50 ms; that was not measured with 4,000 connections. What leaves meanwhile was committed.
+
+**Test.** `the_connections_of_a_process_that_cannot_end_are_reset_and_no_others`, in `crates/transport`. It failed with
+the reset left out. The script is right, also with `--floating`.
+
+**Cost.** None while a dying instance ends by itself.
