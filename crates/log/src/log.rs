@@ -31,7 +31,7 @@ struct Shared {
 
 /// The mark at which a checkpoint began. Dropping it abandons the checkpoint.
 #[derive(Debug)]
-pub struct Checkpoint(Position);
+pub struct Checkpoint(Arc<Position>);
 
 impl Log {
     pub(crate) fn new(
@@ -140,6 +140,23 @@ impl Log {
         self.0.queue.lock().is_short_of_room()
     }
 
+    /// Whether the room that is left is needed for what waits, or to finish a checkpoint. Read no
+    /// input while it is.
+    pub fn is_pressed_for_room(&self) -> bool {
+        self.0.queue.lock().is_pressed_for_room()
+    }
+
+    /// While the log [is pressed for room](Self::is_pressed_for_room): the bytes of images to append
+    /// now, whatever their usual pace.
+    pub fn image_ration_bytes(&self) -> Option<usize> {
+        self.0.queue.lock().image_ration_bytes()
+    }
+
+    /// Says how large the state is now, which a checkpoint must have room for.
+    pub fn set_state_bytes(&self, bytes: u64) {
+        self.0.queue.lock().state_bytes = bytes;
+    }
+
     /// Whether the log since its start has grown long for the size of the last checkpoint's images.
     pub fn wants_checkpoint(&self) -> bool {
         self.0.queue.lock().wants_checkpoint()
@@ -153,13 +170,17 @@ impl Log {
     /// Marks a point from which a later load may start. Append an image of everything after it,
     /// at any pace, and then finish the checkpoint.
     pub fn begin_checkpoint(&self) -> Checkpoint {
-        Checkpoint(self.with_queue(Queue::mark))
+        self.with_queue(|queue| {
+            let mark = Arc::new(queue.mark());
+            queue.checkpoint = Arc::downgrade(&mark);
+            Checkpoint(mark)
+        })
     }
 
     /// Says that the records since the mark rebuild the whole state. Once they are committed all
     /// earlier records are deleted, so whatever has no image by now is lost.
     pub fn finish_checkpoint(&self, checkpoint: Checkpoint, image_bytes: u64) {
-        self.with_queue(|queue| queue.finish(checkpoint.0, image_bytes));
+        self.with_queue(|queue| queue.finish(*checkpoint.0, image_bytes));
     }
 
     /// Parks, then releases the lease. The host named `to` has a second to go first.

@@ -52,6 +52,7 @@ impl Worker {
         loop {
             self.advance_time();
             let (log, space) = (&self.active.journal.log, self.active.disks.of_quorum());
+            log.set_state_bytes(self.active.workers.directory.state_bytes() as u64);
             self.shard.set_store(Store {
                 is_slow: log.is_store_slow(),
                 is_congested: log.is_congested(),
@@ -88,6 +89,7 @@ impl Worker {
 
             sleep(self.shard.shortest_turn().saturating_sub(self.last_turn.elapsed()));
             let read = !self.active.journal.log.is_congested()
+                && !self.active.journal.log.is_pressed_for_room()
                 && !self.active.workers.are_backed_up()
                 && space != Space::Spent;
             self.endpoint.poll(

@@ -44,13 +44,18 @@ struct Entries {
     names: HashMap<ShortChannelId, ChannelKey>,
     scids: HashMap<ChannelKey, ShortChannelId>,
     open: HashSet<ChannelKey>,
+    /// Channels whose funding output is gone, whether or not their shards may close them.
+    unfunded: HashSet<ChannelKey>,
+    /// Channels whose state may be old.
+    doubted: HashSet<ChannelKey>,
 }
 
 impl Default for Entries {
     /// The node's own payments come from a channel that never closes.
     fn default() -> Self {
         let (owners, open) = ([(Source::OWN, own::HOME)].into(), [Source::OWN].into());
-        Self { owners, names: HashMap::new(), scids: HashMap::new(), open }
+        let (names, scids, unfunded, doubted) = Default::default();
+        Self { owners, names, scids, open, unfunded, doubted }
     }
 }
 
@@ -118,16 +123,42 @@ impl Directory {
         self.entries.read().scids.get(&key).copied()
     }
 
-    /// Takes the size of one shard's state, and gives that of all.
-    pub(crate) fn report_bytes(&self, shard: ShardId, own: usize) -> usize {
-        let mut bytes = self.bytes.lock();
-        bytes[shard] = own;
-        bytes.iter().sum()
+    /// Takes the size of one shard's state.
+    pub(crate) fn report_bytes(&self, shard: ShardId, own: usize) {
+        self.bytes.lock()[shard] = own;
     }
 
-    /// Whether the channel exists, and its shard has not closed it or seen it spent.
+    /// About the size of all channels' images.
+    pub fn state_bytes(&self) -> usize {
+        self.bytes.lock().iter().sum()
+    }
+
+    /// Whether the channel exists, and its shard has not closed it, or seen it spent or unfunded.
     pub(crate) fn is_open(&self, key: ChannelKey) -> bool {
-        self.entries.read().open.contains(&key)
+        let entries = self.entries.read();
+        entries.open.contains(&key) && !entries.unfunded.contains(&key)
+    }
+
+    pub(crate) fn note_unfunded(&self, key: ChannelKey) {
+        self.entries.write().unfunded.insert(key);
+    }
+
+    pub(crate) fn is_unfunded(&self, key: ChannelKey) -> bool {
+        self.entries.read().unfunded.contains(&key)
+    }
+
+    /// Whether the channel is open, and its state may be old.
+    pub(crate) fn is_doubted(&self, key: ChannelKey) -> bool {
+        let entries = self.entries.read();
+        entries.doubted.contains(&key) && entries.open.contains(&key)
+    }
+
+    pub(crate) fn note_doubted(&self, key: ChannelKey) {
+        self.entries.write().doubted.insert(key);
+    }
+
+    pub(crate) fn lift_doubt(&self, key: ChannelKey) {
+        self.entries.write().doubted.remove(&key);
     }
 
     /// Adds a channel, or brings its entries up to date.
@@ -156,6 +187,8 @@ impl Directory {
         let mut entries = self.entries.write();
         entries.owners.remove(&channel.key());
         entries.scids.remove(&channel.key());
+        entries.unfunded.remove(&channel.key());
+        entries.doubted.remove(&channel.key());
         for scid in names(channel) {
             entries.names.remove(&scid);
         }

@@ -4,6 +4,7 @@
 //! ends at a checkpoint's mark. A [`Position`] is an offset in the stream.
 
 use std::collections::VecDeque;
+use std::sync::Weak;
 
 use bytes::BytesMut;
 
@@ -31,6 +32,10 @@ pub(crate) struct Queue {
     pub is_full: bool,
     /// The records up to here may use the room that a full store keeps back.
     pub vital_to: Position,
+    /// The least that a checkpoint would take now, by the application's measure.
+    pub state_bytes: u64,
+    /// Alive while a checkpoint is being written.
+    pub checkpoint: Weak<Position>,
     pub leave: Option<Leave>,
     stream: BytesMut,
     taken: Position,
@@ -114,7 +119,27 @@ impl Queue {
     }
 
     pub fn is_short_of_room(&self) -> bool {
-        self.room.is_some_and(|room| room.is_short(self.size.image_bytes))
+        self.room.is_some_and(|room| room.is_short(self.next_image_bytes()))
+    }
+
+    /// A burst can make the state several times as large as its last image.
+    fn next_image_bytes(&self) -> u64 {
+        self.size.image_bytes.max(self.state_bytes)
+    }
+
+    pub fn is_pressed_for_room(&self) -> bool {
+        let is_in_checkpoint =
+            self.checkpoint.strong_count() > 0 || self.finish.is_some() || self.needs_checkpoint();
+        let bytes = self.waiting_bytes() as u64;
+        let is_pressed =
+            |room: Room| !room.fits(bytes) || is_in_checkpoint && room.is_needed_for_images(bytes);
+        self.is_full || self.room.is_some_and(is_pressed)
+    }
+
+    /// Whatever waits will be let into the room that is kept for claims, so little may.
+    pub fn image_ration_bytes(&self) -> Option<usize> {
+        let room = self.room.filter(|_| self.is_pressed_for_room())?;
+        Some(if self.is_full || self.has_work() { 0 } else { room.image_step_bytes() })
     }
 
     /// Whether the log has passed `wished_bytes`, as far as a quick load and the store allow that.
@@ -129,7 +154,7 @@ impl Queue {
         let LogSize { since_start_bytes, image_bytes } = self.size;
         // A checkpoint that cannot finish would take the room that is left for on-chain work.
         let is_due = |room: Room| {
-            room.fits(image_bytes)
+            room.fits(self.next_image_bytes())
                 && since_start_bytes > limit_bytes.min(room.longest_log_bytes(image_bytes))
         };
         self.finish.is_none() && self.room.map_or(since_start_bytes > limit_bytes, is_due)
@@ -186,6 +211,43 @@ mod tests {
             let queue = Queue { size, room: room(size_mb, 2_048), ..Queue::default() };
             assert_eq!((queue.is_short_of_room(), queue.needs_checkpoint()), expected);
         }
+    }
+
+    #[test]
+    fn a_state_that_has_outgrown_its_last_image_counts_at_its_new_size() {
+        let size = LogSize { since_start_bytes: 24 << 20, image_bytes: 1 << 20 };
+        let queue =
+            |mb: u64| Queue { size, room: room(24, 32), state_bytes: mb << 20, ..Queue::default() };
+        assert!(!queue(2).is_short_of_room() && queue(2).needs_checkpoint());
+        assert!(queue(9).is_short_of_room() && !queue(9).needs_checkpoint());
+    }
+
+    #[test]
+    fn past_half_the_quota_a_checkpoint_has_the_store_to_itself_a_step_at_a_time() {
+        let (mut queue, checkpoint) = (Queue::default(), std::sync::Arc::new(Position(0)));
+        (queue.room, queue.checkpoint) = (room(16, 32), std::sync::Arc::downgrade(&checkpoint));
+        assert_eq!((queue.is_pressed_for_room(), queue.image_ration_bytes()), (false, None));
+        queue.push(b"record");
+        assert_eq!((queue.is_pressed_for_room(), queue.image_ration_bytes()), (true, Some(0)));
+        queue.take(100);
+        queue.room = room(17, 32);
+        assert_eq!(queue.image_ration_bytes(), Some(128 << 10));
+        queue.is_full = true;
+        assert_eq!(queue.image_ration_bytes(), Some(0));
+        queue.is_full = false;
+        drop(checkpoint);
+        assert!(!queue.is_pressed_for_room());
+        queue.size.since_start_bytes = 17 << 20;
+        assert!(queue.needs_checkpoint() && queue.is_pressed_for_room());
+    }
+
+    #[test]
+    fn input_stops_as_soon_as_what_waits_would_not_fit() {
+        let mut queue = Queue { room: room(30, 32), ..Queue::default() };
+        queue.push(&vec![0; 1_000_000]);
+        assert!(!queue.is_pressed_for_room());
+        queue.push(&vec![0; 50_000]);
+        assert!(queue.is_pressed_for_room());
     }
 
     #[test]

@@ -2,12 +2,14 @@
 //!
 //! | Up to | Takes |
 //! |---|---|
+//! | 1/2 | Peers' messages while a checkpoint is due or being written |
 //! | 7/8 | New payments |
 //! | 31/32 | All other records: settlements, on-chain work and checkpoints |
 //! | All but 16 KiB | What an on-chain broadcast waits for |
 //! | The quota | Renewals, takeovers and halts |
 
 const LEASE_BYTES: u64 = 16 << 10;
+const LARGEST_STEP_BYTES: u64 = 512 << 10;
 
 /// What the store holds, and may hold.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +36,17 @@ impl Room {
     pub(super) fn is_short(self, image_bytes: u64) -> bool {
         self.size_bytes >= self.quota_bytes - self.quota_bytes / 8
             || image_bytes > self.quota_bytes / 4
+    }
+
+    /// Whether a checkpoint needs all that is left once so many more bytes are in. The other half
+    /// of the quota holds the largest image twice, since a takeover may abandon one.
+    pub(super) fn is_needed_for_images(self, bytes: u64) -> bool {
+        self.size_bytes + bytes > self.quota_bytes / 2
+    }
+
+    /// So many bytes of images can stand ahead of a claim, and leave it most of its room.
+    pub(super) fn image_step_bytes(self) -> usize {
+        (self.quota_bytes / 256).min(LARGEST_STEP_BYTES) as usize
     }
 
     /// The length of log at which a checkpoint is due for want of room. All of it may be live state.

@@ -56,7 +56,15 @@ fn checkpoint_shards(instance: &Instance, active: &Active) -> usize {
             }
             let waited = std::mem::replace(&mut last_step, Instant::now()).elapsed();
             let tail = log.tail();
-            let Some(budget) = pace.budget_bytes(waited, tail, log.is_behind()) else { continue };
+            let budget = match log.image_ration_bytes() {
+                Some(0) => {
+                    log.hurry();
+                    None
+                }
+                Some(ration) => Some(ration),
+                None => pace.budget_bytes(waited, tail, log.is_behind()),
+            };
+            let Some(budget) = budget else { continue };
             let step = active.workers.ask(shard, move |shard| shard.continue_checkpoint(budget));
             let bytes = instance.runtime.block_on(step);
             if bytes == 0 {

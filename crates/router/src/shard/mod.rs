@@ -86,6 +86,8 @@ pub struct Shard {
     scheduler: Scheduler,
     /// How many onions a channel may keep, given the size of the whole state.
     max_onions: usize,
+    /// What this shard has logged since it last measured its state.
+    unmeasured_bytes: usize,
     callers: Callers,
     receiving: Receiving,
     announcing: Announcing,
@@ -144,6 +146,7 @@ impl Shard {
             unread: BTreeMap::new(),
             scheduler,
             max_onions: usize::MAX,
+            unmeasured_bytes: 0,
             callers: Callers::new(),
             receiving: Receiving::default(),
             announcing: Announcing::default(),

@@ -10,15 +10,29 @@ use super::Shard;
 /// About the images of a channel and of its peer.
 const CHANNEL_BYTES: usize = 1_300;
 const ONIONS_WHEN_CROWDED: usize = 8;
+/// The state is measured again whenever the node has logged about this fraction of its budget.
+const MEASURES_PER_BUDGET: usize = 32;
+/// But by one shard no more often than this.
+const MEASURE_EVERY_BYTES: usize = 64 << 10;
 
 impl Shard {
+    /// A burst can fill a small store between two ticks.
+    pub(super) fn note_logged(&mut self, bytes: usize) {
+        self.unmeasured_bytes += bytes;
+        let share = self.settings.state_bytes / self.directory.shards();
+        if self.unmeasured_bytes > (share / MEASURES_PER_BUDGET).max(MEASURE_EVERY_BYTES) {
+            self.measure_state();
+        }
+    }
+
     /// Adds this shard's size to the node's, and rations onions by that.
     pub(super) fn measure_state(&mut self) {
+        self.unmeasured_bytes = 0;
         let busy = self.deadlines.busy.iter().filter_map(|key| self.channel(*key));
         let own =
             self.state.links.len() * CHANNEL_BYTES + busy.map(Channel::htlc_bytes).sum::<usize>();
-        let (bytes, budget) =
-            (self.directory.report_bytes(self.id, own), self.settings.state_bytes);
+        self.directory.report_bytes(self.id, own);
+        let (bytes, budget) = (self.directory.state_bytes(), self.settings.state_bytes);
         let max_onions = match bytes {
             _ if bytes <= budget => usize::MAX,
             _ if bytes <= budget + budget / 2 => ONIONS_WHEN_CROWDED,

@@ -52,6 +52,7 @@ impl Shard {
             );
         }
         self.finish_signings();
+        self.note_logged(record.bytes().len());
         self.publish();
         mem::take(&mut self.turn.output)
     }

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use picket_peers::{Answer, ChannelIndex, Cheat, Outcome, Presence, Step};
+use picket_peers::{Answer, ChannelIndex, Cheat, Event, Outcome, Payment, Presence, Step};
 
 use crate::small_store::{delete_junk, fill_to, shrink};
 use crate::stage::{DELTA, output, with_fee, with_peers};
@@ -53,5 +53,30 @@ fn a_full_store_stops_no_penalty_no_close_and_no_claim_with_a_preimage() {
         delete_junk(stage);
         stage.wait_for_log("store has room again");
         stage.pay(3, 4, 10_000);
+    });
+}
+
+#[test]
+fn bursts_of_held_payments_leave_a_small_store_room_to_settle_them() {
+    const PEERS: usize = 40;
+    const BURST: usize = 7_000;
+    with_peers(PEERS, |stage| {
+        shrink(stage);
+        // The active learns of the quota from a member that has just started.
+        sleep(Duration::from_secs(3));
+        for bursts in 1..=2 {
+            let held = |n: usize| Payment {
+                hold: Duration::from_secs(8),
+                ..stage.payment(n % PEERS, (n + 1) % PEERS, 2_000)
+            };
+            (0..BURST).for_each(|n| _ = stage.send(held(n)));
+            stage.eventually("every payment to end", || {
+                sleep(Duration::from_millis(500));
+                let events = stage.history().into_iter().map(|seen| seen.event);
+                let ended = events.filter(|it| matches!(it, Event::Payment(_, Step::Ended(_))));
+                (ended.count() == bursts * BURST).then_some(())
+            });
+            stage.eventually("the node to take payments", || stage.try_picket(&["status"]).ok());
+        }
     });
 }
