@@ -45,6 +45,9 @@ pub fn resume(
     shares[own::HOME].state.own = state.own;
     for (key, link) in state.links {
         directory.insert(&link.channel);
+        if link.in_doubt {
+            directory.note_doubted(key);
+        }
         shares[directory.shard_of_peer(&link.channel.peer())].state.links.insert(key, link);
     }
     for (id, peer) in state.peers {

@@ -39,6 +39,12 @@ impl Shard {
         }
     }
 
+    pub(super) fn close_if_unfunded(&mut self, key: ChannelKey) {
+        if self.directory.is_unfunded(key) {
+            self.force_close(key, "the funding output is gone");
+        }
+    }
+
     /// Starts a cooperative close.
     pub fn close(&mut self, key: ChannelKey) {
         self.decide(key, |channel, env, effects| channel.shutdown(env, effects));
@@ -65,11 +71,13 @@ impl Shard {
         match finding {
             Finding::Confirmed(scid) => self.funding_confirmed(key, scid),
             Finding::FundingLost => {
+                let Some(channel) = self.channel(key) else { return };
+                self.directory.note_unfunded(key);
                 // No commitment of a channel that was never funded can have been revoked.
-                if self.channel(key).is_some_and(|channel| channel.scid().is_none()) {
+                if channel.scid().is_none() {
                     self.vouch(key);
                 }
-                self.force_close(key, "the funding output is gone");
+                self.close_if_unfunded(key);
             }
             Finding::Spent => {
                 self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));

@@ -3,11 +3,13 @@
 //! If no instance's memory survived, every disk may be old. HTLCs long settled then look expired,
 //! and the commitment that would enforce them may be revoked. So each channel stays in doubt, across
 //! later takeovers too, until its peer's `channel_reestablish` agrees or the operator vouches for it.
+//! Until then the node could not enforce its HTLCs, so it gives nothing for them.
 
-use picket_channel::ChannelKey;
+use picket_channel::{ChannelKey, HtlcId, Route};
 use picket_onchain::deadlines::must_close;
 
 use super::Shard;
+use super::expiries::is_expiring;
 use crate::{Item, Link};
 
 /// The operator gets about six hours to reach the peer or to vouch.
@@ -25,6 +27,22 @@ impl Shard {
     /// an alert: the HTLC is lost if the state is the latest, and the channel if it is not.
     pub fn blocked_closes(&self) -> impl Iterator<Item = ChannelKey> {
         self.deadlines.blocked.iter().copied()
+    }
+
+    /// Whether an incoming HTLC that has not been handed over must wait until a doubt is lifted.
+    ///
+    /// One that this instance inherited also waits for its outgoing channel. A later state of that
+    /// channel may have offered it already, and failing it would then lose its amount.
+    pub(super) fn is_held_by_doubt(&self, key: ChannelKey, id: HtlcId) -> bool {
+        let Some(link) = self.state.link(key) else { return false };
+        let Some(htlc) = link.channel.incoming_htlc(id) else { return false };
+        let may_have_left = || {
+            let Some(Route::Forward { scid, .. }) = htlc.route() else { return false };
+            self.deadlines.inherited_below.get(&key).is_some_and(|next| id < *next)
+                && !is_expiring(htlc, self.chain.height)
+                && self.directory.find(*scid).is_some_and(|(_, key)| self.directory.is_doubted(key))
+        };
+        !link.channel.is_closed() && (link.in_doubt || may_have_left())
     }
 
     /// The peer's `channel_reestablish` was taken.
@@ -47,7 +65,10 @@ impl Shard {
     fn lift_doubt(&mut self, key: ChannelKey) {
         if self.state.link(key).is_some_and(|link| link.in_doubt) {
             self.change(Item::Vouched(key));
+            self.directory.lift_doubt(key);
+            self.exposures.changed.insert(key);
         }
+        self.close_if_unfunded(key);
         if self.deadlines.blocked.remove(&key) {
             self.close_if_overdue(key);
         }

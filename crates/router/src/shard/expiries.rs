@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use picket_channel::{
-    Channel, ChannelKey, FailureCode, Height, IncomingHtlc, Outcome, Route, Source,
+    Channel, ChannelKey, FailureCode, Height, HtlcId, IncomingHtlc, Outcome, Route, Source,
 };
 
 use super::Shard;
@@ -24,6 +24,8 @@ pub(super) struct Deadlines {
     pub(super) busy: BTreeSet<ChannelKey>,
     /// Channels that must close for an HTLC's sake, and whose commitment may not be broadcast.
     pub(super) blocked: BTreeSet<ChannelKey>,
+    /// The id after each channel's last HTLC that an earlier instance accepted and did not offer.
+    pub(super) inherited_below: BTreeMap<ChannelKey, HtlcId>,
     /// HTLCs that are about to be failed, and since when.
     expiring: BTreeMap<Source, Duration>,
 }
@@ -31,6 +33,11 @@ pub(super) struct Deadlines {
 /// Whether the peer has left an HTLC with us that only a close will let us forget.
 pub(super) fn is_abandoned(channel: &Channel, tip: Height) -> bool {
     !channel.is_closed() && channel.incoming().any(|h| h.expiry.plus(ABANDONED_BLOCKS) <= tip)
+}
+
+/// Whether the HTLC must be failed now if it is to be failed before its peer closes the channel.
+pub(super) fn is_expiring(htlc: &IncomingHtlc, tip: Height) -> bool {
+    htlc.expiry <= tip.plus(FAIL_AHEAD_BLOCKS)
 }
 
 impl Shard {
@@ -65,7 +72,7 @@ impl Shard {
     fn is_stranded(&self, htlc: &IncomingHtlc) -> bool {
         let Some(Route::Forward { scid, .. }) = htlc.route() else { return false };
         htlc.is_locked_in()
-            && htlc.expiry <= self.chain.height.plus(FAIL_AHEAD_BLOCKS)
+            && is_expiring(htlc, self.chain.height)
             && self.directory.find(*scid).is_none_or(|(_, key)| !self.directory.is_open(key))
     }
 }

@@ -190,7 +190,7 @@ impl Shard {
             self.gauge(key, Direction::Outgoing).publish();
             let mut gauge = self.gauge(key, Direction::Incoming);
             let mut unrouted = self.exposures.unrouted.remove(&key).unwrap_or_default();
-            unrouted.retain(|&(since, id)| self.try_to_route(&mut gauge, since, id));
+            unrouted.retain_mut(|(since, id)| self.try_to_route(&mut gauge, since, *id));
             if !unrouted.is_empty() {
                 self.exposures.unrouted.insert(key, unrouted);
             }
@@ -202,12 +202,16 @@ impl Shard {
     }
 
     /// Returns whether the HTLC still waits.
-    fn try_to_route(&mut self, gauge: &mut Gauge, since: Duration, id: HtlcId) -> bool {
+    fn try_to_route(&mut self, gauge: &mut Gauge, since: &mut Duration, id: HtlcId) -> bool {
         let htlc = self.channel(gauge.key).and_then(|channel| channel.incoming_htlc(id));
         let Some(htlc) = htlc.filter(|htlc| !htlc.is_settled()) else { return false };
+        if self.is_held_by_doubt(gauge.key, id) {
+            *since = self.now.online;
+            return true;
+        }
         let amount = if is_at_stake(htlc) { htlc.amount } else { Msat::ZERO };
         let code = htlc.route().and_then(Route::refusal);
-        match gauge.admit(amount, since) {
+        match gauge.admit(amount, *since) {
             Admission::Wait => return true,
             Admission::Go => {
                 gauge.add(amount);

@@ -338,6 +338,11 @@ impl Fixture {
         self.peers[index].outbox.push_back(bytes);
     }
 
+    /// The peer's next message, which the node then never gets.
+    pub fn take_raw(&mut self, index: usize) -> Vec<u8> {
+        self.peers[index].outbox.pop_front().unwrap()
+    }
+
     /// Whether the node answers an `open_channel` from `peer` with `accept_channel`.
     pub fn accepts_opening(&mut self, peer: NodeId, open: &[u8]) -> bool {
         let shard = &mut self.shards[self.directory.shard_of_peer(&peer)];
@@ -372,7 +377,7 @@ impl Fixture {
     pub fn claim_that_the_node_is_behind(&mut self, index: usize) {
         self.hang_up(index);
         self.connect(index);
-        let bytes = self.peers[index].outbox.pop_front().unwrap();
+        let bytes = self.take_raw(index);
         let Ok(Message::Reestablish(mut claim)) = decode(&bytes) else { panic!("no reestablish") };
         claim.next_remote_commitment_number += 5;
         let id = self.channel(index).peer();

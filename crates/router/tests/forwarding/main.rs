@@ -2,6 +2,7 @@
 
 mod backlog;
 mod books;
+mod doubt;
 mod endings;
 mod exposure;
 mod fixture;

@@ -1,0 +1,123 @@
+//! The node gives nothing for an HTLC that it could not enforce.
+
+use picket_channel::{Closure, Height, Hop, Msat, Outcome, Path};
+use picket_onchain::Finding;
+use picket_router::{Item, Record};
+
+use crate::fixture::*;
+
+fn restart_in_doubt(node: &mut Fixture) {
+    node.log.push(Record::of(&Item::Doubt).bytes().to_vec());
+    node.take_over();
+}
+
+/// The node has accepted a forward and not offered it, and now doubts both channels.
+fn with_a_forward_in_doubt() -> Fixture {
+    let mut node = Fixture::new();
+    node.hang_up(RECEIVER);
+    node.pay(Payment::new(2));
+    node.settle();
+    restart_in_doubt(&mut node);
+    node
+}
+
+fn paid() -> [Outcome; 1] {
+    [Outcome::Fulfilled(Payment::new(2).preimage)]
+}
+
+#[test]
+fn a_forward_from_a_channel_in_doubt_waits_until_its_peer_agrees() {
+    let mut node = with_a_forward_in_doubt();
+    node.connect(RECEIVER);
+    node.wait(200);
+    assert_eq!(node.peers[RECEIVER].received, []);
+    node.connect(PAYER);
+    node.settle();
+    assert_eq!(node.peers[PAYER].outcomes, paid());
+}
+
+#[test]
+fn a_forward_that_a_channel_in_doubt_may_have_offered_is_not_failed_while_it_has_time() {
+    let mut node = with_a_forward_in_doubt();
+    node.connect(PAYER);
+    node.wait(200);
+    assert_eq!(node.peers[PAYER].outcomes, []);
+    node.connect(RECEIVER);
+    node.wait(2);
+    assert_eq!(node.peers[PAYER].outcomes, paid());
+}
+
+#[test]
+fn such_a_forward_is_failed_before_it_costs_the_incoming_channel() {
+    let mut node = with_a_forward_in_doubt();
+    node.connect(PAYER);
+    node.settle();
+    let tip = Height(node.channel(PAYER).incoming().next().unwrap().expiry.0 - 3);
+    (0..2).for_each(|shard| node.turn(shard, |shard| shard.set_chain(view(tip, true))));
+    node.wait(3);
+    assert!(matches!(node.peers[PAYER].outcomes[..], [Outcome::Failed(_)]));
+}
+
+#[test]
+fn a_new_forward_towards_a_channel_in_doubt_has_the_usual_wait() {
+    let mut node = Fixture::new();
+    restart_in_doubt(&mut node);
+    node.connect(PAYER);
+    node.pay(Payment::new(2));
+    node.wait(92);
+    assert!(matches!(node.peers[PAYER].outcomes[..], [Outcome::Failed(_)]));
+}
+
+#[test]
+fn a_part_on_a_channel_in_doubt_counts_only_once_its_peer_agrees() {
+    let (mut node, total) = (Fixture::new(), Msat(6_000_000));
+    let invoice = node.invoice(Some(total));
+    let offer = |node: &mut Fixture, peer, amount| {
+        let hop = Hop { node: node.node_id(), scid: scid(peer), amount, expiry: TIP.plus(80) };
+        let path = Path { hops: vec![hop], secret: Some(invoice.secret), total, ..Path::default() };
+        node.offer(peer, invoice.hash, &path, |_| ());
+        node.settle();
+    };
+    offer(&mut node, PAYER, Msat(5_000_000));
+    restart_in_doubt(&mut node);
+    node.connect(RECEIVER);
+    offer(&mut node, RECEIVER, Msat(1_000_000));
+    node.wait(30);
+    assert_eq!(node.peers[RECEIVER].outcomes, []);
+    node.connect(PAYER);
+    node.settle();
+    for peer in &node.peers {
+        assert_eq!(peer.outcomes, [Outcome::Fulfilled(invoice.preimage)]);
+    }
+}
+
+#[test]
+fn a_channel_that_lost_its_funding_in_doubt_closes_when_the_doubt_is_lifted() {
+    let doubts: [fn(&mut Fixture); 2] =
+        [restart_in_doubt, |node| node.claim_that_the_node_is_behind(PAYER)];
+    for doubt in doubts {
+        let mut node = Fixture::new();
+        doubt(&mut node);
+        let key = node.key(PAYER);
+        node.turn(PAYER, |shard| shard.handle_finding(key, Finding::FundingLost));
+        assert!(!node.channel(PAYER).is_closed());
+        node.connect(PAYER);
+        let (peer, agreement) = (node.channel(PAYER).peer(), node.take_raw(PAYER));
+        node.turn(PAYER, |shard| shard.handle_message(peer, &agreement));
+        assert_eq!(node.channel(PAYER).closure(), Some(&Closure::Forced));
+    }
+}
+
+#[test]
+fn a_waiting_forward_from_a_stopped_channel_that_lost_its_funding_is_never_offered() {
+    let mut node = Fixture::new();
+    node.hang_up(RECEIVER);
+    node.pay(Payment::new(2));
+    node.settle();
+    node.claim_that_the_node_is_behind(PAYER);
+    let key = node.key(PAYER);
+    node.turn(PAYER, |shard| shard.handle_finding(key, Finding::FundingLost));
+    node.connect(RECEIVER);
+    node.settle();
+    assert_eq!(node.peers[RECEIVER].received, []);
+}
