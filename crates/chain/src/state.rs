@@ -81,7 +81,7 @@ pub struct Close {
     pub confirmed: Option<(Txid, Height)>,
     /// Where the money is.
     pub progress: Progress,
-    /// Whether nothing is left to claim or to watch.
+    /// Whether nothing is left to claim. It is watched until no reorganisation can undo that.
     pub is_resolved: bool,
 }
 

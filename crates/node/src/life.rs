@@ -1,9 +1,9 @@
 //! `picket instance`: one process's life. It follows the log, may win one epoch, and then exits.
 
 use std::sync::{Arc, OnceLock};
-use std::{fs, panic, thread};
+use std::{panic, thread};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use picket_config::ConfigArg;
 use picket_log::{Cause, HolderId, Member};
 use picket_store::store_options;
@@ -54,7 +54,8 @@ fn live(args: Args) -> Result<()> {
     // Only the parent of 0.3.0 starts us on an old folder. It must end, and be started anew.
     picket_migrate::refuse_old_folder(&config)?;
     let folder = config.node_dir();
-    fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    crate::folder::prepare(&folder)?;
+    let channel_list = picket_recovery::Keeper::start(&folder, &config.cluster.id)?;
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let mesh = picket_mesh::Client::new(&config.tls()?);
     let hosts = Hosts::new(&config, &mesh, runtime.handle().clone());
@@ -76,6 +77,7 @@ fn live(args: Args) -> Result<()> {
         health: health.clone(),
         shared: shared.clone(),
         history: history.clone(),
+        channel_list: channel_list.clone(),
     };
     let api = picket_api::Api::start(&config, shown, mesh)?;
     let instance = Arc::new(Instance {
@@ -99,7 +101,8 @@ fn live(args: Args) -> Result<()> {
     duties::conditions::start(&instance);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));
 
-    let channel_list = picket_recovery::Keeper::start(&instance.config)?;
+    let keeper = channel_list.clone();
+    instance.spawn("backup", move |instance| duties::backup::keep(instance, &keeper));
     let targets = crate::reach::Targets::default();
     let mut replica = Replica::new(
         instance.history.clone(),

@@ -8,6 +8,7 @@ mod chain;
 mod duties;
 mod feed;
 mod floating;
+mod folder;
 mod halt;
 mod health;
 mod history;

@@ -21,21 +21,32 @@ impl Input {
         Some(Input { outpoint, value, sequence, key, before: Vec::new(), after: None, script })
     }
 
-    /// Our balance on a commitment of our own, which names its number.
-    pub fn local_balance(
+    /// The outputs of `tx` that are ours after the contest delay, if `commitment` is our own. `tx` is
+    /// that commitment, or one of its HTLC transactions.
+    pub fn delayed(
         terms: &Terms,
         secrets: &ChannelSecrets,
+        commitment: &Transaction,
         tx: &Transaction,
-    ) -> Option<Input> {
-        let number = terms.commitment_number(tx)?;
+    ) -> Vec<Input> {
+        let Some(number) = terms.commitment_number(commitment) else { return Vec::new() };
         let point = curve::public_key(&secrets.commitment_secret(number));
         let keys = CommitmentKeys::local(&Keyring::new(terms, secrets), number, point, false);
         let script = to_local_script(&keys, terms.local.delay);
-        let (outpoint, value) = find(tx, &script)?;
         let context = bitcoin::secp256k1::Secp256k1::signing_only();
         let key = derive_private_key(&context, &point, &secrets.delayed_payment_base);
-        let (sequence, after) = (Sequence::from_height(terms.local.delay), Some(Vec::new()));
-        Some(Input { outpoint, value, sequence, key, before: Vec::new(), after, script })
+        let (txid, script_pubkey) = (tx.compute_txid(), script.to_p2wsh());
+        let ours = (0..).zip(&tx.output).filter(|(_, it)| it.script_pubkey == script_pubkey);
+        ours.map(|(vout, output)| Input {
+            outpoint: OutPoint::new(txid, vout),
+            value: output.value,
+            sequence: Sequence::from_height(terms.local.delay),
+            key,
+            before: Vec::new(),
+            after: Some(Vec::new()),
+            script: script.clone(),
+        })
+        .collect()
     }
 
     /// The confirmations that the output needs before the next block may spend it.

@@ -1,8 +1,9 @@
 //! Asks peers to close the listed channels, for as long as the process runs.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use bitcoin::Network;
 use bitcoin::constants::ChainHash;
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs::ChannelReestablish;
-use picket_channel::{ChannelId, Keys, encode, error};
+use picket_channel::{ChannelId, ChannelKey, Keys, encode, error};
 use picket_log::{Gate, Held, Position};
 use picket_transport::{Endpoint, Event, Limits, Options};
 
@@ -35,6 +36,19 @@ impl Turns {
         (self.asked_on_this_connection, self.due) = (0, None);
     }
 
+    /// Takes the requests that are still wanted, and asks again once all have been made: a peer
+    /// ignores those for a channel that has not confirmed.
+    fn renew(&mut self, wanted: Vec<Vec<u8>>) {
+        let is_done = self.asked_on_this_connection == self.requests.len();
+        let mut new: HashSet<_> = wanted.iter().cloned().collect();
+        let before = self.requests.len();
+        self.requests.retain(|request| new.remove(request));
+        if is_done || before != self.requests.len() || !new.is_empty() {
+            self.asked_on_this_connection = 0;
+        }
+        self.requests.extend(wanted.into_iter().filter(|request| new.contains(request)));
+    }
+
     fn next(&mut self, now: Instant) -> Option<Vec<u8>> {
         let is_done = self.asked_on_this_connection == self.requests.len();
         if is_done || self.due.is_some_and(|due| now < due) {
@@ -47,37 +61,32 @@ impl Turns {
     }
 }
 
-/// Dials every listed peer, and accepts those that dial `listen`.
+/// Accepts the peers that dial `listen`. It dials and asks those of the channels that it was last
+/// sent.
 pub fn start(
     list: &ChannelList,
     keys: &Keys,
     network: Network,
-    listen: SocketAddr,
+    (listen, proxy): (SocketAddr, Option<SocketAddr>),
     gate: Gate,
-) -> Result<()> {
+) -> Result<Sender<Vec<ChannelKey>>> {
     let options = Options {
         node_secret: keys.node_secret(),
         listen,
-        proxy: None,
+        proxy,
         features: picket_router::features(),
         chain_hash: ChainHash::using_genesis_block_const(network),
         limits: Limits::default(),
         shard_of: Arc::new(|_| 0),
     };
     let prepared = picket_transport::endpoints(options, 1)?.remove(0);
-    let mut endpoint =
+    let endpoint =
         prepared.open(gate, None).with_context(|| format!("cannot listen on {listen}"))?;
-    let mut peers: HashMap<PublicKey, Turns> = HashMap::new();
-    for listed in list.channels.values() {
-        let id = ChannelId::of_funding(listed.terms.funding);
-        peers.entry(listed.peer.key()).or_default().requests.extend(request(id, keys));
-    }
-    for &peer in peers.keys() {
-        endpoint
-            .keep_connected(peer, list.addresses.get(&peer.into()).cloned().unwrap_or_default());
-    }
-    thread::Builder::new().name("peers".into()).spawn(move || serve(endpoint, peers))?;
-    Ok(())
+    let ((wanted, inbox), list, keys) = (channel(), list.clone(), keys.clone());
+    thread::Builder::new()
+        .name("peers".into())
+        .spawn(move || serve(endpoint, &list, &keys, inbox))?;
+    Ok(wanted)
 }
 
 /// BOLT 1 has a peer fail a channel on `error`, and BOLT 2 on a next commitment number of zero.
@@ -95,9 +104,31 @@ fn request(id: ChannelId, keys: &Keys) -> [Vec<u8>; 2] {
     [encode(&reestablish), error(id, "this node has lost its state; please close the channel")]
 }
 
-fn serve(mut endpoint: Endpoint, mut peers: HashMap<PublicKey, Turns>) -> ! {
+fn serve(
+    mut endpoint: Endpoint,
+    list: &ChannelList,
+    keys: &Keys,
+    inbox: Receiver<Vec<ChannelKey>>,
+) -> ! {
+    let mut peers: HashMap<PublicKey, Turns> =
+        list.channels.values().map(|listed| (listed.peer.key(), Turns::default())).collect();
     let (mut events, mut connected) = (Vec::new(), HashMap::new());
     loop {
+        if let Some(wanted) = inbox.try_iter().last() {
+            let mut requests = HashMap::<_, Vec<_>>::new();
+            for listed in wanted.iter().map(|key| &list.channels[key]) {
+                let id = ChannelId::of_funding(listed.terms.funding);
+                requests.entry(listed.peer.key()).or_default().extend(request(id, keys));
+            }
+            for (peer, turns) in &mut peers {
+                let was_idle = turns.requests.is_empty();
+                turns.renew(requests.remove(peer).unwrap_or_default());
+                if was_idle && !turns.requests.is_empty() {
+                    let addresses = list.addresses.get(&(*peer).into());
+                    endpoint.keep_connected(*peer, addresses.cloned().unwrap_or_default());
+                }
+            }
+        }
         endpoint.poll(PAUSE / 4, true, &mut events);
         for event in events.drain(..) {
             match event {
@@ -135,5 +166,15 @@ mod tests {
         turns.connected();
         let asked = [0, 0, 1, 2].map(|pauses| turns.next(now + pauses * PAUSE));
         assert_eq!(asked, [Some(vec![2]), None, Some(vec![1]), None]);
+    }
+
+    #[test]
+    fn what_is_still_wanted_is_asked_again_on_the_same_connection() {
+        let (mut turns, now) = (Turns::default(), Instant::now());
+        turns.renew(vec![vec![1], vec![2]]);
+        let asked = [0, 1, 2].map(|pauses| turns.next(now + pauses * PAUSE));
+        assert_eq!(asked, [Some(vec![1]), Some(vec![2]), None]);
+        turns.renew(vec![vec![2]]);
+        assert_eq!([3, 4].map(|pauses| turns.next(now + pauses * PAUSE)), [Some(vec![2]), None]);
     }
 }

@@ -1,26 +1,25 @@
 //! The `picket recover` command.
 
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::address::NetworkUnchecked;
-use bitcoin::{Address, Amount, BlockHash, Network, Script};
-use picket_chain::Rpc;
-use picket_channel::{Height, Keys};
-use picket_config::{Config, ConfigArg, HostId, Service};
-use picket_log::{Gate, Held, Position};
-use picket_onchain::Feerates;
+use bitcoin::{Address, Amount, Network};
+use picket_channel::Keys;
+use picket_config::{Config, ConfigArg, Service};
+use picket_log::Gate;
 
+use crate::scan::{Scan, Standing};
 use crate::sweeper::Sweeper;
-use crate::{ChannelList, asker};
+use crate::{ChannelList, asker, guard};
 
 const POLL: Duration = Duration::from_millis(500);
 
-/// Nothing is urgent: only we can spend these outputs.
-const CONFIRM_WITHIN_BLOCKS: u16 = 12;
+/// The most channels that are named at once.
+const NAMED: usize = 10;
 
 /// Get the money out after the store is lost, from the seed and the list of channels
 #[derive(clap::Args)]
@@ -53,6 +52,9 @@ struct CloseAll {
     /// Where peers dial [default: this host's own address]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Declare that the node does not run on the hosts that give no answer
+    #[arg(long)]
+    silent_hosts_are_off: bool,
 }
 
 /// Runs the command.
@@ -84,106 +86,92 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
             listed.terms.funding
         );
     }
-    for host in HostId::ALL {
-        let instance = config.address(host, Service::NodeMesh);
-        ensure!(
-            TcpStream::connect_timeout(&instance, Duration::from_secs(1)).is_err(),
-            "the node still runs on {host}; stop `picket node` on every host first"
-        );
-    }
+    guard::ensure_stopped(config, args.silent_hosts_are_off)?;
 
     // No state is left that could be stale, so there is no lease to hold.
     let (gate, _keeper) = Gate::detached();
-    let sources: Vec<_> =
-        config.chain.iter().map(|at| Rpc::gated(at.clone(), gate.clone())).collect();
-    picket_chain::probe(&config.chain, network, &Default::default())?;
-    let listen = args.listen.unwrap_or(config.listen(Service::Peers));
-    asker::start(&list, &keys, network, listen, gate.clone())?;
-    println!("Asking the peers of {} channels to close.", list.channels.len());
+    let mut scan = Scan::new((&list, &keys, &to), &config.chain, network, gate.clone())?;
+    let (listen, proxy) =
+        (args.listen.unwrap_or(config.listen(Service::Peers)), config.node.tor_proxy);
+    let asker = asker::start(&list, &keys, network, (listen, proxy), gate)?;
+    println!(
+        "Reading the chain for {} channels, to ask their peers to close.",
+        list.channels.len()
+    );
 
-    let mut scan = Scan::new(&list, &keys, &to);
-    let mut shown = None;
-    let mut source = 0;
+    let mut shown = String::new();
     loop {
-        match scan.advance(&sources[source % sources.len()], network, &gate) {
-            Ok(true) => break,
-            Ok(false) => {}
-            Err(error) => {
-                tracing::warn!("{error:#}");
-                source += 1;
+        if let Some(standing) = scan.advance()? {
+            if standing.is_done {
+                print!("{}", last_words(&list, &scan.sweeper));
+                return Ok(());
             }
-        }
-        let progress = scan.sweeper.progress();
-        if shown.replace(progress) != Some(progress) {
-            println!(
-                "{} channels open, {} sat to sweep, {} sat swept.",
-                progress.open_channels,
-                progress.unswept.to_sat(),
-                progress.swept.to_sat()
-            );
-            if progress.open_channels <= 10 {
-                for listed in scan.sweeper.open_channels().map(|key| &list.channels[&key]) {
-                    println!("  waiting for {} to close {}", listed.peer, listed.terms.funding);
-                }
+            let text = progress(&list, &scan.sweeper, &standing, proxy.is_some());
+            if text != shown {
+                print!("{text}");
+                shown = text;
             }
+            asker.send(standing.closable).expect("it serves until the process ends");
         }
         sleep(POLL);
     }
-    let progress = scan.sweeper.progress();
-    println!("Done: {} sat swept to the address, after fees.", progress.swept.to_sat());
+}
+
+fn progress(list: &ChannelList, sweeper: &Sweeper, standing: &Standing, has_proxy: bool) -> String {
+    let progress = sweeper.progress();
+    let mut text = format!(
+        "{} channels open, {} sat to sweep, {} sat swept.\n",
+        progress.open_channels,
+        progress.unswept.to_sat(),
+        progress.swept.to_sat()
+    );
+    if standing.awaiting_lower_fees > Amount::ZERO {
+        let sat = standing.awaiting_lower_fees.to_sat();
+        text += &format!("  {sat} sat wait for lower fees: a sweep would take over half\n");
+    }
+    for listed in sweeper.open_channels().map(|key| &list.channels[&key]) {
+        let mut addresses = list.addresses.get(&listed.peer).into_iter().flatten();
+        let (peer, funding) = (listed.peer, listed.terms.funding);
+        if !addresses.any(|it| has_proxy || it.is_name() || it.ip().is_some()) {
+            text += &format!(
+                "  {peer} must dial in to close {funding}: it has no address, or only an onion \
+                 address and `node.tor_proxy` is not set\n"
+            );
+        } else if progress.open_channels <= NAMED {
+            text += &format!("  waiting for {peer} to close {funding}\n");
+        }
+    }
+    for key in standing.confirming.iter().take(NAMED) {
+        text += &format!("  waiting for {} to confirm\n", list.channels[key].terms.funding);
+    }
+    text
+}
+
+fn last_words(list: &ChannelList, sweeper: &Sweeper) -> String {
+    let progress = sweeper.progress();
+    let mut text =
+        format!("Done: {} sat swept to the address, after fees.\n", progress.swept.to_sat());
     if progress.elsewhere > Amount::ZERO {
-        println!(
+        text += &format!(
             "Another {} sat had been swept before, to another address or to the node's wallet; \
-             see `picket recover wallet`.",
+             see `picket recover wallet`.\n",
             progress.elsewhere.to_sat()
         );
     }
-    Ok(())
-}
-
-/// A sweeper, and the last block that it was shown.
-struct Scan<'a> {
-    list: &'a ChannelList,
-    keys: &'a Keys,
-    to: &'a Script,
-    sweeper: Sweeper<'a>,
-    last: Option<(Height, BlockHash)>,
-    swept_at: Option<BlockHash>,
-}
-
-impl<'a> Scan<'a> {
-    fn new(list: &'a ChannelList, keys: &'a Keys, to: &'a Script) -> Self {
-        Scan { list, keys, to, sweeper: Sweeper::new(list, keys, to), last: None, swept_at: None }
+    if progress.unswept > Amount::ZERO {
+        let sat = progress.unswept.to_sat();
+        text += &format!("{sat} sat are left in outputs too small to pay for their sweep.\n");
     }
-
-    /// Reads up to the tip and broadcasts what can be swept there. True once nothing is left.
-    fn advance(&mut self, rpc: &Rpc, network: Network, gate: &Gate) -> Result<bool> {
-        let tip = Height(rpc.chain_info(network)?.blocks);
-        let next = self.last.map_or(self.sweeper.first_height().0, |(height, _)| height.0 + 1);
-        for height in (next..=tip.0).map(Height) {
-            let block = rpc.blocks(height.0..=height.0)?.remove(0);
-            let hash = block.block_hash();
-            if self.last.is_some_and(|(_, last)| last != block.header.prev_blockhash) {
-                tracing::warn!("the chain has reorganised; reading it again");
-                *self = Scan::new(self.list, self.keys, self.to);
-                return Ok(false);
-            }
-            self.sweeper.connect(height, &block);
-            self.last = Some((height, hash));
+    let mut unmined = Vec::from_iter(sweeper.unmined_channels().map(|key| &list.channels[&key]));
+    if !unmined.is_empty() {
+        text += &format!(
+            "{} listed channels were never funded. If one yet is, run this again. The newest:\n",
+            unmined.len()
+        );
+        unmined.sort_by_key(|listed| listed.since);
+        for listed in unmined.iter().rev().take(NAMED) {
+            text += &format!("  {} with {}\n", listed.terms.funding, listed.peer);
         }
-        let Some((tip, hash)) = self.last.filter(|(_, hash)| self.swept_at != Some(*hash)) else {
-            return Ok(false);
-        };
-        let floor = rpc.relay_floor()?.max(Feerates::LEAST);
-        let rate = rpc.estimates(&[CONFIRM_WITHIN_BLOCKS])?[0].unwrap_or(floor).max(floor);
-        for sweep in self.sweeper.sweeps(tip, rate) {
-            let released = gate.release(Held::new(Position::default(), vec![sweep]));
-            // A refusal is routine while an earlier sweep of the same outputs is in the mempool.
-            if let Err(error) = rpc.broadcast(&released.expect("a detached gate is open")) {
-                tracing::info!("a sweep was refused, and will be tried again: {error:#}");
-            }
-        }
-        self.swept_at = Some(hash);
-        Ok(self.sweeper.is_done(tip, rate))
     }
+    text
 }

@@ -1,16 +1,15 @@
-//! Keeps the list of channels on a standby's disk, off the path of any payment.
+//! Keeps the list of channels on a host's disk, off the path of any payment.
 
 use std::collections::HashSet;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, iter, thread};
 
 use anyhow::Result;
-use picket_channel::{ChannelKey, Height, NodeId, ShortChannelId};
-use picket_config::Config;
-use picket_router::Item;
+use picket_channel::{Channel, ChannelKey, Height, NodeId, PeerAddress, ShortChannelId};
+use picket_router::{Item, Peer, State};
 
 use crate::{ChannelList, FILE_NAME, Listed};
 
@@ -22,46 +21,77 @@ const PAUSE: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Keeper {
     /// Every checkpoint shows every channel again.
-    sent: HashSet<ChannelKey>,
+    sent: Arc<Mutex<HashSet<ChannelKey>>>,
+    fault: Fault,
     news: Sender<News>,
 }
 
+/// Why the latest write failed.
+type Fault = Arc<Mutex<Option<String>>>;
+
 enum News {
     Channel(ChannelKey, Box<Listed>),
-    Addresses(NodeId, Vec<SocketAddr>),
+    Addresses(NodeId, Vec<PeerAddress>),
 }
 
 impl Keeper {
-    /// Starts the thread that writes. It ends with the last clone.
-    pub fn start(config: &Config) -> Result<Keeper> {
-        let (path, cluster) = (config.node_dir().join(FILE_NAME), config.cluster.id.clone());
-        let (news, inbox) = channel();
+    /// Starts the thread that writes in `folder`. It ends with the last clone.
+    pub fn start(folder: &Path, cluster: &str) -> Result<Keeper> {
+        let (path, cluster) = (folder.join(FILE_NAME), cluster.to_owned());
+        let ((news, inbox), fault) = (channel(), Fault::default());
+        let told = fault.clone();
         thread::Builder::new()
             .name("channel-list".into())
-            .spawn(move || keep(path, &cluster, inbox))?;
-        Ok(Keeper { sent: HashSet::new(), news })
+            .spawn(move || keep(path, &cluster, inbox, &told))?;
+        Ok(Keeper { sent: Arc::default(), fault, news })
     }
 
     /// Looks at one committed item. `tip` gives the chain's height as of that item.
-    pub fn note(&mut self, item: &Item, tip: impl FnOnce() -> Option<Height>) {
-        let news = match item {
-            Item::Link(link) if self.sent.insert(link.channel.key()) => {
-                let channel = &link.channel;
-                let since = channel.scid().map(ShortChannelId::block).or_else(tip);
-                let (peer, terms) = (channel.peer(), channel.terms().clone());
-                let listed = Listed { peer, since: since.unwrap_or(Height(0)), terms };
-                News::Channel(channel.key(), Box::new(listed))
-            }
-            _ => match item.peer().map(|(id, peer)| (id, peer.ip_addresses())) {
-                Some((id, addresses)) if !addresses.is_empty() => News::Addresses(id, addresses),
-                _ => return,
-            },
-        };
+    pub fn note(&self, item: &Item, tip: impl FnOnce() -> Option<Height>) {
+        if let Item::Link(link) = item {
+            self.note_channel(&link.channel, tip);
+        } else if let Some((id, peer)) = item.peer() {
+            self.note_peer(id, &peer);
+        }
+    }
+
+    /// Looks at all of a shard's channels and peers, on the active, which reads no log.
+    pub fn survey(&self, state: &State, tip: Height) {
+        state.links().for_each(|link| self.note_channel(&link.channel, || Some(tip)));
+        state.peers().iter().for_each(|(id, peer)| self.note_peer(*id, peer));
+    }
+
+    /// Why the file is out of date, if a write has failed.
+    pub fn fault(&self) -> Option<String> {
+        lock(&self.fault).clone()
+    }
+
+    fn note_channel(&self, channel: &Channel, tip: impl FnOnce() -> Option<Height>) {
+        if lock(&self.sent).insert(channel.key()) {
+            let since = channel.scid().map(ShortChannelId::block).or_else(tip);
+            let (peer, terms) = (channel.peer(), channel.terms().clone());
+            let listed = Listed { peer, since: since.unwrap_or(Height(0)), terms };
+            self.send(News::Channel(channel.key(), Box::new(listed)));
+        }
+    }
+
+    fn note_peer(&self, id: NodeId, peer: &Peer) {
+        let addresses = peer.addresses();
+        if !addresses.is_empty() {
+            self.send(News::Addresses(id, addresses));
+        }
+    }
+
+    fn send(&self, news: News) {
         self.news.send(news).expect("the thread outlives its keepers");
     }
 }
 
-fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>) {
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
     let mut list = load(&path, cluster);
     let mut unsaved = false;
     loop {
@@ -77,10 +107,12 @@ fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>) {
             };
         }
         if unsaved {
-            match list.save(&path, cluster) {
-                Ok(()) => unsaved = false,
-                Err(error) => tracing::error!("cannot write {}: {error:#}", path.display()),
-            }
+            let failure = list
+                .save(&path, cluster)
+                .err()
+                .map(|error| format!("it cannot write the backup {}: {error:#}", path.display()));
+            unsaved = failure.as_ref().inspect(|text| tracing::error!("{text}")).is_some();
+            *lock(fault) = failure;
             thread::sleep(PAUSE);
         }
     }
@@ -92,9 +124,33 @@ fn load(path: &Path, cluster: &str) -> ChannelList {
     if path.exists()
         && let Err(error) = list.merge_file(path, cluster)
     {
-        let kept = path.with_extension("unreadable");
+        let mut kept = path.with_extension("unreadable");
+        while kept.exists() {
+            kept.add_extension("next");
+        }
         let moved = fs::rename(path, &kept).is_ok();
         tracing::error!(moved, to = %kept.display(), "{error:#}");
     }
     list
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_that_cannot_be_written_is_reported_until_it_can() {
+        let parent = tempfile::tempdir().unwrap();
+        let folder = parent.path().join("node");
+        let keeper = Keeper::start(&folder, "cluster").unwrap();
+        let peer = picket_channel::Keys::from_seed(&[1; 32]).node_id();
+        keeper.send(News::Addresses(peer, vec!["localhost:1".parse().unwrap()]));
+        let await_fault = |is_wanted| {
+            let mut tries = (0..3_000).inspect(|_| thread::sleep(Duration::from_millis(10)));
+            assert!(tries.any(|_| keeper.fault().is_some() == is_wanted));
+        };
+        await_fault(true);
+        fs::create_dir(&folder).unwrap();
+        await_fault(false);
+    }
 }

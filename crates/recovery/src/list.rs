@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::OutPoint;
-use picket_channel::{ChannelKey, Height, NodeId, Point, Terms};
+use picket_channel::{ChannelKey, Height, NodeId, PeerAddress, Point, Terms};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -24,7 +24,7 @@ pub struct ChannelList {
     /// The channels, closed ones too.
     pub channels: BTreeMap<ChannelKey, Listed>,
     /// Where each peer was last known to listen.
-    pub addresses: BTreeMap<NodeId, Vec<SocketAddr>>,
+    pub addresses: BTreeMap<NodeId, Vec<PeerAddress>>,
 }
 
 /// What never changes about a channel.
@@ -51,6 +51,9 @@ struct Row {
     #[serde(with = "hex")]
     peer: [u8; 33],
     addresses: Vec<SocketAddr>,
+    /// DNS names and onion addresses, which releases up to 0.5.0 can read only in a field apart.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    names: Vec<String>,
     since: u32,
     /// In hex, because many JSON tools round large numbers.
     #[serde(with = "hex")]
@@ -73,10 +76,15 @@ impl ChannelList {
                 let intact = terms.funding == row.funding && peer.parse().is_some();
                 ensure!(intact, "the entry of {} is damaged", row.funding);
                 let key = ChannelKey(u64::from_be_bytes(row.key));
+                let since = self.channels.get(&key).map_or(since, |known| known.since.min(since));
                 self.channels.insert(key, Listed { peer, since, terms });
+                let mut addresses = Vec::from_iter(row.addresses.into_iter().map(Into::into));
+                for name in row.names {
+                    addresses.push(name.parse().map_err(anyhow::Error::msg)?);
+                }
                 let known = self.addresses.entry(peer).or_default();
-                known.retain(|address| !row.addresses.contains(address));
-                known.extend(row.addresses);
+                known.retain(|address| !addresses.contains(address));
+                known.extend(addresses);
             }
             Ok(())
         };
@@ -85,20 +93,24 @@ impl ChannelList {
 
     /// Replaces the file in one step.
     pub fn save(&self, path: &Path, cluster: &str) -> Result<()> {
+        let addresses = |listed: &Listed| self.addresses.get(&listed.peer).into_iter().flatten();
         let row = |(key, listed): (&ChannelKey, &Listed)| Row {
             funding: listed.terms.funding,
             peer: listed.peer.0,
-            addresses: self.addresses.get(&listed.peer).cloned().unwrap_or_default(),
+            addresses: addresses(listed).filter_map(PeerAddress::ip).collect(),
+            names: (addresses(listed).filter(|it| it.ip().is_none()).map(ToString::to_string))
+                .collect(),
             since: listed.since.0,
             key: key.0.to_be_bytes(),
             terms: postcard::to_stdvec(&listed.terms).expect("terms are plain data"),
         };
         let channels = self.channels.iter().map(row).collect();
         let file = File { format: FORMAT, cluster: cluster.to_owned(), channels };
-        let mut draft = NamedTempFile::new_in(path.parent().expect("a file has a folder"))?;
+        let folder = path.parent().expect("a file has a folder");
+        let mut draft = NamedTempFile::new_in(folder)?;
         draft.write_all(&serde_json::to_vec_pretty(&file)?)?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
-        Ok(())
+        Ok(fs::File::open(folder)?.sync_all()?)
     }
 }

@@ -1,11 +1,12 @@
 //! Finds each channel's close in the blocks, and builds the transactions that take our balances.
 //! No I/O. All of it follows from the list and the chain, so a recovery can be stopped and rerun.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bitcoin::transaction::predict_weight;
-use bitcoin::{Amount, Block, FeeRate, OutPoint, Script, Transaction, TxOut};
+use bitcoin::{Amount, Block, FeeRate, OutPoint, Script, Transaction, TxOut, Txid};
 use picket_channel::{ChannelKey, Height, Keys};
+use picket_onchain::deadlines::FINAL;
 use picket_onchain::{Claim, Input};
 
 use crate::ChannelList;
@@ -13,15 +14,17 @@ use crate::ChannelList;
 /// Keeps a sweep far below the standard size.
 const INPUTS_PER_SWEEP: usize = 200;
 
-/// The recovery ends once its last transaction is this deep.
-const FINAL_DEPTH: u32 = 6;
-
 pub struct Sweeper<'a> {
     list: &'a ChannelList,
     keys: &'a Keys,
-    /// Channels whose funding output no block has spent.
-    open: HashMap<OutPoint, ChannelKey>,
-    /// Our unspent balances, each with the height of its commitment.
+    /// Channels whose funding output no block has spent. Anybody can have a channel listed that
+    /// names any output, also another channel's.
+    unspent: BTreeMap<OutPoint, Vec<ChannelKey>>,
+    /// Channels whose funding output has been in a block, with the agreed script and amount.
+    funded: HashSet<ChannelKey>,
+    /// The transaction that closed each channel.
+    closes: HashMap<Txid, Vec<(ChannelKey, Transaction)>>,
+    /// Our unspent balances, each with the height of its transaction.
     balances: BTreeMap<OutPoint, (Input, Height)>,
     to: &'a Script,
     swept: Amount,
@@ -42,33 +45,50 @@ pub struct Progress {
 
 impl<'a> Sweeper<'a> {
     pub fn new(list: &'a ChannelList, keys: &'a Keys, to: &'a Script) -> Self {
-        let open = list.channels.iter().map(|(key, listed)| (listed.terms.funding, *key)).collect();
-        let (swept, elsewhere, last_change) = (Amount::ZERO, Amount::ZERO, Height(0));
-        Sweeper { list, keys, open, balances: BTreeMap::new(), to, swept, elsewhere, last_change }
+        let mut unspent = BTreeMap::<_, Vec<_>>::new();
+        for (key, listed) in &list.channels {
+            unspent.entry(listed.terms.funding).or_default().push(*key);
+        }
+        let (funded, closes, balances, swept, elsewhere) = Default::default();
+        let last_change = Height(0);
+        Sweeper { list, keys, unspent, funded, closes, balances, to, swept, elsewhere, last_change }
     }
 
     /// The first block to show it. A reorganisation may have moved a funding a little lower.
     pub fn first_height(&self) -> Height {
         let oldest = self.list.channels.values().map(|listed| listed.since.0).min().unwrap_or(0);
-        Height(oldest.saturating_sub(FINAL_DEPTH).max(1))
+        Height(oldest.saturating_sub(FINAL).max(1))
     }
 
     pub fn connect(&mut self, height: Height, block: &Block) {
         for tx in &block.txdata {
-            let mut taken = Amount::ZERO;
+            let txid = tx.compute_txid();
+            for (vout, output) in (0..).zip(&tx.output) {
+                self.note_output(OutPoint::new(txid, vout), output);
+            }
+            let (mut taken, mut found) = (Amount::ZERO, Vec::new());
             for spent in tx.input.iter().map(|input| input.previous_output) {
-                if let Some(key) = self.open.remove(&spent) {
-                    let (terms, secrets) =
-                        (&self.list.channels[&key].terms, self.keys.channel(key));
-                    let balance = Input::remote_balance(terms, &secrets, tx)
-                        .or_else(|| Input::local_balance(terms, &secrets, tx));
-                    self.balances.extend(balance.map(|input| (input.outpoint, (input, height))));
-                    self.last_change = height;
-                } else if let Some((input, _)) = self.balances.remove(&spent) {
+                if let Some((input, _)) = self.balances.remove(&spent) {
                     taken += input.value;
                     self.last_change = height;
                 }
+                // An HTLC transaction of ours pays to the script of our balance on its commitment.
+                for (key, close) in self.closes.get(&spent.txid).into_iter().flatten() {
+                    let terms = &self.list.channels[key].terms;
+                    found.extend(Input::delayed(terms, &self.keys.channel(*key), close, tx));
+                }
+                for key in self.unspent.remove(&spent).into_iter().flatten() {
+                    let (terms, secrets) =
+                        (&self.list.channels[&key].terms, self.keys.channel(key));
+                    found.extend(Input::remote_balance(terms, &secrets, tx));
+                    found.extend(Input::delayed(terms, &secrets, tx, tx));
+                    self.closes.entry(txid).or_default().push((key, tx.clone()));
+                    if self.funded.contains(&key) {
+                        self.last_change = height;
+                    }
+                }
             }
+            self.balances.extend(found.into_iter().map(|input| (input.outpoint, (input, height))));
             match tx.output.iter().find(|output| *output.script_pubkey == *self.to) {
                 Some(output) => self.swept += output.value.min(taken),
                 None => self.elsewhere += taken,
@@ -76,50 +96,84 @@ impl<'a> Sweeper<'a> {
         }
     }
 
+    /// Takes in a confirmed output, which may fund a channel or show that a listed one is false.
+    pub fn note_output(&mut self, at: OutPoint, output: &TxOut) {
+        if let Some(keys) = self.unspent.get_mut(&at) {
+            keys.retain(|key| self.list.channels[key].terms.funding_output() == *output);
+            self.funded.extend(&*keys);
+        }
+    }
+
     /// Transactions that sweep every balance that the next block may spend and that is worth its fee.
     pub fn sweeps(&self, tip: Height, rate: FeeRate) -> Vec<Transaction> {
         let to = self.to;
-        let ripe = self.balances.values().filter(|(input, at)| at.0 + input.delay() <= tip.0 + 1);
-        let inputs: Vec<Input> = ripe
-            .map(|(input, _)| input.clone())
-            .filter(|input| payout(std::slice::from_ref(input), rate, to).is_some())
-            .collect();
+        let inputs = self.ripe(tip).filter(|input| self.is_worth(input, rate));
         let sweep = |inputs: &[Input]| {
             let value = payout(inputs, rate, to)?;
             let claim = Claim::sweep(inputs.to_vec(), value);
             Some(claim.transaction(&[], vec![TxOut { value, script_pubkey: to.to_owned() }]))
         };
-        inputs.chunks(INPUTS_PER_SWEEP).filter_map(sweep).collect()
+        Vec::from_iter(inputs.cloned()).chunks(INPUTS_PER_SWEEP).filter_map(sweep).collect()
     }
 
-    /// Whether every channel is closed, and nothing that is worth sweeping is left.
-    pub fn is_done(&self, tip: Height, rate: FeeRate) -> bool {
-        let worthless =
-            |input: &Input| payout(std::slice::from_ref(input), rate, self.to).is_none();
-        self.open.is_empty()
-            && self.balances.values().all(|(input, _)| worthless(input))
-            && tip.0 + 1 >= self.last_change.0 + FINAL_DEPTH
+    /// What could be swept now, and will be once fees are below `rate`.
+    pub fn awaiting_lower_fees(&self, tip: Height, rate: FeeRate) -> Amount {
+        let dear = self.ripe(tip).filter(|it| !self.is_worth(it, rate) && !self.is_dust(it));
+        dear.map(|input| input.value).sum()
+    }
+
+    /// Whether every funded channel is closed, and nothing is left that any fee rate could sweep.
+    pub fn is_done(&self, tip: Height) -> bool {
+        self.open_channels().next().is_none()
+            && self.balances.values().all(|(input, _)| self.is_dust(input))
+            && tip.0 + 1 >= self.last_change.0 + FINAL
     }
 
     pub fn open_channels(&self) -> impl Iterator<Item = ChannelKey> {
-        self.open.values().copied()
+        self.unspent.values().flatten().copied().filter(|key| self.funded.contains(key))
+    }
+
+    /// The channels whose funding transaction has been in no block.
+    pub fn unmined_channels(&self) -> impl Iterator<Item = ChannelKey> {
+        self.unspent.values().flatten().copied().filter(|key| !self.funded.contains(key))
+    }
+
+    /// Whether the blocks have funded any listed channel.
+    pub fn has_found_any(&self) -> bool {
+        !self.funded.is_empty()
     }
 
     pub fn progress(&self) -> Progress {
         let unswept = self.balances.values().map(|(input, _)| input.value).sum();
         Progress {
-            open_channels: self.open.len(),
+            open_channels: self.open_channels().count(),
             unswept,
             swept: self.swept,
             elsewhere: self.elsewhere,
         }
     }
+
+    fn ripe(&self, tip: Height) -> impl Iterator<Item = &Input> {
+        let ripe = self.balances.values().filter(move |(it, at)| at.0 + it.delay() <= tip.0 + 1);
+        ripe.map(|(input, _)| input)
+    }
+
+    fn is_worth(&self, input: &Input, rate: FeeRate) -> bool {
+        payout(std::slice::from_ref(input), rate, self.to).is_some()
+    }
+
+    fn is_dust(&self, input: &Input) -> bool {
+        !self.is_worth(input, picket_onchain::Feerates::LEAST)
+    }
 }
 
-/// What is left of `inputs` after the fee, unless that is dust.
+/// What is left of `inputs` after the fee, unless that is dust or less than half.
 fn payout(inputs: &[Input], rate: FeeRate, to: &Script) -> Option<Amount> {
     let weight = predict_weight(inputs.iter().map(Input::weight), [to.len()]);
     let total: Amount = inputs.iter().map(|input| input.value).sum();
     let fee = rate.fee_vb(weight.to_vbytes_ceil())?;
-    total.checked_sub(fee).filter(|&value| value >= to.minimal_non_dust())
+    total.checked_sub(fee).filter(|&value| value >= to.minimal_non_dust().max(fee))
 }
+
+#[cfg(test)]
+mod tests;

@@ -254,13 +254,15 @@ fn an_old_backup_of_every_host_halts_and_halts_again_when_cleared() {
     });
 }
 
-/// A standby's list, once it has this many channels and the addresses that their peers announce later.
+/// A list, once every host's has this many channels and the addresses that their peers announce later.
 fn channel_list(scenario: &Scenario, channels: usize, folder: &Path) -> PathBuf {
-    let standby = config(scenario, scenario.testbed.active().others()[0]);
-    let text = scenario.eventually("the list of channels", || {
-        let text = fs::read_to_string(standby.node_dir().join("channels.json")).ok()?;
-        let has_all = text.matches("\"funding\"").count() == channels;
-        (has_all && !text.contains("\"addresses\": []")).then_some(text)
+    let [text, ..] = Host::ALL.map(|host| {
+        let path = config(scenario, host).node_dir().join("channels.json");
+        scenario.eventually("the list of channels", || {
+            let text = fs::read_to_string(&path).ok()?;
+            let has_all = text.matches("\"funding\"").count() == channels;
+            (has_all && !text.contains("\"addresses\": []")).then_some(text)
+        })
     });
     let path = folder.join("channels.json");
     fs::write(&path, text).unwrap();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bitcoin::{Amount, FeeRate, Transaction};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage};
-use picket_onchain::deadlines::COOPERATIVE;
+use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
 use picket_onchain::{Claim, CloseKind, Enforcer, Finding, Parent, Plan, Progress, Trail};
 use tracing::{error, info};
 
@@ -93,6 +93,10 @@ impl Case {
         };
         plan.progress.recovered += trail.map_or(Amount::ZERO, |trail| wallet.received(&trail.tx));
         let close = self.summary(trail, &plan, since);
+        let is_beyond_reorg = trail.is_none_or(|trail| {
+            let last = trail.spends.values().map(|spend| spend.height).fold(trail.height, Ord::max);
+            is_buried(last, REORG + 1, height)
+        });
         drop(state);
 
         if before.as_ref() != Some(&close) {
@@ -104,7 +108,10 @@ impl Case {
         for (id, outcome) in plan.outcomes.into_iter().filter(|(id, _)| self.reported.insert(*id)) {
             journal.node.report(key, Finding::HtlcResolved(id, outcome));
         }
-        if plan.is_resolved && !std::mem::replace(&mut self.is_reported_resolved, true) {
+        if plan.is_resolved
+            && is_beyond_reorg
+            && !std::mem::replace(&mut self.is_reported_resolved, true)
+        {
             journal.node.report(key, Finding::Resolved);
         }
         plan.claims

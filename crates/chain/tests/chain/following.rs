@@ -303,3 +303,16 @@ fn change_is_found_in_whatever_order_it_confirms_again() {
     world.mine(1);
     assert_eq!(world.hosts[US].wallet(), Amount::from_sat(DEPOSIT) + value * BLOCKS.into());
 }
+
+#[test]
+fn a_closed_channel_is_swept_again_after_the_deepest_reorganisation() {
+    let mut world = World::open(false);
+    world.hosts[PEER].force_close();
+    world.confirm(world.funding);
+    let closed = world.height();
+    world.block();
+    world.mine_to(closed.plus(REORG - 1));
+    world.chain.reorg(REORG, Vec::new()).unwrap();
+    world.mine(0);
+    world.audit(picket_onchain::CloseKind::RemoteForce, 0, 10_000);
+}

@@ -16,12 +16,14 @@ const SECTOR_BYTES: usize = 512;
 pub(super) struct MarkFile {
     path: PathBuf,
     saved: Remembered,
+    /// Why the latest save failed.
+    pub fault: Option<String>,
 }
 
 impl MarkFile {
     /// Reads the file, or creates it on a new disk or in place of a damaged one.
     pub fn open(path: PathBuf) -> Result<Self, Error> {
-        let mut file = Self { path, saved: Remembered::default() };
+        let mut file = Self { path, saved: Remembered::default(), fault: None };
         file.load().map_err(|source| Error::MarkFile { path: file.path.clone(), source })?;
         Ok(file)
     }
@@ -66,6 +68,9 @@ impl MarkFile {
             true => Ok(()),
             false => self.write(&remembered),
         };
+        let describe =
+            |error| format!("it cannot save its mark in {}: {error}", self.path.display());
+        self.fault = written.as_ref().err().map(describe);
         match written {
             Ok(()) => self.saved = remembered,
             Err(error) => {
@@ -124,6 +129,19 @@ mod tests {
             assert_eq!(*MarkFile::open(path.clone()).unwrap().saved(), Remembered::default());
             assert_eq!(fs::read(folder.path().join("mark.damaged")).unwrap(), damaged);
         }
+    }
+
+    #[test]
+    fn a_failed_save_is_reported_until_one_succeeds() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut file = MarkFile::open(folder.path().join("mark")).unwrap();
+        let remembered = Remembered { mark: Some(MARK), ..Remembered::default() };
+        fs::remove_dir_all(&folder).unwrap();
+        file.save(remembered.clone());
+        assert!(file.fault.is_some());
+        fs::create_dir(&folder).unwrap();
+        file.save(remembered);
+        assert_eq!(file.fault, None);
     }
 
     #[test]

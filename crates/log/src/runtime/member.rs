@@ -52,6 +52,8 @@ struct Shared {
     view: Mutex<View>,
     eligible: AtomicBool,
     mark_file: Mutex<MarkFile>,
+    /// Apart from the file, whose lock a hung disk may hold.
+    mark_fault: Mutex<Option<String>>,
 }
 
 struct View {
@@ -88,6 +90,7 @@ impl Member {
             view: Mutex::new(View::of_standby(&standby)),
             eligible: AtomicBool::new(true),
             mark_file: Mutex::new(mark_file),
+            mark_fault: Mutex::default(),
         }));
         let driver = runtime.block_on(async { Driver::new(clients.clone(), options.others) });
         runtime.spawn(keep_mark_saved(handle.clone()));
@@ -233,6 +236,11 @@ impl Handle {
         self.0.eligible.store(eligible, SeqCst);
     }
 
+    /// Why this host's mark is not on its disk, if the latest save failed.
+    pub fn mark_fault(&self) -> Option<String> {
+        self.0.mark_fault.lock().clone()
+    }
+
     fn publish(&self, view: View) {
         let Status { offline, quorum, role, .. } = view.status.clone();
         let previous = std::mem::replace(&mut *self.0.view.lock(), view).status;
@@ -247,5 +255,6 @@ impl Handle {
     fn save_mark(&self) {
         let mut file = self.0.mark_file.lock();
         file.save(self.report().into());
+        self.0.mark_fault.lock().clone_from(&file.fault);
     }
 }

@@ -14,6 +14,7 @@ pub struct Member {
     pub health: Arc<Health>,
     pub shared: Arc<Keeper>,
     pub history: Arc<Historian>,
+    pub channel_list: picket_recovery::Keeper,
 }
 
 impl picket_api::Member for Member {
@@ -34,9 +35,10 @@ impl picket_api::Member for Member {
     }
 
     fn health(&self) -> picket_api::Health {
+        let unsaved = self.channel_list.fault().into_iter().chain(self.log.mark_fault());
         picket_api::Health {
             trouble: self.health.trouble(),
-            warnings: self.shared.warnings(),
+            warnings: unsaved.chain(self.shared.warnings()).collect(),
             history: self.history.holding(),
             lost_log_lines: crate::logging::lost_lines(),
         }

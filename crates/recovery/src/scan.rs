@@ -1,0 +1,181 @@
+//! Shows a [`Sweeper`] the blocks of the best chain source, and broadcasts its sweeps to all.
+
+use std::cmp::Reverse;
+
+use anyhow::{Context, Result, bail};
+use bitcoin::{Amount, BlockHash, Network, Script};
+use picket_chain::{Landmark, Rpc};
+use picket_channel::{ChannelKey, Height, Keys};
+use picket_config::ChainEndpoint;
+use picket_log::{Gate, Held, Position};
+use picket_onchain::Feerates;
+use picket_onchain::deadlines::FUNDING;
+
+use crate::ChannelList;
+use crate::sweeper::Sweeper;
+
+/// Nothing is urgent: only we can spend these outputs.
+const CONFIRM_WITHIN_BLOCKS: u16 = 12;
+
+/// Where a recovery stands at a new tip.
+pub struct Standing {
+    /// The channels whose funding is in a mempool, and in no block yet.
+    pub confirming: Vec<ChannelKey>,
+    /// The channels that a peer may be able to close.
+    pub closable: Vec<ChannelKey>,
+    pub awaiting_lower_fees: Amount,
+    pub is_done: bool,
+}
+
+pub struct Scan<'a> {
+    list: &'a ChannelList,
+    keys: &'a Keys,
+    to: &'a Script,
+    network: Network,
+    gate: Gate,
+    /// Those that are not known to be on another chain.
+    sources: Vec<(ChainEndpoint, Rpc)>,
+    pub sweeper: Sweeper<'a>,
+    /// The last block that it was shown.
+    last: Option<(Height, BlockHash)>,
+    swept_at: Option<BlockHash>,
+}
+
+impl<'a> Scan<'a> {
+    /// Fails unless a source has the oldest block that is needed.
+    pub fn new(
+        (list, keys, to): (&'a ChannelList, &'a Keys, &'a Script),
+        endpoints: &[ChainEndpoint],
+        network: Network,
+        gate: Gate,
+    ) -> Result<Self> {
+        let source = |at: &ChainEndpoint| (at.clone(), Rpc::gated(at.clone(), gate.clone()));
+        let (sources, sweeper) =
+            (endpoints.iter().map(source).collect(), Sweeper::new(list, keys, to));
+        let scan =
+            Scan { list, keys, to, network, gate, sources, sweeper, last: None, swept_at: None };
+        let Height(first) = scan.sweeper.first_height();
+        let mut outcome = None.context("no `[[chain]]` is configured");
+        for (rpc, _) in scan.ranked()? {
+            outcome = outcome.or_else(|_| rpc.blocks(first..=first));
+        }
+        outcome.with_context(|| {
+            format!("no `[[chain]]` has block {first}; use a bitcoind that has not pruned it")
+        })?;
+        Ok(scan)
+    }
+
+    /// The sources that are up to date, each with its tip, the highest first.
+    fn ranked(&self) -> Result<Vec<(Rpc, Height)>> {
+        let newest = self.list.channels.values().map(|listed| listed.since).max();
+        let (mut ranked, mut outcome) = (Vec::new(), Ok(()));
+        for (endpoint, rpc) in &self.sources {
+            let endpoint = std::slice::from_ref(endpoint);
+            match picket_chain::probe(endpoint, self.network, &Landmark::default()) {
+                Ok(tip) if Some(tip) >= newest => ranked.push((rpc.clone(), tip)),
+                Ok(_) => outcome = None.context(format!("{} is behind the chain", rpc.url())),
+                Err(error) => outcome = Err(error),
+            }
+        }
+        if ranked.is_empty() {
+            outcome?;
+        }
+        ranked.sort_by_key(|(_, tip)| Reverse(*tip));
+        Ok(ranked)
+    }
+
+    /// Reads up to the tip and broadcasts what can be swept there. `None` if there is no new tip.
+    /// It fails only if no source is on the channels' chain.
+    pub fn advance(&mut self) -> Result<Option<Standing>> {
+        let warn = |error: &anyhow::Error| tracing::warn!("{error:#}");
+        let ranked = self.ranked().inspect_err(warn).unwrap_or_default();
+        for (rpc, tip) in &ranked {
+            let Ok(standing) = self.follow(rpc, *tip, &ranked).inspect_err(warn) else { continue };
+            let is_stranger = |it: &Standing| it.is_done && !self.sweeper.has_found_any();
+            if !standing.as_ref().is_some_and(is_stranger) {
+                return Ok(standing);
+            }
+            tracing::warn!("no listed channel was funded on the chain of {}", rpc.url());
+            self.sources.retain(|(_, other)| other.url() != rpc.url());
+            self.start_again();
+        }
+        if self.sources.is_empty() {
+            bail!(
+                "no listed channel was ever funded, so nothing was swept; check that `[[chain]]` \
+                 names the chain that the channels are on"
+            );
+        }
+        Ok(None)
+    }
+
+    fn start_again(&mut self) {
+        self.sweeper = Sweeper::new(self.list, self.keys, self.to);
+        (self.last, self.swept_at) = (None, None);
+    }
+
+    fn follow(
+        &mut self,
+        rpc: &Rpc,
+        tip: Height,
+        all: &[(Rpc, Height)],
+    ) -> Result<Option<Standing>> {
+        let next = self.last.map_or(self.sweeper.first_height().0, |(height, _)| height.0 + 1);
+        for height in (next..=tip.0).map(Height) {
+            let block = rpc.blocks(height.0..=height.0)?.remove(0);
+            if self.last.is_some_and(|(_, last)| last != block.header.prev_blockhash) {
+                tracing::warn!("the chain has reorganised; reading it again");
+                self.start_again();
+                return Ok(None);
+            }
+            self.sweeper.connect(height, &block);
+            self.last = Some((height, block.block_hash()));
+        }
+        let is_new = |last: &(Height, BlockHash)| last.0 == tip && self.swept_at != Some(last.1);
+        let Some((_, hash)) = self.last.filter(is_new) else { return Ok(None) };
+
+        let floor = rpc.relay_floor()?.max(Feerates::LEAST);
+        let rate = rpc.estimates(&[CONFIRM_WITHIN_BLOCKS])?[0].unwrap_or(floor).max(floor);
+        for sweep in self.sweeper.sweeps(tip, rate) {
+            let released = self.gate.release(Held::new(Position::default(), vec![sweep]));
+            let released = released.expect("a detached gate is open");
+            // A refusal is routine while an earlier sweep of the same outputs is in the mempool.
+            for error in all.iter().filter_map(|(rpc, _)| rpc.broadcast(&released).err()) {
+                tracing::info!("a sweep was refused, and will be tried again: {error:#}");
+            }
+        }
+
+        let is_young = |key: &ChannelKey| tip < self.list.channels[key].since.plus(FUNDING);
+        let young = Vec::from_iter(self.sweeper.unmined_channels().filter(is_young));
+        let mut confirming = Vec::new();
+        if self.sweeper.is_done(tip) {
+            // In this order, so that one which confirms meanwhile is found.
+            confirming.extend(young.iter().filter(|key| self.is_in_mempool(**key, rpc)));
+            self.look_up_unmined(rpc)?;
+        }
+        self.swept_at = Some(hash);
+        Ok(Some(Standing {
+            is_done: self.sweeper.is_done(tip) && confirming.is_empty(),
+            closable: self.sweeper.open_channels().chain(young).collect(),
+            confirming,
+            awaiting_lower_fees: self.sweeper.awaiting_lower_fees(tip, rate),
+        }))
+    }
+
+    fn is_in_mempool(&self, key: ChannelKey, rpc: &Rpc) -> bool {
+        let terms = &self.list.channels[&key].terms;
+        rpc.unconfirmed(terms.funding.txid).is_ok_and(|tx| {
+            tx.output.get(terms.funding.vout as usize) == Some(&terms.funding_output())
+        })
+    }
+
+    /// Finds the funding outputs that are in blocks other than those read.
+    fn look_up_unmined(&mut self, rpc: &Rpc) -> Result<()> {
+        let funding = |key| self.list.channels[&key].terms.funding;
+        for batch in Vec::from_iter(self.sweeper.unmined_channels().map(funding)).chunks(250) {
+            for (at, output) in batch.iter().zip(rpc.unspent(batch)?) {
+                output.inspect(|output| self.sweeper.note_output(*at, output));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+use bitcoin::absolute::LockTime;
+use bitcoin::constants::genesis_block;
+use bitcoin::transaction::Version;
+use bitcoin::{Network, ScriptBuf, Sequence, TxIn};
+use picket_channel::commitment::{CommitmentKeys, Keyring, to_local_script, to_remote_script};
+use picket_channel::{Msat, Party, Side, Terms, curve};
+
+use super::*;
+use crate::Listed;
+
+const KEY: ChannelKey = ChannelKey(5);
+const DELAY: u16 = 20;
+const CHEAP: FeeRate = FeeRate::from_sat_per_kwu(500);
+
+fn keys() -> Keys {
+    Keys::from_seed(&[1; 32])
+}
+
+fn to() -> ScriptBuf {
+    ScriptBuf::new().to_p2wsh()
+}
+
+fn listed(key: ChannelKey, funding: OutPoint) -> Listed {
+    let party = |keys: &Keys| Party {
+        keys: keys.channel(key).basepoints(),
+        dust_limit: Amount::from_sat(354),
+        reserve: Amount::ZERO,
+        delay: DELAY,
+        htlc_minimum: Msat::ZERO,
+        max_accepted_htlcs: 1,
+        max_in_flight: Msat::ZERO,
+        upfront_script: None,
+    };
+    let peer = Keys::from_seed(&[2; 32]);
+    let terms = Terms {
+        funding,
+        capacity: Amount::from_sat(5_000_000),
+        funder: Side::Remote,
+        pushed: Msat::ZERO,
+        public: true,
+        alias_only: false,
+        minimum_depth: 3,
+        local: party(&keys()),
+        remote: party(&peer),
+    };
+    Listed { peer: peer.node_id(), since: Height(1), terms }
+}
+
+/// A transaction that looks like a commitment.
+fn spend(previous_output: OutPoint, output: Vec<TxOut>) -> Transaction {
+    let input = vec![TxIn { previous_output, sequence: Sequence(0x8000_0000), ..TxIn::default() }];
+    let lock_time = LockTime::from_consensus(0x2000_0000);
+    Transaction { version: Version::TWO, lock_time, input, output }
+}
+
+fn paying(sat: u64, script: &Script) -> TxOut {
+    TxOut { value: Amount::from_sat(sat), script_pubkey: script.to_p2wsh() }
+}
+
+fn first_output(tx: &Transaction) -> OutPoint {
+    OutPoint::new(tx.compute_txid(), 0)
+}
+
+/// A list of one channel, and its funding transaction.
+fn one_channel() -> (ChannelList, Transaction) {
+    let output = listed(KEY, OutPoint::null()).terms.funding_output();
+    let funding = spend(OutPoint::null(), vec![output]);
+    let channels = [(KEY, listed(KEY, first_output(&funding)))].into();
+    (ChannelList { channels, ..ChannelList::default() }, funding)
+}
+
+fn peers_commitment(list: &ChannelList, our_sat: u64) -> Transaction {
+    let terms = &list.channels[&KEY].terms;
+    spend(terms.funding, vec![paying(our_sat, &to_remote_script(&terms.local.keys.payment))])
+}
+
+fn mine(sweeper: &mut Sweeper, height: u32, txdata: Vec<Transaction>) {
+    sweeper.connect(Height(height), &Block { txdata, ..genesis_block(Network::Regtest) });
+}
+
+#[test]
+fn strangers_entries_neither_hide_a_channel_nor_keep_the_recovery_waiting() {
+    let ((mut list, funding), keys, to) = (one_channel(), keys(), to());
+    let (real, never_mined) = (first_output(&funding), OutPoint::new(funding.compute_txid(), 7));
+    for (key, at) in [(1, real), (8, never_mined), (9, real)] {
+        list.channels.insert(ChannelKey(key), listed(ChannelKey(key), at));
+    }
+    let mut sweeper = Sweeper::new(&list, &keys, &to);
+    mine(&mut sweeper, 1, vec![funding]);
+    assert_eq!(Vec::from_iter(sweeper.open_channels()), [KEY]);
+    mine(&mut sweeper, 2, vec![peers_commitment(&list, 500_000)]);
+    assert!(!sweeper.is_done(Height(50)));
+    let sweeps = sweeper.sweeps(Height(50), CHEAP);
+    mine(&mut sweeper, 51, sweeps);
+    assert!(sweeper.progress().swept.to_sat() > 499_000 && sweeper.is_done(Height(56)));
+    assert_eq!(Vec::from_iter(sweeper.unmined_channels()), [ChannelKey(8)]);
+}
+
+#[test]
+fn the_outputs_of_our_htlc_transactions_are_swept_after_their_delay() {
+    let ((list, funding), keys, to) = (one_channel(), keys(), to());
+    let (terms, secrets) = (&list.channels[&KEY].terms, keys.channel(KEY));
+    // It has no balance of ours.
+    let commitment = spend(terms.funding, vec![paying(2_000_000, Script::from_bytes(b"HTLC"))]);
+    let number = terms.commitment_number(&commitment).unwrap();
+    let point = curve::public_key(&secrets.commitment_secret(number));
+    let local = CommitmentKeys::local(&Keyring::new(terms, &secrets), number, point, false);
+    let won = paying(1_000_000, &to_local_script(&local, DELAY));
+    let timeouts = spend(first_output(&commitment), vec![won; 2]);
+
+    let mut sweeper = Sweeper::new(&list, &keys, &to);
+    mine(&mut sweeper, 1, vec![funding, commitment]);
+    mine(&mut sweeper, 10, vec![timeouts]);
+    assert_eq!(sweeper.progress().unswept.to_sat(), 2_000_000);
+    assert!(sweeper.sweeps(Height(28), CHEAP).is_empty() && !sweeper.is_done(Height(28)));
+    assert_eq!(sweeper.sweeps(Height(29), CHEAP)[0].input.len(), 2);
+}
+
+#[test]
+fn a_small_balance_waits_for_a_fee_spike_to_pass() {
+    let ((list, funding), keys, to) = (one_channel(), keys(), to());
+    let (spike, tip) = (FeeRate::from_sat_per_kwu(500 * 250), Height(50));
+    for sat in [50_000, 100_000] {
+        let mut sweeper = Sweeper::new(&list, &keys, &to);
+        mine(&mut sweeper, 1, vec![funding.clone(), peers_commitment(&list, sat)]);
+        assert!(sweeper.sweeps(tip, spike).is_empty() && !sweeper.is_done(tip));
+        assert_eq!(sweeper.awaiting_lower_fees(tip, spike).to_sat(), sat);
+        assert_eq!(sweeper.sweeps(tip, CHEAP).len(), 1);
+    }
+}
+
+#[test]
+fn the_file_keeps_names_and_onions_out_of_the_field_for_ip_addresses() {
+    let ((mut list, _), folder) = (one_channel(), tempfile::tempdir().unwrap());
+    let onion = "2gzyxa5ihm7nsggfxnu52rck2vv4rvmdlkiu3zzui5du4xyclen53wid.onion:9735";
+    let addresses = ["127.0.0.1:1", "localhost:2", onion].map(|text| text.parse().unwrap());
+    list.addresses.insert(list.channels[&KEY].peer, addresses.into());
+    let (path, mut read) = (folder.path().join(crate::FILE_NAME), ChannelList::default());
+    list.save(&path, "cluster").unwrap();
+    read.merge_file(&path, "cluster").unwrap();
+    assert_eq!(read, list);
+    let file: serde_json::Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    assert_eq!(file["channels"][0]["addresses"], serde_json::json!(["127.0.0.1:1"]));
+}
