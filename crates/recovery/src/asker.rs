@@ -21,6 +21,10 @@ use crate::ChannelList;
 /// How long a peer has to act on one request before it gets the next.
 const PAUSE: Duration = Duration::from_secs(1);
 
+/// A peer that has closed nothing for this long is dialled afresh at the next block. LND ignores
+/// requests for a channel that had not confirmed when the connection began.
+const PATIENCE: Duration = Duration::from_secs(10);
+
 /// The requests for one peer, which go out one at a time. Core Lightning hangs up at each
 /// `channel_reestablish`, and drops all that came with it. So each connection goes on where the last
 /// one ended.
@@ -36,17 +40,21 @@ impl Turns {
         (self.asked_on_this_connection, self.due) = (0, None);
     }
 
-    /// Takes the requests that are still wanted, and asks again once all have been made: a peer
-    /// ignores those for a channel that has not confirmed.
+    /// Takes the requests that are still wanted.
     fn renew(&mut self, wanted: Vec<Vec<u8>>) {
-        let is_done = self.asked_on_this_connection == self.requests.len();
         let mut new: HashSet<_> = wanted.iter().cloned().collect();
         let before = self.requests.len();
         self.requests.retain(|request| new.remove(request));
-        if is_done || before != self.requests.len() || !new.is_empty() {
+        if before != self.requests.len() || !new.is_empty() {
             self.asked_on_this_connection = 0;
         }
         self.requests.extend(wanted.into_iter().filter(|request| new.contains(request)));
+    }
+
+    /// Whether the peer has had every request, and the time to act on them.
+    fn is_ignored(&self, now: Instant) -> bool {
+        self.asked_on_this_connection == self.requests.len().max(1)
+            && self.due.is_some_and(|due| due + PATIENCE <= now)
     }
 
     fn next(&mut self, now: Instant) -> Option<Vec<u8>> {
@@ -128,6 +136,11 @@ fn serve(
                     endpoint.keep_connected(*peer, addresses.cloned().unwrap_or_default());
                 }
             }
+            for (&conn, peer) in &connected {
+                if peers[peer].is_ignored(Instant::now()) {
+                    endpoint.close(conn);
+                }
+            }
         }
         endpoint.poll(PAUSE / 4, true, &mut events);
         for event in events.drain(..) {
@@ -169,12 +182,16 @@ mod tests {
     }
 
     #[test]
-    fn what_is_still_wanted_is_asked_again_on_the_same_connection() {
+    fn a_peer_that_ignores_what_is_still_wanted_is_dialled_and_asked_again() {
         let (mut turns, now) = (Turns::default(), Instant::now());
-        turns.renew(vec![vec![1], vec![2]]);
-        let asked = [0, 1, 2].map(|pauses| turns.next(now + pauses * PAUSE));
-        assert_eq!(asked, [Some(vec![1]), Some(vec![2]), None]);
-        turns.renew(vec![vec![2]]);
-        assert_eq!([3, 4].map(|pauses| turns.next(now + pauses * PAUSE)), [Some(vec![2]), None]);
+        turns.renew(vec![vec![1]]);
+        assert_eq!(turns.next(now), Some(vec![1]));
+        turns.renew(vec![vec![1]]);
+        let later = now + PAUSE + PATIENCE;
+        assert_eq!([now + PAUSE, later].map(|at| turns.is_ignored(at)), [false, true]);
+        turns.connected();
+        assert_eq!(turns.next(later), Some(vec![1]));
+        turns.renew(Vec::new());
+        assert!(!turns.is_ignored(later + 2 * PATIENCE));
     }
 }
