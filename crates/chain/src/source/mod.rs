@@ -9,6 +9,7 @@ mod socket;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -91,16 +92,17 @@ struct Shared {
     error: Mutex<Option<String>>,
     queue: Mutex<VecDeque<Package>>,
     mempool: Lookout,
+    is_dropped: AtomicBool,
 }
 
 impl Source {
-    /// Starts the source's thread, which calls `changed` on a new tip and ends once this is dropped.
+    /// Starts the source's threads, which call `changed` on a new tip and end once this is dropped.
     pub fn start(
         endpoint: ChainEndpoint,
         network: Network,
         landmark: Landmark,
         gate: Gate,
-        changed: impl Fn() + Send + 'static,
+        changed: impl Fn() + Clone + Send + 'static,
     ) -> Source {
         let rpc = Rpc::gated(endpoint, gate.clone());
         let shared = Arc::new(Shared {
@@ -109,8 +111,12 @@ impl Source {
             error: Mutex::default(),
             queue: Mutex::default(),
             mempool: Lookout::default(),
+            is_dropped: AtomicBool::new(false),
         });
         let poller = Poller { rpc: rpc.clone(), network, landmark, gate, shared: shared.clone() };
+        let (deputy, also_changed) = (poller.clone(), changed.clone());
+        let thread = thread::Builder::new().name("chain-tip".into());
+        thread.spawn(move || deputy.stand_in(also_changed)).expect("a thread can be started");
         let thread = thread::Builder::new().name("chain-source".into());
         let thread = thread.spawn(move || poller.run(changed)).expect("a thread can be started");
         Source { rpc, shared, thread: thread.thread().clone() }
@@ -143,6 +149,12 @@ impl Source {
         }
         queue.push_back(package);
         self.thread.unpark();
+    }
+}
+
+impl Drop for Source {
+    fn drop(&mut self) {
+        self.shared.is_dropped.store(true, Relaxed);
     }
 }
 

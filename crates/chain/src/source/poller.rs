@@ -1,6 +1,7 @@
 //! One source's thread: ask for the tip and the fee rates, then broadcast until the next poll.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,14 +12,17 @@ use picket_onchain::Feerates;
 use tracing::{debug, info, warn};
 
 use super::rpc::Refused;
-use super::{Landmark, Reading, Rpc, Shared, is_synced};
+use super::{ChainInfo, Landmark, Reading, Rpc, Shared, is_synced};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// A reading of this age is renewed without waiting for the other calls.
+const OVERDUE: Duration = Duration::from_secs(1);
 const FEE_PERIOD: Duration = Duration::from_secs(1);
 
 /// A source's fee rates, and whether it has estimates.
 type Rates = (Feerates, bool);
 
+#[derive(Clone)]
 pub(super) struct Poller {
     pub rpc: Rpc,
     pub network: Network,
@@ -32,7 +36,7 @@ impl Poller {
         let this = thread::current();
         let subscription = self.gate.subscribe(Arc::new(move || this.unpark()));
         let (mut fees, mut failing) = (None, false);
-        while Arc::strong_count(&self.shared) > 1 {
+        while !self.shared.is_dropped.load(Relaxed) {
             if self.gate.state() == GateState::Open {
                 let reading = self.read(&mut fees);
                 match &reading {
@@ -42,7 +46,7 @@ impl Poller {
                 }
                 failing = reading.is_err();
                 *self.shared.error.lock() = reading.as_ref().err().map(|e| format!("{e:#}"));
-                self.publish(reading.ok(), &changed);
+                self.publish(|_| reading.ok(), &changed);
                 match (!failing).then(|| self.shared.mempool.look(&self.rpc)) {
                     Some(Ok(true)) => changed(),
                     Some(Err(error)) => debug!("cannot read the mempool: {error:#}"),
@@ -55,6 +59,24 @@ impl Poller {
                 if failing || !self.send_one(&subscription) {
                     thread::park_timeout(left);
                 }
+            }
+        }
+    }
+
+    /// Reads the tip while [`Poller::run`] is held up. A slow source takes longer over all of that
+    /// thread's calls than a reading stays good.
+    pub fn stand_in(self, changed: impl Fn()) {
+        while !self.shared.is_dropped.load(Relaxed) {
+            thread::sleep(POLL_PERIOD);
+            let last = self.shared.reading.lock().clone();
+            if let Some(last) = last.filter(|last| last.at.elapsed() >= OVERDUE)
+                && self.gate.state() == GateState::Open
+                && let Ok((at, info, _)) = self.read_tip()
+            {
+                let is_synced = is_synced(&info, self.network);
+                // The other thread may have found the source failing meanwhile.
+                let renewed = Reading { at, info, is_synced, ..last };
+                self.publish(|now| now.is_some().then_some(renewed), &changed);
             }
         }
     }
@@ -85,29 +107,44 @@ impl Poller {
         true
     }
 
-    fn publish(&self, reading: Option<Reading>, changed: impl Fn()) {
-        let info = reading.as_ref().map(|reading| reading.info.clone());
-        let previous = std::mem::replace(&mut *self.shared.reading.lock(), reading);
-        if previous.map(|reading| reading.info) != info {
+    /// Replaces the reading, but never its tip with one that was asked for earlier.
+    fn publish(&self, next: impl FnOnce(&Option<Reading>) -> Option<Reading>, changed: impl Fn()) {
+        let mut current = self.shared.reading.lock();
+        let mut next = next(&current);
+        if let Some((next, newer)) = next.as_mut().zip(current.as_ref())
+            && newer.at > next.at
+        {
+            (next.at, next.info, next.is_synced) = (newer.at, newer.info.clone(), newer.is_synced);
+        }
+        if let Some(good) = next.as_ref().filter(|next| next.is_synced) {
+            *self.shared.last_good.lock() = good.at;
+        }
+        let is_same = current.as_ref().map(|it| &it.info) == next.as_ref().map(|it| &it.info);
+        *current = next;
+        drop(current);
+        if !is_same {
             changed();
         }
     }
 
-    fn read(&self, fees: &mut Option<(Instant, Rates)>) -> Result<Reading> {
+    /// When it asked, the answer, and whether that is new.
+    fn read_tip(&self) -> Result<(Instant, ChainInfo, bool)> {
         let at = Instant::now();
         let info = self.rpc.chain_info(self.network)?;
         let moved = self.shared.reading.lock().as_ref().is_none_or(|last| last.info != info);
         if moved {
             self.landmark.check(&self.rpc, &info)?;
         }
+        Ok((at, info, moved))
+    }
+
+    fn read(&self, fees: &mut Option<(Instant, Rates)>) -> Result<Reading> {
+        let (at, info, moved) = self.read_tip()?;
         let (feerates, has_estimates) = match *fees {
             Some((read_at, rates)) if !moved && at < read_at + FEE_PERIOD => rates,
             _ => fees.insert((at, self.rates()?)).1,
         };
         let is_synced = is_synced(&info, self.network);
-        if is_synced {
-            *self.shared.last_good.lock() = at;
-        }
         Ok(Reading { at, info, feerates, has_estimates, is_synced })
     }
 

@@ -1,8 +1,13 @@
 //! Sources, fundings, and the gate.
 
-use std::time::Duration;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use bitcoin::{Amount, Network, OutPoint, ScriptBuf, TxOut};
+use parking_lot::Mutex;
 use picket_chain::Landmark;
 use picket_channel::Closure;
 use picket_config::ChainEndpoint;
@@ -140,7 +145,7 @@ fn a_parked_instance_makes_no_call() {
     // Calls that had left before may still be arriving.
     eventually("silence", || {
         let before = world.chain.requests().unwrap().len();
-        std::thread::sleep(Duration::from_secs(1));
+        thread::sleep(Duration::from_secs(1));
         (world.chain.requests().unwrap().len() == before).then_some(())
     });
     world.hosts.iter().for_each(|host| host.ties.keeper.lock().open_until(picket_log::Time::NEVER));
@@ -174,7 +179,7 @@ fn a_broadcast_that_got_no_answer_is_sent_again_without_waiting_for_a_block() {
     set(&world, Service::WarmingUp);
     *world.hosts[US].ties.is_store_stalled.lock() = false;
     picket_chain::Node::flush(&*world.hosts[US].ties);
-    std::thread::sleep(Duration::from_millis(500));
+    thread::sleep(Duration::from_millis(500));
     set(&world, Service::Normal);
     world.confirm(world.funding);
 }
@@ -283,7 +288,10 @@ fn a_withdrawal_is_remembered_through_the_deepest_reorganisation() {
     world.mine(REORG - 1);
     world.chain.reorg(REORG, Vec::new()).unwrap();
     world.mine(0);
-    assert_eq!(world.hosts[US].service().purse().unwrap().unconfirmed.len(), 1);
+    world.set_fees(1, 1, 20);
+    world.settle();
+    let unconfirmed = world.hosts[US].service().purse().unwrap().unconfirmed;
+    assert_eq!(unconfirmed.len(), 1, "it waits afresh before it gets a child");
     assert_eq!(world.hosts[US].wallet(), Amount::ZERO, "its coin is not free");
     world.block();
     assert!(world.chain.transaction(paid).unwrap().unwrap().height.is_some());
@@ -315,4 +323,45 @@ fn a_closed_channel_is_swept_again_after_the_deepest_reorganisation() {
     world.chain.reorg(REORG, Vec::new()).unwrap();
     world.mine(0);
     world.audit(picket_onchain::CloseKind::RemoteForce, 0, 10_000);
+}
+
+/// A way to `target` on which each call for estimates is held up, and since when one has been.
+fn slow_estimates(target: SocketAddr) -> (SocketAddr, Arc<Mutex<Option<Instant>>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, held) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(None)));
+    let since = held.clone();
+    let relay = move |mut from: TcpStream, mut to: TcpStream| {
+        let mut bytes = [0; 4096];
+        while let Ok(length @ 1..) = from.read(&mut bytes) {
+            if String::from_utf8_lossy(&bytes[..length]).contains("estimatesmartfee") {
+                *since.lock() = Some(Instant::now());
+                thread::sleep(Duration::from_secs(3));
+                *since.lock() = None;
+            }
+            to.write_all(&bytes[..length]).ok();
+        }
+    };
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(target) else { return };
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (relay, ends) = (relay.clone(), [from, to].map(|it| it.try_clone().unwrap()));
+                let [from, to] = ends;
+                thread::spawn(move || relay(from, to));
+            }
+        }
+    });
+    (address, held)
+}
+
+#[test]
+fn a_slow_call_does_not_keep_the_tip_from_being_read() {
+    let world = World::new(false);
+    let target = world.hosts[US].options.endpoints[0].url.socket_addrs(|| None).unwrap()[0];
+    let (address, held) = slow_estimates(target);
+    let host = Host::start(3, &[address]);
+    eventually("a tip that is newer than a call which is still out", || {
+        let read_at = host.service().pulse().fresh_until? - Duration::from_secs(10);
+        held.lock().filter(|since| *since < read_at)
+    });
 }
