@@ -3,6 +3,7 @@
 //! Records are stored by variant position: add variants and fields only at the end.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
@@ -45,6 +46,12 @@ pub struct State {
     /// [`Step::Image`] holds it, after each checkpoint.
     #[serde(skip)]
     pub(crate) books: Books,
+    /// The highest block that a reorganisation has taken out. No checkpoint holds it.
+    #[serde(skip)]
+    pub(crate) highest_undone: Option<Height>,
+    /// What that was when each live attempt lost its block.
+    #[serde(skip)]
+    pub(crate) revived: BTreeMap<Txid, Height>,
 }
 
 /// The wallet's money.
@@ -223,6 +230,12 @@ impl State {
         &self.closes
     }
 
+    /// The tip since which the payment `tx` has waited: when it was made, or last lost its block.
+    pub(crate) fn waiting_since(&self, tx: &Transaction) -> Height {
+        let made = Height(tx.lock_time.to_consensus_u32());
+        self.revived.get(&tx.compute_txid()).map_or(made, |revived| made.max(*revived))
+    }
+
     pub(crate) fn live_attempts(&self) -> impl Iterator<Item = (&Txid, &Attempt)> {
         self.attempts.iter().filter(|(_, attempt)| attempt.ended.is_none())
     }
@@ -231,7 +244,9 @@ impl State {
         match record {
             Record::Image(image) => *self = *image,
             Record::Checkpoint(image, awaited) => {
-                *self = State { awaited, books: std::mem::take(&mut self.books), ..*image };
+                let (books, revived) = (take(&mut self.books), take(&mut self.revived));
+                let highest_undone = self.highest_undone;
+                *self = State { awaited, books, highest_undone, revived, ..*image };
             }
             // A load that starts at a checkpoint meets these before the image that includes them.
             _ if self.recent.is_empty() => {}
@@ -296,6 +311,7 @@ impl State {
         }
         self.attempts
             .retain(|_, attempt| attempt.ended.is_none_or(|at| !is_buried(at, REORG + 1, height)));
+        self.revived.retain(|txid, _| self.attempts.get(txid).is_some_and(|it| it.ended.is_none()));
     }
 
     fn disconnect(&mut self) {
@@ -314,8 +330,10 @@ impl State {
         }
         // A claim that lost to a rival gave up its coins, which may have been spent again since.
         let taken: BTreeSet<_> = self.live_attempts().flat_map(|(_, it)| it.inputs()).collect();
-        self.attempts.retain(|_, attempt| {
+        self.highest_undone = self.highest_undone.max(Some(height));
+        self.attempts.retain(|txid, attempt| {
             let is_revived = attempt.ended.take_if(|ended| *ended == height).is_some();
+            self.revived.extend(self.highest_undone.filter(|_| is_revived).map(|at| (*txid, at)));
             !is_revived || attempt.bid.is_none() || !attempt.inputs().any(|it| taken.contains(&it))
         });
     }

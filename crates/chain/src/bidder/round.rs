@@ -145,7 +145,7 @@ impl Bidder<'_> {
             .filter_map(|payment| {
                 let (tx, change) = (payment.tx(), self.wallet.coin_in(payment.tx())?);
                 let (parent, locked) = (Parent { tx: tx.clone(), fee: payment.fee }, change.value);
-                let since = Height(tx.lock_time.to_consensus_u32());
+                let since = state.waiting_since(tx);
                 Some(Wanted {
                     key: payment.key,
                     claim: Claim::child_of(parent, change, locked),
