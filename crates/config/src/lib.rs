@@ -91,6 +91,11 @@ pub struct Config {
     pub path: PathBuf,
 }
 
+/// The free space below which a node refuses new forwards, on a disk of this size.
+pub fn kept_free_bytes(disk_bytes: u64, quota_bytes: u64) -> u64 {
+    quota_bytes.min(disk_bytes / 20)
+}
+
 impl Config {
     /// Reads and checks a file. Relative paths in it start from its folder.
     pub fn load(path: &Path) -> Result<Config> {

@@ -72,7 +72,8 @@ impl Folder<'_> {
 
     pub fn check_room(&self, copy_bytes: u64) -> Result<()> {
         let space = rustix::fs::statvfs(&self.0.data_dir)?;
-        let needed = copy_bytes + SLACK_BYTES;
+        let disk_bytes = space.f_blocks.saturating_mul(space.f_frsize);
+        let needed = needed_bytes(copy_bytes, disk_bytes, self.0.store.quota_mb << 20);
         // A file system that does not count its space reports none at all.
         ensure!(
             space.f_blocks == 0 || space.f_bavail.saturating_mul(space.f_frsize) >= needed,
@@ -196,5 +197,18 @@ fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     match outcome {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         outcome => outcome.map(Some),
+    }
+}
+
+/// Room for the copy, and what the node must then still have to forward.
+fn needed_bytes(copy_bytes: u64, disk_bytes: u64, quota_bytes: u64) -> u64 {
+    copy_bytes + SLACK_BYTES + picket_config::kept_free_bytes(disk_bytes, quota_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_migration_needs_the_room_without_which_the_node_would_not_forward() {
+        assert!(super::needed_bytes(1 << 20, 40 << 30, 2 << 30) > 2 << 30);
     }
 }

@@ -28,7 +28,7 @@ impl Space {
     }
 
     fn of(free_bytes: u64, total_bytes: u64, quota_bytes: u64) -> Space {
-        let kept_bytes = quota_bytes.min(total_bytes / 20);
+        let kept_bytes = picket_config::kept_free_bytes(total_bytes, quota_bytes);
         match free_bytes {
             _ if free_bytes < kept_bytes / 2 => Space::Spent,
             _ if free_bytes < kept_bytes => Space::Scarce,
