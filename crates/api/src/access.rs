@@ -20,10 +20,11 @@ pub enum Call {
     Read,
     /// A read whose answer is a stream.
     Stream,
-    /// A change that does no harm if it is made twice.
+    /// A change that takes its turn. A repeat could undo a later change, so it is sent again only if
+    /// it was certainly not started.
     Set,
-    /// A payment or an invoice. A repeat pays nothing twice, and many may run at once.
-    Pay,
+    /// A change whose repeat pays nothing twice and undoes nothing. Many may run at once.
+    Repeatable,
     /// A change that spends coins, and is sent again only if it was certainly not started.
     Spend,
     /// The same, with an answer that is a stream.
@@ -49,7 +50,7 @@ impl Call {
     }
 
     pub fn may_be_repeated(self) -> bool {
-        self.is_read() || matches!(self, Self::Set | Self::Pay)
+        self.is_read() || self == Self::Repeatable
     }
 
     fn of(path: &str) -> Result<Self, Status> {
@@ -66,14 +67,14 @@ impl Call {
             ("lnrpc.Lightning", "UpdateChannelPolicy")
             | (
                 "picket.Operator",
-                "Handover" | "CloseChannel" | "Vouch" | "SetFees" | "NewAddress" | "ChangeSettings"
-                | "AddToken" | "RevokeToken",
+                "CloseChannel" | "Vouch" | "SetFees" | "ChangeSettings" | "AddToken"
+                | "RevokeToken",
             ) => Self::Set,
             ("picket.Operator", "OpenChannel" | "Withdraw") => Self::Spend,
             ("walletrpc.WalletKit", "EstimateFee") | ("verrpc.Versioner", "GetVersion") => {
                 Self::Read
             }
-            ("lnrpc.Lightning", "DisconnectPeer" | "NewAddress")
+            ("lnrpc.Lightning", "DisconnectPeer")
             | ("routerrpc.Router", "UpdateChanStatus")
             | ("walletrpc.WalletKit", "BumpFee")
             | ("picket.Operator", "Bump") => Self::Set,
@@ -86,9 +87,10 @@ impl Call {
                 "LookupInvoice" | "ListInvoices" | "DecodePayReq" | "ListPayments",
             ) => Self::Read,
             ("routerrpc.Router", "TrackPaymentV2") => Self::Stream,
-            ("lnrpc.Lightning", "AddInvoice")
+            ("lnrpc.Lightning", "AddInvoice" | "NewAddress")
+            | ("picket.Operator", "Handover" | "NewAddress")
             | ("invoicesrpc.Invoices", "CancelInvoice")
-            | ("routerrpc.Router", "SendToRoute" | "SendToRouteV2") => Self::Pay,
+            | ("routerrpc.Router", "SendToRoute" | "SendToRouteV2") => Self::Repeatable,
             ("lnrpc.Lightning", "GetNetworkInfo" | "QueryRoutes")
             | ("routerrpc.Router", "BuildRoute") => Self::Read,
             ("routerrpc.Router", "ResetMissionControl") => Self::Set,

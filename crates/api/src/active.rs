@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::{FeeRate, OutPoint};
 use picket_router::OpenRequest;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::model::{PolicyChange, View};
 use crate::proto::picket::Activity;
@@ -16,10 +16,17 @@ use crate::{Failure, Node};
 const MAX_OPENINGS: usize = 100;
 const KEEP_VIEW: Duration = Duration::from_secs(1);
 const KEEP_ACTIVITY: Duration = Duration::from_millis(250);
+/// Threads for each kind of blocking call, so that no kind can hold up another.
+const READS: usize = 16;
+const CHANGES: usize = 16;
+const WAITS_FOR_PEERS: usize = 128;
 
 pub struct Active {
     pub node: Arc<dyn Node>,
-    since: Instant,
+    pub since: Instant,
+    reading: Arc<Semaphore>,
+    changing: Arc<Semaphore>,
+    waiting: Arc<Semaphore>,
     /// Counts changes made through the API. A caller always reads its own.
     changes: Arc<AtomicU64>,
     view: Kept<View>,
@@ -34,7 +41,19 @@ type Kept<T> = Arc<Mutex<Option<(Arc<T>, Instant, u64)>>>;
 impl Active {
     pub fn new(node: Arc<dyn Node>) -> Self {
         let (changes, view, activity, acceptor) = Default::default();
-        Self { node, since: Instant::now(), changes, view, activity, acceptor }
+        let [reading, changing, waiting] =
+            [READS, CHANGES, WAITS_FOR_PEERS].map(|threads| Arc::new(Semaphore::new(threads)));
+        Self {
+            node,
+            since: Instant::now(),
+            reading,
+            changing,
+            waiting,
+            changes,
+            view,
+            activity,
+            acceptor,
+        }
     }
 
     pub async fn view(&self) -> Result<Arc<View>, Failure> {
@@ -49,14 +68,31 @@ impl Active {
         self.kept(&self.activity, KEEP_ACTIVITY, read).await
     }
 
-    /// Runs a blocking call. It finishes even if the caller hangs up.
-    pub async fn read<T: Send + 'static>(
+    /// Runs a blocking call at once, for a caller that makes one at a time. It finishes even if the
+    /// caller hangs up.
+    pub async fn run<T: Send + 'static>(
         &self,
         call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
         let node = self.node.clone();
         let answer = tokio::task::spawn_blocking(move || call(&*node)).await;
         answer.unwrap_or(Err(Failure::Uncommitted))
+    }
+
+    async fn run_in<T: Send + 'static>(
+        &self,
+        lane: &Arc<Semaphore>,
+        call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let place = lane.clone().acquire_owned().await.expect("a lane is never closed");
+        self.run(move |node| (call(node), place).0).await
+    }
+
+    pub async fn read<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.run_in(&self.reading, call).await
     }
 
     /// Runs a call that may wait for the graph.
@@ -71,8 +107,29 @@ impl Active {
         &self,
         call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
+        self.change_in(&self.changing, call).await
+    }
+
+    /// A change that waits for a peer.
+    pub async fn change_with_peer<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.change_in(&self.waiting, call).await
+    }
+
+    /// Makes the next read show what has happened so far.
+    pub fn note_change(&self) {
+        self.changes.fetch_add(1, SeqCst);
+    }
+
+    async fn change_in<T: Send + 'static>(
+        &self,
+        lane: &Arc<Semaphore>,
+        call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
         let changes = self.changes.clone();
-        self.read(move |node| {
+        self.run_in(lane, move |node| {
             let outcome = call(node);
             changes.fetch_add(1, SeqCst);
             outcome
@@ -84,7 +141,7 @@ impl Active {
     /// in between.
     pub async fn set_policies(&self, changes: Vec<PolicyChange>) -> Result<(), Failure> {
         let view = self.view.clone();
-        self.read(move |node| {
+        self.run_in(&self.changing, move |node| {
             let outcome = node.set_policies(changes);
             let mut slot = view.blocking_lock();
             let in_force = outcome.inspect_err(|_| *slot = None)?;
@@ -109,7 +166,7 @@ impl Active {
         // This future is then dropped, and `waiting` with it.
         let waiting = Arc::new(());
         let caller = Arc::downgrade(&waiting);
-        self.change(move |node| node.open(requests, &|| caller.strong_count() > 0)).await
+        self.change_with_peer(move |node| node.open(requests, &|| caller.strong_count() > 0)).await
     }
 
     /// The lock travels with the blocking call, so callers that give up cannot pile up reads.
@@ -128,7 +185,7 @@ impl Active {
             return Ok(value.clone());
         }
         let changes = self.changes.load(SeqCst);
-        self.read(move |node| {
+        self.run(move |node| {
             *slot = None;
             let value = Arc::new(read(node)?);
             *slot = Some((value.clone(), Instant::now(), changes));

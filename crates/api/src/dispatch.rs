@@ -11,31 +11,35 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use http_body_util::BodyExt;
 use picket_config::{Config, HostId, Service};
-use picket_log::{Epoch, Head, Role};
-use tokio::sync::Mutex;
+use picket_log::{Epoch, Head, Offline, Role};
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, sleep};
 use tonic::service::Routes;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use crate::access::{Call, TOKEN_HEADER, Tokens};
+use crate::access::{Access, Call, TOKEN_HEADER, Tokens};
 use crate::books::actions::Begun;
+use crate::budget::Budget;
 use crate::instance::Instance;
-use crate::resend::{CALL_NUMBER, is_unstarted, never_arrived, rebuild, unstarted};
+use crate::resend::{
+    CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
+};
 use crate::stamp::Stamp;
 use crate::streams::until;
 
 /// Holds the [`Stamp`] of a call that a standby passed on. That is never passed on again.
 const PASSED_ON: &str = "picket-passed-on";
-const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// How long a call waits for there to be an active instance.
 const PATIENCE: Duration = Duration::from_secs(10);
+const SECOND_PATIENCE: Duration = Duration::from_secs(1);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// How long a standby that does not know a token waits, in case its log is about to show it.
 const NEW_TOKEN_WITHIN: Duration = Duration::from_millis(500);
 /// The news of a handover may overtake an answer that was sent before it.
 const LAST_ANSWER_WITHIN: Duration = Duration::from_millis(250);
+const LOOK_FIRST: &str = "it may have taken effect, so look before you repeat it";
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Dispatcher {
@@ -45,6 +49,9 @@ pub struct Dispatcher {
     hosts: Vec<Channel>,
     /// Settings change one call at a time, in order of arrival. A call reads what it does not set.
     setting: Arc<Mutex<()>>,
+    /// Readers have their own, and so cannot keep the operator out.
+    for_readers: Budget,
+    for_operators: Budget,
 }
 
 /// The other host has finished with a call, and says to try again.
@@ -81,25 +88,37 @@ impl Dispatcher {
             local,
             hosts,
             setting: Arc::default(),
+            for_readers: Budget::default(),
+            for_operators: Budget::default(),
         })
     }
 
     async fn answer(self: Arc<Self>, request: Request) -> Result<Response, Status> {
         self.await_token(request.headers()).await;
         let call = self.tokens.admit(request.uri().path(), request.headers())?;
+        let budget = match self.tokens.access(request.headers()) {
+            Some(Access::Admin | Access::Keyholder) => &self.for_operators,
+            _ => &self.for_readers,
+        };
+        let place = budget.enter()?;
         if !call.is_stream() {
-            return self.deliver(call, request).await;
+            let (parts, body) = self.deliver(call, request, budget).await?.into_parts();
+            let body = if call.is_read() { budget.send(body).await? } else { body };
+            return Ok(Response::from_parts(parts, body));
         }
         let headers = request.headers().clone();
-        let response = self.deliver(call, request).await?;
+        let response = self.deliver(call, request, budget).await?;
         let epoch = self.epoch();
         let end = async move {
+            let _place = place;
             loop {
                 sleep(LOOK_AGAIN_AFTER).await;
                 if self.tokens.access(&headers).is_none() {
                     return Status::unauthenticated("the token has been revoked");
                 } else if self.epoch() != epoch {
                     return Status::unavailable("another host has taken over; call again");
+                } else if let Some(status) = self.cut_off() {
+                    return status;
                 }
             }
         };
@@ -110,15 +129,24 @@ impl Dispatcher {
         self.instance.member.status().head.map(|head| head.epoch)
     }
 
-    async fn deliver(&self, call: Call, request: Request) -> Result<Response, Status> {
+    /// Ends the waits on a host that would not hear of a takeover. One with a full store would.
+    fn cut_off(&self) -> Option<Status> {
+        let offline = self.instance.member.status().offline.filter(|it| *it != Offline::StoreFull);
+        offline.map(|reason| Status::unavailable(format!("{reason}; call again")))
+    }
+
+    async fn deliver(
+        &self,
+        call: Call,
+        request: Request,
+        budget: &Budget,
+    ) -> Result<Response, Status> {
         let (mut parts, body) = request.into_parts();
         let (body, mut stream) =
             if call == Call::Duplex { (Body::empty(), Some(body)) } else { (body, None) };
-        let body = axum::body::to_bytes(body, MAX_REQUEST_BYTES).await.map_err(|_| {
-            Status::resource_exhausted(format!("a request has at most {MAX_REQUEST_BYTES} bytes"))
-        })?;
+        let body = budget.receive(body).await?;
         let passed_on = parts.headers.remove(PASSED_ON);
-        if call == Call::Pay && passed_on.is_none() {
+        if call == Call::Repeatable && passed_on.is_none() {
             parts.headers.insert(CALL_NUMBER, rand::random::<u64>().into());
         }
         let stamp = passed_on.as_ref().and_then(Stamp::from_header).filter(|_| !call.is_read());
@@ -128,16 +156,28 @@ impl Dispatcher {
         };
         // A copy that went unanswered, and may yet arrive.
         let mut stray: Option<Stamp> = None;
+        let mut may_have_acted = false;
         let mut obstacle = "no instance is active; see `picket status`".to_owned();
 
-        let mut give_up = Instant::now() + PATIENCE;
+        let has_waited = parts.headers.contains_key(HAS_WAITED);
+        let mut give_up = Instant::now() + if has_waited { SECOND_PATIENCE } else { PATIENCE };
         loop {
+            // Nothing may be checked before the wait for a turn.
+            let turn = match call == Call::Set
+                && self.instance.is_serving(&self.instance.member.status())
+            {
+                true => Some(self.setting.clone().lock_owned().await),
+                false => None,
+            };
             let status = self.instance.member.status();
             let head = status.head.as_ref();
             if stamp.zip(head).is_some_and(|(stamp, head)| stamp.has_expired(head)) {
                 return Err(unstarted("the call reached the active instance too late"));
             }
             if call == Call::Status || self.instance.is_serving(&status) {
+                if call == Call::Set && turn.is_none() {
+                    continue;
+                }
                 // This host may have gone by its files, or by an older log, when the call came.
                 self.tokens.admit(parts.uri.path(), &parts.headers)?;
                 let action =
@@ -145,8 +185,10 @@ impl Dispatcher {
                         let token = self.tokens.name(&parts.headers);
                         Begun::new(active.node.clone(), token, parts.uri.path(), &body)
                     });
-                return self.answer_here(call, copy(), action).await;
+                let response = self.answer_here(call, copy(), action, turn).await?;
+                return check_repeat(response, may_have_acted, parts.uri.path());
             }
+            drop(turn);
             if let Some(head) = head.filter(|_| passed_on.is_none())
                 && let Some(host) = self.other_holder(head)
                 && stray.is_none_or(|stray| stray.has_expired(head))
@@ -155,32 +197,51 @@ impl Dispatcher {
                 copy.headers_mut().insert(PASSED_ON, Stamp::of(head).to_header());
                 let began = Instant::now();
                 let answer = self.pass_on(call, head.epoch, host, copy).await;
-                if call == Call::Pay && began.elapsed() > CONNECT_WITHIN * 2 {
+                if call == Call::Repeatable && began.elapsed() > CONNECT_WITHIN * 2 {
                     // That was a wait for an HTLC, and not for an active instance.
                     give_up = Instant::now() + PATIENCE;
                 }
                 match answer {
-                    Ok(response) => return Ok(response),
+                    Ok(response) => {
+                        return check_repeat(response, may_have_acted, parts.uri.path());
+                    }
                     Err(error) if call == Call::Duplex => {
                         return Err(Status::unavailable(format!("{host}: {error}; call again")));
                     }
                     Err(error) if !call.may_be_repeated() && !never_started(&error) => {
-                        let advice = "it may have taken effect, so look before you repeat it";
-                        return Err(Status::unavailable(format!("{host}: {error}; {advice}")));
+                        if call == Call::Set && !error.is::<Declined>() {
+                            self.outlast(Stamp::of(head), give_up).await;
+                        }
+                        let status = Status::unavailable(format!("{host}: {error}; {LOOK_FIRST}"));
+                        let is_over = self.epoch().is_some_and(|epoch| epoch > head.epoch);
+                        return Err(if is_over { fenced(status) } else { status });
                     }
                     Err(error) => {
                         let is_stray =
-                            matches!(call, Call::Set | Call::Pay) && !error.is::<Declined>();
+                            matches!(call, Call::Set | Call::Repeatable) && !error.is::<Declined>();
                         stray = is_stray.then(|| Stamp::of(head));
+                        may_have_acted |= !call.is_read() && !never_started(&error);
                         obstacle = format!("{host}: {error}");
                     }
                 }
             }
             if passed_on.is_some() || Instant::now() >= give_up {
                 let reason = status.offline.map_or(obstacle, |o| o.to_string());
-                let status = if passed_on.is_some() { unstarted } else { Status::unavailable };
-                return Err(status(reason));
+                return Err(if may_have_acted {
+                    Status::unavailable(reason)
+                } else {
+                    unstarted(reason)
+                });
             }
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+    }
+
+    /// Waits until a copy with this stamp would be refused, so that it cannot undo the caller's next change.
+    async fn outlast(&self, stamp: Stamp, give_up: Instant) {
+        let has_expired =
+            || self.instance.member.status().head.is_some_and(|it| stamp.has_expired(&it));
+        while !has_expired() && Instant::now() < give_up {
             sleep(LOOK_AGAIN_AFTER).await;
         }
     }
@@ -205,6 +266,7 @@ impl Dispatcher {
         call: Call,
         request: Request<tonic::body::Body>,
         action: Option<Begun>,
+        turn: Option<OwnedMutexGuard<()>>,
     ) -> Result<Response, Status> {
         let routed = self.local.clone().oneshot(request);
         let answer = async move {
@@ -214,11 +276,24 @@ impl Dispatcher {
             }
             response
         };
-        let response = if call == Call::Set {
-            let turn = self.setting.clone().lock_owned().await;
+        let response = if turn.is_some() {
             // The turn lasts until the change is made, even if the caller hangs up.
             let in_turn = async move { (answer.await, turn).0 };
             tokio::spawn(in_turn).await.map_err(|error| Status::internal(error.to_string()))?
+        } else if call == Call::Repeatable {
+            // An HTLC may be pending for days.
+            let cut_off = async {
+                loop {
+                    sleep(LOOK_AGAIN_AFTER).await;
+                    if let Some(status) = self.cut_off() {
+                        return status;
+                    }
+                }
+            };
+            tokio::select! {
+                response = answer => response,
+                status = cut_off => return Err(status),
+            }
         } else {
             answer.await
         };
@@ -263,6 +338,17 @@ impl Dispatcher {
             answer = exchange => answer,
             () = superseded => anyhow::bail!("it was superseded before it answered"),
         }
+    }
+}
+
+/// The invoice that a repeat finds in its way may be the one that its first copy made.
+fn check_repeat(response: Response, may_have_acted: bool, path: &str) -> Result<Response, Status> {
+    let is_in_doubt = may_have_acted && path == "/lnrpc.Lightning/AddInvoice";
+    match Status::from_header_map(response.headers()) {
+        Some(status) if is_in_doubt && status.code() == Code::AlreadyExists => {
+            Err(Status::unavailable(format!("the answer was lost; {LOOK_FIRST}")))
+        }
+        _ => Ok(response),
     }
 }
 

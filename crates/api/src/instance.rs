@@ -1,6 +1,6 @@
 //! This instance as all the API's handlers see it, and its picture of the cluster.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -9,6 +9,7 @@ use picket_log::{Role, Status};
 use picket_mesh::listener::Door;
 
 use crate::active::Active;
+use crate::pooled::Pooled;
 use crate::proto::picket::{Activity, Cluster, Host, Takeover};
 use crate::shared::Outage;
 use crate::{Health, Member};
@@ -17,6 +18,7 @@ use crate::{Health, Member};
 pub const HOST_PATH: &str = "/api/host";
 
 const ACTIVITY_WITHIN: Duration = Duration::from_millis(500);
+const PUBLIC_SURVEY_AGE: Duration = Duration::from_millis(100);
 const HOST_WITHIN: Duration = Duration::from_millis(900);
 
 pub struct Instance {
@@ -26,6 +28,15 @@ pub struct Instance {
     pub attached: OnceLock<Active>,
     /// Of the gRPC port.
     pub door: Door,
+    pub surveys: Surveys,
+}
+
+/// Surveys cost the stores' time. Callers without a token have their own, and hold up no operator.
+#[derive(Default)]
+pub struct Surveys {
+    for_operators: Pooled<Vec<Host>>,
+    for_anyone: Pooled<Vec<Host>>,
+    own_store: Pooled<Option<picket_store::Report>>,
 }
 
 impl Instance {
@@ -60,7 +71,20 @@ impl Instance {
         }
     }
 
-    pub async fn cluster(&self) -> Cluster {
+    /// The cluster as it is now.
+    pub async fn cluster(self: &Arc<Self>) -> Cluster {
+        self.cluster_by(&self.surveys.for_operators, Duration::ZERO).await
+    }
+
+    /// The same for the health port.
+    pub async fn public_cluster(self: &Arc<Self>) -> Cluster {
+        self.cluster_by(&self.surveys.for_anyone, PUBLIC_SURVEY_AGE).await
+    }
+
+    async fn cluster_by(self: &Arc<Self>, pool: &Pooled<Vec<Host>>, age: Duration) -> Cluster {
+        let this = self.clone();
+        let survey = async move { join_all(HostId::ALL.map(|host| this.survey(host))).await };
+        let hosts = pool.get(age, survey).await;
         let takeover = |takeover: picket_log::Takeover| Takeover {
             epoch: takeover.epoch.0,
             host: takeover.host,
@@ -79,13 +103,19 @@ impl Instance {
             outages: self.member.outages().into_iter().map(outage).collect(),
             alias: self.config.node.alias.clone(),
             network: self.config.network.name().to_owned(),
-            hosts: join_all(HostId::ALL.map(|host| self.survey(host))).await,
+            hosts,
             takeovers: self.member.takeovers().into_iter().map(takeover).collect(),
         }
     }
 
+    pub async fn own_store(self: &Arc<Self>) -> Option<picket_store::Report> {
+        let this = self.clone();
+        let ask = async move { this.store(this.config.host).await };
+        self.surveys.own_store.get(Duration::ZERO, ask).await
+    }
+
     /// What a host's store member says, if it answers.
-    pub async fn store(&self, host: HostId) -> Option<picket_store::Report> {
+    async fn store(&self, host: HostId) -> Option<picket_store::Report> {
         let report = picket_store::report_of(&self.config, &self.mesh, host);
         tokio::time::timeout(HOST_WITHIN, report).await.ok()?.ok()
     }

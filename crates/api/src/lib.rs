@@ -6,6 +6,7 @@
 mod access;
 mod active;
 pub mod books;
+mod budget;
 pub mod cli;
 mod dispatch;
 mod input;
@@ -15,6 +16,7 @@ pub mod model;
 mod node;
 mod operator;
 mod payments;
+mod pooled;
 mod resend;
 mod server;
 pub mod shared;

@@ -24,15 +24,22 @@ pub trait Payments: Send + Sync {
     async fn invoices(&self, page: Page) -> Result<Vec<Invoice>, Failure>;
 
     /// Claims a hash that is neither paid nor in flight. The payment then stays in flight between
-    /// attempts, until [`end`](Self::end), a takeover, or the end of `patience`.
-    async fn begin(&self, order: Order, patience: Duration) -> Result<(), PaymentError>;
-    /// Sends one HTLC, with or without [`begin`](Self::begin), and waits until it has ended. The
+    /// attempts, until [`end`](Self::end), a takeover, or the end of `patience`. Gives its index.
+    /// After an error, no payment is left waiting for attempts.
+    async fn begin(&self, order: Order, patience: Duration) -> Result<u64, PaymentError>;
+    /// Sends one HTLC, and waits until it has ended. With the `index` from [`begin`](Self::begin) it
+    /// goes in that payment or not at all; without, it opens a payment if none is in flight. The
     /// attempts that have not failed never carry more than the total, so a call may be repeated.
     /// `call` is a random number. With the same one and the same route, it gets the same attempt.
-    async fn send(&self, hash: PaymentHash, call: u64, path: Path)
-    -> Result<Attempt, PaymentError>;
-    /// Says that no more attempts follow.
-    async fn end(&self, hash: PaymentHash, reason: Reason) -> Result<(), Failure>;
+    async fn send(
+        &self,
+        hash: PaymentHash,
+        index: Option<u64>,
+        call: u64,
+        path: Path,
+    ) -> Result<Attempt, PaymentError>;
+    /// Says that no more attempts follow in the payment with this index.
+    async fn end(&self, hash: PaymentHash, index: u64, reason: Reason) -> Result<(), Failure>;
     /// The payment for `hash` with this index, or else the last one.
     async fn payment(
         &self,
@@ -125,7 +132,7 @@ impl From<PaymentError> for Status {
         let status = match refused {
             Refused::Invalid(_) => Status::invalid_argument,
             Refused::Exists | Refused::Paid | Refused::InFlight => Status::already_exists,
-            Refused::Mismatch => Status::failed_precondition,
+            Refused::Mismatch | Refused::GivenUp => Status::failed_precondition,
             Refused::TooManyAttempts | Refused::NoRoom(_) => Status::resource_exhausted,
         };
         status(refused.to_string())

@@ -15,6 +15,22 @@ pub const CALL_NUMBER: &str = "picket-call";
 /// Marks the answer of a host that turned a call away without starting it.
 const UNSTARTED: &str = "picket-unstarted";
 
+/// Marks the answer to a call that may have started, but only in an epoch that is over.
+const FENCED: &str = "picket-fenced";
+
+/// Marks a call that another host has already kept waiting for an active instance.
+pub const HAS_WAITED: &str = "picket-has-waited";
+
+pub fn fenced(mut status: Status) -> Status {
+    status.metadata_mut().insert(FENCED, 1.into());
+    status
+}
+
+/// Whether a copy of the call that got this `UNAVAILABLE` may still arrive, and act.
+pub fn may_act_later(status: &Status) -> bool {
+    !is_unstarted(status) && !status.metadata().contains_key(FENCED)
+}
+
 pub fn unstarted(reason: impl Into<String>) -> Status {
     let mut status = Status::unavailable(reason);
     status.metadata_mut().insert(UNSTARTED, 1.into());

@@ -27,7 +27,8 @@ use crate::{Member, Node, watch};
 
 /// However busy the API is, it takes no more of the machine than this.
 const THREADS: usize = 2;
-const BLOCKING_THREADS: usize = 16;
+/// More than the lanes of [`Active`] have, so that the calls outside them always find one.
+const BLOCKING_THREADS: usize = 256;
 
 /// An instance's gRPC and health listeners, on threads of their own. Dropping it stops them.
 pub struct Api {
@@ -57,6 +58,7 @@ impl Api {
             mesh,
             attached: OnceLock::new(),
             door: Door::default(),
+            surveys: Default::default(),
         });
 
         let services = Routes::new(LightningServer::new(Lnd(instance.clone())))

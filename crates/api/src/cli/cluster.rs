@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures_util::future::select_all;
+use futures_util::future::{join_all, select_all};
 use picket_config::HostId;
 use tokio::time::{sleep, timeout};
 use tonic::Code;
@@ -24,7 +24,17 @@ pub struct Handover {
 }
 
 pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
-    let cluster = ask(&mut session).await?;
+    let mut cluster = ask(&mut session).await?;
+    if session.only.is_none() && active_of(&cluster).is_err() {
+        // The host that answered may be the one that is cut off.
+        let session = &session;
+        let unheard =
+            HostId::ALL.into_iter().zip(&cluster.hosts).filter(|(_, it)| it.version.is_empty());
+        let views =
+            unheard.map(|(host, _)| async move { ask(&mut session.with(host).await?).await });
+        let views = join_all(views).await;
+        cluster = views.into_iter().flatten().find(|it| active_of(it).is_ok()).unwrap_or(cluster);
+    }
     let row = |host: &Host| {
         let known = Some(host).filter(|host| !host.version.is_empty());
         let alerts = host.activity.iter().flat_map(|activity| activity.alerts.clone());

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use tonic::{Code, Response, Status, Streaming};
 
 use super::output::{Printer, row};
@@ -11,6 +11,7 @@ use super::session::Session;
 use crate::proto::lnrpc::payment::PaymentStatus;
 use crate::proto::lnrpc::*;
 use crate::proto::routerrpc::{SendPaymentRequest, TrackPaymentRequest};
+use crate::resend::may_act_later;
 use crate::short_id;
 
 /// LDK's default limit on fees is 1% and this.
@@ -144,10 +145,22 @@ async fn find(session: &mut Session, names: &[String]) -> Result<Vec<(u64, Strin
 }
 
 /// Sees a payment through a takeover. The node refuses a hash that is in flight or paid, so
-/// sending again cannot pay twice.
+/// sending again cannot pay twice. A failure is final only if no call can still be on its way.
 async fn pay(session: &mut Session, request: SendPaymentRequest, hash: Vec<u8>) -> Result<Payment> {
     let deadline = Instant::now() + Duration::from_secs(request.timeout_seconds as u64);
-    let mut was_cut_off = false;
+    let (mut was_cut_off, mut has_stray_call) = (false, false);
+    let cannot_tell = |why: &str| {
+        let hash = hex::encode(&hash);
+        anyhow!("cannot tell whether payment {hash} was made ({why}); see `picket payments`")
+    };
+    let conclude = |payment: Payment, has_stray_call: bool| match has_stray_call
+        && payment.status() != PaymentStatus::Succeeded
+    {
+        true => {
+            Err(cannot_tell("it has failed so far, but a call got no answer and may yet arrive"))
+        }
+        false => Ok(payment),
+    };
     loop {
         let timeout_seconds =
             deadline.saturating_duration_since(Instant::now()).as_secs_f32().ceil();
@@ -155,24 +168,34 @@ async fn pay(session: &mut Session, request: SendPaymentRequest, hash: Vec<u8>) 
             timeout_seconds: timeout_seconds.max(1.0) as i32,
             ..request.clone()
         };
-        match outcome(session.router.send_payment_v2(request).await).await {
-            Ok(payment) => return Ok(payment),
-            Err(status) if is_cut_off(&status) => was_cut_off = true,
-            Err(status) if was_cut_off && status.code() == Code::AlreadyExists => {}
+        let answer = session.router.send_payment_v2(request).await;
+        // Until the node has begun a payment for this command, the hash's last is an earlier one.
+        let mut has_begun = answer.is_ok();
+        match outcome(answer).await {
+            Ok(payment) => return conclude(payment, has_stray_call),
+            Err(status) if is_cut_off(&status) => {
+                was_cut_off = true;
+                has_stray_call |= !has_begun && may_act_later(&status);
+            }
+            Err(status) if was_cut_off && status.code() == Code::AlreadyExists => has_begun = true,
+            Err(status) if has_stray_call => return Err(cannot_tell(status.message())),
             Err(status) => bail!(status),
         }
         let has_time = || Instant::now() < deadline;
         match track(session, &hash).await {
-            Ok(it)
-                if it.failure_reason() == PaymentFailureReason::FailureReasonError
-                    && has_time() => {}
-            Ok(payment) => return Ok(payment),
-            Err(status) if status.code() == Code::NotFound && has_time() => {}
-            Err(status) => bail!(
-                "cannot tell whether payment {} was made ({}); see `picket payments`",
-                hex::encode(hash),
-                status.message()
-            ),
+            Ok(paid) if paid.status() == PaymentStatus::Succeeded => return Ok(paid),
+            Ok(failed) if has_begun => {
+                if failed.failure_reason() != PaymentFailureReason::FailureReasonError
+                    || !has_time()
+                {
+                    return conclude(failed, has_stray_call);
+                }
+            }
+            Err(status) if status.code() != Code::NotFound => {
+                return Err(cannot_tell(status.message()));
+            }
+            _ if has_time() => {}
+            _ => return Err(cannot_tell("no host answered the call in time")),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use axum::http;
 use futures_util::future::select_ok;
 use http_body_util::BodyExt;
@@ -24,7 +24,7 @@ use crate::proto::lnrpc::lightning_client::LightningClient;
 use crate::proto::picket::books_client::BooksClient;
 use crate::proto::picket::operator_client::OperatorClient;
 use crate::proto::routerrpc::router_client::RouterClient;
-use crate::resend::{never_arrived, rebuild};
+use crate::resend::{HAS_WAITED, is_unstarted, never_arrived, rebuild, unstarted};
 
 /// How long this host's own instance has to answer before the others are tried too.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -40,6 +40,8 @@ pub struct Session {
     pub operator: OperatorClient<Transport>,
     pub books: BooksClient<Transport>,
     pub config: Config,
+    /// The one host that the operator wants asked.
+    pub only: Option<HostId>,
     access: Access,
 }
 
@@ -61,7 +63,7 @@ impl Session {
             Access::Keyholder => keyholder_token(&config)?,
         };
         let token = Token(hex::encode(token).parse()?);
-        let channel = Mutex::new(connect(&config, only).await?);
+        let channel = Mutex::new(connect(&config, only, &[]).await?);
         let route = Arc::new(Route { config: config.clone(), only, channel });
         let link = Link::new(service_fn(move |request| route.clone().send(request)));
         let transport = InterceptedService::new(link, token);
@@ -72,6 +74,7 @@ impl Session {
             books: BooksClient::new(transport.clone()).max_decoding_message_size(MAX_ANSWER_BYTES),
             operator: OperatorClient::new(transport),
             config,
+            only,
             access,
         })
     }
@@ -85,23 +88,36 @@ impl Session {
 struct Route {
     config: Config,
     only: Option<HostId>,
-    channel: Mutex<Channel>,
+    channel: Mutex<(HostId, Channel)>,
 }
 
 impl Route {
-    /// If the host has left since the last call, as in a handover, this one goes to another.
+    /// If the host has left since the last call, as in a handover, or reaches no active instance,
+    /// the call goes to another.
     async fn send(
         self: Arc<Self>,
         request: http::Request<Body>,
     ) -> Result<http::Response<Body>, BoxError> {
-        let (parts, body) = request.into_parts();
+        let (mut parts, body) = request.into_parts();
         let body = body.collect().await?.to_bytes();
         let (mut channel, mut resends) = (self.channel.lock().await, 0..MAX_RESENDS);
+        let mut at_a_loss = Vec::new();
         loop {
-            match channel.clone().oneshot(rebuild(&parts, &body)).await {
+            match channel.1.clone().oneshot(rebuild(&parts, &body)).await {
                 Err(error) if never_arrived(&error) && resends.next().is_some() => {
-                    let connected = connect(&self.config, self.only).await;
-                    *channel = connected.map_err(|why| Status::unavailable(format!("{why:#}")))?;
+                    let connected = connect(&self.config, self.only, &[]).await;
+                    *channel = connected.map_err(|why| unstarted(format!("{why:#}")))?;
+                }
+                Ok(answer)
+                    if Status::from_header_map(answer.headers())
+                        .is_some_and(|it| is_unstarted(&it)) =>
+                {
+                    at_a_loss.push(channel.0);
+                    parts.headers.insert(HAS_WAITED, 1.into());
+                    match connect(&self.config, self.only, &at_a_loss).await {
+                        Ok(another) => *channel = another,
+                        Err(_) => return Ok(answer),
+                    }
                 }
                 answer => return Ok(answer?),
             }
@@ -109,7 +125,11 @@ impl Route {
     }
 }
 
-async fn connect(config: &Config, only: Option<HostId>) -> Result<Channel> {
+async fn connect(
+    config: &Config,
+    only: Option<HostId>,
+    except: &[HostId],
+) -> Result<(HostId, Channel)> {
     let path = &config.files.ca_certificate;
     let ca_pem = &std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let first = only.unwrap_or(config.host);
@@ -118,9 +138,13 @@ async fn connect(config: &Config, only: Option<HostId>) -> Result<Channel> {
             tokio::time::sleep(HEAD_START).await;
         }
         let connected = endpoint(config, host, ca_pem)?.connect().await.map_err(anyhow::Error::new);
-        connected.map_err(|error| anyhow!("{host} at {}: {}", config.ip(host), error.root_cause()))
+        connected
+            .map(|channel| (host, channel))
+            .map_err(|error| anyhow!("{host} at {}: {}", config.ip(host), error.root_cause()))
     };
     let hosts = HostId::ALL.into_iter().filter(|&host| only.is_none_or(|only| only == host));
-    let connected = select_ok(hosts.map(|host| Box::pin(attempt(host)))).await;
+    let hosts = Vec::from_iter(hosts.filter(|host| !except.contains(host)));
+    ensure!(!hosts.is_empty(), "no host is left to try");
+    let connected = select_ok(hosts.into_iter().map(|host| Box::pin(attempt(host)))).await;
     Ok(connected.context("no host answers; is `picket node` running?")?.0)
 }

@@ -49,7 +49,7 @@ async fn converse(
         tokio::select! {
             _ = ticks.tick() => {
                 open.retain(|_, (.., asked)| asked.elapsed() < SCREENING_WITHIN);
-                for applicant in active.read(|node| Ok(node.applicants())).await? {
+                for applicant in active.run(|node| Ok(node.applicants())).await? {
                     let name: [u8; 32] = rand::random();
                     open.insert(name, (applicant.peer, applicant.key, Instant::now()));
                     // A tool that does not read has not accepted.

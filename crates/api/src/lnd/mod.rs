@@ -138,7 +138,7 @@ impl Lightning for Lnd {
             .or_else(|why| parse_peer_address(&format!("{host}:9735")).or(Err(why)))?;
         let seconds = if timeout == 0 { CONNECT_WITHIN_S } else { timeout.min(CONNECT_WITHIN_S) };
         let patience = Duration::from_secs(seconds);
-        self.0.active()?.change(move |node| node.connect(peer, at, patience)).await?;
+        self.0.active()?.change_with_peer(move |node| node.connect(peer, at, patience)).await?;
         Ok(ConnectPeerResponse {}.into())
     }
 
@@ -282,7 +282,7 @@ impl Router for Lnd {
     ) -> Answer<payments::Updates> {
         let TrackPaymentRequest { payment_hash, no_inflight_updates } = request.into_inner();
         let hash = payments::parse_hash(&payment_hash)?;
-        Ok(payments::track(self.payments()?, hash, no_inflight_updates).await?.into())
+        Ok(payments::track(self.0.clone(), hash, None, no_inflight_updates).await?.into())
     }
 
     type SubscribeHtlcEventsStream = htlc_events::Events;

@@ -42,12 +42,17 @@ pub struct Wish {
 impl Wish {
     /// The query for a route from this node, by its channels' present balances.
     pub fn query(&self, view: &View, amount: Msat) -> Query {
+        self.query_over(view, amount, |stage| stage == Stage::Active)
+    }
+
+    /// The same, over the channels in the stages that are usable.
+    pub fn query_over(&self, view: &View, amount: Msat, is_usable: fn(Stage) -> bool) -> Query {
         let (us, tip) = (view.snapshot.node_id, view.snapshot.tip.height);
         let limit = if self.cltv_limit == 0 { MAX_BLOCKS } else { self.cltv_limit.min(MAX_BLOCKS) };
         let name = |id: &u64| view.with_scid(*id).map_or(ShortChannelId(*id), name);
         let first_hops: HashSet<_> =
             self.first_hops.iter().filter(|id| **id != 0).map(name).collect();
-        let usable = view.open_channels().filter(|channel| channel.stage == Stage::Active);
+        let usable = view.open_channels().filter(|channel| is_usable(channel.stage));
         let own = usable.flat_map(|channel| edges(us, channel, self.target == us));
         // Most requests name their ends, and need two of thousands.
         let own = own.filter(|edge| match edge.pair[0] == us {

@@ -9,6 +9,7 @@ use tonic::{Request, Status};
 
 use super::{routes, sending, signed, whole_sat};
 use crate::active::Active;
+use crate::instance::Instance;
 use crate::proto::lnrpc::payment::PaymentStatus;
 use crate::proto::lnrpc::*;
 use crate::proto::routerrpc::SendToRouteRequest;
@@ -31,17 +32,20 @@ pub async fn send_to_route(
     let call = request.metadata().get(CALL_NUMBER).and_then(|it| it.to_str().ok()?.parse().ok());
     let (call, request) = (call.unwrap_or_else(rand::random), request.into_inner());
     let path = routes::parse_route(&request.route.unwrap_or_default())?;
-    Ok(sending::attempt(active, parse_hash(&request.payment_hash)?, call, path).await?)
+    Ok(sending::attempt(active, parse_hash(&request.payment_hash)?, None, call, path).await?)
 }
 
-/// The last payment for `hash` as it is and after each change, until it has ended.
+/// The payment for `hash` with this index, or else the last, as it is and after each change, until
+/// it has ended.
 pub async fn track(
-    payments: Arc<dyn Payments>,
+    instance: Arc<Instance>,
     hash: PaymentHash,
+    index: Option<u64>,
     only_the_end: bool,
 ) -> Result<Updates, Status> {
+    let payments = instance.active()?.node.payments();
     let changes = payments.changes();
-    let first = payments.payment(hash, None).await?;
+    let first = payments.payment(hash, index).await?;
     let first = first.ok_or_else(|| Status::not_found("payment isn't initiated"))?;
     let start = (payments, changes, first.clone());
     let later = stream::try_unfold(start, move |(payments, mut changes, last)| async move {
@@ -58,7 +62,14 @@ pub async fn track(
         let is_early = update.as_ref().is_ok_and(|p| p.status() == PaymentStatus::InFlight);
         std::future::ready(!(only_the_end && is_early))
     };
-    Ok(stream::iter([Ok(payment(&first))]).chain(later).filter(is_wanted).boxed())
+    let was_in_flight = index.is_some() || first.status() == own::Status::InFlight;
+    // A payment moves balances, and its caller reads them next.
+    let note_end = move |update: &Result<Payment, Status>| {
+        if was_in_flight && update.as_ref().is_ok_and(|p| p.status() == PaymentStatus::Succeeded) {
+            instance.attached.get().inspect(|active| active.note_change());
+        }
+    };
+    Ok(stream::iter([Ok(payment(&first))]).chain(later).inspect(note_end).filter(is_wanted).boxed())
 }
 
 /// A page as LND's lists name it. Zero stands for no bound.

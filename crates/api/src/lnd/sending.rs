@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use picket_channel::{Fault, Msat, Path, PaymentHash};
 use picket_graph::Query;
-use picket_router::own::{Attempt, Order, Reason};
+use picket_router::own::{self, Attempt, Order, Reason, Refused};
 use tonic::Status;
 
 use super::invoices;
@@ -21,6 +21,7 @@ use crate::PaymentError;
 use crate::active::Active;
 use crate::input::parse_node_id;
 use crate::instance::Instance;
+use crate::model::{Stage, View};
 use crate::proto::lnrpc::failure::FailureCode;
 use crate::proto::routerrpc::SendPaymentRequest;
 
@@ -32,6 +33,9 @@ const SMALLEST_PART: Msat = Msat(10_000_000);
 const SPARE_BLOCKS: u32 = 3;
 /// The claim on the hash outlasts the search by this.
 const SPARE_TIME: Duration = Duration::from_secs(60);
+/// For this long after a takeover, a search waits for channels whose peers have yet to come back.
+const RECONNECTING_FOR: Duration = Duration::from_secs(90);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 struct Plan {
     order: Order,
@@ -51,12 +55,12 @@ pub async fn send(instance: Arc<Instance>, request: SendPaymentRequest) -> Resul
     let begun = tokio::spawn(async move {
         let (payments, hash) = (instance.active()?.node.payments(), plan.order.hash);
         let deadline = Instant::now() + plan.timeout;
-        payments.begin(plan.order.clone(), plan.timeout + SPARE_TIME).await?;
-        let updates = payments::track(payments.clone(), hash, only_the_end).await;
+        let index = payments.begin(plan.order.clone(), plan.timeout + SPARE_TIME).await?;
+        let updates = payments::track(instance.clone(), hash, Some(index), only_the_end).await;
         tokio::spawn(async move {
             let active = instance.active().expect("it was active before");
-            if let Err(reason) = plan.carry_out(active, deadline).await {
-                _ = payments.end(hash, reason).await;
+            if let Err(reason) = plan.carry_out(active, index, deadline).await {
+                _ = payments.end(hash, index, reason).await;
             }
         });
         updates
@@ -68,10 +72,11 @@ pub async fn send(instance: Arc<Instance>, request: SendPaymentRequest) -> Resul
 pub async fn attempt(
     active: &Active,
     hash: PaymentHash,
+    index: Option<u64>,
     call: u64,
     path: Path,
 ) -> Result<Attempt, PaymentError> {
-    let attempt = active.node.payments().send(hash, call, path).await?;
+    let attempt = active.node.payments().send(hash, index, call, path).await?;
     let (hops, end) = (attempt.path.hops.clone(), attempt.end.clone());
     let learn = move |node: &dyn crate::Node| {
         end.inspect(|end| node.network().learn(&hops, &end.result, now()));
@@ -107,7 +112,14 @@ impl Plan {
             let invoice = invoices::parse_request(&request.payment_request, &instance.config)?;
             let said = invoices::describe(&invoice);
             if invoice.would_expire(now()) {
-                return Err(invalid("invoice expired"));
+                // A caller that repeats its call must not conclude that it has not paid.
+                let hash = parse_hash(invoice.payment_hash().as_ref())?;
+                let last = instance.active()?.node.payments().payment(hash, None).await?;
+                return Err(match last.map(|payment| payment.status()) {
+                    Some(own::Status::Succeeded(_)) => PaymentError::from(Refused::Paid).into(),
+                    Some(own::Status::InFlight) => PaymentError::from(Refused::InFlight).into(),
+                    Some(own::Status::Failed(_)) | None => invalid("invoice expired"),
+                });
             }
             if invoice.features().is_some_and(|features| features.requires_unknown_bits()) {
                 return Err(invalid("the invoice requires a feature that Picket lacks"));
@@ -169,7 +181,46 @@ impl Plan {
     }
 
     /// Returns once no part is pending.
-    async fn carry_out(&self, active: &Active, deadline: Instant) -> Result<(), Reason> {
+    async fn carry_out(
+        &self,
+        active: &Active,
+        index: u64,
+        deadline: Instant,
+    ) -> Result<(), Reason> {
+        loop {
+            let view = active.view().await.map_err(|_| Reason::Error)?;
+            match self.search(active, index, deadline).await {
+                Err(Reason::InsufficientBalance | Reason::NoRoute)
+                    if active.since.elapsed() < RECONNECTING_FOR
+                        && self.could_use_absent_channels(active, &view).await => {}
+                outcome => return outcome,
+            }
+            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+            if Instant::now() >= deadline {
+                return Err(Reason::Timeout);
+            }
+        }
+    }
+
+    /// Whether, with every peer back, there would be enough to send and a route that needs one.
+    async fn could_use_absent_channels(&self, active: &Active, view: &View) -> bool {
+        let amount = if self.max_parts > 1 { SMALLEST_PART } else { self.order.amount };
+        let amount = amount.min(self.order.amount).min(self.largest_part);
+        let is_due = |stage| matches!(stage, Stage::Active | Stage::Inactive | Stage::InDoubt);
+        let present = self.query(view, amount, &[]);
+        let all = Query { fee_limit: self.fee_limit, ..self.wish.query_over(view, amount, is_due) };
+        if all.edges.len() == present.edges.len() || sendable(&all) < self.order.amount {
+            return false;
+        }
+        let is_short = sendable(&present) < self.order.amount;
+        let would_help = move |network: &picket_graph::Network| {
+            network.find_route(&all, now()).is_some()
+                && (is_short || network.find_route(&present, now()).is_none())
+        };
+        active.with_network(would_help).await.unwrap_or(false)
+    }
+
+    async fn search(&self, active: &Active, index: u64, deadline: Instant) -> Result<(), Reason> {
         // The first of `pending` are in `parts`. The others are sent once they make up the amount.
         let (mut parts, mut pending) = (FuturesUnordered::new(), Vec::<Path>::new());
         let (mut size, mut verdict) = (self.largest_part, None);
@@ -207,7 +258,10 @@ impl Plan {
             }
             for path in pending[parts.len()..].iter().cloned() {
                 parts.push(async {
-                    (path.clone(), attempt(active, self.order.hash, rand::random(), path).await)
+                    (
+                        path.clone(),
+                        attempt(active, self.order.hash, Some(index), rand::random(), path).await,
+                    )
                 });
             }
             let Some((path, ended)) = parts.next().await else {
@@ -226,7 +280,7 @@ impl Plan {
     }
 
     /// For one more part, with what the `pending` ones leave of the fee limit and the channels.
-    fn query(&self, view: &crate::model::View, amount: Msat, pending: &[Path]) -> Query {
+    fn query(&self, view: &View, amount: Msat, pending: &[Path]) -> Query {
         let mut query = self.wish.query(view, amount);
         query.fee_limit = self.fee_limit - pending.iter().map(Path::fee).sum();
         for hop in pending.iter().flat_map(|path| &path.hops) {

@@ -29,7 +29,10 @@ pub fn routes(instance: Arc<Instance>) -> Router {
         .route("/", file("text/html; charset=utf-8", include_str!("page.html")))
         .route("/page.css", file("text/css", include_str!("page.css")))
         .route("/page.js", file("text/javascript; charset=utf-8", include_str!("page.js")))
-        .route("/status.json", get(async |State(instance): Shared| Json(instance.cluster().await)))
+        .route(
+            "/status.json",
+            get(async |State(instance): Shared| Json(instance.public_cluster().await)),
+        )
         .route("/metrics", get(scrape))
         .route("/health/live", check(|_, _| true))
         .route("/health/ready", check(is_ready))
@@ -61,8 +64,7 @@ fn health(instance: &Instance, passes: fn(&Instance, &Status) -> bool) -> Respon
 
 async fn scrape(State(instance): Shared) -> Response {
     let status = instance.member.status();
-    let (activity, store) =
-        tokio::join!(instance.activity(&status), instance.store(instance.config.host));
+    let (activity, store) = tokio::join!(instance.activity(&status), instance.own_store());
     let text = metrics::render(
         &status,
         &instance.member.health(),

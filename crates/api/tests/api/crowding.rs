@@ -1,12 +1,14 @@
-//! Idle connections lock out neither the operator nor a load balancer.
+//! Idle connections and greedy callers lock out neither the operator nor a load balancer.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use picket_api::proto::lnrpc::GetInfoRequest;
+use futures_util::StreamExt;
 use picket_api::proto::lnrpc::lightning_client::LightningClient;
-use picket_config::Service;
+use picket_api::proto::lnrpc::*;
+use picket_config::{HostId, Service};
+use tonic::Code;
 
 use crate::fixture::*;
 
@@ -51,4 +53,60 @@ fn idle_callers_with_or_without_a_token_make_way_for_the_operator() {
         let _crowd: Vec<_> = (0..CROWD).map(call_once).collect();
         assert_eq!(cluster.json("status --host 1")[0]["role"], "active");
     }
+}
+
+#[test]
+fn dials_that_wait_hold_up_no_other_call() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    let addr = LightningAddress { pubkey: node_id(1).to_string(), host: "127.0.0.1:1".into() };
+    for mut lnd in vec![cluster.lnd(0); 40] {
+        let request = ConnectPeerRequest { addr: Some(addr.clone()), timeout: 0 };
+        cluster.runtime.spawn(async move { lnd.connect_peer(request).await });
+    }
+    cluster.await_calls(40);
+    cluster.picket("wallet address --host 1").unwrap();
+}
+
+#[test]
+fn a_readers_unfinished_requests_are_refused_and_keep_no_operator_out() {
+    let cluster = Cluster::start(&[]);
+    let readonly = std::fs::read(&cluster.configs[0].files.readonly_token).unwrap();
+    let grpc = tonic::client::Grpc::new(cluster.connect(0, readonly));
+    let large = ListChannelsRequest { peer: vec![0; 4_000_000], ..Default::default() };
+    let calls = (0..40).map(|_| {
+        let endless =
+            futures_util::stream::iter([large.clone()]).chain(futures_util::stream::pending());
+        let (mut grpc, path) = (grpc.clone(), "/lnrpc.Lightning/ListChannels".parse().unwrap());
+        cluster.runtime.spawn(async move {
+            grpc.ready().await.unwrap();
+            let codec = tonic_prost::ProstCodec::<_, ListChannelsResponse>::default();
+            grpc.client_streaming(tonic::Request::new(endless), path, codec).await
+        })
+    });
+    let first = async { tokio::time::timeout(SOON, futures_util::future::select_all(calls)).await };
+    let (refused, ..) = cluster.runtime.block_on(first).expect("160 MB are held");
+    assert_eq!(refused.unwrap().unwrap_err().code(), Code::ResourceExhausted);
+    cluster.wait(cluster.lnd(0).list_channels(large)).unwrap();
+}
+
+#[test]
+fn readers_of_the_health_port_share_their_questions_to_the_store() {
+    let cluster = Cluster::start(&[]);
+    let store = std::net::TcpListener::bind(cluster.configs[0].listen(Service::StoreMesh)).unwrap();
+    let asked = std::sync::Arc::new(());
+    let counted = asked.clone();
+    std::thread::spawn(move || store.incoming().map(|_| counted.clone()).collect::<Vec<_>>());
+    let began = std::time::Instant::now();
+    let read = |path| {
+        let mut stream = dial(&cluster, Service::Health);
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+        stream
+    };
+    for mut stream in Vec::from_iter(["/status.json", "/metrics"].repeat(100).into_iter().map(read))
+    {
+        stream.read_to_end(&mut Vec::new()).unwrap();
+    }
+    let questions = std::sync::Arc::strong_count(&asked) as u128 - 2;
+    assert!((1..=2 + began.elapsed().as_millis() / 20).contains(&questions), "{questions}");
 }

@@ -97,6 +97,47 @@ fn a_payment_of_unknown_outcome_is_not_made_again() {
 }
 
 #[test]
+fn a_change_that_may_have_started_is_not_made_again() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let change = || cluster.picket("fees --all --rate-ppm 9 --host 2");
+    let error = across_a_takeover(&cluster, change).unwrap_err();
+    assert!(error.contains("may have taken effect"), "{error}");
+    assert!(cluster.world.lock().calls.iter().all(|(_, host)| *host == HostId::ALL[0]));
+}
+
+#[test]
+fn a_change_that_expires_while_it_waits_its_turn_is_refused() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let change = PolicyUpdateRequest { global: true, time_lock_delta: 80, ..Default::default() };
+    let mut copy = tonic::Request::new(change.clone());
+    copy.metadata_mut().insert("picket-passed-on", "1 0".parse().unwrap());
+    let (mut first, mut second) = (cluster.lnd(0), cluster.lnd(0));
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.wait(first.update_channel_policy(change)).unwrap());
+        cluster.await_calls(1);
+        let queued = scope.spawn(|| cluster.wait(second.update_channel_policy(copy)));
+        std::thread::sleep(Duration::from_millis(300));
+        cluster.world.lock().renewed_ms = 2_001;
+        cluster.world.lock().stuck = None;
+        assert_eq!(queued.join().unwrap().unwrap_err().code(), Code::Unavailable);
+    });
+    assert_eq!(cluster.world.lock().count("set_fees"), 1);
+}
+
+#[test]
+fn a_stream_ends_when_its_host_is_cut_off() {
+    let cluster = Cluster::start(&[]);
+    let mut lnd = cluster.lnd(0);
+    let mut questions =
+        cluster.wait(lnd.channel_acceptor(futures_util::stream::pending())).unwrap();
+    cluster.world.lock().offline = Some(Offline::NoQuorum);
+    let end = async { tokio::time::timeout(Duration::from_secs(10), questions.message()).await };
+    let end = cluster.runtime.block_on(end).expect("the stream goes on");
+    assert_eq!(end.unwrap_err().code(), Code::Unavailable);
+}
+
+#[test]
 fn a_change_that_was_passed_on_long_ago_is_refused() {
     let cluster = Cluster::start(&[Stage::Active]);
     cluster.world.lock().take_over(HostId::ALL[0], Cause::LeaseExpired);

@@ -147,6 +147,15 @@ impl Cluster {
         Self { world, configs, runtime, operator_host: 1, apis: apis.into(), _folder: folder }
     }
 
+    /// Waits until so many calls have reached a node.
+    pub fn await_calls(&self, count: usize) {
+        let began = std::time::Instant::now();
+        while self.world.lock().calls.len() < count {
+            assert!(began.elapsed() < Duration::from_secs(10), "calls are held up");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
     pub fn stop_api(&self, host: usize) {
         self.apis.lock()[host] = None;
     }

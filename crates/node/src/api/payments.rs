@@ -12,12 +12,14 @@ use picket_router::Shard;
 use picket_router::own::{
     Attempt, HOME, Invoice, InvoiceState, NewInvoice, Order, Path, Payment, Reason, Refused,
 };
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Mutex, MutexGuard, Semaphore};
 
 use super::{COMMIT_WITHIN, refused};
 use crate::active::Active;
 use crate::history::Historian;
 use crate::instance::Instance;
+
+const QUERIES_AT_ONCE: usize = 16;
 
 pub struct Cashier {
     active: Active,
@@ -27,12 +29,21 @@ pub struct Cashier {
     /// Held from the look at a hash's past until the shard has acted on it, so that no payment for
     /// that hash begins and ends in between.
     turns: [Mutex<()>; 256],
+    queries: Arc<Semaphore>,
 }
 
 impl Cashier {
     pub fn new(instance: &Instance, keys: Keys, network: bitcoin::Network) -> Self {
         let (active, history) = (instance.active.wait().clone(), instance.history.clone());
-        Self { active, history, keys, network, turns: std::array::from_fn(|_| Mutex::new(())) }
+        let queries = Arc::new(Semaphore::new(QUERIES_AT_ONCE));
+        Self {
+            active,
+            history,
+            keys,
+            network,
+            queries,
+            turns: std::array::from_fn(|_| Mutex::new(())),
+        }
     }
 
     async fn turn(&self, hash: PaymentHash) -> MutexGuard<'_, ()> {
@@ -51,8 +62,10 @@ impl Cashier {
         query: impl FnOnce(&Archive, &History) -> Result<T, picket_history::Error> + Send + 'static,
     ) -> Result<T, Failure> {
         let history = self.history.clone();
-        let answer =
-            tokio::task::spawn_blocking(move || query(&history.archive, &history.snapshot()));
+        let place = self.queries.clone().acquire_owned().await;
+        let answer = tokio::task::spawn_blocking(move || {
+            (query(&history.archive, &history.snapshot()), place).0
+        });
         answer.await.map_err(refused)?.map_err(refused)
     }
 
@@ -163,26 +176,36 @@ impl Payments for Cashier {
         self.confirmed(page.cut(all, |invoice| invoice.index)).await
     }
 
-    async fn begin(&self, order: Order, patience: Duration) -> Result<(), PaymentError> {
+    async fn begin(&self, order: Order, patience: Duration) -> Result<u64, PaymentError> {
         let hash = order.hash;
         let begun =
             self.unless_ended(hash, |_| false, move |shard| shard.begin_payment(order, patience));
-        Ok(self.confirmed(begun.await?.unwrap_or(Err(Refused::Paid))).await??)
+        let begun = begun.await?.unwrap_or(Err(Refused::Paid));
+        let confirmed = self.confirmed(begun.clone()).await;
+        if let (Ok(index), Err(_)) = (begun, &confirmed) {
+            self.home(move |shard| shard.give_up_payment(hash, index, Reason::Error)).await;
+        }
+        Ok(confirmed??)
     }
 
     async fn send(
         &self,
         hash: PaymentHash,
+        index: Option<u64>,
         call: u64,
         path: Path,
     ) -> Result<Attempt, PaymentError> {
         let sealed = path.seal(hash, rand::random()).map_err(|why| Refused::Invalid(why.into()))?;
         let (mut changes, route) = (self.changes(), path.clone());
-        let is_answer = |last: &Payment| last.made_by(call, &path).is_some();
-        let send = move |shard: &mut Shard| shard.send_attempt(hash, call, route, sealed);
-        let sent = self.unless_ended(hash, is_answer, send).await?.unwrap_or_else(|last| {
-            Ok((last.index, last.admit(call, &path)?.expect("it is paid, or has this call")))
-        });
+        let sent = if let Some(index) = index {
+            self.home(move |shard| shard.continue_payment(hash, index, call, route, sealed)).await
+        } else {
+            let is_answer = |last: &Payment| last.made_by(call, &path).is_some();
+            let send = move |shard: &mut Shard| shard.send_attempt(hash, call, route, sealed);
+            self.unless_ended(hash, is_answer, send).await?.unwrap_or_else(|last| {
+                Ok((last.index, last.admit(call, &path)?.expect("it is paid, or has this call")))
+            })
+        };
         let (index, id) = match sent {
             Ok(sent) => sent,
             Err(why) => return Err(self.confirmed(why).await?.into()),
@@ -197,8 +220,8 @@ impl Payments for Cashier {
         }
     }
 
-    async fn end(&self, hash: PaymentHash, reason: Reason) -> Result<(), Failure> {
-        self.home(move |shard| shard.give_up_payment(hash, reason)).await;
+    async fn end(&self, hash: PaymentHash, index: u64, reason: Reason) -> Result<(), Failure> {
+        self.home(move |shard| shard.give_up_payment(hash, index, reason)).await;
         self.confirmed(()).await
     }
 

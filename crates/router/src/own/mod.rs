@@ -35,6 +35,9 @@ pub enum Refused {
     /// In LND's words.
     #[error("payment is in transition")]
     InFlight,
+    /// A search outlived its payment.
+    #[error("the payment has been given up")]
+    GivenUp,
     /// The parts of one payment must agree.
     #[error("another payment with this hash is in flight, with another payee, secret or total")]
     Mismatch,

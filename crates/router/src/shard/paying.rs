@@ -25,20 +25,47 @@ pub(super) type Callers = BTreeMap<PaymentHash, Result<Duration, Reason>>;
 /// so **for a hash that is not in its book, the caller must first find it unpaid in the history**,
 /// and let no other call for that hash come between.
 impl Shard {
-    /// Begins a payment that stays in flight between its attempts, for `patience` at most.
-    pub fn begin_payment(&mut self, order: Order, patience: Duration) -> Result<(), Refused> {
+    /// Begins a payment that stays in flight between its attempts, for `patience` at most. Gives its
+    /// index, by which its caller names it from then on: the hash may pass to a later payment.
+    pub fn begin_payment(&mut self, order: Order, patience: Duration) -> Result<u64, Refused> {
         let hash = order.hash;
         if self.state.own.payments.contains_key(&hash) {
             return Err(Refused::InFlight);
         }
         self.open_payment(order)?;
         self.callers.insert(hash, Ok(self.now.online.saturating_add(patience)));
-        Ok(())
+        Ok(self.state.own.payments[&hash].index)
     }
 
     /// Says that no more attempts follow. The payment ends with those that are pending.
-    pub fn give_up_payment(&mut self, hash: PaymentHash, reason: Reason) {
-        self.callers.entry(hash).and_modify(|caller| *caller = Err(reason));
+    pub fn give_up_payment(&mut self, hash: PaymentHash, index: u64, reason: Reason) {
+        if self.awaits_attempts(hash, index) {
+            self.give_up(hash, reason);
+        }
+    }
+
+    /// As [`send_attempt`](Self::send_attempt), but only within the payment that was begun as `index`.
+    pub fn continue_payment(
+        &mut self,
+        hash: PaymentHash,
+        index: u64,
+        call: u64,
+        path: Path,
+        sealed: Sealed,
+    ) -> Result<(u64, u64), Refused> {
+        if !self.awaits_attempts(hash, index) {
+            return Err(Refused::GivenUp);
+        }
+        self.send_attempt(hash, call, path, sealed)
+    }
+
+    fn awaits_attempts(&self, hash: PaymentHash, index: u64) -> bool {
+        self.state.own.payments.get(&hash).is_some_and(|payment| payment.index == index)
+            && self.callers.get(&hash).is_some_and(Result::is_ok)
+    }
+
+    fn give_up(&mut self, hash: PaymentHash, reason: Reason) {
+        self.callers.insert(hash, Err(reason));
         self.end_payment_if_idle(hash);
     }
 
@@ -153,7 +180,7 @@ impl Shard {
     pub(super) fn give_up_on_callers(&mut self) {
         let late = self.callers.iter().filter(|(_, c)| c.is_ok_and(|end| end <= self.now.online));
         for hash in late.map(|(hash, _)| *hash).collect::<Vec<_>>() {
-            self.give_up_payment(hash, Reason::Timeout);
+            self.give_up(hash, Reason::Timeout);
         }
     }
 

@@ -179,7 +179,7 @@ fn a_payment_lasts_between_attempts_until_its_caller_its_time_or_its_instance_en
         node.at_home(|shard| shard.begin_payment(order.clone(), Duration::from_secs(5)))
     };
     let endings: [fn(&mut Fixture); 3] = [
-        |node| node.at_home(|shard| shard.give_up_payment(UNKNOWN.hash(), Reason::NoRoute)),
+        |node| node.at_home(|shard| shard.give_up_payment(UNKNOWN.hash(), 1, Reason::NoRoute)),
         |node| node.wait(6),
         Fixture::take_over,
     ];
@@ -192,6 +192,29 @@ fn a_payment_lasts_between_attempts_until_its_caller_its_time_or_its_instance_en
     }
     let reasons = [Reason::NoRoute, Reason::Timeout, Reason::Error];
     assert_eq!(statuses(&node), reasons.map(Status::Failed));
+}
+
+#[test]
+fn a_search_that_outlived_its_payment_neither_ends_nor_joins_the_next() {
+    let (mut node, hash) = (Fixture::new(), KNOWN.hash());
+    let begin = |node: &mut Fixture| {
+        let order = Order { hash, amount: AMOUNT, request: String::new() };
+        node.at_home(|shard| shard.begin_payment(order, Duration::from_secs(5))).unwrap()
+    };
+    let attempt = |node: &mut Fixture, index| {
+        let path = to_receiver(node, AMOUNT);
+        let sealed = path.seal(hash, [index as u8; 32]).unwrap();
+        node.at_home(|shard| shard.continue_payment(hash, index, index, path, sealed))
+    };
+    let first = begin(&mut node);
+    node.wait(6);
+    assert_eq!(attempt(&mut node, first), Err(Refused::GivenUp));
+    let second = begin(&mut node);
+    assert_eq!(attempt(&mut node, first), Err(Refused::GivenUp));
+    node.at_home(|shard| shard.give_up_payment(hash, first, Reason::Timeout));
+    attempt(&mut node, second).unwrap();
+    node.settle();
+    assert_eq!(statuses(&node), [Status::Failed(Reason::Timeout), Status::Succeeded(KNOWN)]);
 }
 
 #[test]
