@@ -114,10 +114,11 @@ impl Token {
 }
 
 impl Choices {
-    /// What one host's files say.
-    pub fn from_files(config: &Config) -> Result<Self> {
+    /// What one host's files say. Unless it can read both tokens it has none, and no say in them.
+    pub fn from_files(config: &Config) -> Self {
         let tokens = [Token::ADMIN, Token::READONLY].map(|kind| Token::in_file(config, kind));
-        Ok(Self::first(config.shared().values(), tokens.into_iter().collect::<Result<_>>()?))
+        let tokens = tokens.into_iter().collect::<Result<_>>().unwrap_or_default();
+        Self::first(config.shared().values(), tokens)
     }
 
     fn first(mut values: Values, tokens: Vec<Token>) -> Self {
@@ -180,13 +181,16 @@ impl Choices {
         let settings = config.shared().values().into_iter().filter(is_news).map(|(key, _)| {
             format!("`{key}` in its picket.toml is ignored: see `picket settings --help`")
         });
-        let is_dead =
-            |kind: &&str| Token::in_file(config, kind).is_ok_and(|t| !self.tokens.contains(&t));
-        let tokens = [Token::ADMIN, Token::READONLY].into_iter().filter(is_dead).map(|kind| {
-            format!(
+        let fault = |kind| match Token::in_file(config, kind) {
+            Ok(token) if self.tokens.contains(&token) => None,
+            Ok(_) => Some(format!(
                 "its {kind} token file is not one that the API accepts: see `picket token --help`"
-            )
-        });
+            )),
+            Err(_) => {
+                Some(format!("it cannot read its {kind} token file: see `picket token --help`"))
+            }
+        };
+        let tokens = [Token::ADMIN, Token::READONLY].into_iter().filter_map(fault);
         settings.chain(tokens).collect()
     }
 }

@@ -19,7 +19,7 @@ mod state;
 mod wallet;
 
 pub use books::{Coin, Purse, Worth};
-pub use node::{Breaches, Handle, Needs, Node, Retired};
+pub use node::{Breaches, Handle, Needs, Node, PartlyRetired, Retired};
 pub use pulse::Pulse;
 pub use service::{Options, Service};
 pub use source::{ChainInfo, Landmark, Rpc, probe};

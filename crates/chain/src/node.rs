@@ -27,6 +27,18 @@ pub type Breaches = HashMap<ChannelKey, CommitmentNumber>;
 /// The retired HTLCs of those commitments.
 pub type Retired = HashMap<ChannelKey, Vec<RetiredHtlc>>;
 
+/// The error of a lookup that could read only part of the history, with what it found there.
+#[derive(Debug)]
+pub struct PartlyRetired(pub Retired, pub String);
+
+impl std::fmt::Display for PartlyRetired {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.1)
+    }
+}
+
+impl std::error::Error for PartlyRetired {}
+
 /// What the service needs from the node. Only [`Node::retired_htlcs`] may block for long.
 pub trait Node: Send + Sync {
     /// Appends one record to the log. Every replica must pass it to [`State::apply`].
@@ -45,7 +57,7 @@ pub trait Node: Send + Sync {
     /// It may be the sum that the previous call asked for.
     fn htlc_fees(&self, rate: FeeRate) -> Amount;
     /// The retired HTLCs that these commitments hold. It is called on a thread of its own,
-    /// and again at the next block after an error.
+    /// and again at the next block after an error. What a [`PartlyRetired`] has is punished meanwhile.
     fn retired_htlcs(&self, breaches: &Breaches) -> Result<Retired>;
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 
 use crate::certificates::Authority;
-use crate::init::write_private;
+use crate::init::{take_owner, write_private};
 use crate::secrets::read_private;
 use crate::{Config, ConfigArg};
 
@@ -42,6 +42,8 @@ pub fn issue(config: &Config, authority_key: &std::path::Path) -> Result<()> {
     write_private(&trial.files.certificate, &own.certificate)?;
     write_private(&trial.files.key, &own.key)?;
     trial.tls().context("`--authority-key` is not this cluster's")?;
+    take_owner(&trial.files.key, &config.files.key)?;
+    take_owner(&trial.files.certificate, &config.files.certificate)?;
     fs::rename(trial.files.key, &config.files.key)?;
     Ok(fs::rename(trial.files.certificate, &config.files.certificate)?)
 }

@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::Write;
 use std::net::IpAddr;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, chown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -183,4 +183,17 @@ pub fn write_private(path: &Path, text: &str) -> Result<()> {
         fs::File::open(folder)?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Gives `draft` the owner of the file that it will replace, or of that file's folder if there is
+/// none. The services could not read what root has written.
+pub fn take_owner(draft: &Path, replaced: &Path) -> Result<()> {
+    let folder = replaced.parent().expect("a file has a folder");
+    let like = fs::metadata(replaced).or_else(|_| fs::metadata(folder))?;
+    // Only root can give a file away, and a file of root's is no model.
+    if fs::metadata(draft)?.uid() == 0 && like.uid() != 0 {
+        chown(draft, Some(like.uid()), Some(like.gid()))
+            .with_context(|| format!("cannot keep the owner of {}", replaced.display()))?;
+    }
+    Ok(())
 }

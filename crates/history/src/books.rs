@@ -7,6 +7,7 @@ use std::sync::Arc;
 use crate::archive::{Archive, Error};
 use crate::booking::{Block, Booking, Incoming, Kind, Line};
 use crate::entry::{self, Entry, Forward};
+use crate::own;
 use crate::state::History;
 use crate::summary::Summary;
 
@@ -54,7 +55,7 @@ impl Books {
         }
         credits.retain(|(htlc, _)| !books.stranded.contains(htlc));
         books.lines.extend(credits.into_iter().map(|(_, line)| line));
-        name_rebalances(&mut books.lines);
+        name_rebalances(&mut books.lines, std::iter::empty());
         books
     }
 }
@@ -64,12 +65,14 @@ fn reversal(line: Line, unix_ms: u64) -> Line {
     Line { unix_ms, change_msat, moved_msat, note: "undone by a reorganisation".into(), ..line }
 }
 
-/// A payment whose hash this node also received went to itself.
-fn name_rebalances(lines: &mut [Line]) {
+/// A payment whose hash this node also received went to itself. Those that are `known` to are named
+/// so before their second end is booked.
+fn name_rebalances(lines: &mut [Line], known: impl Iterator<Item = [u8; 32]>) {
     let hashes = |kind| -> HashSet<_> {
         lines.iter().filter(|line| line.kind == kind).map(|line| line.reference).collect()
     };
-    let circular = &hashes(Kind::Payment) & &hashes(Kind::Receipt);
+    let mut circular = &hashes(Kind::Payment) & &hashes(Kind::Receipt);
+    circular.extend(known.map(Some));
     for line in lines.iter_mut().filter(|line| circular.contains(&line.reference)) {
         line.kind = match line.kind {
             Kind::Payment | Kind::Receipt => Kind::Rebalance,
@@ -130,6 +133,8 @@ impl Archive {
         days.read(&history.open);
 
         let mut books = Books::of(bookings(&catalog, history));
+        let sealed = catalog.iter().flat_map(|summary| summary.rebalances.iter().copied());
+        name_rebalances(&mut books.lines, sealed.chain(own::rebalances(&history.open)));
         books.lines.extend(days.sums.into_values().map(|(unix_ms, forwards, fees_msat)| Line {
             note: format!("forwards: {forwards}"),
             ..Line::new(unix_ms, Kind::ForwardFees, fees_msat as i64)

@@ -77,6 +77,11 @@ pub(crate) fn marks(bytes: &[u8], segment: u64) -> impl Iterator<Item = OwnMark>
     })
 }
 
+/// The hashes of the invoices that the node paid itself. Each is logged ahead of its receipt's line.
+pub(crate) fn rebalances(bytes: &[u8]) -> impl Iterator<Item = [u8; 32]> {
+    entries(bytes).filter(|own| own.kind == OwnKind::Invoice && own.is_circular).map(|own| own.hash)
+}
+
 fn wanted_marks(
     catalog: &[Arc<Summary>],
     history: &History,

@@ -16,6 +16,7 @@ pub(crate) struct Summary {
     pub(crate) fees_msat: u64,
     pub(crate) unix_ms: RangeInclusive<u64>,
     pub(crate) own: Box<[OwnMark]>,
+    pub(crate) rebalances: Box<[[u8; 32]]>,
     pub(crate) actions_unix_ms: RangeInclusive<u64>,
     /// Every question to the books needs all of these, and they are few beside the forwards.
     pub(crate) bookings: Box<[Booking]>,
@@ -44,7 +45,19 @@ impl Summary {
         let (unix_ms, actions_unix_ms) = (times.0..=times.1, action_times.0..=action_times.1);
         let (tip, bookings) = (segment.tip(), bookings.into());
         let own = own::marks(segment.entries(), tip.number).collect();
+        let rebalances = own::rebalances(segment.entries()).collect();
         let (previous, bytes) = (segment.previous(), segment.bytes().len());
-        Self { tip, previous, bytes, own, forwards, fees_msat, unix_ms, actions_unix_ms, bookings }
+        Self {
+            tip,
+            previous,
+            bytes,
+            own,
+            rebalances,
+            forwards,
+            fees_msat,
+            unix_ms,
+            actions_unix_ms,
+            bookings,
+        }
     }
 }

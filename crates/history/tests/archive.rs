@@ -346,3 +346,26 @@ fn a_lost_segment_costs_only_what_needs_it() {
     assert!(matches!(outcome, Err(Error::Lost(2))));
     assert!([0, 59_999u64].iter().all(|n| seen.contains(&n.to_be_bytes().repeat(4))));
 }
+
+#[test]
+fn the_first_end_of_a_rebalance_is_never_shown_as_a_receipt() {
+    let (root, mut history, hash) = (TempDir::new().unwrap(), Some(History::default()), [5; 32]);
+    let invoice = Own {
+        kind: OwnKind::Invoice,
+        index: 1,
+        hash,
+        created_unix_s: 0,
+        unix_ms: 0,
+        amount_msat: 7,
+        fee_msat: 0,
+        is_circular: true,
+        channels: Vec::new(),
+        detail: Vec::new(),
+    };
+    let line = Line { reference: Some(hash), ..Line::new(0, Kind::Receipt, 7) };
+    for entry in [Entry::Own(invoice.into()), Entry::Booking(Booking::Line(line))] {
+        History::apply(&mut history, Change::Add(entry));
+    }
+    let books = archive(&root, 0).books(&history.unwrap(), 0..1).unwrap();
+    assert_eq!(books.lines[0].kind, Kind::Rebalance);
+}

@@ -28,6 +28,9 @@ const MAX_CONNECTIONS: usize = 256;
 const GRACE: Duration = Duration::from_millis(100);
 /// For a TLS handshake, or a request's headers without TLS.
 const SPEAK_WITHIN: Duration = Duration::from_secs(10);
+/// A caller's machine is probed this often, and given up after this long without an answer.
+const PROBE_EVERY: Duration = Duration::from_secs(3);
+const DEAD_AFTER: Duration = Duration::from_secs(15);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// When a port closes, a request that was already on its way has this long to arrive,
 const LAST_REQUEST_WITHIN: Duration = Duration::from_millis(25);
@@ -180,6 +183,9 @@ async fn converse(
     // gRPC clients may go minutes without reading, so only a long silence counts.
     http.http2().timer(TokioTimer::new()).keep_alive_interval(SPEAK_WITHIN * 60);
     let is_http2 = tls.alpn_protocols.contains(&b"h2".to_vec());
+    if is_http2 {
+        notice_dead_machine(&stream)?;
+    }
     let http = if is_http2 { http.http2_only() } else { http.http1_only() };
     let stream = timeout(SPEAK_WITHIN, TlsAcceptor::from(tls).accept(stream)).await??;
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
@@ -191,4 +197,13 @@ async fn converse(
             connection.await
         }
     }
+}
+
+/// A caller that loses power closes nothing, and its streams would keep what they hold. A live
+/// caller's kernel answers these probes even while the caller does not read.
+fn notice_dead_machine(stream: &TcpStream) -> io::Result<()> {
+    let socket = socket2::SockRef::from(stream);
+    let probes = socket2::TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
+    socket.set_tcp_keepalive(&probes)?;
+    socket.set_tcp_user_timeout(Some(DEAD_AFTER))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bitcoin::{Amount, FeeRate};
 use parking_lot::Mutex;
-use picket_chain::{Breaches, Retired};
+use picket_chain::{Breaches, PartlyRetired, Retired};
 use picket_channel::{ChannelKey, RetiredHtlc};
 use picket_config::Config;
 use picket_history::{Booking, Entry};
@@ -80,13 +80,20 @@ impl picket_chain::Node for Ties {
 
     fn retired_htlcs(&self, breaches: &Breaches) -> Result<Retired> {
         let mut found = Retired::new();
-        self.history.archive.visit_retired_htlcs(&self.history.snapshot(), |channel, htlc| {
-            let Some((key, number)) = breaches.get_key_value(&ChannelKey(channel)) else { return };
-            let htlc: RetiredHtlc = postcard::from_bytes(htlc).expect("verified history decodes");
-            if htlc.is_in(*number) {
-                found.entry(*key).or_default().push(htlc);
-            }
-        })?;
-        Ok(found)
+        let outcome =
+            self.history.archive.visit_retired_htlcs(&self.history.snapshot(), |channel, htlc| {
+                let Some((key, number)) = breaches.get_key_value(&ChannelKey(channel)) else {
+                    return;
+                };
+                // Nothing vouches for those from before a gap.
+                let Ok(htlc) = postcard::from_bytes::<RetiredHtlc>(htlc) else { return };
+                if htlc.is_in(*number) {
+                    found.entry(*key).or_default().push(htlc);
+                }
+            });
+        match outcome {
+            Ok(()) => Ok(found),
+            Err(gap) => Err(PartlyRetired(found, gap.to_string()).into()),
+        }
     }
 }

@@ -24,7 +24,7 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn new(config: &Config) -> Result<Self> {
-        let from_files = Arc::new(Choices::from_files(config)?);
+        let from_files = Arc::new(Choices::from_files(config));
         Ok(Self { from_files, logged: Mutex::default(), warnings: Mutex::default() })
     }
 

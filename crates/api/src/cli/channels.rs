@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 
 use super::output::{Printer, row};
 use super::session::Session;
-use crate::lnd::IN_DOUBT;
+use crate::lnd::{CLOSING, IN_DOUBT};
 use crate::proto::lnrpc::*;
 use crate::proto::picket::{CloseRequest, OpenManyRequest, OpenRequest, VouchRequest};
 use crate::short_id;
@@ -81,8 +81,8 @@ pub async fn open_channels(session: &mut Session) -> Result<Vec<Channel>> {
 
 pub async fn id(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let node = session.lnd.get_info(GetInfoRequest {}).await?.into_inner();
-    let row = |uri: &String| row![node.identity_pubkey, uri];
-    printer.print(["node_id", "uri"], node.uris.iter().map(row))
+    let uris = node.uris.iter().map(Some).chain(node.uris.is_empty().then_some(None));
+    printer.print(["node_id", "uri"], uris.map(|uri| row![node.identity_pubkey, uri]))
 }
 
 pub async fn peers(mut session: Session, printer: Printer<'_>) -> Result<()> {
@@ -120,6 +120,7 @@ async fn list_open(mut session: Session, printer: Printer<'_>) -> Result<()> {
         let state = match c.active {
             true => "active",
             false if c.chan_status_flags == IN_DOUBT => "in-doubt",
+            false if c.chan_status_flags == CLOSING => "closing",
             false => "inactive",
         };
         row![

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures_util::future::{join_all, select_all};
+use futures_util::future::{select_all, select_ok};
 use picket_config::HostId;
 use tokio::time::{sleep, timeout};
 use tonic::Code;
@@ -14,6 +14,7 @@ use crate::proto::picket::{Cluster, Empty, HandoverRequest, Host, Takeover};
 
 const HANDOVER_WITHIN: Duration = Duration::from_secs(15);
 const ACTIVE_WITHIN: Duration = Duration::from_secs(1);
+const OTHER_VIEW_WITHIN: Duration = Duration::from_millis(1_500);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -25,15 +26,18 @@ pub struct Handover {
 
 pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let mut cluster = ask(&mut session).await?;
-    if session.only.is_none() && active_of(&cluster).is_err() {
+    let is_partial = cluster.hosts.iter().any(|host| host.version.is_empty());
+    if session.only.is_none() && is_partial && active_of(&cluster).is_err() {
         // The host that answered may be the one that is cut off.
-        let session = &session;
-        let unheard =
-            HostId::ALL.into_iter().zip(&cluster.hosts).filter(|(_, it)| it.version.is_empty());
-        let views =
-            unheard.map(|(host, _)| async move { ask(&mut session.with(host).await?).await });
-        let views = join_all(views).await;
-        cluster = views.into_iter().flatten().find(|it| active_of(it).is_ok()).unwrap_or(cluster);
+        let view = async |host| {
+            let view = ask(&mut session.with(host).await?).await?;
+            active_of(&view)?;
+            anyhow::Ok(view)
+        };
+        let views = select_ok(HostId::ALL.map(|host| Box::pin(view(host))));
+        if let Ok(Ok((view, _))) = timeout(OTHER_VIEW_WITHIN, views).await {
+            cluster = view;
+        }
     }
     let row = |host: &Host| {
         let known = Some(host).filter(|host| !host.version.is_empty());

@@ -241,10 +241,43 @@ impl Forwards {
 }
 
 pub(super) fn unix_time(text: &str) -> Result<Duration, &'static str> {
-    let moment = humantime::parse_rfc3339_weak(text)
-        .or_else(|_| humantime::parse_rfc3339_weak(&format!("{text}T00:00:00")))
-        .ok()
+    let moment = rfc3339(text)
+        .or_else(|| rfc3339(&format!("{text}T00:00:00")))
         .or_else(|| SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?))
         .ok_or("expected a date (2026-01-31), a UTC time (2026-01-31T12:00:00) or an age (7d)")?;
     Ok(moment.duration_since(UNIX_EPOCH).unwrap_or_default())
+}
+
+/// A time that is UTC unless it ends in an offset. The library passes over whatever follows a fraction.
+fn rfc3339(text: &str) -> Option<SystemTime> {
+    let (seconds, rest) = text.split_at_checked("2026-01-31T12:00:00".len())?;
+    let zone = rest.strip_prefix('.').map_or(rest, |it| it.trim_start_matches(char::is_numeric));
+    let local =
+        humantime::parse_rfc3339_weak(&text[..seconds.len() + rest.len() - zone.len()]).ok()?;
+    if matches!(zone, "" | "Z") {
+        return Some(local);
+    }
+    let (sign, offset) = zone.split_at_checked(1)?;
+    let offset = humantime::parse_rfc3339(&format!("1970-01-01T{offset}:00Z")).ok()?;
+    let offset = offset.duration_since(UNIX_EPOCH).ok()?;
+    match sign {
+        "+" => local.checked_sub(offset),
+        "-" => local.checked_add(offset),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_times_offset_is_honoured_and_other_endings_are_refused() {
+        let utc = unix_time("2027-01-07T08:42:52.5").unwrap();
+        for same in ["10:42:52.500+02:00", "05:12:52.5-03:30", "08:42:52.5Z"] {
+            assert_eq!(unix_time(&format!("2027-01-07T{same}")), Ok(utc), "{same}");
+        }
+        assert!(unix_time("2027-01-07T10:42:52.5+02").is_err());
+        assert!(unix_time("2027-01-07").is_ok() && unix_time("7d").is_ok());
+    }
 }

@@ -224,7 +224,7 @@ async fn outcome(answer: Result<Response<Streaming<Payment>>, Status>) -> Result
 }
 
 /// Only an error made on this side has a source.
-fn is_cut_off(status: &Status) -> bool {
+pub(super) fn is_cut_off(status: &Status) -> bool {
     status.code() == Code::Unavailable || std::error::Error::source(status).is_some()
 }
 

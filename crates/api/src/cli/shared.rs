@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use picket_config::{Config, init};
 
 use super::output::{Printer, row};
@@ -97,7 +97,7 @@ impl Tokens {
                 rotate(&mut session, &config, kind, keep_old).await?;
             }
             Some(TokenAction::Revoke { id }) => {
-                // The call succeeds for any id, so that it can be repeated across a takeover.
+                // The call succeeds for any id, so a mistyped one is caught here.
                 let tokens = session.operator.list_tokens(Empty {}).await?.into_inner().tokens;
                 let is_listed = tokens.iter().any(|token| token.id == id);
                 ensure!(is_listed, "no valid token has the id {id:?}; `picket token` lists them");
@@ -129,7 +129,18 @@ async fn rotate(
     let (text, draft) = (init::new_token(), path.with_added_extension("new"));
     fs::remove_file(&draft).ok();
     init::write_private(&draft, &text)?;
+    init::take_owner(&draft, &path)?;
     let sha256 = Token::new(&kind, &text).sha256.to_string();
-    session.operator.add_token(AddTokenRequest { kind, sha256, keep_old }).await?;
+    let added = session.operator.add_token(AddTokenRequest { kind, sha256, keep_old }).await;
+    if let Err(status) = &added
+        && super::paying::is_cut_off(status)
+    {
+        bail!(
+            "cannot tell whether the token was changed ({}); run this command again, which replaces \
+             the token in either case",
+            status.message()
+        );
+    }
+    added?;
     fs::rename(&draft, &path).with_context(|| format!("the new token is in {}", draft.display()))
 }

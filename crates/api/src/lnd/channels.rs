@@ -9,6 +9,8 @@ use crate::proto::lnrpc::*;
 
 /// LND's status flag for a channel whose state may be old.
 pub const IN_DOUBT: &str = "ChanStatusLocalDataLoss";
+/// Its close by agreement has begun, and may be waiting for HTLCs. LND has no flag for that.
+pub const CLOSING: &str = "ChanStatusShuttingDown";
 
 /// BOLT 3, for a commitment with anchors.
 const COMMITMENT_WEIGHT: i64 = 1124;
@@ -33,6 +35,7 @@ fn describe(view: &View, channel: &model::Channel) -> Channel {
     let terms = &channel.terms;
     let flags = match channel.stage {
         Stage::InDoubt => IN_DOUBT,
+        Stage::ShuttingDown => CLOSING,
         _ => "ChanStatusDefault",
     };
     Channel {

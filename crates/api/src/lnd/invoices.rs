@@ -208,7 +208,7 @@ pub fn parse_request(text: &str, config: &Config) -> Result<Bolt11Invoice, Statu
     let invoice: Bolt11Invoice = (text.strip_prefix("lightning:").unwrap_or(&text).parse())
         .map_err(|why| Status::invalid_argument(format!("that is not a BOLT 11 invoice: {why}")))?;
     let network: Network = config.network.name().parse().expect("the names agree");
-    if invoice.currency() != network.into() {
+    if invoice.currency() != picket_router::own::currency(network) {
         let theirs = invoice.network();
         return Err(Status::invalid_argument(format!(
             "the invoice is for {theirs}, not {network}"

@@ -35,6 +35,8 @@ const SPARE_BLOCKS: u32 = 3;
 const SPARE_TIME: Duration = Duration::from_secs(60);
 /// For this long after a takeover, a search waits for channels whose peers have yet to come back.
 const RECONNECTING_FOR: Duration = Duration::from_secs(90);
+/// And for this long it waits for the graph, of which a standby has only the last saved copy.
+const SYNCING_FOR: Duration = Duration::from_secs(15);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 struct Plan {
@@ -189,20 +191,26 @@ impl Plan {
     ) -> Result<(), Reason> {
         loop {
             let view = active.view().await.map_err(|_| Reason::Error)?;
-            match self.search(active, index, deadline).await {
+            let is_syncing =
+                active.since.elapsed() < SYNCING_FOR && !active.node.network().is_synced();
+            let if_late = match self.search(active, index, deadline).await {
                 Err(Reason::InsufficientBalance | Reason::NoRoute)
                     if active.since.elapsed() < RECONNECTING_FOR
-                        && self.could_use_absent_channels(active, &view).await => {}
+                        && self.could_use_absent_channels(active, &view).await =>
+                {
+                    Reason::Timeout
+                }
+                Err(Reason::NoRoute) if is_syncing => Reason::NoRoute,
                 outcome => return outcome,
+            };
+            if Instant::now() + LOOK_AGAIN_AFTER * 2 >= deadline {
+                return Err(if_late);
             }
             tokio::time::sleep(LOOK_AGAIN_AFTER).await;
-            if Instant::now() >= deadline {
-                return Err(Reason::Timeout);
-            }
         }
     }
 
-    /// Whether, with every peer back, there would be enough to send and a route that needs one.
+    /// Whether, with every peer back, there would be enough to send, or a route where there is none.
     async fn could_use_absent_channels(&self, active: &Active, view: &View) -> bool {
         let amount = if self.max_parts > 1 { SMALLEST_PART } else { self.order.amount };
         let amount = amount.min(self.order.amount).min(self.largest_part);
@@ -214,10 +222,10 @@ impl Plan {
         }
         let is_short = sendable(&present) < self.order.amount;
         let would_help = move |network: &picket_graph::Network| {
-            network.find_route(&all, now()).is_some()
-                && (is_short || network.find_route(&present, now()).is_none())
+            network.find_route(&present, now()).is_none()
+                && network.find_route(&all, now()).is_some()
         };
-        active.with_network(would_help).await.unwrap_or(false)
+        is_short || active.with_network(would_help).await.unwrap_or(false)
     }
 
     async fn search(&self, active: &Active, index: u64, deadline: Instant) -> Result<(), Reason> {

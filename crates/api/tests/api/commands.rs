@@ -197,3 +197,21 @@ fn an_admin_token_cannot_make_another() {
     assert_eq!(refusal.code(), tonic::Code::PermissionDenied);
     assert_fails(cluster.picket("token revoke 0123"), "no valid token has the id");
 }
+
+#[test]
+fn a_channel_whose_close_has_begun_is_listed_as_closing() {
+    assert_eq!(Cluster::start(&[Stage::ShuttingDown]).json("channels")[0]["state"], "closing");
+}
+
+#[test]
+fn a_host_that_cannot_read_a_token_has_no_say_in_them_and_is_told_of() {
+    use picket_api::shared::Choices;
+    let cluster = Cluster::start(&[]);
+    std::fs::remove_file(&cluster.configs[0].files.admin_token).unwrap();
+    let [without, second, third] = cluster.configs.each_ref().map(Choices::from_files);
+    assert!(Choices::agreed(&[&without, &without, &second]).is_none());
+    let agreed = Choices::agreed(&[&without, &second, &third]).unwrap();
+    assert!(
+        agreed.ignored_in_files(&cluster.configs[0])[0].contains("cannot read its admin token")
+    );
+}

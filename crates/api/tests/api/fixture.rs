@@ -132,7 +132,7 @@ impl Cluster {
         let file = picket_graph::File(folder.path().join("graph"));
         world.lock().network =
             Some(Network::new(node_id(0), bitcoin::constants::ChainHash::REGTEST, file).into());
-        world.lock().choices = Choices::from_files(&configs[0]).unwrap().into();
+        world.lock().choices = Choices::from_files(&configs[0]).into();
 
         let runtime = Runtime::new().unwrap();
         let apis = configs.each_ref().map(|config| {

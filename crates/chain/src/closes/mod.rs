@@ -3,6 +3,7 @@
 mod case;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bitcoin::{OutPoint, Transaction};
@@ -13,9 +14,13 @@ use tracing::error;
 use self::case::Case;
 use crate::bidder::Wanted;
 use crate::fundings::Fundings;
-use crate::node::{Breaches, Journal, Retired};
+use crate::node::{Breaches, Journal, PartlyRetired, Retired};
 use crate::source::Mempools;
 use crate::wallet::Wallet;
+
+/// A lookup reads the whole history, so one that met a gap rests so many times as long as it took.
+const REST_PER_LOOKUP: u32 = 10;
+const LEAST_REST: Duration = Duration::from_secs(2);
 
 pub(crate) struct Closes {
     journal: Journal,
@@ -23,7 +28,9 @@ pub(crate) struct Closes {
     cases: BTreeMap<ChannelKey, Case>,
     /// Channels whose shard has been told of a spend and has not answered yet.
     awaited: HashSet<ChannelKey>,
-    is_asking: bool,
+    asking_since: Option<Instant>,
+    /// Those whose lookup met a gap in the history, and when to try them again.
+    unfinished: Option<(Breaches, Instant)>,
 }
 
 /// What one review wants done.
@@ -39,7 +46,14 @@ pub(crate) struct Review {
 
 impl Closes {
     pub fn new(journal: Journal, keys: Keys) -> Closes {
-        Closes { journal, keys, cases: BTreeMap::new(), awaited: HashSet::new(), is_asking: false }
+        Closes {
+            journal,
+            keys,
+            cases: BTreeMap::new(),
+            awaited: HashSet::new(),
+            asking_since: None,
+            unfinished: None,
+        }
     }
 
     pub fn enforce(&mut self, channel: Channel) {
@@ -98,18 +112,40 @@ impl Closes {
 
     /// The revoked commitments whose HTLCs must be looked up, unless a lookup is under way.
     pub fn ask_history(&mut self) -> Option<Breaches> {
-        let breach =
-            |(key, case): (&ChannelKey, &Case)| Some((*key, case.enforcer.needs_history()?));
+        let due = self.unfinished.as_ref().filter(|(_, due)| *due <= Instant::now());
+        let breach = |(key, case): (&ChannelKey, &Case)| {
+            Some((*key, case.enforcer.needs_history().or_else(|| due?.0.get(key).copied())?))
+        };
         let breaches: Breaches = self.cases.iter().filter_map(breach).collect();
-        (!breaches.is_empty() && !std::mem::replace(&mut self.is_asking, true)).then_some(breaches)
+        if breaches.is_empty() || self.asking_since.is_some() {
+            return None;
+        }
+        self.asking_since = Some(Instant::now());
+        Some(breaches)
     }
 
     /// Takes the answer to [`Closes::ask_history`]. Returns whether there is more to claim.
     pub fn learn_history(&mut self, breaches: Breaches, answer: Result<Retired>) -> bool {
-        self.is_asking = false;
-        let complain =
-            |cause| error!("cannot punish the HTLC outputs of revoked commitments yet: {cause:#}");
-        let Ok(mut found) = answer.map_err(complain) else { return false };
+        let took = self.asking_since.take().map(|since| since.elapsed()).unwrap_or_default();
+        let complain = |cause: &_| {
+            error!("cannot punish all HTLC outputs of revoked commitments yet: {cause:#}")
+        };
+        let mut found = match answer.inspect_err(complain).map_err(|error| error.downcast()) {
+            Ok(found) => {
+                if let Some((unfinished, _)) = &mut self.unfinished {
+                    unfinished.retain(|key, _| !breaches.contains_key(key));
+                }
+                found
+            }
+            Err(Ok(PartlyRetired(found, _))) => {
+                let mut all = self.unfinished.take().map(|(all, _)| all).unwrap_or_default();
+                all.extend(&breaches);
+                let due = Instant::now() + LEAST_REST.max(took * REST_PER_LOOKUP);
+                self.unfinished = Some((all, due));
+                found
+            }
+            Err(Err(_)) => return false,
+        };
         for (key, number) in breaches {
             if let Some(case) = self.cases.get_mut(&key) {
                 case.enforcer.learn_history(number, found.remove(&key).unwrap_or_default());

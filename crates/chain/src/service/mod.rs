@@ -237,11 +237,14 @@ impl Running {
                 (self.reviewed, self.rebroadcast) = (None, None);
                 let paid =
                     self.ensure_whole_chain().and_then(|()| self.pay(None, &[output], feerate));
+                self.refresh_balance();
                 reply.send(paid.map(|paid| paid[0].txid)).ok();
             }
             Command::Bump { txid, feerate, reply } => {
                 (self.reviewed, self.rebroadcast) = (None, None);
-                reply.send(self.bump(txid, feerate)).ok();
+                let child = self.bump(txid, feerate);
+                self.refresh_balance();
+                reply.send(child).ok();
             }
             Command::History(breaches, answer) => {
                 if self.closes.learn_history(breaches, answer) {
@@ -252,6 +255,14 @@ impl Running {
                 self.reviewed = None;
                 self.hear(message);
             }
+        }
+    }
+
+    /// Whoever has spent reads the balance next.
+    fn refresh_balance(&mut self) {
+        let starved_claims = self.journal.state().balance.starved_claims;
+        if self.tip().is_some() {
+            self.record_balance(starved_claims);
         }
     }
 

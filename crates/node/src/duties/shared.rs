@@ -5,6 +5,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use picket_api::shared::Choices;
+use picket_config::Config;
 
 use crate::active::Active;
 use crate::instance::Instance;
@@ -39,7 +40,10 @@ pub fn keep(instance: &Arc<Instance>) {
         let active = instance.active.get();
         active.inspect(|active| found(instance, active));
         let warnings = match keeper.logged_choices() {
-            Some(choices) => choices.ignored_in_files(&instance.config),
+            Some(choices) => {
+                let as_edited = Config::load(&instance.config.path);
+                choices.ignored_in_files(as_edited.as_ref().unwrap_or(&instance.config))
+            }
             None if active.is_some() => vec![
                 "settings and tokens come from this host's files until a second host's agree"
                     .into(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bitcoin::Network;
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::secp256k1::Secp256k1;
-use lightning::bolt11_invoice::{InvoiceBuilder, MAX_LENGTH, PaymentSecret, RouteHint};
+use lightning::bolt11_invoice::{Currency, InvoiceBuilder, MAX_LENGTH, PaymentSecret, RouteHint};
 use picket_channel::{Height, Keys, Msat, PaymentHash, Preimage, ShortChannelId, Source};
 use picket_history::{Own, OwnKind};
 use picket_onchain::deadlines::CONFIRM;
@@ -150,7 +150,7 @@ impl NewInvoice {
         let preimage = self.preimage.unwrap_or(Preimage(entropy));
         let hash = preimage.hash();
         let (secret, amount) = (keys.payment_secret(hash), self.amount.filter(|a| a.0 > 0));
-        let builder = InvoiceBuilder::new(network.into())
+        let builder = InvoiceBuilder::new(currency(network))
             .payment_hash(sha256::Hash::from_byte_array(hash.0))
             .payment_secret(PaymentSecret(secret))
             .basic_mpp()
@@ -232,5 +232,25 @@ impl Invoice {
 impl From<Own> for Invoice {
     fn from(entry: Own) -> Self {
         postcard::from_bytes(&entry.detail).expect("verified history decodes")
+    }
+}
+
+/// How invoices name `network`. The library takes any network that it does not know for regtest.
+pub fn currency(network: Network) -> Currency {
+    match network {
+        Network::Testnet4 => Network::Testnet.into(),
+        other => other.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_invoice_on_testnet4_is_testnets() {
+        let new = NewInvoice { lifetime: Duration::from_secs(600), ..Default::default() };
+        let invoice = new.sign(&Keys::from_seed(&[1; 32]), Network::Testnet4, 1, [2; 32]).unwrap();
+        assert!(invoice.request.starts_with("lntb1"), "{}", invoice.request);
     }
 }

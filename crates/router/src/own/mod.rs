@@ -13,7 +13,7 @@ pub use picket_channel::{Fault, Hop, Path, Sealed};
 use picket_channel::{HtlcId, PaymentHash, Source};
 use serde::{Deserialize, Serialize};
 
-pub use self::invoice::{Description, Invoice, InvoiceState, NewInvoice, Part, Receipt};
+pub use self::invoice::{Description, Invoice, InvoiceState, NewInvoice, Part, Receipt, currency};
 pub use self::payment::{Attempt, End, Order, Payment, Reason, Status};
 use crate::ShardId;
 
