@@ -52,6 +52,8 @@ pub enum Violation {
     Flapped,
     /// An instance wrote to a store that had lost committed writes.
     UsedOldStore,
+    /// An epoch began without doubt, although only disks spoke for the store.
+    Undoubted,
     /// An instance failed, halted or reported a fork without cause.
     FalseAlarm(String),
     /// A peer saw the node contradict itself, or a payment went wrong.

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use picket_kv::MemberId;
 use picket_log::protocol::{Answer, Call, CallId, Config, Remembered, Request, TICK, Txn};
 use picket_log::{Ended, Epoch, HolderId, Timings, keys};
+use picket_quorum::{Disk, Stop};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -38,6 +40,8 @@ pub struct World<A: App> {
     pub audit: Audit<A>,
     batch_bytes: usize,
     is_store_restored: bool,
+    /// Whether the next epoch must begin in doubt.
+    is_doubt_due: bool,
 }
 
 pub struct Host<A: App> {
@@ -77,6 +81,7 @@ impl<A: App> World<A> {
             audit: Audit::new(),
             batch_bytes: *A::BATCH_BYTES.choose(&mut schedule.rng).expect("there are sizes"),
             is_store_restored: false,
+            is_doubt_due: false,
             schedule,
         }
     }
@@ -113,7 +118,28 @@ impl<A: App> World<A> {
         if self.weather == Weather::StoreStalls && self.audit.epoch() != Epoch(1) {
             return Err(Violation::Flapped);
         }
-        if self.schedule.one_in(10) { self.restore_old_store() } else { Ok(()) }
+        match (self.schedule.one_in(10), &self.store.real) {
+            (false, _) => Ok(()),
+            (true, None) => self.restore_old_store(),
+            (true, Some(_)) => self.leave_only_disks(),
+        }
+    }
+
+    /// Two members lose power, and the holder dies. What the standbys have seen proves nothing.
+    fn leave_only_disks(&mut self) -> Result<(), Violation> {
+        self.run_until(self.schedule.now.max(HEALED) + ms(4_000))?;
+        let (spared, real) = (self.schedule.rng.random_range(0..MEMBERS), &mut self.store.real);
+        for id in MemberId::ALL[spared].others() {
+            let quorum = &mut real.as_mut().expect("the members are real").quorum;
+            quorum.stop(id, Stop::PowerLoss, Disk::Sound, ms(1_200));
+        }
+        for host in 0..HOSTS {
+            if self.hosts[host].process.as_mut().and_then(Process::active).is_some() {
+                self.kill(host, true, 0..=1_000);
+            }
+        }
+        self.is_doubt_due = true;
+        self.run_until(self.schedule.now + ms(4_000))
     }
 
     fn check_finished(&mut self) -> Result<(), String> {
@@ -204,6 +230,14 @@ impl<A: App> World<A> {
     }
 
     fn audit_commit(&mut self, txn: &Txn) -> Result<(), Violation> {
+        if let Some((_, takeover)) = txn.puts.iter().find(|(key, _)| key.starts_with(keys::EPOCHS))
+            && std::mem::take(&mut self.is_doubt_due)
+        {
+            self.schedule.coverage.note("takeovers with only disks to go by");
+            if !String::from_utf8_lossy(takeover).contains(r#""memory_survived":false"#) {
+                return Err(Violation::Undoubted);
+            }
+        }
         if !self.is_store_restored {
             return self.audit.committed(txn, &mut self.schedule);
         }

@@ -38,6 +38,11 @@ fn with_no_kernel_timer_a_freeze_between_check_and_send_leaks() {
 }
 
 #[test]
+fn a_takeover_that_overlooks_the_stores_doubt_is_seen() {
+    assert_caught("doubt_unheeded", "together", "Undoubted");
+}
+
+#[test]
 fn a_payment_forwarded_twice_is_seen() {
     assert_caught("forward_twice", "payments", "Peer");
 }

@@ -35,6 +35,8 @@ fn the_log_keeps_its_promises_and_the_runs_reach_its_rare_branches() {
 fn the_members_keep_every_write_alone_and_under_the_log() {
     for (workload, seeds) in [(Workload::Store, 5_000), (Workload::Together, 600)] {
         let coverage = pass(workload, seeds);
+        let doubts = coverage.counts.contains_key("takeovers with only disks to go by");
+        assert!(doubts || matches!(workload, Workload::Store));
         for branch in [
             "flipped bits",
             "images sent to a member",

@@ -7,6 +7,11 @@ use crate::{Epoch, HolderId, Sequence};
 
 /// The cluster's name and a fingerprint of its key.
 pub const CLUSTER: &str = "picket/cluster";
+/// Put by the store once it can be relied on to put [`DOUBT`].
+pub const REPORTS_DOUBT: &str = picket_kv::REPORTS_DOUBT_KEY;
+/// Put by the store when it may have lost a write. It sorts just before [`EPOCHS`], so that a takeover
+/// deletes it with the oldest of those.
+pub const DOUBT: &str = picket_kv::DOUBT_KEY;
 /// The prefix of the [`Takeover`](crate::Takeover) records.
 pub const EPOCHS: &str = "picket/epoch/";
 /// The prefix of the [`Halt`](crate::Halt) records.

@@ -16,6 +16,7 @@ pub(super) const TAKEOVERS_KEPT: u64 = 256;
 pub(crate) struct Description {
     pub head: Option<Head>,
     pub takeovers: Takeovers,
+    pub reports_doubt: bool,
     halts: BTreeMap<HolderId, HaltRecord>,
 }
 
@@ -30,6 +31,8 @@ impl Description {
             }
         } else if key == keys::CLUSTER {
             identity.check(value)?;
+        } else if key == keys::REPORTS_DOUBT {
+            self.reports_doubt = true;
         } else if key.starts_with(keys::EPOCHS) {
             self.add_takeover(from_json(value).ok_or_else(unreadable)?);
         } else if key.starts_with(keys::HALTS) {

@@ -45,6 +45,13 @@ impl Txn {
         Self { absent, ..Self::fenced(expected, puts) }
     }
 
+    /// Keeps it from committing while the store says that it may have lost a write.
+    pub(crate) fn forbid_doubt(&mut self) {
+        if !sabotaged("doubt_unheeded") {
+            self.absent.push(keys::DOUBT.into());
+        }
+    }
+
     /// Changes nothing that matters. Its commit proves that the store takes writes, and that
     /// `expected` was the latest head at some time after it was sent.
     pub(crate) fn probe(expected: Option<&Head>) -> Self {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Answer, CallId, Config, Outbox, Request, Txn};
-use crate::{Head, Offline, Time};
+use crate::{Head, Offline, Time, keys};
 
 /// Copies of a larger write would pile up in a stalled store and prolong the stall. Probes go in
 /// their place, and a copy follows only a probe that found the write missing.
@@ -19,6 +19,8 @@ pub(super) enum Outcome {
     Committed,
     /// The quorum has this other head, or none that can be read, so no copy can commit any more.
     Lost(Option<Head>),
+    /// The store may have lost a write. Only another head takes that notice away, so no copy can commit.
+    Doubted,
 }
 
 /// One replacement of the head, from its first send to its outcome.
@@ -118,6 +120,7 @@ impl HedgedWrite {
                 return Some(if is_ours { Outcome::Committed } else { Outcome::Lost(head) });
             }
             Answer::Full => self.obstacle = Some(Offline::StoreFull),
+            Answer::Occupied(key) if key == keys::DOUBT => return Some(Outcome::Doubted),
             Answer::Occupied(key) => self.obstacle = Some(Offline::head_is_behind(key)),
             // The first member is plainly down, so there is nothing to wait for.
             Answer::Failed if call == self.first_copy => self.next_round = self.first_sent,

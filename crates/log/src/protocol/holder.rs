@@ -11,7 +11,7 @@ use super::queue::{Leave, LogSize};
 use super::{Answer, Call, CallId, Config, Description, Outbox, Remembered, Room, TICK, Txn};
 use crate::{
     Callback, Cause, Counters, Ended, GateState, Gatekeeper, Halt, Head, Log, Mark, Offline,
-    Report, Role, Status, Takeovers, Time,
+    Report, Role, Status, Takeovers, Time, keys,
 };
 
 /// How long records that nobody hurries wait for company.
@@ -60,8 +60,19 @@ pub struct Holder {
     /// Since when this host is ineligible and another is or may be ready.
     outdone_since: Option<Time>,
     leaving: Option<(Leave, Time)>,
+    doubt: Option<Doubt>,
     ended: Option<Ended>,
     counters: Counters,
+}
+
+/// The store may have lost a write. It still has this holder's last, but a whole later epoch may be gone.
+enum Doubt {
+    /// Since when the other hosts are asked, and the batch that was turned down.
+    Asking(Time, Option<Sealed>),
+    /// The next write takes the store's notice away.
+    Dispelled,
+    /// The holder leaves, and nothing that it has queued may commit.
+    Stands,
 }
 
 struct InFlight {
@@ -110,6 +121,7 @@ impl Holder {
             eligible: true,
             outdone_since: None,
             leaving: None,
+            doubt: None,
             ended: None,
             counters: Counters::default(),
         };
@@ -194,12 +206,18 @@ impl Holder {
                 self.end(Ended::Superseded(head.epoch));
             }
             Some(Outcome::Lost(_)) => self.end(Ended::Forked),
+            Some(Outcome::Doubted) => {
+                let batch = self.in_flight.take().and_then(|in_flight| in_flight.batch);
+                (self.displaced, self.doubt) = (None, Some(Doubt::Asking(now, batch)));
+                self.batcher.trim_afresh();
+            }
         }
     }
 
     fn handle_commit(&mut self, now: Time) {
         let InFlight { write, term, batch } = self.in_flight.take().expect("one was in flight");
         self.displaced = None;
+        self.doubt.take_if(|doubt| matches!(doubt, Doubt::Dispelled));
         self.turned_down.take_if(|_| batch.is_some());
         let committed = self.log.gate().committed();
         self.log.with_queue(|queue| {
@@ -240,6 +258,7 @@ impl Holder {
         self.lease.is_unchallenged = self.others.leave_unchallenged(self.head().epoch);
         self.lease.advance(now);
         self.heed_others(now);
+        self.settle_doubt(now);
         self.take_up_leave(now);
         if self.leaving.as_ref().is_some_and(|(_, since)| now.since(*since) > LEAVE_PATIENCE) {
             return self.end(Ended::HandedOver);
@@ -269,7 +288,11 @@ impl Holder {
     }
 
     fn heed_others(&mut self, now: Time) {
-        self.others.advance(now, Time::default(), &mut self.outbox);
+        let fresh_from = match self.doubt {
+            Some(Doubt::Asking(since, _)) => since,
+            _ => Time::default(),
+        };
+        self.others.advance(now, fresh_from, &mut self.outbox);
         if let Some(halt) = self.others.halts().find(|halt| !self.committed.is_cleared(halt.by)) {
             self.log.halt(&halt.reason);
         }
@@ -277,6 +300,26 @@ impl Holder {
             self.outdone_since = None;
         } else if now.since(*self.outdone_since.get_or_insert(now)) > INELIGIBLE_PATIENCE {
             self.log.hand_over(Cause::Unreachable, self.others.ready().next());
+        }
+    }
+
+    fn settle_doubt(&mut self, now: Time) {
+        let Some(Doubt::Asking(since, batch)) = &self.doubt else { return };
+        match self.others.rule_out_successor(*since, self.head()) {
+            None => {}
+            Some(true) => {
+                let batch = batch.clone();
+                self.doubt = Some(Doubt::Dispelled);
+                self.write(now, batch);
+            }
+            Some(false) => {
+                tracing::error!(
+                    "the store restarted with only its disks to go by, and may have lost a later \
+                     epoch; handing over, so that every channel is in doubt until its peer agrees"
+                );
+                self.doubt = Some(Doubt::Stands);
+                self.log.hand_over(Cause::Handover, None);
+            }
         }
     }
 
@@ -289,6 +332,11 @@ impl Holder {
     }
 
     fn write_if_due(&mut self, now: Time) {
+        match self.doubt {
+            Some(Doubt::Asking(..)) => return,
+            Some(Doubt::Stands) => return self.write(now, None),
+            Some(Doubt::Dispelled) | None => {}
+        }
         let idle = now.since(self.last_sent);
         let must_write = idle >= self.config.timings.renew || self.leaving.is_some();
         let is_slow = self.lease.is_store_slow();
@@ -340,7 +388,14 @@ impl Holder {
         let halt = self.halt().map(|halt| halt.to_pair(false));
         let puts = batch.iter().map(Sealed::pair).chain(halt).collect();
         let mut txn = Txn::swap(Some(self.head()), &next, puts);
-        txn.delete = self.batcher.trim(self.head().start);
+        match self.doubt {
+            None => {
+                txn.forbid_doubt();
+                txn.delete = self.batcher.trim(self.head().start);
+            }
+            Some(Doubt::Dispelled) => txn.delete = Some(keys::only(keys::DOUBT)),
+            Some(Doubt::Asking(..) | Doubt::Stands) => {}
+        }
         let (room, vital_to) = self.log.with_queue(|queue| {
             (queue.size, queue.is_writing) = (self.batcher.size(), true);
             (queue.room, queue.vital_to)

@@ -23,6 +23,8 @@ struct Host {
     vacant_since: Option<Time>,
     asked: Option<Time>,
     unanswered: Option<CallId>,
+    /// When the last question was asked that it has answered, or failed to.
+    answered: Option<Time>,
     /// When it was first asked after its last answer. Asking again does not move this.
     silent_since: Option<Time>,
 }
@@ -66,7 +68,7 @@ impl Others {
         if host.unanswered.take_if(|unanswered| *unanswered == call).is_none() {
             return;
         }
-        host.silent_since = None;
+        (host.silent_since, host.answered) = (None, host.asked);
         host.reachable = Some(matches!(answer, Answer::Report(_)));
         let is_vacant = !matches!(answer, Answer::Report(Report { witness: true, .. }));
         host.vacant_since = host.vacant_since.or(host.asked).filter(|_| is_vacant);
@@ -122,6 +124,15 @@ impl Others {
     /// Whether some host answers, and none has seen an epoch after `epoch`.
     pub fn leave_unchallenged(&self, epoch: Epoch) -> bool {
         self.reachable().next().is_some() && self.marks().all(|(mark, _)| mark.epoch <= epoch)
+    }
+
+    /// Whether no epoch has followed that of `head`, if every host has had a question since `time`.
+    /// Whoever won one would know of it, or would have restarted and seen no write since.
+    pub fn rule_out_successor(&self, time: Time, head: &Head) -> Option<bool> {
+        let follows =
+            |it: &Report| it.witness && it.mark.is_some_and(|mark| mark.holder == head.holder);
+        (self.hosts.iter().all(|host| host.answered >= Some(time)))
+            .then(|| self.reachable().filter(|report| follows(report)).count() == self.hosts.len())
     }
 
     pub fn halts(&self) -> impl Iterator<Item = &Halt> {

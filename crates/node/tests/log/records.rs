@@ -110,6 +110,8 @@ fn a_full_store_stops_records_but_neither_the_lease_nor_a_takeover() {
     let first = cluster.instance(0);
     let log = first.lead();
     let standby = cluster.instance(1).wait_hot();
+    // With both others to vouch for it, the holder outlasts a restart of all the members.
+    cluster.instance(2).wait_hot().handle.set_eligible(false);
     let mut records = Vec::new();
     wait_until("a store that is full but for the lease's room", || {
         if log.gate().committed() == log.tail() {

@@ -23,7 +23,8 @@ fn a_wrong_seed_and_another_clusters_store_are_named() {
 fn a_store_restored_from_an_old_copy_is_refused() {
     let mut cluster = Cluster::start();
     let (store, copy) = (cluster.folder.path().join("store"), cluster.folder.path().join("copy"));
-    let holder = cluster.instance(0);
+    // With no other host to ask, the holder outlasts a restart of all the members.
+    let holder = cluster.instance_with(0, |options| options.others.clear());
     let log = holder.lead();
     commit(&log, b"old");
     cluster.stop_members();
@@ -47,6 +48,32 @@ fn a_store_restored_from_an_old_copy_is_refused() {
     newcomer.wait_offline(is_behind);
     cluster.instance_with(0, |options| options.others.clear()).wait_offline(is_behind);
     assert_eq!(cluster.head().epoch, Epoch(1));
+}
+
+#[test]
+fn after_members_restart_together_nothing_queued_commits_and_the_next_epoch_is_in_doubt() {
+    let mut cluster = Cluster::start();
+    let holder = cluster.instance(0);
+    let log = holder.lead();
+    commit(&log, b"before");
+    let witness = cluster.instance(1).wait_hot();
+    cluster.stop_members();
+    log.append(b"a force close");
+    cluster.start_members();
+
+    let successor = witness.lead();
+    assert!(!successor.memory_survived());
+    assert_eq!(witness.records(), [b"before"]);
+    commit(&successor, b"in doubt");
+    let third = cluster.instance(2).wait_hot();
+    successor.hand_over(Cause::Handover, None);
+    assert!(third.lead().memory_survived());
+}
+
+#[test]
+fn while_the_members_run_an_instance_that_saw_nothing_and_hears_nobody_is_not_in_doubt() {
+    let cluster = with_no_holder();
+    assert!(cluster.instance(1).lead().memory_survived());
 }
 
 #[test]
@@ -184,5 +211,5 @@ fn a_halt_that_never_reached_the_store_comes_back_from_the_disk() {
     let restarted = cluster.instance(0);
     restarted.wait_offline(|reason| matches!(reason, Offline::Halted(_)));
     wait_until("the store to record it", || !clear_halts(&cluster.store()).unwrap().is_empty());
-    assert!(!restarted.lead().memory_survived());
+    assert!(restarted.lead().memory_survived());
 }

@@ -1,4 +1,4 @@
-//! After a start that no instance's memory survived, our commitment waits for someone to vouch.
+//! After a start that no host's memory survived, our commitment waits for someone to vouch.
 
 use picket_peers::{Answer, Direction, Message, PeerIndex, Presence, Verdict};
 use picket_simchain::Sender;
@@ -12,7 +12,7 @@ fn an_expired_htlc_closes_a_channel_only_once_its_peer_or_the_operator_has_vouch
         let payments = [1, 2].map(|to| stage.hold_for(0, to, 50_000, 60, Answer::Fail));
         [1, 2].into_iter().for_each(|peer| stage.set_presence(peer, Presence::Offline));
         let epoch = stage.testbed.epoch().epoch;
-        let kill = |host| Fault::new(Target::Instance(host), Action::Kill, 1.0);
+        let kill = |host| Fault::new(Target::Host(host), Action::Kill, 1.0);
         stage.testbed.inject(&Host::ALL.map(kill));
         stage.testbed.wait_for_epoch_after(epoch, picket_lab::Scenario::PATIENCE).unwrap();
         stage.pay(0, 3, 10_000);

@@ -41,6 +41,8 @@ pub struct Standby {
     started: Option<Time>,
     quorum_seen: Option<Time>,
     found_full: bool,
+    /// Whether the store has turned down a swap of `newest`, because it may have lost a write.
+    found_doubt: bool,
     swap: Option<Swap>,
 }
 
@@ -62,6 +64,7 @@ impl Standby {
             started: None,
             quorum_seen: None,
             found_full: false,
+            found_doubt: false,
             swap: None,
             config,
         }
@@ -98,6 +101,7 @@ impl Standby {
         {
             match outcome {
                 Outcome::Committed => (swap.committed, self.member) = (true, call.to),
+                Outcome::Doubted => (self.swap, self.found_doubt) = (None, true),
                 Outcome::Lost(head) => self.handle_other_head(now, call, head),
             }
         } else if let Some(sent) = self.probes.take(call) {
@@ -171,6 +175,7 @@ impl Standby {
         if self.joined_at.is_some() {
             (self.quorum_seen, self.found_full) = (Some(now), false);
         }
+        self.found_doubt = false;
         (self.newest, self.probes, self.doubting_since) = (head, Probes::default(), None);
     }
 

@@ -68,10 +68,12 @@ impl Standby {
 
     fn memory_survived(&self) -> bool {
         let Some(head) = &self.newest else { return true };
+        let log = &self.tail.description;
+        // Members of 0.5.0 report nothing. An instance that saw some write is then the best sign.
+        let would_know = log.reports_doubt || self.is_witness() || self.others.include_a_witness();
         // A holder that began in doubt has said so in its first batch, or else the doubt is ours.
-        let last = &self.tail.description.takeovers[&head.epoch];
-        (self.is_witness() || self.others.include_a_witness())
-            && (last.memory_survived || head.sequence > last.after)
+        let last = &log.takeovers[&head.epoch];
+        would_know && !self.found_doubt && (last.memory_survived || head.sequence > last.after)
     }
 
     /// The time since the last renewal. A process that did not see it has only wall clocks to go by.
@@ -119,8 +121,11 @@ impl Standby {
             puts.insert(0, (keys::CLUSTER.into(), to_json(&self.tail.identity)));
         }
         let mut txn = Txn::swap(previous, &next, puts);
-        txn.delete = (next.epoch.0.checked_sub(TAKEOVERS_KEPT))
-            .map(|forgotten| keys::EPOCHS.into()..keys::epoch(Epoch(forgotten + 1)));
+        if previous.is_some() && takeover.memory_survived {
+            txn.forbid_doubt();
+        }
+        let forgotten = next.epoch.0.saturating_sub(TAKEOVERS_KEPT);
+        txn.delete = Some(keys::DOUBT.into()..keys::epoch(Epoch(forgotten + 1)));
         let write = HedgedWrite::send(
             now,
             (previous, next),

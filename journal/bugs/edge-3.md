@@ -1,0 +1,24 @@
+# edge 3: after a full restart, the node lets an absent peer's HTLCs expire
+
+Rank 1. Open: no fix is possible. Narrowed.
+
+**Found** by a model that read the project's own documents.
+
+**Showed.** Every channel is in doubt, and is not closed at an HTLC's deadline until its peer reconnects or an operator vouches.
+
+**Why no fix is possible.** Take two runs in which a channel reaches state n, with an HTLC whose preimage the node has.
+
+1. All hosts lose power, and start again from their disks.
+2. The disks are copied at that moment. The node goes on, revokes n, and loses power. The copies are put back.
+
+In both the peer then stays away, and the channel's funding is unspent. Memory is empty, and the disks and the chain are the same, so the node does the
+same in both. If it broadcasts n, the second run loses the channel, against "no revoked state is ever broadcast". If it does not, the first loses the HTLC.
+
+**Checked.** A clock does not separate the runs: the first can be off for as long as the second ran. Nor does a mark of a clean shutdown, since the copy
+may be of a stopped host. The proof assumes that all that outlasts a power loss can be put back. A counter outside the hosts that cannot, such as a
+fourth party that is written to before every revocation, would break it; the brief has none. Other peers cannot stand in: the second run may have touched
+this channel alone.
+
+**Narrowed** by [record 11](record-11.md): restarting all three instances no longer raises doubt, only two or three store members that start together.
+
+**Test.** `an_expired_htlc_closes_a_channel_only_once_its_peer_or_the_operator_has_vouched` shows the choice that the node makes.
