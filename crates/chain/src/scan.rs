@@ -96,13 +96,15 @@ impl Scanner {
         }
         let wallet =
             (!wallet_txs.is_empty()).then_some(Block { header: block.header, txdata: wallet_txs });
+        let mut ended = ended(state, &spenders);
+        ended.extend(of_other_closes(state, &sightings));
         Digest {
             height,
             hash: block.block_hash(),
             time: block.header.time,
             sightings,
             wallet,
-            ended: ended(state, &spenders),
+            ended,
         }
     }
 }
@@ -116,4 +118,19 @@ fn ended(state: &State, spenders: &HashMap<OutPoint, Txid>) -> Vec<Txid> {
         lost_parent || attempt.inputs().any(|outpoint| spenders.contains_key(&outpoint))
     });
     attempts.map(|(txid, _)| *txid).collect()
+}
+
+/// The claims that were kept from a displaced close, where another has now taken its place.
+fn of_other_closes(state: &State, sightings: &[(ChannelKey, Sighting)]) -> Vec<Txid> {
+    let closes = sightings.iter().filter_map(|(key, sighting)| match sighting {
+        Sighting::Closed(tx) => Some((*key, tx.compute_txid())),
+        _ => None,
+    });
+    let closes: HashMap<_, _> = closes.collect();
+    let claims = state.live_attempts().filter(|(_, it)| it.bid.is_some() && it.package.len() == 1);
+    let void = claims.filter(|(_, claim)| {
+        let close = claim.key.and_then(|key| closes.get(&key));
+        close.is_some_and(|close| claim.inputs().all(|input| input.txid != *close))
+    });
+    void.map(|(txid, _)| *txid).collect()
 }

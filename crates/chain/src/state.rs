@@ -319,9 +319,16 @@ impl State {
         self.fundings.retain(|_, scid| scid.block() < height);
         self.wallet.pop_if(|(mined, _)| *mined == height);
         for (key, trail) in self.trails.extract_if(.., |_, trail| trail.height == height) {
-            // Another closing transaction may confirm, and then no block would ever end these.
-            self.attempts.retain(|_, attempt| {
-                attempt.key != Some(key) || attempt.bid.is_none() || attempt.package.len() > 1
+            // They are made anew for whichever close confirms, unless a later transaction spends one.
+            let live = self.attempts.values().filter(|it| it.ended.is_none());
+            let spent: BTreeSet<_> = live.flat_map(Attempt::inputs).map(|it| it.txid).collect();
+            self.attempts.retain(|txid, attempt| {
+                let is_needed =
+                    spent.contains(txid) && attempt.inputs().any(|it| it.txid == trail.txid);
+                attempt.key != Some(key)
+                    || attempt.bid.is_none()
+                    || attempt.package.len() > 1
+                    || is_needed
             });
             self.displaced.insert(key, trail.tx);
         }

@@ -74,8 +74,9 @@ impl Running {
     }
 
     fn connect(&mut self, block: &Block, height: Height) {
-        let digest =
+        let mut digest =
             self.scanner.scan(block, height, &self.journal.state(), &self.fundings, &self.wallet);
+        digest.ended.extend(self.orphaned_by(block, height));
         if let Some(block) = &digest.wallet {
             self.wallet.connect([(height, block)]);
         }
@@ -90,6 +91,7 @@ impl Running {
         for (key, _) in self.journal.state().fundings.iter().filter(|(_, it)| it.block() > fork) {
             self.fundings.unsettle(*key);
         }
+        self.stuck.orphans.rewind(&self.journal.state(), fork);
         (0..blocks).for_each(|_| self.book_disconnected());
         let state = self.journal.state();
         self.scanner = Scanner::new(&state);

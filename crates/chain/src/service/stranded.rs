@@ -5,14 +5,17 @@
 //! forgotten: a funding would then confirm with no channel. Spending another of its coins ends it for
 //! certain, and frees the rest.
 
+mod orphans;
+
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{Amount, Block, OutPoint, Txid};
 use picket_channel::Height;
-use tracing::{debug, warn};
+use tracing::{debug, error, warn};
 
+use self::orphans::Orphans;
 use super::Running;
 use crate::bidder::{Allowance, Lineage, Payment, is_oversize};
 use crate::state::Attempt;
@@ -30,6 +33,7 @@ pub(super) struct Stuck {
     /// For each that no mempool holds, the tip at which that began, and when the next came. They go
     /// by their first input, which a replacement keeps.
     missing: HashMap<OutPoint, (Height, Instant)>,
+    pub orphans: Orphans,
 }
 
 impl Running {
@@ -78,11 +82,35 @@ impl Running {
         evictions: BTreeSet<Txid>,
         tip: Height,
     ) -> Result<()> {
+        let (attempt, fee) = self.cancellation(inputs, tip)?;
+        lineage.log(&self.journal, &attempt, &BTreeSet::new(), &Allowance { fee, evictions })
+    }
+
+    fn cancellation(
+        &mut self,
+        inputs: &HashSet<OutPoint>,
+        tip: Height,
+    ) -> Result<(Attempt, Amount)> {
         let (rate, change) = (self.market.normal, self.wallet.payout_script());
         let coins = self.wallet.coins().iter().filter(|coin| inputs.contains(&coin.outpoint));
-        let payment = Payment { key: None, outputs: &[], rate, change, tip };
-        let (attempt, fee) = payment.sign(coins.collect())?;
-        lineage.log(&self.journal, &attempt, &BTreeSet::new(), &Allowance { fee, evictions })
+        Payment { key: None, outputs: &[], rate, change, tip }.sign(coins.collect())
+    }
+
+    /// The attempts that end with `block` because they can neither confirm nor be cancelled.
+    pub(super) fn orphaned_by(&mut self, block: &Block, height: Height) -> Vec<Txid> {
+        let mut orphans = self.stuck.orphans.connect(&self.journal.state(), block, height);
+        orphans.retain(|txid| {
+            let attempt = self.journal.state().attempts[txid].clone();
+            if attempt.bid.is_some() {
+                return true;
+            }
+            let is_lost = self.cancellation(&attempt.inputs().collect(), height).is_err();
+            if is_lost {
+                error!(%txid, "a payment will never confirm: a reorganisation took away its coin");
+            }
+            is_lost
+        });
+        orphans
     }
 
     /// How many transactions no source has taken, although they were sent again at a new block.

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use bitcoin::absolute::LockTime;
 use bitcoin::{Address, Amount, FeeRate, Network, ScriptBuf, Transaction, TxIn, Txid};
 use picket_chain::Node;
-use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, GRACE};
+use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, FINAL, GRACE};
 
 use crate::world::{DEPOSIT, PEER, US, World};
 
@@ -195,4 +195,58 @@ fn a_revived_child_gives_up_the_coin_that_a_withdrawal_has_taken() {
     world.mine(0);
     world.block();
     assert!(world.is_paid(txid));
+}
+
+#[test]
+fn a_sweep_that_is_reorganised_out_with_its_close_is_not_made_anew_under_a_withdrawal() {
+    for is_same_close in [true, false] {
+        let mut world = World::open(false);
+        let (ours, theirs) = (world.commitment_of(US), world.commitment_of(PEER));
+        world.hosts[PEER].crash();
+        world.chain.mine_with(vec![theirs.clone()]).unwrap();
+        world.until("the close", |world| world.channel(US).is_closed());
+        world.block();
+        let txid = world.withdraw(7_000_000, None).unwrap();
+        world.settle();
+        world.set_fees(1, 1, 20);
+        world.chain.reorg(2, vec![if is_same_close { theirs } else { ours }]).unwrap();
+        world.mine(0);
+        (0..2).for_each(|_| world.block());
+        assert_eq!(world.is_paid(txid), is_same_close);
+        world.mine(144);
+        (0..3).for_each(|_| world.block());
+        assert!(world.hosts[US].service().purse().unwrap().unconfirmed.is_empty());
+    }
+}
+
+/// The sender of our only deposit replaces it after a withdrawal has spent it.
+fn lose_the_only_coin(takes_over: bool) {
+    let mut world = World::new(false);
+    let script_pubkey = world.hosts[US].service().new_address().unwrap().script_pubkey();
+    let output = bitcoin::TxOut { value: Amount::ONE_BTC, script_pubkey };
+    let mut deposit = world.chain.fund(vec![output]).unwrap();
+    world.mine(1);
+    world.withdraw(2 * DEPOSIT, None).unwrap();
+    deposit.output[0].value -= Amount::from_sat(500);
+    world.chain.reorg(1, vec![deposit]).unwrap();
+    world.mine(0);
+    let is_listed =
+        |world: &World| !world.hosts[US].service().purse().unwrap().unconfirmed.is_empty();
+    assert!(is_listed(&world), "the deposit may come back");
+    if takes_over {
+        world.hosts[US].take_over();
+    }
+    world.mine(FINAL);
+    assert!(!is_listed(&world), "known bug chain-12");
+}
+
+#[test]
+fn a_payment_whose_only_coin_is_gone_for_good_ends() {
+    lose_the_only_coin(false);
+}
+
+#[test]
+#[should_panic(expected = "known bug chain-12")]
+fn a_successor_ends_a_payment_whose_only_coin_is_gone_for_good() {
+    lose_the_only_coin(true);
 }

@@ -1,0 +1,72 @@
+//! Payments that have lost a coin for good, and have no other with which to cancel them.
+//!
+//! The coin is gone once a rival of the transaction that made it is final. The log does not keep
+//! what a reorganisation took out, so only the instance that followed it can tell.
+
+use std::collections::{HashMap, HashSet};
+
+use bitcoin::{Block, OutPoint, Txid};
+use picket_channel::Height;
+use picket_onchain::deadlines::{FINAL, is_buried};
+
+use crate::State;
+
+#[derive(Default)]
+pub(in crate::service) struct Orphans {
+    /// The inputs of the wallet's transactions that have left the chain.
+    displaced: HashMap<Txid, Vec<OutPoint>>,
+    /// The block that holds a rival of each.
+    beaten: HashMap<Txid, Height>,
+}
+
+impl Orphans {
+    /// Call it before the blocks after `fork` are undone.
+    pub fn rewind(&mut self, state: &State, fork: Height) {
+        self.beaten.retain(|_, at| *at <= fork);
+        let blocks = state.wallet.iter().filter(|(height, _)| *height > fork);
+        for tx in blocks.flat_map(|(_, block)| &block.txdata) {
+            let inputs = tx.input.iter().map(|input| input.previous_output);
+            self.displaced.insert(tx.compute_txid(), inputs.collect());
+        }
+    }
+
+    /// The live attempts that can never confirm, once `block` has been connected at `height`.
+    pub fn connect(&mut self, state: &State, block: &Block, height: Height) -> Vec<Txid> {
+        if self.displaced.is_empty() {
+            return Vec::new();
+        }
+        let mut spent = HashSet::new();
+        for tx in &block.txdata {
+            self.displaced.remove(&tx.compute_txid());
+            spent.extend(tx.input.iter().map(|input| input.previous_output));
+        }
+        for (txid, _) in
+            self.displaced.iter().filter(|(_, all)| all.iter().any(|it| spent.contains(it)))
+        {
+            self.beaten.entry(*txid).or_insert(height);
+        }
+        let (mut orphans, mut needed) = (Vec::new(), HashSet::new());
+        for (txid, attempt) in state.live_attempts() {
+            let ancestors = self.ancestors(
+                attempt.package.iter().flat_map(|tx| &tx.input).map(|it| it.previous_output),
+            );
+            let mut rivals = ancestors.iter().filter_map(|ancestor| self.beaten.get(ancestor));
+            orphans.extend(rivals.any(|at| is_buried(*at, FINAL, height)).then_some(*txid));
+            needed.extend(ancestors);
+        }
+        self.displaced.retain(|txid, _| needed.contains(txid));
+        self.beaten.retain(|txid, _| needed.contains(txid));
+        orphans
+    }
+
+    /// The displaced transactions that made `outputs`, and so on.
+    fn ancestors(&self, outputs: impl Iterator<Item = OutPoint>) -> HashSet<Txid> {
+        let (mut found, mut next) = (HashSet::new(), Vec::from_iter(outputs));
+        while let Some(OutPoint { txid, .. }) = next.pop() {
+            next.extend(
+                self.displaced.get(&txid).filter(|_| found.insert(txid)).into_iter().flatten(),
+            );
+        }
+        found
+    }
+}
