@@ -52,6 +52,8 @@ pub struct World {
     pub accounts: crate::books::Records,
     pub alerts: Vec<String>,
     pub network: Option<Arc<Network>>,
+    /// How many of the next payments get no answer.
+    pub unanswered_payments: usize,
     /// A host whose node never answers.
     pub stuck: Option<HostId>,
     /// The hosts that reach no peer.
@@ -385,7 +387,7 @@ impl Node for Scripted {
     }
 
     fn payments(&self) -> Arc<dyn picket_api::Payments> {
-        unimplemented!("the lab tests payments, on a running cluster")
+        Arc::new(crate::paying::Cashier(self.1.clone()))
     }
 
     fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure> {

@@ -8,4 +8,5 @@ mod fixture;
 mod graph;
 mod handover;
 mod lnd;
+mod paying;
 mod watch;
