@@ -99,6 +99,11 @@ fn chain(config: &Config) -> Result<()> {
             "`chain[{index}].url` holds credentials; put `user:password` in a file of mode 0600 \
              and name it in `credentials_file`"
         );
+        ensure!(
+            !url.as_str().contains('@'),
+            "`chain[{index}].url` seems to hold a password with `#`, `/` or `?` in it; give `picket \
+             init` those as %23, %2F and %3F, or put `user:password` in a `credentials_file`"
+        );
     }
     Ok(())
 }

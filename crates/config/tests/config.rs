@@ -119,6 +119,8 @@ fn an_error_names_the_key_and_the_cause_and_quotes_no_password() {
         ("\"192.0.2.2\"", "\"kestrel-2\"", ["`cluster.hosts[1]`", "IP address"]),
         ("address = \"none\"", "address = \"192.0.2.7\"", ["`cluster.floating_address`", "prefix"]),
         ("http://", "http://rpc:hunter2@", ["`chain[0].url`", "credentials_file"]),
+        ("http://", "http://rpc:2024#hunter2@", ["`chain[0].url`", "%23"]),
+        ("http://", "http://rpc:/hunter2@", ["`chain[0].url`", "%2F"]),
         ("http://", "http://rpc:hunter2@[", ["`chain[0].url`", "line "]),
         ("alias = \"picket\"", "alias = \u{201c}picket\u{201d}", ["`alias`", "quote"]),
     ] {
