@@ -28,9 +28,12 @@ impl Shard {
         self.announce(key);
     }
 
-    /// Dials `peer`, at `address` first, unless it is connected.
+    /// Dials `peer`, at `address` first. If it is connected, only notes the address.
     pub fn dial(&mut self, peer: NodeId, address: PeerAddress) {
-        if !self.is_connected(peer) {
+        if self.is_connected(peer) {
+            self.learn_about(peer, |known| known.suggest(address.clone()));
+            self.keep_connected(peer);
+        } else {
             let known = self.state.peers.get(&peer).map(Peer::addresses);
             let addresses = [address].into_iter().chain(known.unwrap_or_default());
             self.turn.output.dials.push((peer, Some(addresses.collect())));

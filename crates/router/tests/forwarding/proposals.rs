@@ -188,3 +188,12 @@ fn a_peer_cannot_reflect_an_opening_back_at_the_node() {
         assert!(shard.open_outcome(key).expect("it is refused").unwrap_err().contains("our own"));
     }
 }
+
+#[test]
+fn the_address_given_for_a_connected_peer_is_kept_for_a_successor() {
+    let mut node = Fixture::new();
+    let (peer, address) = (node.channel(PAYER).peer(), "192.0.2.7:9735".parse().unwrap());
+    node.turn(PAYER, |shard| shard.dial(peer, Clone::clone(&address)));
+    node.take_over();
+    assert!(node.shards[PAYER].state().peers()[&peer].addresses().contains(&address));
+}
