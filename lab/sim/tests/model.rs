@@ -20,6 +20,8 @@ enum Flaw {
     ReleaseBeforeCommit,
     NoSendCheck,
     NoKernelTimer,
+    NoPacketFilter,
+    ReleaseBeforeSocketsClose,
     DeadlineFromAnswer,
     LeaseShorterThanDeadline,
     ReleaseBeforeParking,
@@ -56,6 +58,17 @@ struct Instance {
     write: Option<(Head, u8)>,
     /// The log behind output that has passed the gate's check and has not been sent.
     in_hand: Option<Vec<usize>>,
+    /// It died with its gate open in this epoch, and its sockets are not closed yet. The packet
+    /// filter lets them resend while it has `ticks`.
+    remains: Option<u8>,
+}
+
+impl Instance {
+    fn killed(&self) -> Self {
+        let ticks = if self.is_open { self.ticks } else { 0 };
+        let remains = self.is_open.then_some(self.head.epoch);
+        Self { is_dead: true, ticks, remains, ..Self::default() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -87,6 +100,8 @@ enum Step {
     Park,
     HandOver,
     Die,
+    Resend,
+    CloseSockets,
     ParentReleases,
 }
 
@@ -107,7 +122,11 @@ impl Cluster {
             *ticks = ticks.saturating_sub(1);
         }
         if instance.is_open && instance.ticks == 0 && !self.has(Flaw::NoKernelTimer) {
-            *instance = Instance { is_dead: true, ..Instance::default() };
+            *instance = instance.killed();
+        }
+        // Sockets that the filter has silenced are as good as closed.
+        if instance.ticks == 0 && !self.has(Flaw::NoPacketFilter) {
+            instance.remains = None;
         }
     }
 
@@ -122,12 +141,18 @@ impl Cluster {
         };
         match step {
             Step::ParentReleases
-                if me.is_dead && may_write && stored.epoch > 0 && stored.holder == id =>
+                if me.is_dead
+                    && may_write
+                    && stored.epoch > 0
+                    && stored.holder == id
+                    && (me.remains.is_none() || self.has(Flaw::ReleaseBeforeSocketsClose)) =>
             {
                 state.writes.insert((stored.clone(), Head { lease: 0, ..stored }));
             }
+            Step::Resend => state.sent_superseded |= stored.epoch > me.remains?,
+            Step::CloseSockets if me.remains.is_some() => (me.remains, me.ticks) = (None, 0),
             _ if me.is_dead => return None,
-            Step::Die => me = Instance { is_dead: true, ..Instance::default() },
+            Step::Die => me = me.killed(),
             Step::See(head) if !me.is_holder && me.write.is_none() && head != me.head => {
                 (me.ticks, me.head) = (head.lease, head);
             }
@@ -205,6 +230,7 @@ impl Model for Cluster {
                 LEASES.map(|lease| [false, true].map(|with_record| Append { lease, with_record }));
             let steps = [Swap, LearnOutcome, Check, Send, Park, HandOver, Die, ParentReleases]
                 .into_iter()
+                .chain([Resend, CloseSockets])
                 .chain(appends.into_iter().flatten())
                 .chain(state.heads.iter().cloned().map(See));
             actions.extend(steps.map(|step| Action::Step(id, step)));
@@ -287,6 +313,8 @@ fn money_needs_the_fence_and_the_wait_for_a_commit() {
 fn silence_needs_every_rule_of_the_lease() {
     assert!(breaks(Flaw::NoSendCheck, SUPERSEDED_IS_SILENT));
     assert!(breaks(Flaw::NoKernelTimer, SUPERSEDED_IS_SILENT));
+    assert!(breaks(Flaw::NoPacketFilter, SUPERSEDED_IS_SILENT));
+    assert!(breaks(Flaw::ReleaseBeforeSocketsClose, SUPERSEDED_IS_SILENT));
     assert!(breaks(Flaw::DeadlineFromAnswer, SUPERSEDED_IS_SILENT));
     assert!(breaks(Flaw::LeaseShorterThanDeadline, SUPERSEDED_IS_SILENT));
     assert!(breaks(Flaw::ReleaseBeforeParking, SUPERSEDED_IS_SILENT));
