@@ -5,7 +5,7 @@ use picket_api::proto::invoicesrpc::invoices_client::InvoicesClient;
 use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::lnrpc::*;
 use picket_api::proto::routerrpc::router_client::RouterClient;
-use picket_api::proto::routerrpc::{SendToRouteRequest, TrackPaymentRequest};
+use picket_api::proto::routerrpc::{SendPaymentRequest, SendToRouteRequest, TrackPaymentRequest};
 use picket_config::{Config, Service};
 use picket_lab::Scenario;
 use picket_peers::PeerIndex;
@@ -88,6 +88,17 @@ impl Client {
     pub async fn look_up(&self, hash: &[u8]) -> Invoice {
         let request = PaymentHash { r_hash: hash.into(), ..PaymentHash::default() };
         self.lnd().lookup_invoice(request).await.unwrap().into_inner()
+    }
+
+    /// Starts a search that may go on for an hour.
+    pub async fn search(&self, payment_request: String) -> Result<()> {
+        let request = SendPaymentRequest {
+            payment_request,
+            allow_self_payment: true,
+            timeout_seconds: 3600,
+            ..Default::default()
+        };
+        RouterClient::new(self.0.clone()).send_payment_v2(request).await.map(drop)
     }
 
     pub async fn cancel(&self, hash: &[u8]) -> Result<()> {

@@ -257,6 +257,24 @@ fn the_chain_decides_payments_whose_peers_fall_silent() {
 }
 
 #[test]
+fn a_payment_that_begins_as_the_store_stalls_does_not_stay_in_flight() {
+    with_loops(1, |scenario, runtime| {
+        let host = Client::new(scenario, scenario.testbed.active());
+        let invoice = runtime.block_on(host.invoice());
+        // The kept view lets the call get as far as the hash's claim.
+        runtime.block_on(host.lnd().get_info(GetInfoRequest {})).unwrap();
+        scenario.testbed.inject(&[Fault::new(Target::StoreMajority, Action::Freeze, 6.5)]);
+        runtime.block_on(host.search(invoice.payment_request)).ok();
+        scenario.eventually("the hash to be free", || {
+            match runtime.block_on(host.track(&invoice.r_hash, false)) {
+                Ok(payment) => (payment.status() != PaymentStatus::InFlight).then_some(()),
+                Err(status) => (status.code() == Code::NotFound).then_some(()),
+            }
+        });
+    });
+}
+
+#[test]
 fn an_invoice_names_private_channels_on_request_and_a_bad_one_is_refused() {
     isolated(|| {
         let mut setup = Setup::with_peers(2);

@@ -1,0 +1,19 @@
+# books 5: after a restart, history calls hang and segments pile up in the store
+
+Rank 2. Partly fixed.
+
+**Found.** By an independent tester, a model.
+
+**Showed.** With 127 MB of history and 25 ms syncs, calls hung for 58 s.
+
+**Cause.** The check at start synced each segment and slept, under the lock of every query, on the thread that releases segments.
+
+**Fix.** The check syncs nothing that is sound, holds no lock, and has its own thread. `/health/standby` waits for it, so after a
+rolling restart the new active has finished it.
+
+**Test.** The tests of fence 1 and books 1 cover the design; none times a start. Both scripts are right.
+
+**Cost.** See books 1.
+
+**Left.** A host that takes over before its check has ended still reads and hashes the rest for its first query. Summaries are not
+kept on disk.
