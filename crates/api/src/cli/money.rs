@@ -111,6 +111,10 @@ impl Fees {
             max_htlc_msat: change.max_htlc_msat,
             disabled: (change.disable || change.enable).then_some(change.disable),
         };
+        if request.min_htlc_msat.or(request.max_htlc_msat).is_some() || request.disabled.is_some() {
+            let flags = "--disable, --enable and the limits on HTLCs";
+            super::cluster::ensure_understood(&mut session, flags).await?;
+        }
         let changed = session.operator.set_fees(request).await?.into_inner();
         printer.print(["channels_changed"], [row![changed.channels]])
     }
@@ -193,6 +197,9 @@ impl Wallet {
                 printer.print(["address"], [row![answer.address]])
             }
             Some(WalletAction::Send { address, amount_sat, fee_rate: sat_per_vb }) => {
+                if sat_per_vb.is_some() {
+                    super::cluster::ensure_understood(&mut session, "--fee-rate").await?;
+                }
                 let sent = session
                     .operator
                     .withdraw(WithdrawRequest { address, amount_sat, sat_per_vb })
