@@ -12,6 +12,8 @@ mod keeper;
 mod list;
 mod scan;
 mod sweeper;
+#[cfg(test)]
+mod tests;
 
 pub use command::{Args, run};
 pub use keeper::Keeper;

@@ -174,6 +174,3 @@ fn payout(inputs: &[Input], rate: FeeRate, to: &Script) -> Option<Amount> {
     let fee = rate.fee_vb(weight.to_vbytes_ceil())?;
     total.checked_sub(fee).filter(|&value| value >= to.minimal_non_dust().max(fee))
 }
-
-#[cfg(test)]
-mod tests;

@@ -235,8 +235,7 @@ impl Running {
             }
             Command::Withdraw { output, feerate, reply } => {
                 (self.reviewed, self.rebroadcast) = (None, None);
-                let paid =
-                    self.ensure_whole_chain().and_then(|()| self.pay(None, &[output], feerate));
+                let paid = self.pay(None, &[output], feerate);
                 self.refresh_balance();
                 reply.send(paid.map(|paid| paid[0].txid)).ok();
             }

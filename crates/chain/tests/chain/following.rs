@@ -365,3 +365,17 @@ fn a_slow_call_does_not_keep_the_tip_from_being_read() {
         held.lock().filter(|since| *since < read_at)
     });
 }
+
+#[test]
+fn a_successor_reports_a_lost_funding_before_it_shows_a_view() {
+    let mut world = World::open(false);
+    world.chain.reorg(3, Vec::new()).unwrap();
+    let is_current = |view: &picket_onchain::View| view.height == world.height();
+    eventually("the new tip", || world.hosts[US].view().filter(is_current));
+    // With no source there is no review, and an inherited grace could still let it forward.
+    (0..2).for_each(|at| world.chain.set_service(at, Service::WarmingUp).unwrap());
+    world.hosts[US].take_over();
+    eventually("a view", || world.hosts[US].view());
+    world.hosts[US].pump();
+    assert_eq!(world.channel(US).closure(), Some(&Closure::Forced));
+}

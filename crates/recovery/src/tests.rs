@@ -1,12 +1,19 @@
 use bitcoin::absolute::LockTime;
 use bitcoin::constants::genesis_block;
 use bitcoin::transaction::Version;
-use bitcoin::{Network, ScriptBuf, Sequence, TxIn};
+use bitcoin::{
+    Amount, Block, FeeRate, Network, OutPoint, Script, ScriptBuf, Sequence, Transaction, TxIn,
+    TxOut,
+};
 use picket_channel::commitment::{CommitmentKeys, Keyring, to_local_script, to_remote_script};
-use picket_channel::{Msat, Party, Side, Terms, curve};
+use picket_channel::{ChannelKey, Height, Keys, Msat, Party, Side, Terms, curve};
+use picket_config::ChainEndpoint;
+use picket_log::Gate;
+use picket_simchain::{Args, Server};
 
-use super::*;
-use crate::Listed;
+use crate::scan::Scan;
+use crate::sweeper::Sweeper;
+use crate::{ChannelList, Listed};
 
 const KEY: ChannelKey = ChannelKey(5);
 const DELAY: u16 = 20;
@@ -141,4 +148,36 @@ fn the_file_keeps_names_and_onions_out_of_the_field_for_ip_addresses() {
     assert_eq!(read, list);
     let file: serde_json::Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
     assert_eq!(file["channels"][0]["addresses"], serde_json::json!(["127.0.0.1:1"]));
+}
+
+#[test]
+fn the_scan_reads_from_a_source_that_has_the_channels_blocks_or_fails() {
+    let credentials = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&credentials, picket_simchain::CREDENTIALS).unwrap();
+    let [stalled, longer, good] = [3, 40, 10].map(|blocks| {
+        let listen = vec!["127.0.0.1:0".parse().unwrap()];
+        let server = Server::start(Args { listen, block_ms: 0 }).unwrap();
+        server.client().mine(blocks).unwrap();
+        server
+    });
+    let ((mut list, _), keys, to) = (one_channel(), keys(), to());
+    let entry = list.channels.get_mut(&KEY).unwrap();
+    let funding = good.client().fund(vec![entry.terms.funding_output()]).unwrap();
+    (entry.terms.funding, entry.since) = (first_output(&funding), Height(10));
+    good.client().mine(1).unwrap();
+
+    let (gate, _keeper) = Gate::detached();
+    let open_channels = |servers: &[&Server]| {
+        let endpoint = |server: &&Server| ChainEndpoint {
+            url: format!("http://{}", server.addresses()[0]).parse().unwrap(),
+            credentials_file: Some(credentials.path().into()),
+        };
+        let endpoints = Vec::from_iter(servers.iter().map(endpoint));
+        let mut scan = Scan::new((&list, &keys, &to), &endpoints, Network::Regtest, gate.clone())?;
+        let standing = scan.advance()?.expect("a source has a tip");
+        anyhow::Ok((standing.closable, standing.is_done))
+    };
+    assert_eq!(open_channels(&[&stalled, &longer, &good]).unwrap(), (vec![KEY], false));
+    assert!(open_channels(&[&stalled]).unwrap_err().to_string().contains("behind"));
+    assert!(open_channels(&[&longer]).unwrap_err().to_string().contains("ever funded"));
 }
