@@ -71,8 +71,8 @@ impl Log {
         self.0.epoch
     }
 
-    /// False if no running instance watched the log being written. Then only disks speak for it,
-    /// and all of them may be old. An application that must act on this records it in its first
+    /// False if the store's members restarted with only their disks to speak for the log, and those
+    /// may be old. An application that must act on this records it in its first
     /// append: later holders are told true again once that has committed.
     pub fn memory_survived(&self) -> bool {
         self.0.memory_survived
@@ -188,22 +188,30 @@ impl Log {
     pub fn hand_over(&self, cause: Cause, to: Option<&str>) {
         assert_ne!(cause, Cause::Halt, "a halt needs its reason: use Log::halt");
         let release = Release { cause, to: to.filter(|to| is_host_name(to)).map(str::to_owned) };
-        self.leave(Leave { release, halt_reason: None });
+        self.leave(Leave { release, halt_reason: None, evidence: None });
     }
 
     /// Parks, and stops every host until an operator clears the halt. Returns at once.
     pub fn halt(&self, reason: &str) {
-        let reason = reason[..reason.floor_char_boundary(LONGEST_REASON_BYTES)].to_owned();
-        let release = Release { cause: Cause::Halt, to: None };
-        self.leave(Leave { release, halt_reason: Some(reason) });
+        self.leave_halting(reason, None);
     }
 
-    /// The first request stands, but a halt outranks a handover.
+    /// For proof that this instance's state is old. It parks for good at once, but halts the others
+    /// only if the latest committed state [lacks](crate::Replica::lacks) `evidence` too.
+    pub fn halt_if_current(&self, reason: &str, evidence: Vec<u8>) {
+        self.leave_halting(reason, Some(evidence));
+    }
+
+    fn leave_halting(&self, reason: &str, evidence: Option<Vec<u8>>) {
+        let reason = reason[..reason.floor_char_boundary(LONGEST_REASON_BYTES)].to_owned();
+        let release = Release { cause: Cause::Halt, to: None };
+        self.leave(Leave { release, halt_reason: Some(reason), evidence });
+    }
+
+    /// The first request stands, unless a later one outranks it.
     fn leave(&self, leave: Leave) {
         let mut queue = self.0.queue.lock();
-        let outranks =
-            |earlier: &Leave| earlier.halt_reason.is_none() && leave.halt_reason.is_some();
-        if queue.leave.as_ref().is_none_or(outranks) {
+        if queue.leave.as_ref().is_none_or(|earlier| leave.rank() > earlier.rank()) {
             queue.leave = Some(leave);
             drop(queue);
             (self.0.wake)();

@@ -44,6 +44,10 @@ impl picket_log::Replica for Replica {
         self.shared.reset();
     }
 
+    fn lacks(&self, evidence: &[u8]) -> bool {
+        self.router.lacks(evidence)
+    }
+
     fn apply(&mut self, record: &[u8]) -> Result<(), BoxError> {
         for item in Record::decode(record)? {
             match item {

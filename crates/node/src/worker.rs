@@ -135,9 +135,12 @@ impl Worker {
 
     fn carry_out(&mut self, output: Output) {
         let log = &self.active.journal.log;
-        if let Some(reason) = output.halt {
-            tracing::error!(reason, "halting the cluster");
-            log.halt(&reason);
+        if let Some(stale) = output.halt {
+            tracing::error!(
+                reason = stale.reason,
+                "halting the cluster, unless this instance has been superseded"
+            );
+            log.halt_if_current(&stale.reason, stale.evidence());
             return;
         }
         if !output.messages.is_empty()

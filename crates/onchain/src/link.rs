@@ -6,7 +6,8 @@
 
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut};
 use picket_channel::{
-    Channel, ChannelKey, Feerate, Height, HtlcId, Msat, Outcome, ShortChannelId, Side,
+    Channel, ChannelKey, CommitmentNumber, Feerate, Height, HtlcId, Msat, Outcome, ShortChannelId,
+    Side,
 };
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +94,8 @@ pub enum Finding {
     Spent,
     /// The chain has decided an outgoing HTLC: it showed the preimage, or the failure is final.
     HtlcResolved(HtlcId, Outcome),
+    /// This commitment of our own has confirmed, and the channel has not come so far. The state is old.
+    Ahead(CommitmentNumber),
     /// Nothing is left to claim or to watch. Drop the channel and answer with [`ToChain::Forget`].
     Resolved,
     /// Where the output of [`ToChain::Fund`] is, or why the wallet cannot pay for it.

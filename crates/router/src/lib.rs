@@ -19,6 +19,7 @@ mod resume;
 mod schedule;
 mod settings;
 mod shard;
+mod stale;
 mod state;
 mod verification;
 
@@ -35,5 +36,6 @@ pub use settings::{Backlog, Now, Settings, Store, features};
 pub use shard::{
     Applicant, HtlcEvent, HtlcStep, Legs, OpenRequest, SCREENING_WITHIN, Shard, Stats, Stock,
 };
+pub use stale::Stale;
 pub use state::{Link, State};
 pub use verification::Verification;

@@ -31,6 +31,6 @@ pub struct Output {
     pub events: Vec<HtlcEvent>,
     /// For idle cores, if there are any. Each is gone once the shard has seen to it.
     pub verifications: Vec<Weak<Verification>>,
-    /// A peer proved that the state is stale: send nothing more, and halt the cluster.
-    pub halt: Option<String>,
+    /// The state is proven stale: send nothing more, and halt the cluster if it is the latest.
+    pub halt: Option<crate::Stale>,
 }

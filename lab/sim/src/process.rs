@@ -12,7 +12,6 @@ use picket_log::{
 use crate::Violation;
 use crate::apps::{App, Input, PEERS};
 use crate::audit::Audit;
-use crate::faults::EXPECTED_HALT;
 use crate::kernel::FakeKernel;
 use crate::links::{LinkId, Links};
 use crate::schedule::{ProcessId, Schedule, Stimulus};
@@ -73,13 +72,13 @@ impl<A: App> Io<'_, A> {
     }
 
     /// A peer has proved the state stale. That is right only for a superseded instance, which can
-    /// reach a peer if its clock lies. It cannot know that it is one, so it halts.
-    pub fn halt(&mut self, reason: String) -> Result<(), String> {
+    /// reach a peer if its clock lies. It must stop, and halt nobody else.
+    pub fn halt(&mut self, evidence: Vec<u8>, reason: String) -> Result<(), String> {
         if self.log.epoch() == self.audit.epoch() {
             return Err(reason);
         }
-        self.schedule.coverage.note("halts by a superseded instance under lying clocks");
-        self.log.halt(EXPECTED_HALT);
+        self.schedule.coverage.note("proofs heard by a superseded instance under lying clocks");
+        self.log.halt_if_current(&reason, evidence);
         Ok(())
     }
 
@@ -117,6 +116,13 @@ impl<A: App> Process<A> {
         match &self.role {
             Role::Standby(standby, _) => standby.report(&standby.status(self.kernel.now())),
             Role::Active(active) => active.holder.report(),
+        }
+    }
+
+    pub fn remembered(&self) -> Remembered {
+        match &self.role {
+            Role::Standby(standby, _) => standby.remembered(),
+            Role::Active(active) => active.holder.remembered(),
         }
     }
 
@@ -173,7 +179,8 @@ impl<A: App> Process<A> {
     pub fn advance(&mut self, eligible: bool) -> Vec<Call> {
         let now = self.kernel.now();
         match &mut self.role {
-            Role::Standby(standby, _) => {
+            Role::Standby(standby, state) => {
+                standby.judge_proof(|evidence| A::lacks(state, evidence));
                 standby.set_eligible(eligible);
                 standby.advance(now);
                 std::iter::from_fn(|| standby.poll_call()).collect()

@@ -162,7 +162,7 @@ impl<A: App> World<A> {
         self.schedule.coverage.note("stores restored from an old copy");
         for host in &mut self.hosts {
             if let Some(process) = &host.process {
-                host.disk = process.report().into();
+                host.disk = process.remembered();
             }
         }
         self.store.restore(revision, &mut self.schedule);
@@ -325,7 +325,7 @@ impl<A: App> World<A> {
         }
         let host = &mut self.hosts[index];
         if is_tick && self.schedule.one_in(50) {
-            host.disk = process.report().into();
+            host.disk = process.remembered();
         }
         host.process = Some(process);
         if !is_tick && self.interrupt(index) || self.pass_gate(index)? {
@@ -401,6 +401,9 @@ impl<A: App> World<A> {
                 self.schedule.coverage.note("connections dropped while offline");
                 self.links.send_to_peer(link, Input::Disconnected, &mut self.schedule);
             }
+        }
+        if active.holder.ended().is_some() && active.holder.remembered().proof.is_some() {
+            host.disk = active.holder.remembered();
         }
         match active.holder.ended() {
             None => return Ok(()),

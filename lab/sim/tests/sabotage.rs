@@ -43,6 +43,11 @@ fn a_takeover_that_overlooks_the_stores_doubt_is_seen() {
 }
 
 #[test]
+fn a_halt_by_a_superseded_instance_is_seen() {
+    assert_caught("any_proof_halts", "payments", "FalseAlarm");
+}
+
+#[test]
 fn a_payment_forwarded_twice_is_seen() {
     assert_caught("forward_twice", "payments", "Peer");
 }

@@ -91,6 +91,13 @@ impl Case {
                 }
             }
         };
+        // The numbers of the two sides drift apart, so ours can pass for one that the peer revoked.
+        if let Some(CloseKind::Unknown | CloseKind::Breach) = plan.progress.kind
+            && let Some(number) = trail.and_then(|it| self.enforcer.later_commitment(&it.tx))
+        {
+            journal.node.report(key, Finding::Ahead(number));
+            (plan.outcomes, plan.is_resolved) = (Vec::new(), false);
+        }
         plan.progress.recovered += trail.map_or(Amount::ZERO, |trail| wallet.received(&trail.tx));
         let close = self.summary(trail, &plan, since);
         let is_beyond_reorg = trail.is_none_or(|trail| {

@@ -196,3 +196,21 @@ fn a_preimage_is_found_for_an_htlc_that_only_the_peers_commitment_has() {
     world.confirm(World::output(&commitment, 50_000));
     assert_eq!(world.outcome(&payment), Some(&Outcome::Fulfilled(payment.preimage)));
 }
+
+#[test]
+fn a_later_commitment_of_our_own_proves_the_state_old() {
+    let mut world = World::open(false);
+    let old = world.channel(US).clone();
+    world.pay(US, 100_000);
+    let mut later = world.channel(US).clone();
+    later.force_close(&mut Default::default());
+    let commitment = later.local_commitment(&world.hosts[US].keys).unwrap().signed;
+    world.hosts[US].channel = Some(old);
+    world.hosts[US].take_over();
+
+    world.chain.broadcast(vec![commitment]).unwrap();
+    world.block();
+    world.until("the proof", |world| world.hosts[US].is_proven_old);
+    world.mine(3);
+    assert!(!world.hosts[PEER].is_proven_old);
+}

@@ -100,6 +100,7 @@ pub struct Host {
     pub outcomes: HashMap<(ChannelKey, HtlcId), Outcome>,
     pub funded: Option<Result<OutPoint, String>>,
     pub is_resolved: bool,
+    pub is_proven_old: bool,
     /// Whether they answer nothing more once the service runs.
     pub has_busy_shards: bool,
     pub options: Options,
@@ -141,6 +142,7 @@ impl Host {
             outcomes: HashMap::new(),
             funded: None,
             is_resolved: false,
+            is_proven_old: false,
             has_busy_shards: false,
             options: Options { endpoints, network: Network::Regtest, seed: [seed; 32] },
             gate,
@@ -285,6 +287,7 @@ impl Host {
                     assert_eq!(*self.outcomes.entry((key, id)).or_insert(outcome.clone()), outcome);
                     self.act(|channel, _, effects| channel.resolve_on_chain(id, outcome, effects));
                 }
+                Finding::Ahead(_) => self.is_proven_old = true,
                 Finding::Resolved => {
                     (self.channel, self.is_resolved) = (None, true);
                     self.ties.worths.lock().remove(&key);

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
+use picket_sabotage::sabotaged;
+
 use super::batch_size::BatchSize;
 use super::batcher::{Batcher, Sealed};
 use super::hedge::{HedgedWrite, Outcome};
 use super::lease::{Lease, Term};
 use super::others::Others;
 use super::queue::{Leave, LogSize};
-use super::{Answer, Call, CallId, Config, Description, Outbox, Remembered, Room, TICK, Txn};
+use super::{
+    Answer, Call, CallId, Config, Description, Outbox, Proof, Remembered, Room, TICK, Txn,
+};
 use crate::{
     Callback, Cause, Counters, Ended, GateState, Gatekeeper, Halt, Head, Log, Mark, Offline,
     Report, Role, Status, Takeovers, Time, keys,
@@ -56,11 +60,13 @@ pub struct Holder {
     displaced: Option<InFlight>,
     /// The next batch, if it has found no room, and when to offer it again.
     turned_down: Option<(Sealed, Time)>,
+    was_short_of_room: bool,
     eligible: bool,
     /// Since when this host is ineligible and another is or may be ready.
     outdone_since: Option<Time>,
     leaving: Option<(Leave, Time)>,
     doubt: Option<Doubt>,
+    has_committed_halt: bool,
     ended: Option<Ended>,
     counters: Counters,
 }
@@ -118,10 +124,12 @@ impl Holder {
             in_flight: None,
             displaced: None,
             turned_down: None,
+            was_short_of_room: false,
             eligible: true,
             outdone_since: None,
             leaving: None,
             doubt: None,
+            has_committed_halt: false,
             ended: None,
             counters: Counters::default(),
         };
@@ -158,11 +166,11 @@ impl Holder {
 
     /// Says how full the store is.
     pub fn set_room(&mut self, room: Room) {
-        let was_short = self.log.is_short_of_room();
         self.log.with_queue(|queue| queue.room = Some(room));
         self.note_fullness();
         let (size_mb, quota_mb) = (room.size_bytes >> 20, room.quota_bytes >> 20);
-        match (was_short, self.log.is_short_of_room()) {
+        let is_short = self.log.is_short_of_room();
+        match (std::mem::replace(&mut self.was_short_of_room, is_short), is_short) {
             (false, true) => tracing::error!(
                 size_mb,
                 quota_mb,
@@ -242,7 +250,8 @@ impl Holder {
             self.log.halt(&Offline::StoreBehind(mark).to_string());
         }
         self.take_up_leave(now);
-        if write.next.released.is_some() {
+        if let Some(release) = &write.next.released {
+            self.has_committed_halt = release.cause == Cause::Halt;
             self.end(Ended::HandedOver);
         } else if self.leaving.is_none() {
             self.lease.renew(now, write.first_sent, term);
@@ -325,15 +334,21 @@ impl Holder {
 
     /// Parks for good if asked to leave. Only then may a head say that the lease is released.
     fn take_up_leave(&mut self, now: Time) {
-        if let Some(leave) = self.log.with_queue(|queue| queue.leave.clone()) {
+        if let Some(leave) = self.leave() {
             self.lease.park(now);
             self.leaving = Some((leave, self.leaving.as_ref().map_or(now, |(_, since)| *since)));
         }
     }
 
+    fn leave(&self) -> Option<Leave> {
+        self.log.with_queue(|queue| queue.leave.clone())
+    }
+
     fn write_if_due(&mut self, now: Time) {
         match self.doubt {
             Some(Doubt::Asking(..)) => return,
+            // What was decided on a state that may be old must not commit with the halt.
+            _ if self.wanted_halt().is_some() => return self.write(now, None),
             Some(Doubt::Stands) => return self.write(now, None),
             Some(Doubt::Dispelled) | None => {}
         }
@@ -385,7 +400,7 @@ impl Holder {
         if let Some(batch) = &batch {
             (next.sequence, next.start, next.hash) = (batch.sequence, batch.start, batch.hash);
         }
-        let halt = self.halt().map(|halt| halt.to_pair(false));
+        let halt = self.wanted_halt().map(|halt| halt.to_pair(false));
         let puts = batch.iter().map(Sealed::pair).chain(halt).collect();
         let mut txn = Txn::swap(Some(self.head()), &next, puts);
         match self.doubt {
@@ -410,19 +425,35 @@ impl Holder {
     }
 
     fn end(&mut self, ended: Ended) {
+        self.leaving = self.leave().map(|leave| (leave, Time::default()));
         self.lease.keeper.go_offline();
         (self.in_flight, self.displaced) = (None, None);
         self.ended = Some(self.halt().map_or(ended, |halt| Ended::Halted(halt.reason)));
     }
 
+    /// The halt that the other hosts must heed.
     fn halt(&self) -> Option<Halt> {
+        self.wanted_halt().filter(|_| self.proof().is_none() || sabotaged("any_proof_halts"))
+    }
+
+    fn proof(&self) -> Option<Proof> {
+        let evidence = self.leaving.as_ref()?.0.evidence.clone()?;
+        Some(Proof { halt: self.wanted_halt()?, evidence }).filter(|_| !self.has_committed_halt)
+    }
+
+    fn wanted_halt(&self) -> Option<Halt> {
         let reason = self.leaving.as_ref()?.0.halt_reason.clone()?;
         Some(Halt { by: self.config.holder, reason })
     }
 
     /// What the host's disk should hold.
     pub fn remembered(&self) -> Remembered {
-        Remembered { mark: Some(self.head().into()), unchecked_mark: None, halt: self.halt() }
+        Remembered {
+            mark: Some(self.head().into()),
+            unchecked_mark: None,
+            halt: self.halt(),
+            proof: self.proof(),
+        }
     }
 
     /// The takeovers that the store keeps.
@@ -458,7 +489,7 @@ impl Holder {
 
     /// What to tell other hosts.
     pub fn report(&self) -> Report {
-        let Remembered { mark, unchecked_mark, halt } = self.remembered();
+        let Remembered { mark, unchecked_mark, halt, .. } = self.remembered();
         Report {
             host: self.config.host.clone(),
             mark,

@@ -7,8 +7,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::Description;
-use crate::{Epoch, Halt, Head, HolderId, Report, Sequence};
+use super::{Description, Proof};
+use crate::{Epoch, Halt, Head, HolderId, Sequence};
 
 /// The highest point of the log that a host has seen committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,12 +43,9 @@ pub struct Remembered {
     pub unchecked_mark: Option<Mark>,
     /// A halt that it has not seen cleared.
     pub halt: Option<Halt>,
-}
-
-impl From<Report> for Remembered {
-    fn from(Report { mark, unchecked_mark, halt, .. }: Report) -> Self {
-        Self { mark, unchecked_mark, halt }
-    }
+    /// A proof that stopped its last holder. No other host is told of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Proof>,
 }
 
 impl Description {

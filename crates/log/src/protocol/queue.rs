@@ -49,6 +49,15 @@ pub(crate) struct Queue {
 pub(crate) struct Leave {
     pub release: Release,
     pub halt_reason: Option<String>,
+    /// Set if the halt rests on a [proof](super::Proof).
+    pub evidence: Option<Vec<u8>>,
+}
+
+impl Leave {
+    /// A halt outranks a proof, and both a handover.
+    pub fn rank(&self) -> (bool, bool) {
+        (self.halt_reason.is_some(), self.evidence.is_none())
+    }
 }
 
 /// How much a load has to read.

@@ -40,7 +40,7 @@ impl MarkFile {
             self.saved = from_json(json).ok_or(io::Error::other("a newer version wrote it"))?;
         } else if let Some(Remembered { mark, halt, .. }) = from_json(&bytes) {
             // Releases before 0.4.0 wrote the JSON alone.
-            self.saved = Remembered { mark: None, unchecked_mark: mark, halt };
+            self.saved = Remembered { unchecked_mark: mark, halt, ..Remembered::default() };
         } else {
             let set_aside = self.path.with_added_extension("damaged");
             tracing::error!(

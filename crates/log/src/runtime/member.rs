@@ -1,9 +1,9 @@
 //! One process's life in the cluster: a standby on the caller's thread, then a holder on its own.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -16,7 +16,7 @@ use super::driver::Driver;
 use super::mark_file::MarkFile;
 use super::store_state;
 use crate::format::head::is_host_name;
-use crate::protocol::{BATCH_BYTES, Config, Holder, Room, Standby};
+use crate::protocol::{BATCH_BYTES, Config, Holder, Remembered, Room, Standby};
 use crate::{
     BoxError, Ended, Error, Gatekeeper, KernelTimer, Log, Observed, Options, Report, Role, Status,
     Takeover, Takeovers, Time,
@@ -33,6 +33,11 @@ pub trait Replica {
 
     /// Applies the next committed record. An error ends [`Member::follow`].
     fn apply(&mut self, record: &[u8]) -> Result<(), BoxError>;
+
+    /// Whether the state lacks what was given to [`Log::halt_if_current`] on this host.
+    fn lacks(&self, _evidence: &[u8]) -> bool {
+        true
+    }
 }
 
 /// One process's place in the cluster. Use it outside any Tokio runtime.
@@ -59,6 +64,7 @@ struct Shared {
 struct View {
     status: Status,
     report: Report,
+    remembered: Remembered,
     takeovers: Takeovers,
 }
 
@@ -125,9 +131,16 @@ impl Member {
             // A holder that cannot go on must not leave a process that looks alive.
             let ended =
                 catch_unwind(AssertUnwindSafe(hold)).unwrap_or_else(|_| std::process::abort());
+            let has_proof = holder.remembered().proof.is_some();
             drop(holder);
-            if matches!(ended, Ended::Halted(_) | Ended::Forked) {
-                handle.save_mark();
+            if has_proof || matches!(ended, Ended::Halted(_) | Ended::Forked) {
+                // A hung disk must not keep the process from ending.
+                let (saved, is_saved) = mpsc::channel();
+                thread::spawn(move || {
+                    handle.save_mark();
+                    _ = saved.send(());
+                });
+                _ = is_saved.recv_timeout(SAVE_MARK_WITHIN);
             }
             thread_log.set_ended(ended);
         })?;
@@ -143,6 +156,7 @@ async fn stand_by(
 ) -> Result<(), Error> {
     while !standby.has_won() {
         standby.set_eligible(handle.0.eligible.load(SeqCst));
+        standby.judge_proof(|evidence| replica.lacks(evidence));
         standby.advance(Time::now());
         while let Some(call) = standby.poll_call() {
             driver.make(call);
@@ -204,11 +218,21 @@ async fn keep_mark_saved(handle: Handle) {
 impl View {
     fn of_standby(standby: &Standby) -> Self {
         let status = standby.status(Time::now());
-        Self { report: standby.report(&status), status, takeovers: standby.takeovers() }
+        Self {
+            report: standby.report(&status),
+            status,
+            remembered: standby.remembered(),
+            takeovers: standby.takeovers(),
+        }
     }
 
     fn of_holder(holder: &Holder) -> Self {
-        Self { status: holder.status(), report: holder.report(), takeovers: holder.takeovers() }
+        Self {
+            status: holder.status(),
+            report: holder.report(),
+            remembered: holder.remembered(),
+            takeovers: holder.takeovers(),
+        }
     }
 }
 
@@ -254,7 +278,8 @@ impl Handle {
 
     fn save_mark(&self) {
         let mut file = self.0.mark_file.lock();
-        file.save(self.report().into());
+        let remembered = self.0.view.lock().remembered.clone();
+        file.save(remembered);
         self.0.mark_fault.lock().clone_from(&file.fault);
     }
 }

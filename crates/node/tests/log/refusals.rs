@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use picket_log::*;
 
-use crate::fixture::{Cluster, commit, wait_until};
+use crate::fixture::{Cluster, Instance, commit, timings, wait_until};
 
 #[test]
 fn a_wrong_seed_and_another_clusters_store_are_named() {
@@ -212,4 +212,76 @@ fn a_halt_that_never_reached_the_store_comes_back_from_the_disk() {
     restarted.wait_offline(|reason| matches!(reason, Offline::Halted(_)));
     wait_until("the store to record it", || !clear_halts(&cluster.store()).unwrap().is_empty());
     assert!(restarted.lead().memory_survived());
+}
+
+#[test]
+fn a_proof_against_the_latest_state_halts_the_cluster_and_nothing_queued_commits() {
+    let cluster = Cluster::start();
+    let holder = cluster.instance(0);
+    let log = holder.lead();
+    let standby = cluster.instance(1).wait_hot();
+    log.halt_if_current("proven behind", b"lost".into());
+    log.append(b"a force close");
+    assert_eq!(log.wait_ended(), Ended::Halted("proven behind".into()));
+    standby.wait_offline(|reason| matches!(reason, Offline::Halted(_)));
+    assert!(standby.records().is_empty());
+}
+
+/// Shows a proof to the first host's holder once it is cut off and superseded. Returns the successor.
+fn prove_to_a_superseded_holder(cluster: &Cluster) -> (Log, Instance) {
+    let holder = cluster.instance(0);
+    let log = holder.lead();
+    let standby = cluster.instance(1).wait_hot();
+    holder.relay.requests_flow.send_replace(false);
+    let successor = standby.lead();
+    commit(&successor, b"later");
+    log.halt_if_current("proven behind", b"later".into());
+    assert!(!matches!(log.wait_ended(), Ended::Halted(_)));
+    assert_eq!(holder.handle.report().halt, None);
+    (successor, standby)
+}
+
+/// A state that has what a proof shows once its last record is the evidence.
+struct Last(Vec<u8>);
+
+impl Replica for Last {
+    fn reset(&mut self) {}
+
+    fn apply(&mut self, record: &[u8]) -> Result<(), BoxError> {
+        self.0 = record.to_vec();
+        Ok(())
+    }
+
+    fn lacks(&self, evidence: &[u8]) -> bool {
+        self.0 != evidence
+    }
+}
+
+#[test]
+fn a_proof_against_a_superseded_holder_halts_nobody() {
+    let cluster = Cluster::start();
+    let (successor, _instance) = prove_to_a_superseded_holder(&cluster);
+    successor.hand_over(Cause::Handover, None);
+    assert_eq!(successor.wait_ended(), Ended::HandedOver);
+    let restarted = Member::start(Options {
+        store: cluster.store(),
+        host: "host-0".into(),
+        holder: HolderId::random(),
+        mark_path: cluster.mark_path(0),
+        timings: timings(),
+        others: Vec::new(),
+    });
+    let following = std::thread::spawn(|| restarted.unwrap().follow(&mut Last(Vec::new())));
+    wait_until("a takeover", || following.is_finished());
+    assert_eq!(following.join().unwrap().unwrap().epoch(), Epoch(3));
+}
+
+#[test]
+fn a_superseded_holders_proof_halts_a_successor_that_is_as_far_behind() {
+    let cluster = Cluster::start();
+    let (successor, _instance) = prove_to_a_superseded_holder(&cluster);
+    // The fixture's state lacks whatever it is shown.
+    let _restarted = cluster.instance(0);
+    wait_until("the halt", || cluster.head().released.is_some());
+    assert_eq!(successor.wait_ended(), Ended::Halted("proven behind".into()));
 }

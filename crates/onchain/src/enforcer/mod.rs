@@ -81,6 +81,14 @@ impl Enforcer {
         &self.commitment.get_or_insert_with(sign).signed
     }
 
+    /// The number of `tx`, if it is a commitment of our own that the channel has not reached. Only this
+    /// node can have signed it, from a later state.
+    pub fn later_commitment(&self, tx: &Transaction) -> Option<CommitmentNumber> {
+        let (channel, terms) = (&self.channel, self.channel.terms());
+        let number = terms.commitment_number(tx).filter(|it| *it > channel.local_number())?;
+        Input::delayed(terms, &self.keys.channel(channel.key()), tx, tx).first().map(|_| number)
+    }
+
     /// The child that can pay for the unconfirmed commitment `tx`, be it ours, the peer's or revoked.
     /// Any of them lets the HTLCs be decided, at the going `rate`.
     pub fn raise(&self, tx: &Transaction, rate: FeeRate) -> Option<Claim> {

@@ -86,6 +86,17 @@ impl Shard {
             Finding::HtlcResolved(id, outcome) => {
                 self.decide(key, |channel, _, fx| channel.resolve_on_chain(id, outcome, fx));
             }
+            Finding::Ahead(reached) => {
+                let Some(channel) = self.channel(key) else { return };
+                let reason = format!(
+                    "on channel {}, our own commitment {reached} is on the chain, but our latest \
+                     is {}: the store has lost committed updates, so nothing may be signed or \
+                     broadcast from it",
+                    channel.id(),
+                    channel.local_number()
+                );
+                self.turn.output.halt = Some(crate::Stale { channel: key, reached, reason });
+            }
             Finding::Resolved => {
                 self.change(Item::Swept(key));
                 self.remove_if_finished(key);

@@ -4,6 +4,7 @@ use picket_channel::{ChannelId, ChannelKey, DecodeError, Message, NodeId, Violat
 use picket_sabotage::sabotaged;
 
 use super::Shard;
+use crate::Stale;
 
 impl Shard {
     /// Takes in one message from a connected peer, with its two-byte type.
@@ -75,8 +76,10 @@ impl Shard {
                 tracing::error!(%peer, channel = %id, reason, "stopped a channel");
                 self.decide(key, |channel, _, effects| channel.stop(effects));
             }
-            Some(Err(proof @ Violation::ProvenBehind { .. })) => {
-                self.turn.output.halt = Some(format!("on channel {id}, {proof}"));
+            Some(Err(proof @ Violation::ProvenBehind { revoked, .. })) => {
+                let reason = format!("on channel {id}, {proof}");
+                self.turn.output.halt =
+                    Some(Stale { channel: key, reached: revoked.next(), reason });
             }
         }
     }

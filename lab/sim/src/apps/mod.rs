@@ -36,6 +36,11 @@ pub trait App: Sized {
 
     fn apply(state: &mut Self::State, record: &[u8]);
 
+    /// Whether `state` lacks what a peer has proved.
+    fn lacks(_state: &Self::State, _evidence: &[u8]) -> bool {
+        true
+    }
+
     /// Equal for equal states.
     fn summary(state: &Self::State) -> Vec<u8>;
 

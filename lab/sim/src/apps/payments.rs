@@ -212,7 +212,7 @@ impl Worker {
         for (connection, bytes) in output.messages {
             io.send(LinkId(connection.0 as usize), self.logged, bytes);
         }
-        output.halt.map_or(Ok(()), |reason| io.halt(reason))?;
+        output.halt.map_or(Ok(()), |stale| io.halt(stale.evidence(), stale.reason))?;
         Ok(output.mail)
     }
 }
@@ -267,6 +267,10 @@ impl App for Payments {
                 item => state.router.apply(item),
             }
         }
+    }
+
+    fn lacks(state: &Replica, evidence: &[u8]) -> bool {
+        state.router.lacks(evidence)
     }
 
     fn summary(Replica { router: state, .. }: &Replica) -> Vec<u8> {

@@ -12,7 +12,7 @@ use super::hedge::Outcome;
 use super::others::Others;
 use super::probes::Probes;
 use super::silence::Silence;
-use super::{Answer, Call, CallId, Config, Observed, Outbox, Remembered, Tail, Txn};
+use super::{Answer, Call, CallId, Config, Observed, Outbox, Proof, Remembered, Tail, Txn};
 use crate::format::keys;
 use crate::{Error, Halt, Head, Mark, Offline, Time};
 use swap::Swap;
@@ -83,6 +83,27 @@ impl Standby {
                 matches!(observed, Observed::Record { sequence, .. } if *sequence == newest);
             !(is_newest && sabotaged("resume_behind"))
         })
+    }
+
+    /// Settles a proof that this host has kept, once the application has a state that was the latest
+    /// after this process began. `lacks` says whether that state lacks what the evidence shows.
+    /// Call it before each `advance`.
+    pub fn judge_proof(&mut self, lacks: impl FnOnce(&[u8]) -> bool) {
+        let is_latest =
+            self.joined_at.is_some() && self.is_current() && self.tail.observed.is_empty();
+        // The host has room for one halt, and clearing another's must not lose this.
+        let may_judge = is_latest && self.remembered.halt.is_none();
+        let Some(Proof { halt, evidence }) = self.remembered.proof.take_if(|_| may_judge) else {
+            return;
+        };
+        if lacks(&evidence) {
+            self.remembered.halt = Some(halt);
+            self.remember();
+        } else {
+            tracing::info!(
+                "the proof that stopped this host's last active was about that instance only; the store is not behind"
+            );
+        }
     }
 
     /// Says whether this host could serve if it took over.

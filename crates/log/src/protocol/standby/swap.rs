@@ -56,6 +56,7 @@ impl Standby {
             && self.marks().all(|(mark, _)| log.contains(mark))
             && self.unchecked_objection().is_none()
             && self.halt().is_none()
+            && self.remembered.proof.is_none()
     }
 
     /// A holder that a stall keeps from renewing still answers its host's port. If it does not, one
