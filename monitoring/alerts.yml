@@ -67,7 +67,7 @@ groups:
         expr: picket_store_set_aside == 1
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} set a damaged store aside. Check its disk, then delete store/damaged."
+          summary: "{{ $labels.instance }} set a damaged store aside. Check its disk. Delete store/damaged only while the node works."
       - alert: PicketStandbyMissing
         expr: sum(picket_standby) < 2
         for: 5m

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use picket_config::{Config, HostId, Service};
-use picket_log::{Role, Status};
+use picket_log::{Offline, Role, Status};
 use picket_mesh::listener::Door;
 
 use crate::active::Active;
@@ -62,7 +62,8 @@ impl Instance {
             epoch: status.head.as_ref().map_or(0, |head| head.epoch.0),
             lag_batches: status.lag_batches,
             quorum: status.quorum,
-            reason: reason(&status, &health).unwrap_or_default(),
+            reason: reason(&status, &health).unwrap_or_default()
+                + &own_mark(&status, self.config.host),
             warnings: health.history.remarks().chain(health.warnings).collect(),
             eligible: status.eligible,
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -84,7 +85,7 @@ impl Instance {
     async fn cluster_by(self: &Arc<Self>, pool: &Pooled<Vec<Host>>, age: Duration) -> Cluster {
         let this = self.clone();
         let survey = async move { join_all(HostId::ALL.map(|host| this.survey(host))).await };
-        let hosts = pool.get(age, survey).await;
+        let hosts = name_mark(pool.get(age, survey).await);
         let takeover = |takeover: picket_log::Takeover| Takeover {
             epoch: takeover.epoch.0,
             host: takeover.host,
@@ -146,6 +147,31 @@ pub fn reason(status: &Status, health: &Health) -> Option<String> {
     status.offline.as_ref().map(ToString::to_string).or_else(|| health.trouble.clone())
 }
 
+const OWN_MARK: &str = ". That batch is named by node/mark on ";
+
+/// What to add to the reason if it is this host's mark that the store lacks.
+fn own_mark(status: &Status, host: HostId) -> String {
+    match status.offline {
+        Some(Offline::StoreBehind(mark)) if status.mark == Some(mark) => {
+            format!("{OWN_MARK}{host}: see \"An old store\" in the runbooks")
+        }
+        _ => String::new(),
+    }
+}
+
+/// Only the host that has the mark knows whose it is. The others give the same reason.
+fn name_mark(mut hosts: Vec<Host>) -> Vec<Host> {
+    let reasons: Vec<_> = hosts.iter().map(|host| host.reason.clone()).collect();
+    for host in &mut hosts {
+        let says_more =
+            |it: &&String| it.split_once(OWN_MARK).is_some_and(|it| it.0 == host.reason);
+        if let Some(fuller) = reasons.iter().find(says_more) {
+            host.reason.clone_from(fuller);
+        }
+    }
+    hosts
+}
+
 pub fn role_name(role: Role) -> &'static str {
     match role {
         Role::Loading => "loading",
@@ -168,4 +194,25 @@ pub fn check_ready(host: &Host) -> Result<(), String> {
         return Ok(());
     };
     Err(format!("{} cannot take over: {obstacle}", host.name))
+}
+
+#[cfg(test)]
+mod tests {
+    use picket_log::{Epoch, HolderId, Mark, Sequence};
+
+    use super::*;
+
+    #[test]
+    fn every_host_names_the_one_whose_mark_the_store_lacks() {
+        let mark = Mark { epoch: Epoch(3), holder: HolderId::random(), sequence: Sequence(9) };
+        let offline = Offline::StoreBehind(mark);
+        let hosts = HostId::ALL.map(|host| {
+            let mark = Some(mark).filter(|_| host == HostId::ALL[2]);
+            let status = Status { offline: Some(offline.clone()), mark, ..Status::default() };
+            Host { reason: offline.to_string() + &own_mark(&status, host), ..Host::default() }
+        });
+        for Host { reason, .. } in name_mark(hosts.into()) {
+            assert!(reason.contains("node/mark on host-3"), "{reason}");
+        }
+    }
 }

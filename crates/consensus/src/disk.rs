@@ -17,6 +17,16 @@ pub struct LogId {
     pub index: u64,
 }
 
+/// The term of [what founds a store](Image::founded). No leader has it.
+pub(crate) const FOUNDING_TERM: u64 = 1;
+
+impl LogId {
+    /// Whether a leader has written to a log that ends here.
+    pub(crate) fn is_past_founding(self) -> bool {
+        self.term > FOUNDING_TERM
+    }
+}
+
 /// One entry of the Raft log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {

@@ -16,6 +16,7 @@ use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
 use crate::LogId;
+use crate::disk::FOUNDING_TERM;
 use crate::doubt::Word;
 use crate::pact::Pact;
 
@@ -55,6 +56,8 @@ pub struct Memory {
     has_forgotten: bool,
     pact: Option<Pact>,
     is_sure: bool,
+    /// Whether the pact is more than a goodbye, so that it lasts until the third is heard from.
+    pub(crate) is_pact_due: bool,
 }
 
 impl Memory {
@@ -103,6 +106,9 @@ pub struct Recovery {
     has_forgotten: bool,
     /// Whether it may have been empty only because the store is new.
     is_new: bool,
+    /// Whether it has seen an election, and whether a leader has written to it.
+    has_seen_election: bool,
+    is_past_founding: bool,
     greeted: [bool; 3],
     /// The latest answer of each member to a question that was asked after both had greeted, and
     /// whether it was sure.
@@ -119,6 +125,8 @@ impl Recovery {
             is_sure: memory.is_sure,
             has_forgotten: memory.has_forgotten || last < memory.durable || last.index == 0,
             is_new: false,
+            has_seen_election: last.is_past_founding(),
+            is_past_founding: last.is_past_founding(),
             greeted: [false; 3],
             answers: [None; 3],
         }
@@ -189,6 +197,9 @@ impl Recovery {
         if self.is_whole {
             return;
         }
+        if is_shown_lost(answer.standing.last.is_past_founding(), self.has_seen_election) {
+            (self.has_forgotten, self.is_new) = (true, false);
+        }
         if let Some(promise) = answer.promise
             && (pact.is_some_and(|pact| pact.witness == peer) || sabotaged("no_inherited_pact"))
             && (answer.standing.last >= promise.last || sabotaged("unripe_pact"))
@@ -212,7 +223,12 @@ impl Recovery {
 
     /// Whether two disks have lost data, so that the third may lack a commit too.
     pub fn knows_two_forgot(&self) -> bool {
-        let others = self.answers.iter().flatten().filter(|(answer, _)| answer.has_forgotten);
+        let answers = || self.answers.iter().flatten().map(|(answer, _)| answer);
+        let has_run =
+            self.is_past_founding || answers().any(|it| it.standing.last.is_past_founding());
+        let others = answers().filter(|it| {
+            it.has_forgotten || is_shown_lost(has_run, it.standing.term > FOUNDING_TERM)
+        });
         others.count() + usize::from(self.counts_as_loss()) >= 2 && !sabotaged("no_count_of_losses")
     }
 
@@ -232,6 +248,8 @@ impl Recovery {
         let has_term = self.floor.is_some_and(|floor| durable.term >= floor.term);
         self.is_whole |= self.admits(durable.last) && (has_term || sabotaged("whole_before_term"));
         self.has_forgotten &= !self.is_whole;
+        self.has_seen_election = durable.term > FOUNDING_TERM;
+        self.is_past_founding = durable.last.is_past_founding();
     }
 
     /// What the parent must hold before anything leaves that rests on `durable` or on `pact`.
@@ -247,6 +265,7 @@ impl Recovery {
             has_forgotten: self.has_forgotten,
             pact,
             is_sure: self.is_sure,
+            is_pact_due: false,
         }
     }
 
@@ -262,4 +281,10 @@ impl Recovery {
         self.is_sure = self.is_sure && stays_sure || becomes_sure;
         known.last = known.last.min(floor.last);
     }
+}
+
+/// Once the store has run, a disk that has seen no election may have been wiped and founded
+/// again. It cannot know that when it answers, so each member that asks judges for itself.
+fn is_shown_lost(store_has_run: bool, has_seen_election: bool) -> bool {
+    store_has_run && !has_seen_election && !sabotaged("founding_hides_loss")
 }

@@ -5,6 +5,52 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use picket_config::Config;
+
+/// Names the cluster whose folder it is. Releases up to 0.5.0 neither write nor read it.
+const OWNER: &str = "cluster";
+
+/// The data folder is not this host's. Its mark would tell the others that their store is old.
+#[derive(Debug)]
+pub struct Foreign(String);
+
+impl std::fmt::Display for Foreign {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Foreign {}
+
+/// Refuses a data folder that is known to be another's, and names the owner in one that is ours.
+pub fn check_owner(config: &Config) -> Result<(), Foreign> {
+    picket_store::check_owner(config).map_err(|error| Foreign(error.to_string()))?;
+    let (folder, ours) = (config.node_dir(), config.cluster.id.as_str());
+    // The name is there twice, so that a damaged file is not taken for another cluster's.
+    let stamp = fs::read_to_string(folder.join(OWNER)).unwrap_or_default();
+    let stamped = stamp.split_once('\n').filter(|(id, again)| id == again && !id.is_empty());
+    let listed = || {
+        let list = fs::read(folder.join(picket_recovery::FILE_NAME)).ok()?;
+        Some(serde_json::from_slice::<serde_json::Value>(&list).ok()?["cluster"].as_str()?.into())
+    };
+    if let Some(theirs) = stamped.map(|(id, _)| id.to_owned()).or_else(listed)
+        && theirs != ours
+    {
+        return Err(Foreign(format!(
+            "{} belongs to another cluster ({theirs}), not this one ({ours}); correct `data_dir`, \
+             or move that folder away and keep it: it lists that cluster's channels",
+            folder.display()
+        )));
+    }
+    let is_ours = picket_store::is_founded(config) || !folder.join("mark").exists();
+    if stamped.is_none()
+        && is_ours
+        && let Err(error) = fs::write(folder.join(OWNER), format!("{ours}\n{ours}"))
+    {
+        tracing::warn!(%error, "cannot name the cluster in {}", folder.display());
+    }
+    Ok(())
+}
 
 /// Makes the folder, and refuses one that this user may not write. A full or failing disk is no
 /// reason to refuse: claims must go on.
@@ -40,6 +86,35 @@ mod tests {
     use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
 
     use super::*;
+
+    #[test]
+    fn another_clusters_folder_is_refused() {
+        let [(_ours, ours), (_theirs, mut theirs)] = [(); 2].map(|()| {
+            let root = tempfile::tempdir().unwrap();
+            let hosts = [1, 2, 3].map(|host| [127, 0, 0, host].into());
+            let args = picket_config::init::Args::regtest(root.path(), hosts, "http://127.0.0.1:1");
+            let [config, ..] = picket_config::init::write(&args).unwrap();
+            (root, config)
+        });
+        theirs.data_dir = ours.data_dir.clone();
+        let folder = ours.node_dir();
+        let is_told_apart = || {
+            assert!(check_owner(&theirs).unwrap_err().to_string().contains("another cluster"));
+            check_owner(&ours).unwrap();
+        };
+        prepare(&folder).unwrap();
+        check_owner(&ours).unwrap();
+        is_told_apart();
+
+        // As 0.5.0 leaves it: with only its list of channels to tell by, or only its store.
+        let list = folder.join(picket_recovery::FILE_NAME);
+        fs::remove_file(folder.join(OWNER)).unwrap();
+        picket_recovery::ChannelList::default().save(&list, &ours.cluster.id).unwrap();
+        is_told_apart();
+        [list, folder.join(OWNER)].iter().for_each(|file| fs::remove_file(file).unwrap());
+        picket_store::init(&ours).unwrap();
+        is_told_apart();
+    }
 
     #[test]
     fn a_folder_or_a_mark_that_may_not_be_written_is_refused() {

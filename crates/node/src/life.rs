@@ -55,6 +55,7 @@ fn live(args: Args) -> Result<()> {
     picket_migrate::refuse_old_folder(&config)?;
     let folder = config.node_dir();
     crate::folder::prepare(&folder)?;
+    crate::folder::check_owner(&config)?;
     let channel_list = picket_recovery::Keeper::start(&folder, &config.cluster.id)?;
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let mesh = picket_mesh::Client::new(&config.tls()?);
@@ -133,6 +134,7 @@ fn stop_on_signal(instance: &Instance, mut signals: Signals) {
 fn is_lasting(error: &anyhow::Error) -> bool {
     use picket_log::Error::{Options, OtherCluster, Unreadable, WrongSeed};
     error.is::<picket_migrate::NotMigrated>()
+        || error.is::<crate::folder::Foreign>()
         || matches!(
             error.downcast_ref(),
             Some(Options(_) | OtherCluster { .. } | WrongSeed | Unreadable(_))

@@ -169,6 +169,9 @@ async fn head(config: &Config, host: HostId) -> Result<(u64, String)> {
             let head = items.first().map(|item| item.value.escape_ascii().to_string());
             Ok((revision.0, head.unwrap_or_else(|| "none: no instance has written yet".into())))
         }
-        _ => bail!("its disk is empty"),
+        _ => match mesh::report_of(config, &Client::new(&config.tls()?), host).await? {
+            report if report.has_empty_disk() => bail!("its disk is empty"),
+            report => bail!("not known yet: it is {report}"),
+        },
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use picket_kv::{Phase, Status, Waiting};
+use picket_kv::{MemberId, Phase, Status, Waiting};
 use serde::{Deserialize, Serialize};
 
 /// A member whose disk takes this long to sync still follows, but helps to commit nothing.
@@ -22,6 +22,8 @@ pub struct Report {
     pub is_lasting: bool,
     /// Why it cannot load its disk.
     pub problem: Option<String>,
+    /// The member whose log contradicts what this one has committed, so that this one has stopped.
+    pub contradicted_by: Option<MemberId>,
     /// What was wrong with the disk that it last set aside, until an operator deletes that.
     pub set_aside: Option<String>,
 }
@@ -37,6 +39,11 @@ impl Report {
         self.status.as_ref().is_some_and(|status| status.leader == Some(status.id))
     }
 
+    /// Whether it has read all of its disk, and found no store there.
+    pub fn has_empty_disk(&self) -> bool {
+        !self.is_loading && self.status.as_ref().is_some_and(|status| status.revision.0 == 0)
+    }
+
     /// Why it cannot be part of a quorum.
     pub fn waiting(&self) -> Option<Waiting> {
         self.status.as_ref()?.waiting
@@ -46,6 +53,11 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (&self.status, &self.problem) {
+            _ if let Some(other) = self.contradicted_by => write!(
+                f,
+                "stopped: its disk and {other}'s hold different histories. Delete neither; compare \
+                 them with `picket store head`, and see \"Two histories\" in the runbooks"
+            )?,
             (Some(_), _)
                 if self.set_aside.is_some() && self.waiting() == Some(Waiting::NotFounded) =>
             {
@@ -108,7 +120,8 @@ fn advice(waiting: Waiting) -> String {
                 .into()
         }
         Waiting::DataMissing => "the disks that answer may lack committed writes. Bring back any \
-             missing host or disk, or read `picket store override --help`"
+             missing host or disk. If a host's original volume, not a backup, is back and this \
+             goes on, restart `picket-store` there. Otherwise read `picket store override --help`"
             .into(),
     }
 }

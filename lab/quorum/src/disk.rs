@@ -26,10 +26,14 @@ pub(crate) struct Medium {
     pub slow: (Duration, Duration),
 }
 
+/// What `picket store init` writes.
+pub(crate) fn founded() -> Stored {
+    Stored { image: Image::founded(0, []), ..Stored::default() }
+}
+
 impl Default for Medium {
     fn default() -> Self {
-        let founded = Stored { image: Image::founded(0, []), ..Stored::default() };
-        let changes = vec![Change::Replace(founded)];
+        let changes = vec![Change::Replace(founded())];
         Self { changes, unsynced: VecDeque::new(), syncing: 0, slow: Default::default() }
     }
 }
@@ -74,7 +78,11 @@ impl Medium {
     }
 
     pub fn wipe(&mut self) {
-        self.changes.push(Change::Replace(Stored::default()));
+        self.replace(Stored::default());
+    }
+
+    pub fn replace(&mut self, stored: Stored) {
+        self.changes.push(Change::Replace(stored));
     }
 
     /// Flips one bit of a saved record. A member that finds the damage starts with an empty disk.

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use picket_consensus::{Memory, Order};
-use picket_kv::MemberId;
+use picket_consensus::{Memory, Order, Stored};
+use picket_kv::{MemberId, Status, Waiting};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::disk::founded;
 use crate::{Event, Quorum, ms};
 
 /// How a member's process ends.
@@ -29,9 +30,14 @@ pub enum Disk {
     Old,
     /// It is emptied.
     Wiped,
+    /// It is emptied, and founded again as if the store were new.
+    Founded,
     /// One bit of its image is flipped.
     Flipped,
 }
+
+/// A copy of one member's disk.
+pub struct Backup(MemberId, Stored);
 
 impl Quorum {
     /// Stops a member for `down`. While another disk has forgotten something, this one stays sound.
@@ -76,6 +82,10 @@ impl Quorum {
                 host.disk.wipe();
                 "wiped disks"
             }
+            Disk::Founded => {
+                host.disk.replace(founded());
+                "disks founded again"
+            }
             Disk::Flipped => {
                 host.disk.flip_bit(&mut self.rng);
                 "flipped bits"
@@ -90,6 +100,30 @@ impl Quorum {
         self.hosts[id.index()].disk.forge(from, to);
     }
 
+    /// Copies what a member has synced.
+    pub fn back_up(&self, id: MemberId) -> Backup {
+        Backup(id, self.hosts[id.index()].disk.load())
+    }
+
+    /// Puts a copy back under its member, which must be stopped.
+    pub fn put_back(&mut self, Backup(id, stored): Backup) {
+        self.hosts[id.index()].disk.replace(stored);
+    }
+
+    /// If one disk goes back to its founding before another has left it, that looks just like two
+    /// that were wiped and founded again. So the store waits for an override, which must lose nothing.
+    pub(crate) fn end_wait_of_new_store(&mut self) {
+        let all = || MemberId::ALL.into_iter().filter_map(|id| self.status(id));
+        let waits = |it: &Status| it.waiting == Some(Waiting::DataMissing) && it.hears.len() == 2;
+        if self.hosts.iter().filter(|host| host.has_forgotten).count() == 1
+            && all().filter(|it| it.term <= 1).count() == 2
+            && all().filter(waits).count() >= 2
+        {
+            self.mark("overrides in a new store");
+            MemberId::ALL.into_iter().for_each(|id| _ = self.order(id, Order::AcceptDataLoss));
+        }
+    }
+
     /// Starts a stopped member now.
     pub fn restart(&mut self, id: MemberId) {
         self.hosts[id.index()].down_until = self.now;
@@ -101,6 +135,11 @@ impl Quorum {
         tracing::info!(now = ?self.now, %from, %to, ?length, "stalls");
         let until = &mut self.network.stalled_until[from.index()][to.index()];
         *until = (self.now + length).max(*until);
+    }
+
+    /// Lets each link pass only so many bytes a second, each way.
+    pub fn limit_links(&mut self, bytes_a_second: u32) {
+        self.network.byte_time = Duration::from_secs(1) / bytes_a_second;
     }
 
     /// Holds back all that a member sends and receives.
@@ -148,7 +187,10 @@ impl Quorum {
         let other = *id.others().choose(&mut self.rng).expect("there are two");
         let length = self.draw(longest);
         let disks = [Disk::Sound, Disk::Sound, Disk::Old, Disk::Old, Disk::Wiped, Disk::Flipped];
-        let disk = *disks.choose(&mut self.rng).expect("there are some");
+        let disk = match *disks.choose(&mut self.rng).expect("there are some") {
+            Disk::Wiped if self.now.as_micros().is_multiple_of(2) => Disk::Founded,
+            disk => disk,
+        };
         if self.rng.random_ratio(1, 3) {
             let (length, kept) = (self.draw(longest), self.rng.random_range(0..5));
             self.slow_load(id, length, kept);

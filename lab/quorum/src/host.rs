@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use picket_consensus::{Call, Effect, Member, Memory, Settings, TICK};
+use picket_consensus::{Call, Damage, Effect, Member, Memory, Settings, TICK};
 use picket_kv::{Freshness, MemberId, Phase, Request, Response};
 use rand::Rng;
 
@@ -162,7 +162,8 @@ impl Quorum {
                     self.news.push(News::Response(call, response));
                 }
                 Effect::Damaged(damage) => {
-                    self.history.require(false, &damage.to_string());
+                    // Only an override leads to that, and the process then keeps the disk.
+                    self.history.require(damage == Damage::Forked, &damage.to_string());
                     self.damage.push((id, damage));
                     return self.stop_regardless(id, Stop::Crash, Disk::Wiped, ms(10));
                 }
@@ -174,6 +175,10 @@ impl Quorum {
         let host = &mut self.hosts[id.index()];
         let process = host.process.as_mut().expect("it runs");
         let status = process.member.status();
+        self.history.require(
+            process.member.contradicted_by().is_none(),
+            "a committed entry is contradicted",
+        );
         host.has_forgotten &= status.phase != Phase::Whole;
         if status.leader == Some(id) {
             self.history.check_leader(status.term, id);

@@ -19,7 +19,7 @@ use picket_kv::{MemberId, Request, Response, Status};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use self::faults::{Disk, Stop};
+pub use self::faults::{Backup, Disk, Stop};
 use self::history::History;
 use self::host::{Host, ProcessId};
 use self::network::{Network, Packet};
@@ -219,6 +219,9 @@ impl Quorum {
         }
         if !is_frozen {
             self.run(id.member, is_tick);
+        }
+        if is_tick {
+            self.end_wait_of_new_store();
         }
     }
 }

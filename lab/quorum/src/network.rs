@@ -46,6 +46,8 @@ pub(crate) struct Network {
     pub stalled_until: [[Duration; 3]; 3],
     /// The most that a packet is delayed by, beyond a tenth of a millisecond.
     pub jitter: Duration,
+    /// How long a link takes for each byte.
+    pub byte_time: Duration,
 }
 
 impl Quorum {
@@ -127,11 +129,18 @@ impl Quorum {
 
     fn send(&mut self, from: ProcessId, connection: usize, content: Content) {
         let sent = self.now + Duration::from_micros(100) + self.draw(self.network.jitter);
+        let passing = match &content {
+            Content::Frame(frame) if !self.network.byte_time.is_zero() => {
+                let bytes = postcard::to_stdvec(frame).expect("a frame can be encoded").len();
+                self.network.byte_time * bytes as u32
+            }
+            _ => Duration::ZERO,
+        };
         let Connection { ends, arrivals, .. } = &mut self.network.connections[connection];
         let end = usize::from(ends[0] == from);
         let to = ends[end];
         let stall = self.network.stalled_until[from.member.index()][to.member.index()];
-        arrivals[end] = arrivals[end].max(sent).max(stall);
+        arrivals[end] = arrivals[end].max(sent).max(stall) + passing;
         let arrival = arrivals[end];
         self.at(arrival, Event::Packet(to, Packet { connection, content }));
     }

@@ -14,8 +14,10 @@ use crate::transfer::{Sending, WINDOW};
 const QUICK_SYNC: Ticks = 3;
 /// Commits do not wait for the leader's disk, so only one that has all but stopped loses the lead.
 const STUCK_SYNC: Ticks = 2 * SECOND;
-/// An image that has not been acknowledged this long after its last part is sent again.
+/// An image that has not been installed this long after its last part is sent again.
 const IMAGE_PATIENCE: Ticks = 20 * SECOND;
+/// Heartbeats wait behind the parts of an image, of which a slow link passes one in this time.
+const PART_PATIENCE: Ticks = 3 * SECOND;
 
 /// What a leader keeps track of.
 #[derive(Default)]
@@ -81,18 +83,21 @@ impl Member {
         }
     }
 
-    /// Passes the lead to `peer` if that will be quick.
+    /// Passes the lead to `peer` if that will be quick, or will get round a disk that is stuck.
     pub(super) fn consider_passing_lead(&mut self, peer: MemberId) {
-        let is_fit = self.sessions.report(peer).is_some_and(|report| {
-            report.phase == Phase::Whole && !report.is_leaving && report.sync_ticks <= QUICK_SYNC
-        });
-        let third = self.sessions.report(self.id().third(peer));
-        let has_quick_voter = self.syncing.sync_ticks() <= QUICK_SYNC
-            || third.is_some_and(|report| report.sync_ticks <= QUICK_SYNC);
+        let Some(report) = self.sessions.report(peer) else { return };
+        let is_fit = report.phase == Phase::Whole && !report.is_leaving;
+        let own = self.syncing.sync_ticks();
+        let third = self.sessions.report(self.id().third(peer)).map(|it| it.sync_ticks);
+        let is_quick = report.sync_ticks.max(third.unwrap_or(own).min(own)) <= QUICK_SYNC;
+        // Only `peer` need hear the third. With the third gone, a slow leader is better than none.
+        let gets_round = own > STUCK_SYNC
+            && report.third_missing.is_none()
+            && report.sync_ticks.max(third.unwrap_or(0)) < own / 2;
         let progress = self.node.raft.prs().get(raft_id(peer)).expect("the membership is fixed");
         let is_close = progress.state == ProgressState::Replicate
             && progress.matched + 16 >= self.standing().last.index;
-        if is_fit && has_quick_voter && is_close && self.leading.since_passing > SECOND {
+        if is_fit && (is_quick || gets_round) && is_close && self.leading.since_passing > SECOND {
             self.pass_lead(peer);
         }
     }
@@ -132,7 +137,13 @@ impl Member {
             let progress = raft.prs().get(raft_id(peer)).expect("the membership is fixed");
             let is_awaited = self.is_leader() && progress.state == ProgressState::Snapshot;
             let Some((sending, idle)) = &mut self.leading.images[peer.index()] else { continue };
-            *idle += 1;
+            let standing = self.sessions.report(peer).map(|report| report.standing);
+            // A member that has the image is waiting for its disk, and another copy would not help.
+            let is_installed = standing.is_some_and(|it| it.last == sending.at());
+            *idle = if is_installed { PART_PATIENCE } else { *idle + 1 };
+            if *idle < PART_PATIENCE && standing.is_some_and(|it| it.term <= raft.term) {
+                self.leading.followers_silence = 0;
+            }
             if !is_awaited || sending.term != raft.term || *idle > IMAGE_PATIENCE {
                 self.leading.stop_sending(peer);
                 self.node.report_snapshot(raft_id(peer), SnapshotStatus::Failure);

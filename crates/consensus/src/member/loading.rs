@@ -34,10 +34,12 @@ impl Member {
         self.loading != Loading::Done
     }
 
-    /// Whether no other member that it hears has a state which its log can bring up to date.
+    /// Whether it is to leave, or no other member that it hears has a state which its log can bring
+    /// up to date.
     pub fn is_state_awaited(&self) -> bool {
         let base = self.node.store().base();
-        !self.reports().any(|(_, it)| it.sample.index > 0 && it.standing.last >= base)
+        self.leaving.is_some()
+            || !self.reports().any(|(_, it)| it.sample.index > 0 && it.standing.last >= base)
     }
 
     pub(super) fn tick_loading(&mut self) {

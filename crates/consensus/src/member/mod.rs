@@ -1,6 +1,7 @@
 //! One member: raft-rs, with the recovery rules in front of it.
 
 mod doubting;
+mod forks;
 mod leading;
 mod loading;
 mod orders;
@@ -27,7 +28,7 @@ use crate::log::Log;
 use crate::pact::Pacts;
 use crate::recovery::{Recovery, Standing, spent_vote};
 use crate::sessions::Sessions;
-use crate::settings::{REPORT, SECOND, Ticks};
+use crate::settings::{REPORT, SECOND, Ticks, ticks};
 use crate::transfer::Receiving;
 use crate::{Damage, Effect, Frame, Image, LogId, Memory, Settings, Stored};
 
@@ -50,6 +51,7 @@ pub struct Member {
     receiving: Receiving,
     clients: Clients,
     comparison: Comparison,
+    contradicted_by: Option<MemberId>,
     leaving: Option<Leaving>,
     remembered: Option<Memory>,
     /// The most that another member had applied, one and two seconds ago.
@@ -96,6 +98,7 @@ impl Member {
             receiving: Receiving::default(),
             clients: Clients::new(settings.incarnation),
             comparison: Comparison::default(),
+            contradicted_by: None,
             leaving: None,
             remembered: None,
             others_applied: [0; 2],
@@ -107,6 +110,9 @@ impl Member {
         };
         if is_founding {
             member.recovery.handle_founding();
+        }
+        if let Some(third) = member.pacts.ignored().filter(|_| memory.is_pact_due) {
+            member.sessions.inherit_silence(third, ticks(member.settings.pact_after));
         }
         member.comparison.note(&member.node.store().applied);
         member.apply_committed();
@@ -148,7 +154,9 @@ impl Member {
         if let Some(damage) = &self.damage {
             return vec![Effect::Damaged(damage.clone())];
         }
-        let memory = self.recovery.memory(self.syncing.durable, self.pacts.own());
+        let mut memory = self.recovery.memory(self.syncing.durable, self.pacts.own());
+        let silence = self.pacts.ignored().and_then(|third| self.sessions.missing(third));
+        memory.is_pact_due = silence >= Some(ticks(self.settings.pact_after));
         if self.remembered.replace(memory) != Some(memory) {
             effects.insert(0, Effect::Remember(memory));
         }

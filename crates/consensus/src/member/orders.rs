@@ -4,6 +4,7 @@ use picket_kv::{MemberId, Phase, Waiting};
 use picket_sabotage::sabotaged;
 
 use super::Member;
+use super::forks::TERMS_SKIPPED;
 use crate::frame::Report;
 use crate::recovery::Standing;
 use crate::settings::{SECOND, Ticks};
@@ -11,11 +12,11 @@ use crate::{Effect, Order};
 
 /// Long enough for an election and a commit on slow disks.
 const GOODBYE_PATIENCE: Ticks = 5 * SECOND;
-/// Takes a store that goes on without some of its data past every term that the missing host has seen.
-const TERMS_SKIPPED: u64 = 1_000_000;
 
 pub(super) struct Leaving {
     ticks: Ticks,
+    /// How much of that it spent reading its disk.
+    loading_ticks: Ticks,
     has_stopped: bool,
 }
 
@@ -24,7 +25,11 @@ impl Member {
     pub fn handle_order(&mut self, order: Order) -> Result<(), &'static str> {
         match (order, self.waiting()) {
             (Order::Leave, _) => {
-                self.leaving.get_or_insert(Leaving { ticks: 0, has_stopped: false });
+                self.leaving.get_or_insert(Leaving {
+                    ticks: 0,
+                    loading_ticks: 0,
+                    has_stopped: false,
+                });
             }
             (_, None) => return Err("this member is not waiting for anything"),
             (_, Some(Waiting::Alone)) => {
@@ -39,10 +44,19 @@ impl Member {
                      this host, or power it off",
                 );
             }
+            _ if self.contradicted_by.is_some() => {
+                return Err("another member's disk holds another history; settle that first");
+            }
             (Order::DiskNotRestored, _) if self.recovery.has_forgotten() => {
                 return Err(
                     "this disk is known to be empty or old. Bring the missing host back, or read \
                      `picket store override --help`",
+                );
+            }
+            (Order::DiskNotRestored, _) if !self.standing().last.is_past_founding() => {
+                return Err(
+                    "this disk holds only what `picket store init` or a migration wrote. Bring the \
+                     missing host back, or read `picket store override --help`",
                 );
             }
             (Order::DiskNotRestored, Some(Waiting::Unvouched { .. })) => {
@@ -78,9 +92,12 @@ impl Member {
         Ok(())
     }
 
-    /// The first whole member to be heard from after the order is likely to be up.
+    /// The first whole member to be heard from after the order is likely to be up. With the third
+    /// missing, one that is behind will do: it vouches only once its log is long enough.
     pub(super) fn say_goodbye_to(&mut self, peer: MemberId, report: Report) {
-        let is_fit = report.phase == Phase::Whole && !report.is_leaving;
+        let is_alone = self.sessions.missing(self.id().third(peer)).is_some();
+        let least = if is_alone { Phase::Behind } else { Phase::Whole };
+        let is_fit = report.phase >= least && !report.is_leaving;
         if self.leaving.is_some() && is_fit && self.pacts.own().is_none() {
             self.pacts.promise(peer, self.phase());
             if self.pacts.own().is_some() {
@@ -101,13 +118,20 @@ impl Member {
         if let Some(witness) = witness.filter(|_| self.has_said_goodbye()) {
             self.pass_lead(witness);
         }
+        let loading_ticks = self.leaving.as_ref().map_or(0, |leaving| leaving.loading_ticks);
+        let is_loading = self.is_loading();
         let patience = match self.phase() {
             Phase::Whole if witness_is_there => GOODBYE_PATIENCE,
-            Phase::Whole => self.settings.missing_ticks(),
+            Phase::Whole => self.settings.missing_ticks() + loading_ticks,
+            // Only a whole member may promise, and this one will be once it has read its disk.
+            Phase::Behind if (is_loading || loading_ticks > 0) && self.reports().count() == 1 => {
+                GOODBYE_PATIENCE
+            }
             Phase::Asking | Phase::Behind => 0,
         };
         let Some(leaving) = &mut self.leaving else { return };
         leaving.ticks = leaving.ticks.saturating_add(1);
+        leaving.loading_ticks += Ticks::from(is_loading);
         if (is_done || leaving.ticks > patience) && !leaving.has_stopped {
             leaving.has_stopped = true;
             self.effects.push(Effect::Stop);

@@ -32,6 +32,7 @@ impl Member {
         self.pacts.handle_session(peer);
         self.doubts.handle_session(peer);
         self.comparison.forget(peer);
+        self.contradicted_by.take_if(|leader| *leader == peer);
         self.effects.push(Effect::Send(peer, Frame(Body::Hello, Some(self.word_for(peer)))));
         true
     }
@@ -88,7 +89,7 @@ impl Member {
 
     /// Whether Raft may pass between this member and `peer`.
     pub(super) fn works_with(&self, peer: MemberId) -> bool {
-        self.phase() != Phase::Asking && !self.pacts.ignores(peer)
+        self.phase() != Phase::Asking && !self.pacts.ignores(peer) && self.contradicted_by.is_none()
     }
 
     /// The other members that are heard from, and what they last said.
@@ -134,7 +135,7 @@ impl Member {
             let is_due =
                 |(ours, theirs): (u32, _)| ours.max(theirs) >= ticks(self.settings.pact_after);
             if missed.is_some_and(is_due) {
-                if report.phase == Phase::Whole {
+                if report.phase != Phase::Asking {
                     self.pacts.promise(witness, self.phase());
                 }
             } else if self.pacts.own().is_some_and(|pact| pact.witness == witness)
@@ -182,10 +183,7 @@ impl Member {
         self.say_goodbye_to(peer, report);
 
         self.comparison.compare(peer, report.sample);
-        let outvoting = self.reports().filter(|(peer, report)| {
-            self.comparison.differs_from(*peer) && report.agrees_with_third
-        });
-        if outvoting.count() == 2 {
+        if self.is_outvoted() {
             self.damage = Some(Damage::Outvoted);
         }
     }

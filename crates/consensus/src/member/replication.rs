@@ -16,7 +16,7 @@ use crate::election::Awaited;
 use crate::frame::{Body, RaftMessage};
 use crate::log::{size_bytes, snapshot_at};
 use crate::transfer::Part;
-use crate::{Damage, Effect, Entry, HardState, Image, LogId, Write, WriteNumber};
+use crate::{Effect, Entry, HardState, Image, LogId, Write, WriteNumber};
 
 impl Member {
     /// This write and all before it are on the disk.
@@ -54,10 +54,7 @@ impl Member {
             }
             MsgTimeoutNow => self.may_stand(),
             MsgReadIndex => self.is_leader(),
-            MsgAppend if is_current && self.contradicts(theirs, &message) => {
-                self.damage = Some(Damage::Forked);
-                false
-            }
+            MsgAppend | MsgSnapshot if is_current && self.finds_fork(peer, &message) => false,
             MsgAppend => self.syncing.unsynced_bytes() < self.settings.unsynced_bytes,
             MsgAppendResponse | MsgHeartbeatResponse => {
                 self.leading.hear_follower();
@@ -84,7 +81,8 @@ impl Member {
 
     pub(super) fn handle_part(&mut self, peer: MemberId, part: Part) {
         let term = part.term;
-        if term < self.node.raft.term {
+        // Each image that waits for the disk is another copy of the store in memory.
+        if term < self.node.raft.term || self.syncing.is_installing() {
             return;
         }
         self.send(peer, Body::NextPart);
@@ -96,23 +94,6 @@ impl Member {
         self.advance();
         self.step(peer, message);
         self.advance_with(Some(image));
-    }
-
-    /// Whether the leader's log differs from what this member has committed. Raft would take the two
-    /// for equal without looking.
-    fn contradicts(&self, previous: LogId, append: &Message) -> bool {
-        let log = &self.node.raft.raft_log;
-        let entries = append.entries.iter().map(|it| LogId { term: it.term, index: it.index });
-        let committed_term = log.term(log.committed).unwrap_or(u64::MAX);
-        let mut ids = [previous].into_iter().chain(entries);
-        !sabotaged("no_fork_check")
-            && ids.any(|id| match log.term(id.index) {
-                _ if id.index > log.committed => false,
-                Ok(term) if id.index >= self.node.store().base().index && term != 0 => {
-                    term != id.term
-                }
-                _ => id.term > committed_term,
-            })
     }
 
     pub(super) fn advance(&mut self) {
@@ -139,6 +120,9 @@ impl Member {
                 let raft = &self.node.raft;
                 let (vote, commit) = (member_id(raft.vote), raft.raft_log.committed);
                 self.syncing.begin(number, raft.term, ready.entries().iter().map(size_bytes).sum());
+                if image.is_some() {
+                    self.syncing.begin_installing(number);
+                }
                 let entries = ready.entries().iter().map(Entry::from).collect();
                 Write { number, image, entries, hard: HardState { term: raft.term, vote, commit } }
             });

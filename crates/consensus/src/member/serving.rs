@@ -54,6 +54,11 @@ impl Member {
         }
     }
 
+    /// Changes [`Settings::quota_bytes`](crate::Settings::quota_bytes).
+    pub fn set_quota(&mut self, bytes: u64) {
+        self.settings.quota_bytes = bytes;
+    }
+
     /// A client's connection has ended. Its writes may still commit.
     pub fn handle_client_gone(&mut self, client: ClientId) {
         self.clients.end_watch(client);

@@ -28,7 +28,9 @@ impl Member {
             hears: those(&|peer| self.sessions.missing(peer).is_none()),
             pact_with: self.pacts.own().map(|pact| pact.witness),
             vouches_for: those(&|peer| self.pacts.vouches(peer, standing.last).is_some()),
-            differs_from: those(&|peer| self.comparison.differs_from(peer)),
+            differs_from: those(&|peer| {
+                self.comparison.differs_from(peer) || self.contradicted_by == Some(peer)
+            }),
         }
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Syncing {
     unsynced_bytes: u64,
     messages: VecDeque<(WriteNumber, Message)>,
     image: Option<(WriteNumber, Image)>,
+    /// The write that brought the last image of a leader's.
+    installed_by: Option<WriteNumber>,
     /// The time since a sync last ended, or since the disk was last idle.
     waited: Ticks,
     last_sync: Ticks,
@@ -42,6 +44,7 @@ impl Syncing {
             unsynced_bytes: 0,
             messages: VecDeque::new(),
             image: None,
+            installed_by: None,
             waited: 0,
             last_sync: 0,
         }
@@ -53,6 +56,15 @@ impl Syncing {
         }
         self.unsynced_bytes += size_bytes;
         self.unsynced.push_back(Unsynced { number, term, size_bytes });
+    }
+
+    pub fn begin_installing(&mut self, number: WriteNumber) {
+        self.installed_by = Some(number);
+    }
+
+    /// Whether a leader's image has yet to reach the disk.
+    pub fn is_installing(&self) -> bool {
+        self.installed_by >= Some(self.oldest())
     }
 
     pub fn finish(&mut self, number: WriteNumber) {

@@ -5,4 +5,5 @@ mod lease;
 mod records;
 mod refusals;
 mod relay;
+mod room;
 mod timing;

@@ -60,6 +60,11 @@ pub fn found(
     write().with_context(|| format!("cannot write {} (under `data_dir`)", folder.raft().display()))
 }
 
+/// Fails if this host's folder holds another host's store, another cluster's or a later release's.
+pub fn check_owner(config: &Config) -> Result<()> {
+    Folder::of(config).check_owner()
+}
+
 /// Whether this host's disk was founded, or was since built from the others.
 pub fn is_founded(config: &Config) -> bool {
     Folder::of(config).image().exists()
@@ -150,11 +155,17 @@ impl Folder {
         outcome.map_err(|error| Trouble::reading("raft/log", error))
     }
 
+    pub(super) fn free_bytes(&self) -> io::Result<u64> {
+        let space = statvfs(&self.store)?;
+        Ok(match space.blocks() {
+            // A file system that does not count its space reports none at all.
+            0 => u64::MAX,
+            _ => space.blocks_available().saturating_mul(space.fragment_size()),
+        })
+    }
+
     pub(super) fn check_room(&self, bytes: u64) -> Result<(), Trouble> {
-        let space = statvfs(&self.store).map_err(io::Error::from)?;
-        let free_bytes = space.blocks_available().saturating_mul(space.fragment_size());
-        // A file system that does not count its space reports none at all.
-        match (bytes + SPARE_BYTES).checked_sub(free_bytes).filter(|_| space.blocks() > 0) {
+        match (bytes + SPARE_BYTES).checked_sub(self.free_bytes()?) {
             Some(lacking @ 1..) => Err(Trouble::Full(lacking)),
             _ => Ok(()),
         }

@@ -26,10 +26,12 @@ pub(super) const KINDS: [&str; 2] = ["raftlog", "rewrite"];
 const GROUP: u64 = 1;
 pub(super) const STATE: &[u8] = b"state";
 /// A new file holds up appends for three syncs. So one is begun after each image if a recent sync
-/// took less than this. On a slower disk the files grow to their largest size.
+/// took less than this. On a slower disk with ample room the files grow to their largest size.
 pub(super) const QUICK_SYNC: Duration = Duration::from_millis(20);
 const RECENT_APPENDS: u64 = 4;
 const LARGEST_FILE: ReadableSize = ReadableSize::mb(512);
+/// Room for the three such files that a slow disk can come to hold, and an image.
+const AMPLE_BYTES: u64 = 4 * LARGEST_FILE.0;
 
 /// It ends every append, so the newest file always has it.
 #[derive(Default, Serialize, Deserialize)]
@@ -176,14 +178,14 @@ impl Log {
     }
 
     /// Frees the entries before the image's last, which stays to show that the rest follow from it.
-    pub fn trim(&self, image: LogId) -> Result<(), Trouble> {
+    pub fn trim(&self, image: LogId, free_bytes: u64) -> Result<(), Trouble> {
         let mut batch = LogBatch::default();
         batch.add_command(GROUP, Command::Compact { index: image.index });
         let engine = self.engine()?;
         engine.write(&mut batch, false)?;
         let (oldest, newest) = engine.file_span(LogQueue::Append);
         let is_quick = self.last_quick_append.load(Relaxed) + RECENT_APPENDS > self.appends();
-        if is_quick || newest - oldest >= 2 {
+        if is_quick || newest - oldest >= 2 || free_bytes < AMPLE_BYTES {
             engine.purge_manager().must_purge_all_stale();
         }
         Ok(())
@@ -251,4 +253,27 @@ fn unreadable(error: &Error) -> Trouble {
 fn state(engine: &Engine<View>) -> Result<State, Trouble> {
     let Some(bytes) = engine.get(GROUP, STATE) else { return Ok(State::default()) };
     sealed::read(&bytes[..]).map_err(|error| Trouble::reading("raft/log", error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_disk_keeps_dead_log_only_while_it_has_ample_room() {
+        for (free_bytes, files) in [(u64::MAX, (1, 1)), (1 << 30, (4, 5))] {
+            let root = tempfile::tempdir().unwrap();
+            let log = Log::open(root.path(), View::default(), 0).unwrap();
+            for index in 1..=4 {
+                let id = LogId { term: 1, index };
+                let entries = vec![Entry { id, data: "entry".into() }];
+                let (number, hard) = Default::default();
+                let write = Write { number, image: None, entries, hard };
+                (0..RECENT_APPENDS).for_each(|_| log.append(std::slice::from_ref(&write)).unwrap());
+                log.last_quick_append.store(0, Relaxed);
+                log.trim(id, free_bytes).unwrap();
+            }
+            assert_eq!(log.engine().unwrap().file_span(LogQueue::Append), files);
+        }
+    }
 }

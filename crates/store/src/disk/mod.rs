@@ -29,7 +29,7 @@ use std::{fs, thread};
 use parking_lot::Mutex;
 use picket_consensus::{Damage, Image, LogId, Stored, Write};
 
-pub use self::folder::{Folder, found, init, is_founded};
+pub use self::folder::{Folder, check_owner, found, init, is_founded};
 use self::image::Pace;
 use self::loading::{Tail, Unread};
 use self::log::{KINDS, Log};
@@ -147,7 +147,7 @@ impl Disk {
         let mut saved = self.saved.lock();
         if image.at() > saved.at {
             self.replace_image(&mut saved, image, Pace::Leisurely)?;
-            self.log.trim(image.at())?;
+            self.log.trim(image.at(), self.folder.free_bytes()?)?;
         }
         Ok(())
     }

@@ -32,6 +32,8 @@ pub struct Driver<'a> {
     disk: Threads,
     sessions: [Option<(SessionId, Outbox<Frame>)>; 3],
     clients: HashMap<ClientId, Outbox<Reply>>,
+    /// What each member is set to, as last heard.
+    quotas: [u64; 3],
     report: Arc<Mutex<Report>>,
     state: String,
     state_since: Instant,
@@ -45,7 +47,9 @@ impl<'a> Driver<'a> {
         report: Arc<Mutex<Report>>,
     ) -> Self {
         let ((sessions, clients, state), state_since) = (Default::default(), Instant::now());
-        Self { member, memory, disk, sessions, clients, report, state, state_since }
+        let own = member.status();
+        let quotas = MemberId::ALL.map(|id| if id == own.id { own.quota_bytes } else { 0 });
+        Self { member, memory, disk, sessions, clients, quotas, report, state, state_since }
     }
 
     pub async fn run(mut self, mut inbox: Receiver<Event>, mut stop: Stop) -> Ending {
@@ -79,6 +83,11 @@ impl<'a> Driver<'a> {
                 if self.member.handle_connected(peer, session) {
                     self.sessions[peer.index()] = Some((session, outbox));
                 }
+            }
+            Event::Quota(peer, bytes) => {
+                // Each member holds what any other lets in, so a lower quota would only stop the node.
+                self.quotas[peer.index()] = bytes;
+                self.member.set_quota(self.quotas.into_iter().fold(0, u64::max));
             }
             Event::Frame(peer, session, frame) => self.member.handle_frame(peer, session, *frame),
             Event::Disconnected(peer, session) => self.end_session(peer, session),
@@ -141,13 +150,14 @@ impl<'a> Driver<'a> {
     fn publish(&mut self) {
         let mut report = self.report.lock();
         (report.status, report.is_loading) = (Some(self.member.status()), self.member.is_loading());
+        report.contradicted_by = self.member.contradicted_by();
         let state = report.to_string();
         if state != self.state {
             tracing::info!("the member is {state}");
             (self.state, self.state_since, report.is_lasting) = (state, Instant::now(), false);
         } else if !report.is_lasting && self.state_since.elapsed() >= LASTING {
             report.is_lasting = true;
-            if report.waiting().is_some() {
+            if report.waiting().is_some() || report.contradicted_by.is_some() {
                 tracing::warn!("the member is still {state}");
             }
         }

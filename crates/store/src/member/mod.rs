@@ -43,6 +43,7 @@ pub type Events = mpsc::Sender<Event>;
 
 pub enum Event {
     Connected(MemberId, SessionId, Outbox<Frame>),
+    Quota(MemberId, u64),
     Frame(MemberId, SessionId, Box<Frame>),
     Disconnected(MemberId, SessionId),
     ClientCame(ClientId, Outbox<Reply>),

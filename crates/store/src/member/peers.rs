@@ -11,7 +11,7 @@ use picket_consensus::SessionId;
 use picket_kv::link::{self, Protocol, Reader, Writer};
 use picket_kv::{LARGEST_TXN_BYTES, MemberId};
 use rustls::ClientConfig;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::select;
 use tokio::time::{sleep, timeout};
 
@@ -32,6 +32,13 @@ const SILENCE: Duration = Duration::from_secs(3);
 struct Greeting {
     cluster: String,
     host: HostId,
+    /// 0.5.0 ends its greeting before this, and ignores it in ours.
+    #[serde(deserialize_with = "if_present")]
+    quota_mb: u64,
+}
+
+fn if_present<'de, D: Deserializer<'de>>(rest: D) -> Result<u64, D::Error> {
+    Ok(u64::deserialize(rest).unwrap_or(0))
 }
 
 struct Peers {
@@ -81,8 +88,9 @@ impl Peers {
         is_expected: impl Fn(HostId) -> bool,
     ) -> Result<()> {
         let config = &self.config;
-        writer.send(&Greeting { cluster: config.cluster.id.clone(), host: config.host }).await?;
-        let Greeting { cluster, host } = timeout(SILENCE, reader.receive()).await??;
+        let (cluster, quota_mb) = (config.cluster.id.clone(), config.store.quota_mb);
+        writer.send(&Greeting { cluster, host: config.host, quota_mb }).await?;
+        let Greeting { cluster, host, quota_mb } = timeout(SILENCE, reader.receive()).await??;
         ensure!(cluster == config.cluster.id, "it belongs to cluster {cluster:?}");
         ensure!(
             is_expected(host) && reader.is_certified_for(config.ip(host)),
@@ -91,6 +99,7 @@ impl Peers {
 
         let (peer, session) = (MemberId::ALL[host.index()], SessionId(number));
         let (outbox, sending) = outbox::open(writer, MOST_QUEUED_BYTES);
+        _ = self.events.send(Event::Quota(peer, quota_mb << 20)).await;
         _ = self.events.send(Event::Connected(peer, session, outbox)).await;
         let error = select! {
             sent = sending => sent.err(),

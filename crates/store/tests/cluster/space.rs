@@ -84,3 +84,18 @@ async fn full_disks_are_named_and_lose_nothing() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_host_that_still_has_an_earlier_quota_works_with_the_largest() {
+    let mut cluster = Cluster::running().await;
+    let replaced = ALL[0];
+    cluster.kill_host(replaced).await;
+    let path = &cluster.config(replaced).path;
+    let text = fs::read_to_string(path).unwrap();
+    fs::write(path, text.replace("#quota_mb = 2048", "quota_mb = 16")).unwrap();
+    cluster.start(replaced);
+    cluster.healthy().await;
+    for key in 0..17 {
+        cluster.commit(replaced, put(&key.to_string(), vec![0; 1 << 20])).await;
+    }
+}

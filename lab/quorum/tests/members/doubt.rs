@@ -34,11 +34,14 @@ fn on_a_sure_store(test: impl Fn(&mut Store, [MemberId; 3])) {
 fn two_disks_that_go_back_behind_a_member_that_was_cut_off_are_reported_once() {
     on_a_sure_store(|store, [cut_off, a, b]| {
         store.quorum.expect_loss();
+        store.wait(ms(20));
+        let backups = [a, b].map(|id| store.quorum.back_up(id));
         store.quorum.cut_off(cut_off, ms(1_000));
         store.commits_within(a, ms(900));
         for id in [a, b] {
-            store.quorum.stop_regardless(id, Stop::PowerLoss, Disk::Old, ms(1_000));
+            store.quorum.stop(id, Stop::PowerLoss, Disk::Sound, ms(1_000));
         }
+        backups.into_iter().for_each(|backup| store.quorum.put_back(backup));
         store.wait(ms(1_000));
         assert!(takes_notice(store, cut_off), "the loss is hidden");
         store.quorum.stop(store.leader(), Stop::Crash, Disk::Sound, ms(0));

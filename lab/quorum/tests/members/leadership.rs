@@ -1,9 +1,9 @@
 //! How quickly the store has a leader, and what slow disks cost.
 
-use picket_kv::{Request, Response};
+use picket_kv::{MemberId, Request, Response};
 use picket_quorum::{Disk, Stop, ms};
 
-use crate::fixture::{FOR_GOOD, in_every_order, put};
+use crate::fixture::{A_WHILE, FOR_GOOD, Store, in_every_order, put};
 
 #[test]
 fn a_silent_leader_is_replaced_within_150_ms_and_a_crashed_one_within_50() {
@@ -47,6 +47,69 @@ fn a_leader_whose_disk_has_stopped_passes_the_lead_on() {
         }
         assert_ne!(store.leader(), leader);
     });
+}
+
+#[test]
+fn a_leader_whose_disk_has_stopped_passes_the_lead_on_over_a_cut_link_or_to_a_slow_disk() {
+    for is_cut in [true, false] {
+        in_every_order(|store, _| {
+            let leader = store.leader();
+            let [near, far] = leader.others();
+            match is_cut {
+                true => store.quorum.stall(far, leader, FOR_GOOD),
+                false => [near, far]
+                    .into_iter()
+                    .for_each(|id| store.quorum.slow_disk(id, ms(60), FOR_GOOD)),
+            }
+            store.quorum.slow_disk(leader, FOR_GOOD, FOR_GOOD);
+            store.time_to_commit(near, ms(10));
+            store.wait(ms(3_000));
+            store.commits_within(near, ms(300));
+            assert_ne!(store.leader(), leader);
+        });
+    }
+}
+
+#[test]
+fn a_leader_on_a_very_slow_disk_keeps_the_lead_while_a_host_is_gone() {
+    in_every_order(|store, _| {
+        let leader = store.leader();
+        let term = store.quorum.status(leader).unwrap().term;
+        store.quorum.stop(leader.others()[0], Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.quorum.slow_disk(leader, ms(2_500), FOR_GOOD);
+        (0..2).for_each(|_| store.commits_within(leader, ms(5_100)));
+        assert_eq!(store.quorum.status(leader).unwrap().term, term);
+    });
+}
+
+#[test]
+fn an_image_passes_a_slow_link_while_a_host_is_gone() {
+    let [gone, wiped, leader] = MemberId::ALL;
+    let mut store = Store::new(0, |settings| settings.frame_bytes = 10_000);
+    for key in 0..12 {
+        store.write(leader, put(&key.to_string(), &"x".repeat(15_000)));
+    }
+    store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+    store.wait(A_WHILE);
+    // A part takes longer than a member may be silent.
+    store.quorum.limit_links(40_000);
+    store.quorum.stop(wiped, Stop::PowerLoss, Disk::Wiped, ms(0));
+    store.commits_within(leader, ms(12_000));
+    assert_eq!(store.quorum.marks["images sent to a member"], 1);
+}
+
+#[test]
+fn a_member_whose_disk_takes_long_over_an_image_is_sent_no_other() {
+    let [slow, other, _] = MemberId::ALL;
+    let mut store = Store::new(0, |settings| settings.kept_log_bytes = 2_000);
+    store.quorum.stop(slow, Stop::PowerLoss, Disk::Wiped, ms(0));
+    store.quorum.slow_disk(slow, ms(45_000), ms(1_000));
+    for _ in 0..50 {
+        store.commits_within(other, ms(300));
+        store.wait(ms(1_000));
+    }
+    store.heals();
+    assert_eq!(store.quorum.marks["images sent to a member"], 1);
 }
 
 #[test]

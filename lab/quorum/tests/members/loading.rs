@@ -66,3 +66,30 @@ fn an_empty_disk_waits_for_an_image_until_its_leader_has_one() {
         assert_eq!(store.value(wiped, "key").unwrap(), "new");
     });
 }
+
+#[test]
+fn a_member_that_is_loading_can_witness_a_goodbye() {
+    after_some_writes(|store, [gone, loading, other]| {
+        store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.quorum.slow_load(loading, ms(3_000), 3);
+        store.quorum.stop(loading, Stop::Reboot, Disk::Sound, ms(0));
+        store.wait(ms(1_200));
+        store.commits_within(other, ms(300));
+        store.quorum.stop(other, Stop::Reboot, Disk::Sound, ms(0));
+        store.wait(ms(1_500));
+        store.commits_within(other, ms(1_000));
+    });
+}
+
+#[test]
+fn a_member_that_is_loading_finishes_that_to_say_goodbye() {
+    after_some_writes(|store, [gone, loading, other]| {
+        store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.quorum.slow_load(loading, ms(1_200), 3);
+        store.quorum.stop(loading, Stop::Crash, Disk::Sound, ms(0));
+        store.wait(ms(200));
+        store.quorum.stop(loading, Stop::Reboot, Disk::Sound, ms(0));
+        store.wait(ms(2_500));
+        store.commits_within(other, ms(1_000));
+    });
+}

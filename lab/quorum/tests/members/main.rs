@@ -3,6 +3,7 @@
 mod damage;
 mod doubt;
 mod fixture;
+mod forks;
 mod leadership;
 mod loading;
 mod model;

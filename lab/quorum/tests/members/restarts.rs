@@ -113,3 +113,18 @@ fn a_witness_that_crashed_as_leader_vouches_only_once_it_has_what_it_committed()
         assert_eq!(store.value(witness, "key").unwrap(), "kept");
     });
 }
+
+#[test]
+fn a_pact_outlasts_a_crash_of_both_its_members() {
+    in_every_order(|store, [gone, a, b]| {
+        store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.wait(A_WHILE);
+        [a, b].into_iter().for_each(|id| store.quorum.stop(id, Stop::Crash, Disk::Sound, ms(0)));
+        store.commits_within(a, ms(300));
+        store.wait(ms(500));
+        store.quorum.stop(b, Stop::PowerLoss, Disk::Sound, ms(0));
+        store.commits_within(a, ms(2_000));
+        store.quorum.restart(gone);
+        store.heals();
+    });
+}

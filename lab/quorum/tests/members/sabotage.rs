@@ -26,7 +26,12 @@ macro_rules! caught {
 caught! {
     any_promise_is_sure: "model::doubt::a_pact_after_both_copies_went_back", HIDDEN;
     disk_keeps_vote: "model::a_backup_with_a_vote_that_was_since_forgotten", LED_TWICE;
+    founding_hides_loss: "model::both_copies_of_a_write_are_emptied_or_founded_again", LOST;
+    image_overwrites_fork:
+        "forks::writes_that_were_given_up_are_set_aside_before_an_image_replaces_them", "left: []";
+    leader_decides_fork: "forks::one_old_disk_does_not_displace_the_two_newest", "Forked";
     lowered_floor_is_sure: BOTH_COPIES, HIDDEN;
+    majority_decides_fork: "forks::two_old_disks_do_not_outvote_the_newest", "Outvoted";
     no_asking_again: "model::a_floor_that_names_an_entry_that_is_gone", "that the store resumes";
     no_asking_both: "model::a_follower_that_has_not_synced", LOST;
     no_count_of_losses: "waits::two_empty_disks_wait_and_three_are_no_store", "right: None";
@@ -49,7 +54,8 @@ caught! {
     override_ends_pact: "waits::an_override_ends_no_pact", "a quorum could";
     pact_before_whole: "model::a_pact_at_any_moment", LOST;
     parent_forgets_pact: "model::a_pact_at_any_moment", LOST;
-    parent_trusts_disk: "model::a_follower_that_has_not_synced", LOST;
+    parent_trusts_disk:
+        "waits::a_parent_that_knows_of_a_write_keeps_its_member_from_going_on_without_it", "a quorum could";
     read_tag_reused:
         "requests::late_heartbeat_answers_do_not_let_a_deposed_leader_serve_a_read", "is stale";
     sure_while_behind: BOTH_COPIES, HIDDEN;

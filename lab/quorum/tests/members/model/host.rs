@@ -6,6 +6,11 @@ use picket_consensus::recovery::{Answer, Recovery, Standing, spent_vote};
 use picket_consensus::{LogId, Memory};
 use picket_kv::{MemberId, Phase};
 
+/// The model counts terms from the first election. In production, the founding has term 1.
+fn true_term(term: u8) -> u64 {
+    u64::from(term) + 1
+}
+
 /// The term of each entry. That names it, since no term may be led twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Log {
@@ -25,7 +30,10 @@ impl Log {
     }
 
     pub fn id(&self) -> LogId {
-        LogId { term: self.term().into(), index: self.len.into() }
+        LogId {
+            term: if self.len == 0 { 0 } else { true_term(self.term()) },
+            index: self.len.into(),
+        }
     }
 
     pub fn prefix(mut self, len: u8) -> Self {
@@ -65,6 +73,13 @@ pub struct Disk {
     pub log: Log,
 }
 
+impl Disk {
+    /// What `picket store init` writes.
+    pub fn founded() -> Self {
+        Self { log: Log::default().and(0), ..Self::default() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
     Follower,
@@ -89,11 +104,15 @@ pub struct Host {
 
 impl Host {
     pub fn start(id: MemberId, disk: Disk, memory: Memory, has_forgotten: bool) -> Self {
+        let is_founding = disk == Disk::founded();
         let disk = Disk { vote: spent_vote(id, disk.vote), ..disk };
         let recovery = Recovery::new(id, disk.log.id(), memory);
         let (role, pacts) = (Role::Follower, Pacts::new(id, memory.pact()));
         let doubts = Doubts::default();
         let mut host = Self { id, now: disk, disk, role, recovery, pacts, doubts, has_forgotten };
+        if is_founding {
+            host.recovery.handle_founding();
+        }
         host.adopt_floor();
         host
     }
@@ -103,7 +122,7 @@ impl Host {
     }
 
     pub fn standing(&self) -> Standing {
-        Standing { term: self.now.term.into(), last: self.now.log.id() }
+        Standing { term: true_term(self.now.term), last: self.now.log.id() }
     }
 
     /// What its parent holds.
@@ -173,12 +192,15 @@ impl Host {
     }
 
     fn durable(&self) -> Standing {
-        Standing { term: self.disk.term.into(), last: self.disk.log.shared_with(self.now.log).id() }
+        Standing {
+            term: true_term(self.disk.term),
+            last: self.disk.log.shared_with(self.now.log).id(),
+        }
     }
 
     fn adopt_floor(&mut self) {
         if let Some(term) = self.recovery.term_to_adopt() {
-            self.raise_term(term as u8);
+            self.raise_term(term.saturating_sub(1) as u8);
             self.now.vote = spent_vote(self.id, self.now.vote);
         }
     }

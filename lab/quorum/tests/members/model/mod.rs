@@ -108,6 +108,13 @@ fn a_backup_with_a_vote_that_was_since_forgotten() {
     Bounds { elections: 1, crashes: 1, ..NONE }.check_after(&opening);
 }
 
+#[test]
+fn both_copies_of_a_write_are_emptied_or_founded_again() {
+    let emptied = [A, B].map(|id| PowerLoss(id, Some(Disk::default())));
+    let opening = [&doubt::WRITTEN[..], &emptied].concat();
+    Bounds { crashes: 1, power_losses: 2, ..NONE }.check_wait_after(&opening);
+}
+
 /// Any disks forget, also two at once.
 mod doubt {
     use super::cluster::Action::{Connect, Sync};

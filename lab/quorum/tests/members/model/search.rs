@@ -36,6 +36,8 @@ type State = (Cluster, Bounds);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Forgetting {
     OneDiskAtATime,
+    /// The first two may be emptied or founded again at any time, and the store may have to wait.
+    TwoEmptied,
     AnyDisks,
 }
 
@@ -52,6 +54,12 @@ impl Bounds {
     #[track_caller]
     pub fn check_doubt_after(self, opening: &[Action]) {
         self.check(opening, Forgetting::AnyDisks);
+    }
+
+    /// The same while two disks are emptied or founded again, also both at once.
+    #[track_caller]
+    pub fn check_wait_after(self, opening: &[Action]) {
+        self.check(opening, Forgetting::TwoEmptied);
     }
 
     #[track_caller]
@@ -81,6 +89,10 @@ fn old_disks(cluster: &Cluster, id: MemberId, forgetting: Forgetting) -> Vec<Dis
     let is_second = id.others().iter().any(|other| cluster.host(*other).has_forgotten);
     if is_second && forgetting == Forgetting::OneDiskAtATime {
         return Vec::new();
+    }
+    if forgetting == Forgetting::TwoEmptied {
+        let is_emptied = id != MemberId::ALL[2];
+        return [Disk::default(), Disk::founded()].into_iter().filter(|_| is_emptied).collect();
     }
     let disk = cluster.host(id).disk;
     let logs = (0..=disk.log.len).map(|len| disk.log.prefix(len));
@@ -209,8 +221,12 @@ impl Model for Search {
                 !it.hides_a_loss
             })];
         }
+        let keeps = Property::<Self>::always("no write is lost", |_, (it, _)| !it.loses_a_write());
+        if self.1 == Forgetting::TwoEmptied {
+            return vec![keeps];
+        }
         vec![
-            Property::<Self>::always("no write is lost", |_, (it, _)| !it.loses_a_write()),
+            keeps,
             Property::<Self>::always("no term is led twice", |_, (it, _)| !it.leads_twice()),
             Property::<Self>::always("the store resumes", |_, (it, _)| it.clone().settles()),
         ]

@@ -1,0 +1,16 @@
+# ops 20: a leftover mark keeps a current store offline, and no host is named
+
+Rank 2. Fixed.
+
+**Found** by an independent tester, a model.
+
+**Showed** as "the store is behind or forked" on a current store, for which the runbook had only "total loss".
+
+**Cause.** A host that had run on the old data kept its mark from that run. Nothing said whose mark it was.
+
+**Fix.** `picket status` names the host. The runbook has a mark moved away only on a host that ran on the old data. No command
+overrules a mark: it may be the only evidence against an old store.
+
+**Test.** `every_host_names_the_one_whose_mark_the_store_lacks`.
+
+**Cost.** None. The operator still has to move that mark.

@@ -1,0 +1,16 @@
+# store 15: on slow disks, dead log fills the volume
+
+Rank 2. Partly fixed.
+
+**Found** by an independent tester, a model.
+
+**Showed** as three full volumes of 220 MB, each with a log file of 201 MB.
+
+**Cause.** A slow disk began no new file before it had 512 MB, whatever room was left.
+
+**Fix.** With less than 2 GB free, each snapshot begins a new file and frees the dead ones.
+
+**Test.** `a_slow_disk_keeps_dead_log_only_while_it_has_ample_room`, whose first case is the old behaviour. The script is still wrong on a busy machine.
+
+**Cost.** On such a disk, appends wait for three syncs after each snapshot. The log still takes about 130 MB. A volume that is
+already full needs 16 MB freed.

@@ -1,0 +1,18 @@
+# store 5: the wait for missing disks outlasts their return, and the advice is to accept data loss
+
+Rank 2. Partly fixed.
+
+**Found** by an independent tester, a model.
+
+**Showed** as a wait that went on after both volumes were mounted again.
+
+**Cause.** The parent remembers that its disk was empty. A volume that comes back cannot be told from a backup, which must not
+vote beside a host that lags.
+
+**Fix.** The wait stays. `store status` and the runbook now say to restart `picket-store` where the original volume is back, and
+never for a backup.
+
+**Test.** The script is still wrong, since it wants the wait to end by itself; its control takes the step that is now advised.
+`a_backup_that_is_copied_in_under_a_member_with_an_empty_disk_is_known_to_be_old` holds the reason for the wait.
+
+**Cost.** The manual no longer promises that this wait ends by itself.
