@@ -12,7 +12,8 @@ Rank 2. Partly fixed.
 `PicketHistoryLost`, and no longer shuts the gates. Segments before it are still copied. Reports that begin after the gap work,
 which assumes that the clock did not go back across it. A penalty uses every segment that exists, and asks again.
 
-**Test.** `a_lost_segment_costs_only_what_needs_it` failed when a penalty's read stopped at the gap. The script is right.
+**Test.** `a_lost_segment_costs_only_what_needs_it` failed when a penalty's read stopped at the gap, and
+`a_gap_in_the_history_spares_only_its_own_htlcs_and_only_while_it_lasts` when a partial answer was dropped. The script is right.
 
 **Cost.** None.
 

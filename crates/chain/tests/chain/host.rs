@@ -39,6 +39,8 @@ pub struct Ties {
     are_fees_known: Mutex<bool>,
     are_shards_busy: Mutex<bool>,
     retired: Mutex<Vec<RetiredHtlc>>,
+    /// Whether the first retired HTLC is in a segment that cannot be had.
+    pub has_gap: Mutex<bool>,
 }
 
 impl Node for Ties {
@@ -82,6 +84,10 @@ impl Node for Ties {
     fn retired_htlcs(&self, breaches: &Breaches) -> anyhow::Result<picket_chain::Retired> {
         let mut retired = self.retired.lock().clone();
         retired.retain(|htlc| htlc.is_in(breaches[&KEY]));
+        if *self.has_gap.lock() {
+            let rest = [(KEY, retired.split_off(1))].into();
+            return Err(picket_chain::PartlyRetired(rest, "a gap".into()).into());
+        }
         Ok([(KEY, retired)].into())
     }
 }
@@ -134,6 +140,7 @@ impl Host {
                 are_fees_known: Mutex::default(),
                 are_shards_busy: Mutex::default(),
                 retired: Mutex::default(),
+                has_gap: Mutex::default(),
             }),
             channel: None,
             key: KEY,

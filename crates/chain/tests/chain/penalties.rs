@@ -56,6 +56,33 @@ fn htlc_outputs_are_taken_whether_retired_or_still_pending() {
 }
 
 #[test]
+fn a_gap_in_the_history_spares_only_its_own_htlcs_and_only_while_it_lasts() {
+    let mut world = World::open(false);
+    let payments = [10_000, 20_000].map(|sat| world.lock_in(US, sat, 500));
+    let old = world.channel(PEER).clone();
+    for payment in &payments {
+        world.reveal(payment);
+        world.exchange();
+    }
+    *world.hosts[US].ties.has_gap.lock() = true;
+    let revoked = cheat(&mut world, old);
+    world.hosts[PEER].crash();
+    let [in_gap, after_gap] = [10_000, 20_000].map(|sat| World::output(&revoked, sat));
+    world.confirm(after_gap);
+    assert!(world.spender(in_gap).is_none());
+
+    *world.hosts[US].ties.has_gap.lock() = false;
+    for _ in 0..40 {
+        if world.spender(in_gap).is_some() {
+            return;
+        }
+        std::thread::sleep(std::time::Duration::from_millis(250));
+        world.mine(1);
+    }
+    panic!("the history was not asked again");
+}
+
+#[test]
 fn a_reorganisation_may_swap_one_revoked_commitment_for_another() {
     let mut world = World::open(false);
     let [first, second] = [10_000, 20_000].map(|sat| {
