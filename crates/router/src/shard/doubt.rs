@@ -1,6 +1,6 @@
 //! In doubt about a channel's state, the node never broadcasts to find out.
 //!
-//! If no instance's memory survived, every disk may be old. HTLCs long settled then look expired,
+//! If only disks speak for the store, all of them may be old. HTLCs long settled then look expired,
 //! and the commitment that would enforce them may be revoked. So each channel stays in doubt, across
 //! later takeovers too, until its peer's `channel_reestablish` agrees or the operator vouches for it.
 //! Until then the node could not enforce its HTLCs, so it gives nothing for them.
