@@ -33,5 +33,5 @@ shows it, and is expected to fail. A fix would hold back the closes of the last 
 Likewise, a write that deletes one notice and is held up across a second loss would delete that one's too.
 
 **Cost.** When two members start together, or an operator gives a floor, and not all three instances ran throughout, there is one handover, and every
-channel is in doubt until its peer reconnects. Frames between members have five more bytes, and the store has two more keys; 0.5.0 ignores all of them.
+channel is in doubt until its peer reconnects. Frames between members have six more bytes, and the store has two more keys; 0.5.0 ignores all of them.
 A member of 0.5.0 counts as sure and puts no notice, so the fix holds only once all three members are upgraded.

@@ -5,7 +5,7 @@
 //! back. A member is *sure* if its floor rests on memory instead:
 //!
 //! - on its parent's, if the process before was sure;
-//! - on both others', if they were sure and had reached their own floors;
+//! - on both others', if they were sure and had reached their own floors, or if one such is the other's witness;
 //! - on such a witness's, which took the promise from a member that was sure.
 //!
 //! A member that counts on one that is not sure, as its leader, voter or follower, is no longer sure
@@ -18,6 +18,7 @@ use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
 use crate::LogId;
+use crate::pact::Pacts;
 use crate::recovery::Recovery;
 
 /// What a member says of itself with every frame.
@@ -28,6 +29,9 @@ pub struct Word {
     pub(crate) answers_surely: bool,
     /// Whether the receiver was sure when it last repeated its promise.
     pub(crate) holds_sure_promise: bool,
+    /// Whether it could answer alone for the third member, which was sure and ignores the receiver. Its
+    /// log then has all that those two committed together.
+    pub(crate) answers_for_third: bool,
     /// Whether it has committed a notice that it made during this session.
     pub(crate) clears: bool,
 }
@@ -35,7 +39,13 @@ pub struct Word {
 impl Word {
     /// For a member of 0.5.0, which says nothing.
     pub(crate) fn assumed(is_whole: bool) -> Self {
-        Self { is_sure: true, answers_surely: is_whole, holds_sure_promise: true, clears: false }
+        Self {
+            is_sure: true,
+            answers_surely: is_whole,
+            holds_sure_promise: true,
+            answers_for_third: false,
+            clears: false,
+        }
     }
 }
 
@@ -57,12 +67,15 @@ pub struct Doubts {
 
 impl Doubts {
     /// What a member whose log ends at `last` tells `peer`.
-    pub fn word(&self, peer: MemberId, recovery: &Recovery, last: LogId) -> Word {
+    pub fn word(&self, peer: MemberId, recovery: &Recovery, pacts: &Pacts, last: LogId) -> Word {
+        let third = recovery.id().third(peer);
         let is_sure = recovery.is_sure();
         Word {
             is_sure,
             answers_surely: is_sure && (recovery.admits(last) || sabotaged("sure_while_behind")),
             holds_sure_promise: !self.has_unsure_promise[peer.index()],
+            answers_for_third: pacts.vouches(third, last).is_some()
+                && !self.has_unsure_promise[third.index()],
             clears: is_sure && self.covers(peer),
         }
     }

@@ -111,8 +111,8 @@ pub struct Recovery {
     is_past_founding: bool,
     greeted: [bool; 3],
     /// The latest answer of each member to a question that was asked after both had greeted, and
-    /// whether it was sure.
-    answers: [Option<(Answer, bool)>; 3],
+    /// what came with it.
+    answers: [Option<(Answer, Word)>; 3],
 }
 
 impl Recovery {
@@ -146,6 +146,10 @@ impl Recovery {
             Some(_) if self.is_whole => Phase::Whole,
             Some(_) => Phase::Behind,
         }
+    }
+
+    pub(crate) fn id(&self) -> MemberId {
+        self.id
     }
 
     /// Whether it is [sure](crate::doubt).
@@ -209,15 +213,20 @@ impl Recovery {
             self.lower(floor, word.answers_surely && word.holds_sure_promise);
         }
         if answer.question.is_fenced {
-            self.answers[peer.index()] = Some((answer, word.answers_surely));
+            self.answers[peer.index()] = Some((answer, word));
         }
         if sabotaged("no_asking_both") {
             self.lower(answer.standing, word.answers_surely);
         }
+        let covers =
+            |a: Word, b: Word| a.answers_surely && (b.answers_surely || a.answers_for_third);
         if let [Some(one), Some(other)] = self.id.others().map(|peer| self.answers[peer.index()])
             && !self.knows_two_forgot()
         {
-            self.lower(one.0.standing.covering(other.0.standing), one.1 && other.1);
+            self.lower(
+                one.0.standing.covering(other.0.standing),
+                covers(one.1, other.1) || covers(other.1, one.1),
+            );
         }
     }
 

@@ -11,7 +11,7 @@ use crate::doubt::{Doubts, Word};
 
 impl Member {
     pub(super) fn word_for(&self, peer: MemberId) -> Word {
-        self.doubts.word(peer, &self.recovery, self.standing().last)
+        self.doubts.word(peer, &self.recovery, &self.pacts, self.standing().last)
     }
 
     /// What a frame from `peer` says, or stands for if it comes from 0.5.0.

@@ -108,3 +108,17 @@ fn a_write_that_was_under_way_at_the_cut_waits_for_the_notice() {
         assert_eq!(store.value(leader, "close"), None, "known bug quota 2");
     });
 }
+
+#[test]
+fn a_missing_host_that_returns_during_a_witnessed_reboot_raises_no_doubt() {
+    on_a_sure_store(|store, [gone, rebooted, witness]| {
+        store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.quorum.stop(rebooted, Stop::Reboot, Disk::Sound, FOR_GOOD);
+        for id in [gone, rebooted] {
+            store.wait(A_WHILE);
+            store.quorum.restart(id);
+        }
+        store.heals();
+        assert!(!takes_notice(store, witness));
+    });
+}

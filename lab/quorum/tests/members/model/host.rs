@@ -154,7 +154,7 @@ impl Host {
     }
 
     pub fn word(&self, peer: MemberId) -> Word {
-        self.doubts.word(peer, &self.recovery, self.now.log.id())
+        self.doubts.word(peer, &self.recovery, &self.pacts, self.now.log.id())
     }
 
     /// Follows every step. `covers` names the members that it has a session with.

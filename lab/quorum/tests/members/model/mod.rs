@@ -138,6 +138,13 @@ mod doubt {
     }
 
     #[test]
+    fn both_copies_go_back_before_the_witness_has_the_write() {
+        let lost = power_cut([A, B], first_disk());
+        let opening = [&WRITTEN[..], &pacts(&[(B, C)]), &lost].concat();
+        Bounds { elections: 1, ..NONE }.check_doubt_after(&opening);
+    }
+
+    #[test]
     fn a_pact_after_both_copies_went_back() {
         let lost = power_cut([A, B], first_disk());
         let opening = [&WRITTEN[..], &lost, &pacts(&[(B, C)]), &[PowerLoss(B, None)]].concat();
