@@ -19,8 +19,8 @@ address. It does not matter which thread is held, or in what.
 - A helper process that shares the table and closes it, which needs no privilege. Where cgroup v2 freezes both, it
   would keep the sockets of a killed instance open, and that case works today.
 
-**What stays.** Without the capability the parent can only say so. Resetting takes time for each socket, and the lease's
-margin is 20 to 50 ms; that was not measured with 4,000 connections. What leaves meanwhile was committed.
+**What stays.** Without the capability the parent can only say so. Resetting takes time for each socket, so silence itself
+rests on the packet filter of [load 3](load-3.md), and the reset frees the peers.
 
 **Test.** `the_connections_of_a_process_that_cannot_end_are_reset_and_no_others`, in `crates/transport`. It failed with
 the reset left out. The script is right, also with `--floating`.

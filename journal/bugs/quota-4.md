@@ -13,12 +13,12 @@ lifetime.
 **Fix.** The address has a lifetime of 1 s, the least that Linux allows, and its holder renews it every 200 ms. Once it
 has lapsed the host answers no ARP request for it and can send nothing from it.
 
-**What stays.** The address outlasts a lease of 200 ms by up to about a second. Without a floating address, the frozen
-host goes on resending what its sockets held. Both are committed bytes, so no funds are at risk, but the brief's second
-promise is broken. The fix left to try is an nftables set element whose timeout is the lease's deadline, through which
-the node's packets must pass. It needs a renewal with each commit, and a late one stalls a healthy active.
+The packet filter of [load 3](load-3.md) stops the resending at the lease's deadline, with or without a floating address.
 
-**Test.** `the_address_of_a_frozen_holder_lapses_by_itself`, in `crates/transport`, which failed without the lifetime.
+**What stays.** The address outlasts a lease of 200 ms by up to about a second, and the kernel answers ARP for it meanwhile: the filter
+sees no ARP. The successor's repeated announcements put that right. Without `CAP_NET_ADMIN` and `nft` there is no filter.
+
+**Test.** `the_address_of_a_frozen_holder_lapses_by_itself`, in `crates/transport`, which failed without the lifetime. The script is right, also with `--loss`.
 `known_bug_quota_4_the_address_of_a_frozen_holder_goes_with_its_lease` is expected to fail.
 
 **Cost.** Five netlink requests a second, which `ip monitor` shows. An active whose address thread stands still for

@@ -4,8 +4,8 @@ use std::sync::{Arc, OnceLock};
 use std::{panic, thread};
 
 use anyhow::Result;
-use picket_config::ConfigArg;
-use picket_log::{Cause, HolderId, Member};
+use picket_config::{Config, ConfigArg, Service};
+use picket_log::{Cause, Filter, HolderId, Member};
 use picket_store::store_options;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -63,7 +63,7 @@ fn live(args: Args) -> Result<()> {
     let standing = Standing::prepare(&config)?;
     let (health, shared) = (Arc::<Health>::default(), Arc::new(shared::Keeper::new(&config)?));
     runtime.spawn_blocking(picket_channel::curve::prepare);
-    let member = Member::start(picket_log::Options {
+    let mut member = Member::start(picket_log::Options {
         store: store_options(&config)?,
         host: config.host.to_string(),
         holder: args.holder,
@@ -71,6 +71,7 @@ fn live(args: Args) -> Result<()> {
         timings: config.timings(),
         others: hosts.for_log(),
     })?;
+    packet_filter(&config).into_iter().for_each(|filter| member.set_filter(filter));
     let history = Arc::new(Historian::new(folder.join("history"), hosts.clone()));
     let (handle, active) = (member.handle(), OnceLock::new());
     let shown = crate::api::Member {
@@ -117,6 +118,19 @@ fn live(args: Args) -> Result<()> {
     let ended = log.wait_ended();
     tracing::info!(%ended, "the epoch is over");
     Ok(())
+}
+
+/// A cluster on one machine leaves that machine's rules alone.
+fn packet_filter(config: &Config) -> Option<Filter> {
+    let is_local = config.listen(Service::Peers).ip().is_loopback();
+    let warn = |error: &_| {
+        tracing::warn!(
+            %error,
+            "without a packet filter, a killed instance can resend to peers after a takeover; \
+             give the node CAP_NET_ADMIN, and install nftables"
+        );
+    };
+    (!is_local).then(Filter::install)?.inspect_err(warn).ok()
 }
 
 /// Finishes the API's calls. An active instance then hands over, and waits only so long for a store

@@ -18,8 +18,8 @@ use super::store_state;
 use crate::format::head::is_host_name;
 use crate::protocol::{BATCH_BYTES, Config, Holder, Remembered, Room, Standby};
 use crate::{
-    BoxError, Ended, Error, Gatekeeper, KernelTimer, Log, Observed, Options, Report, Role, Status,
-    Takeover, Takeovers, Time,
+    BoxError, Ended, Error, Filter, Gatekeeper, KernelTimer, Log, Observed, Options, Report, Role,
+    Status, Takeover, Takeovers, Time,
 };
 
 const SAVE_MARK_EVERY: Duration = Duration::from_millis(250);
@@ -42,6 +42,7 @@ pub trait Replica {
 
 /// One process's place in the cluster. Use it outside any Tokio runtime.
 pub struct Member {
+    filter: Option<Filter>,
     standby: Standby,
     driver: Driver,
     clients: Vec<Client>,
@@ -100,7 +101,12 @@ impl Member {
         }));
         let driver = runtime.block_on(async { Driver::new(clients.clone(), options.others) });
         runtime.spawn(keep_mark_saved(handle.clone()));
-        Ok(Self { standby, driver, clients, handle, runtime })
+        Ok(Self { filter: None, standby, driver, clients, handle, runtime })
+    }
+
+    /// Puts the gate's sockets under `filter`.
+    pub fn set_filter(&mut self, filter: Filter) {
+        self.filter = Some(filter);
     }
 
     /// A view for other threads.
@@ -112,8 +118,8 @@ impl Member {
     ///
     /// From then on the kernel kills the process if it stops running while its gate is open.
     pub fn follow(self, replica: &mut dyn Replica) -> Result<Log, Error> {
-        let Self { mut standby, mut driver, clients, handle, runtime } = self;
-        let keeper = Gatekeeper::new(Box::new(KernelTimer::new()?));
+        let Self { filter, mut standby, mut driver, clients, handle, runtime } = self;
+        let keeper = Gatekeeper::new(Box::new(KernelTimer::new()?.with(filter)));
         runtime.block_on(stand_by(&mut standby, &mut driver, &handle, replica))?;
         driver.stop_watching();
 

@@ -1,0 +1,25 @@
+# load 3: a frozen active's sockets resend after its successor's epoch has committed
+
+Rank 1. Fixed where the node has `CAP_NET_ADMIN` and `nft`. Open without them.
+
+**Found** by an independent tester, a model.
+
+**Showed.** With 3,000 peers and some packet loss, in every freeze: data left up to 96 ms after the next epoch's commit, and peers
+read signatures and secrets from it. All of it was committed.
+
+**Cause.** The kernel timer kills at the lease's deadline, and a standby adds 20 ms. A dying process first frees its memory and then
+closes its sockets one by one, and each retransmits until its turn. [Fence 11](fence-11.md) and [quota 4](quota-4.md) are the same
+fault: silence rested on how soon a process ends.
+
+**Fix.** `crates/log/src/gate/filter.rs`. The gate's sockets carry a tag, and nftables passes their packets only while the tag is in a
+set with timeouts. Whatever arms the kernel timer gives the tag the same time. Resets always pass. The rules are loaded again if the host's
+are flushed. A cluster on loopback has no filter.
+
+**Not taken.** A margin that grows with the number of sockets is a guess, and slows every takeover. Renewing by a netlink transaction
+would make the lease wait for whoever reloads the firewall; a datagram that the rules swallow takes no lock. A mark in place of the
+priority would meet the host's routing rules. No option of an unprivileged socket ends its retransmissions at a set time.
+
+**Test.** `crates/transport/tests/endpoint/filter.rs`; both tests failed with the sockets left untagged. The lease's model now has sockets
+that outlive their process, and breaks the promise without the filter. The tester's script is right in five freezes.
+
+**Cost.** A table in the host's firewall, two comparisons for each outgoing packet, a datagram for each commit, and one run of `nft` at each start.
