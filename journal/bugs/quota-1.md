@@ -23,7 +23,7 @@ checkpoint went on queueing images, and the first claim took them all into the r
 but 7,000 payments at once filled a store of 16 MB in under a second.
 
 **Not taken.** The exact sum that the review gives needs the size of an image that is still changing. A fixed half needs
-no such figure. The history's image is still counted at its last size, and is one record.
+no such figure. The history's image is still one record, of up to 33 MB while a host is away.
 
 **Test.** Three tests in `crates/log/src/protocol/queue.rs`, and `bursts_of_held_payments_leave_a_small_store_room_to_settle_them`
 in the lab, which fails with 0.5.0. The script is right, also with `--chain`.

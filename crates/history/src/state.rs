@@ -71,6 +71,11 @@ impl History {
         self.unsaved.len()
     }
 
+    /// About the size of its image.
+    pub fn image_bytes(&self) -> usize {
+        self.unsaved.len() * SEGMENT_BYTES + self.open.len()
+    }
+
     /// How many it no longer carries.
     pub(crate) fn saved_segments(&self) -> u64 {
         self.tip.number - self.unsaved.len() as u64

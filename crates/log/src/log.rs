@@ -154,7 +154,7 @@ impl Log {
 
     /// Says how large the state is now, which a checkpoint must have room for.
     pub fn set_state_bytes(&self, bytes: u64) {
-        self.0.queue.lock().state_bytes = bytes;
+        self.0.queue.lock().state_bytes = Some(bytes);
     }
 
     /// Whether the log since its start has grown long for the size of the last checkpoint's images.

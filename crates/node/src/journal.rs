@@ -2,6 +2,7 @@
 //! this host seals the same segments as the standbys do.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use picket_history::{Change, Entry, History};
 use picket_log::{Held, Log, Position};
@@ -14,11 +15,13 @@ use crate::history::Historian;
 pub struct Journal {
     pub log: Log,
     history: Arc<Historian>,
+    /// What a checkpoint would take beside the channels.
+    other_bytes: Arc<AtomicUsize>,
 }
 
 impl Journal {
     pub fn new(log: Log, history: Arc<Historian>) -> Self {
-        let journal = Self { log, history };
+        let journal = Self { log, history, other_bytes: Arc::default() };
         if journal.history.state.lock().is_none() {
             journal.checkpoint_history();
         }
@@ -51,6 +54,17 @@ impl Journal {
         let mut history = self.history.state.lock();
         self.append(&Item::History(Change::Saved(number)));
         History::apply(&mut history, Change::Saved(number));
+    }
+
+    /// Measures the history, and takes the size of the images that nothing measures.
+    pub fn measure_others(&self, unmeasured_bytes: usize) {
+        let history_bytes = self.history.state.lock().as_ref().map_or(0, History::image_bytes);
+        self.other_bytes.store(history_bytes + unmeasured_bytes, Ordering::Relaxed);
+    }
+
+    /// Tells the log what a checkpoint would take now.
+    pub fn set_channel_bytes(&self, bytes: usize) {
+        self.log.set_state_bytes((bytes + self.other_bytes.load(Ordering::Relaxed)) as u64);
     }
 
     /// Appends an image of the history, and returns its size.

@@ -52,7 +52,7 @@ impl Worker {
         loop {
             self.advance_time();
             let (log, space) = (&self.active.journal.log, self.active.disks.of_quorum());
-            log.set_state_bytes(self.active.workers.directory.state_bytes() as u64);
+            self.active.journal.set_channel_bytes(self.active.workers.directory.state_bytes());
             self.shard.set_store(Store {
                 is_slow: log.is_store_slow(),
                 is_congested: log.is_congested(),

@@ -32,8 +32,8 @@ pub(crate) struct Queue {
     pub is_full: bool,
     /// The records up to here may use the room that a full store keeps back.
     pub vital_to: Position,
-    /// The least that a checkpoint would take now, by the application's measure.
-    pub state_bytes: u64,
+    /// What a checkpoint would take now, if the application measures that.
+    pub state_bytes: Option<u64>,
     /// Alive while a checkpoint is being written.
     pub checkpoint: Weak<Position>,
     pub leave: Option<Leave>,
@@ -131,9 +131,9 @@ impl Queue {
         self.room.is_some_and(|room| room.is_short(self.next_image_bytes()))
     }
 
-    /// A burst can make the state several times as large as its last image.
+    /// The state may be several times as large as its last image, or a small part of it.
     fn next_image_bytes(&self) -> u64 {
-        self.size.image_bytes.max(self.state_bytes)
+        self.state_bytes.unwrap_or(self.size.image_bytes)
     }
 
     pub fn is_pressed_for_room(&self) -> bool {
@@ -163,6 +163,8 @@ impl Queue {
         let LogSize { since_start_bytes, image_bytes } = self.size;
         // A checkpoint that cannot finish would take the room that is left for on-chain work.
         let is_due = |room: Room| {
+            let has_shrunk = self.next_image_bytes() < image_bytes / 2;
+            let image_bytes = if has_shrunk { self.next_image_bytes() } else { image_bytes };
             room.fits(self.next_image_bytes())
                 && since_start_bytes > limit_bytes.min(room.longest_log_bytes(image_bytes))
         };
@@ -225,10 +227,22 @@ mod tests {
     #[test]
     fn a_state_that_has_outgrown_its_last_image_counts_at_its_new_size() {
         let size = LogSize { since_start_bytes: 24 << 20, image_bytes: 1 << 20 };
-        let queue =
-            |mb: u64| Queue { size, room: room(24, 32), state_bytes: mb << 20, ..Queue::default() };
+        let queue = |mb: u64| Queue {
+            size,
+            room: room(24, 32),
+            state_bytes: Some(mb << 20),
+            ..Queue::default()
+        };
         assert!(!queue(2).is_short_of_room() && queue(2).needs_checkpoint());
         assert!(queue(9).is_short_of_room() && !queue(9).needs_checkpoint());
+    }
+
+    #[test]
+    fn a_state_that_has_shrunk_gets_its_checkpoint_and_takes_payments_again() {
+        let size = LogSize { since_start_bytes: 11 << 20, image_bytes: 11 << 20 };
+        let queue =
+            Queue { size, room: room(11, 16), state_bytes: Some(1 << 20), ..Queue::default() };
+        assert!(!queue.is_short_of_room() && queue.needs_checkpoint());
     }
 
     #[test]

@@ -23,16 +23,22 @@ const OTHER_BYTES_PER_IMAGE_BYTE: usize = 3;
 pub fn keep(instance: &Arc<Instance>) {
     let active = instance.active.wait();
     let log = &active.journal.log;
+    // The wallet's, the routes' and the replay table's count at their size in the last checkpoint.
+    let mut unmeasured_bytes = 0;
     loop {
+        active.journal.measure_others(unmeasured_bytes);
         sleep(CHECK_EVERY);
         if log.needs_checkpoint() || log.wants_checkpoint() && is_quiet(instance, active) {
             let mark = log.begin_checkpoint();
-            let bytes = active.journal.checkpoint_history()
-                + instance.shared.checkpoint(active)
+            let channel_bytes = active.workers.directory.state_bytes();
+            let history_bytes = active.journal.checkpoint_history();
+            let bytes = instance.shared.checkpoint(active)
                 + active.chain.checkpoint() as usize
                 + active.floating.as_ref().map_or(0, |floating| floating.append_image() as usize)
                 + checkpoint_shards(instance, active);
-            log.finish_checkpoint(mark, bytes as u64);
+            log.finish_checkpoint(mark, (history_bytes + bytes) as u64);
+            let channel_bytes = channel_bytes.max(active.workers.directory.state_bytes());
+            unmeasured_bytes = bytes.saturating_sub(channel_bytes);
         }
     }
 }

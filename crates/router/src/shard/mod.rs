@@ -157,6 +157,7 @@ impl Shard {
             turn: Turn::default(),
         };
         keys.into_iter().for_each(|key| shard.adopt(key));
+        shard.measure_state();
         shard
     }
 
