@@ -11,7 +11,7 @@ use picket_channel::{ChannelKey, RetiredHtlc};
 use picket_config::Config;
 use picket_history::{Booking, Entry};
 use picket_log::Position;
-use picket_onchain::{Finding, Holdings, View, reserve};
+use picket_onchain::{Finding, Holdings, View};
 use picket_router::{Item, Record, ShardId};
 
 use crate::health::Screen;
@@ -69,9 +69,7 @@ impl picket_chain::Node for Ties {
         for id in self.workers.shards() {
             let answers = self.htlc_fees.clone();
             self.workers.tell(id, move |shard| {
-                let fees =
-                    shard.state().links().map(|link| reserve::for_channel(&link.channel, rate));
-                let fees = fees.sum();
+                let fees = shard.htlc_fees(rate);
                 answers.lock().insert(id, fees);
             });
         }

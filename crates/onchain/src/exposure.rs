@@ -154,7 +154,7 @@ impl Exposure {
 
     /// Whether one more HTLC would pass the channel's own allowance, which keeps a channel that ties
     /// up the wallet from stopping all others.
-    pub fn needs_cover(&self, amount: Amount) -> bool {
+    fn needs_cover(&self, amount: Amount) -> bool {
         let value: Amount = self.htlcs.iter().copied().sum();
         amount >= self.dust_limit && value + amount > self.undefended
     }

@@ -96,6 +96,9 @@ pub enum Finding {
     HtlcResolved(HtlcId, Outcome),
     /// This commitment of our own has confirmed, and the channel has not come so far. The state is old.
     Ahead(CommitmentNumber),
+    /// These paid incoming HTLCs have no output left for the wallet to claim. It replaces the last
+    /// such list, as a reorganisation can shorten it.
+    Claimed(Vec<HtlcId>),
     /// Nothing is left to claim or to watch. Drop the channel and answer with [`ToChain::Forget`].
     Resolved,
     /// Where the output of [`ToChain::Fund`] is, or why the wallet cannot pay for it.

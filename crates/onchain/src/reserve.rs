@@ -1,7 +1,7 @@
 //! What the wallet must hold so that every channel with an HTLC can close at once in a fee spike.
 
 use bitcoin::{Amount, FeeRate, Weight};
-use picket_channel::Channel;
+use picket_channel::{Channel, HtlcId};
 
 use crate::Feerates;
 
@@ -49,11 +49,15 @@ pub(crate) fn for_close(value: Amount, rate: FeeRate) -> Amount {
     value.min(rate * CLOSE)
 }
 
-/// The fees of enforcing the pending HTLCs of `channel` at `rate`. No claim pays more than it is
-/// worth, so small HTLCs cannot inflate this.
-pub fn for_channel(channel: &Channel, rate: FeeRate) -> Amount {
+/// The fees of enforcing the pending HTLCs of `channel` at `rate`, but for those that are `claimed`,
+/// in order of id. No claim pays more than it is worth, so small HTLCs cannot inflate this.
+pub fn for_channel(channel: &Channel, claimed: &[HtlcId], rate: FeeRate) -> Amount {
     let outgoing = channel.outgoing().filter(|htlc| !htlc.is_resolved()).map(|htlc| htlc.amount);
-    let amounts = outgoing.chain(channel.incoming().map(|htlc| htlc.amount));
+    let incoming = channel.incoming().filter(|htlc| match htlc.preimage() {
+        Some(_) => claimed.binary_search(&htlc.id).is_err(),
+        None => !htlc.is_settled(),
+    });
+    let amounts = outgoing.chain(incoming.map(|htlc| htlc.amount));
     let (mut value, mut fees) = (Amount::ZERO, Amount::ZERO);
     for amount in amounts.map(|amount| amount.floor()) {
         value += amount;

@@ -19,6 +19,7 @@ use crate::wallet::Wallet;
 pub(super) struct Case {
     pub enforcer: Enforcer,
     reported: HashSet<HtlcId>,
+    claimed: Vec<HtlcId>,
     is_reported_resolved: bool,
     /// The tip at which its closing transaction was last broadcast.
     sent_at: Option<Height>,
@@ -26,7 +27,13 @@ pub(super) struct Case {
 
 impl Case {
     pub fn new(enforcer: Enforcer) -> Case {
-        Case { enforcer, reported: HashSet::new(), is_reported_resolved: false, sent_at: None }
+        Case {
+            enforcer,
+            reported: HashSet::new(),
+            claimed: Vec::new(),
+            is_reported_resolved: false,
+            sent_at: None,
+        }
     }
 
     pub fn learn_preimages(&mut self, journal: &Journal, known: &HashMap<PaymentHash, Preimage>) {
@@ -99,6 +106,7 @@ impl Case {
             (plan.outcomes, plan.is_resolved) = (Vec::new(), false);
         }
         plan.progress.recovered += trail.map_or(Amount::ZERO, |trail| wallet.received(&trail.tx));
+        let claimed = trail.map_or(Vec::new(), |_| self.claimed_beside(&plan.claims));
         let close = self.summary(trail, &plan, since);
         let is_beyond_reorg = trail.is_none_or(|trail| {
             let last = trail.spends.values().map(|spend| spend.height).fold(trail.height, Ord::max);
@@ -112,6 +120,10 @@ impl Case {
             }
             journal.record(Record::Progressed(key, close));
         }
+        if claimed != self.claimed {
+            self.claimed.clone_from(&claimed);
+            journal.node.report(key, Finding::Claimed(claimed));
+        }
         for (id, outcome) in plan.outcomes.into_iter().filter(|(id, _)| self.reported.insert(*id)) {
             journal.node.report(key, Finding::HtlcResolved(id, outcome));
         }
@@ -122,6 +134,19 @@ impl Case {
             journal.node.report(key, Finding::Resolved);
         }
         plan.claims
+    }
+
+    /// The paid incoming HTLCs that none of `claims` can be for. Each has a claim as soon as the
+    /// close confirms, for as long as it has an unspent output.
+    fn claimed_beside(&self, claims: &[Claim]) -> Vec<HtlcId> {
+        let inputs =
+            claims.iter().filter(|claim| !claim.is_timeout()).flat_map(|claim| &claim.inputs);
+        let unspent: HashSet<_> = inputs.map(|input| input.value).collect();
+        let paid = self.enforcer.channel().incoming().filter(|htlc| htlc.preimage().is_some());
+        let mut claimed =
+            Vec::from_iter(paid.filter(|it| !unspent.contains(&it.amount.floor())).map(|it| it.id));
+        claimed.sort_unstable();
+        claimed
     }
 
     /// What should spend the funding output, and a child for each transaction that may do so.

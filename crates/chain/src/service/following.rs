@@ -74,6 +74,7 @@ impl Running {
     }
 
     fn connect(&mut self, block: &Block, height: Height) {
+        self.restore_mined_versions(block);
         let mut digest =
             self.scanner.scan(block, height, &self.journal.state(), &self.fundings, &self.wallet);
         digest.ended.extend(self.orphaned_by(block, height));

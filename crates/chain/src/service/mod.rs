@@ -5,6 +5,7 @@ mod bookkeeping;
 mod following;
 mod stranded;
 mod treasury;
+mod versions;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;

@@ -236,15 +236,19 @@ impl Host {
             }
         }
         if !effects.events.is_empty() {
-            let rate = reserve::rate(&Default::default());
-            let fees = self.channel.iter().map(|channel| reserve::for_channel(channel, rate));
-            self.ties.htlc_fees.lock().insert(self.key, fees.sum());
+            self.weigh(&[]);
             self.channel
                 .iter()
                 .flat_map(ToChain::introduce)
                 .for_each(|message| self.service().send(message));
         }
         result
+    }
+
+    fn weigh(&self, claimed: &[HtlcId]) {
+        let rate = reserve::rate(&Default::default());
+        let fees = self.channel.iter().map(|channel| reserve::for_channel(channel, claimed, rate));
+        self.ties.htlc_fees.lock().insert(self.key, fees.sum());
     }
 
     pub fn book_payments(&self) {
@@ -295,6 +299,7 @@ impl Host {
                     self.act(|channel, _, effects| channel.resolve_on_chain(id, outcome, effects));
                 }
                 Finding::Ahead(_) => self.is_proven_old = true,
+                Finding::Claimed(ids) => self.weigh(&ids),
                 Finding::Resolved => {
                     (self.channel, self.is_resolved) = (None, true);
                     self.ties.worths.lock().remove(&key);

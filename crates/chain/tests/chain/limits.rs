@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut};
+use picket_chain::Node;
 use picket_channel::ChannelKey;
 use picket_channel::commitment::ANCHOR;
 use picket_onchain::ToChain;
@@ -126,4 +127,21 @@ fn a_batch_that_its_parts_cannot_replace_is_raised_whole() {
     let htlcs = (0..40).map(|n| World::output(&commitment, 20_000 + n));
     world.confirm_by(htlcs, payments[0].expiry.plus(4));
     assert!(world.check_fee_limits() > 1);
+}
+
+#[test]
+fn a_claimed_htlc_leaves_the_reserve_until_a_reorganisation_brings_it_back() {
+    let mut world = World::open(false);
+    let payments = [0, 1].map(|n| world.lock_in(PEER, 300_000 + n, 40));
+    world.hosts[PEER].crash();
+    payments.iter().for_each(|payment| world.reveal(payment));
+    world.hosts[US].force_close();
+    let fees = |world: &World| world.hosts[US].ties.htlc_fees(FeeRate::ZERO).to_sat();
+    let htlc = World::output(&world.confirm(world.funding), 300_000);
+    assert_eq!(fees(&world), 220_000);
+    world.confirm(htlc);
+    assert_eq!(fees(&world), 0);
+    world.chain.reorg(1, Vec::new()).unwrap();
+    world.mine(0);
+    assert_eq!(fees(&world), 220_000);
 }

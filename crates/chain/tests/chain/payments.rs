@@ -250,3 +250,28 @@ fn a_payment_whose_only_coin_is_gone_for_good_ends() {
 fn a_successor_ends_a_payment_whose_only_coin_is_gone_for_good() {
     lose_the_only_coin(true);
 }
+
+#[test]
+fn a_replacement_that_lost_the_block_does_not_come_back_to_cancel_a_withdrawal() {
+    for takes_over in [false, true] {
+        let mut world = World::open(false);
+        let theirs = world.commitment_of(PEER);
+        world.hosts[PEER].crash();
+        world.chain.mine_with(vec![theirs]).unwrap();
+        world.until("the close", |world| world.channel(US).is_closed());
+        world.settle();
+        let first = world.chain.mempool().unwrap().remove(0).tx;
+        world.set_fees(1, 1_000, 6);
+        world.block();
+        world.settle();
+        assert_ne!(world.chain.mempool().unwrap()[0].tx, first);
+        world.chain.mine_with(vec![first]).unwrap();
+        world.mine(0);
+        if takes_over {
+            world.hosts[US].take_over();
+        }
+        let txid = withdraw_and_reorganise(&mut world, 7_000_000);
+        world.block();
+        assert!(world.is_paid(txid));
+    }
+}

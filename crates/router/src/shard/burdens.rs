@@ -1,6 +1,6 @@
 //! What the one wallet must be ready to pay for, over all shards, and who waits for it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate};
@@ -20,6 +20,7 @@ pub(super) struct Lane {
     /// The channels with an HTLC that waits for cover, the oldest first, and what it would add.
     line: BTreeMap<(Duration, ChannelKey), Burden>,
     places: HashMap<ChannelKey, Duration>,
+    woken: HashSet<ChannelKey>,
     /// Whether some in the line may fit now.
     may_move: bool,
     /// When one last had its turn.
@@ -70,6 +71,7 @@ impl Lane {
 
     /// Puts the channel in line for an HTLC that came at a time and would add so much, or takes it out.
     pub fn line_up(&mut self, key: ChannelKey, waiting: Option<(Duration, Burden)>) {
+        self.woken.remove(&key);
         self.places.remove(&key).map(|since| self.line.remove(&(since, key)));
         if let Some((since, need)) = waiting {
             self.places.insert(key, since);
@@ -77,33 +79,28 @@ impl Lane {
         }
     }
 
-    /// Whether an HTLC that came at `since` and adds `need` leaves room for the oldest that would fit.
-    pub fn is_turn_of(
-        &self,
-        key: ChannelKey,
-        since: Duration,
-        need: Burden,
-        cover: &Cover,
-    ) -> bool {
-        let ahead = self.line.range(..(since, key)).filter(|((_, other), _)| *other != key);
-        let first = ahead.map(|(_, need)| *need).find(|need| cover.bears(*need));
-        first.is_none_or(|first| cover.bears(self.total + first + need))
-    }
-
-    /// Takes those out of the line for which there is room now, the oldest first.
+    /// Takes those out of the line for which there is room now, the oldest first. One that does not
+    /// fit holds up no other: what it waits for may be held for days.
     pub fn wake(&mut self, cover: &Cover, is_forced: bool) -> Vec<ChannelKey> {
         let (mut total, mut woken) = (self.total, Vec::new());
         if std::mem::take(&mut self.may_move) || is_forced {
-            for (&(_, key), &need) in self.line.iter().filter(|(_, need)| cover.bears(**need)) {
-                total = total + need;
-                if !cover.bears(total) {
-                    break;
+            for (&(_, key), &need) in &self.line {
+                if cover.bears(total + need) {
+                    total = total + need;
+                    woken.push(key);
                 }
-                woken.push(key);
             }
         }
         woken.iter().for_each(|key| self.line_up(*key, None));
+        self.woken.extend(&woken);
         woken
+    }
+
+    /// Notes that the channel has taken cover `now`.
+    pub fn note_admitted(&mut self, key: ChannelKey, now: Duration) {
+        if self.woken.remove(&key) {
+            self.moved_at = self.moved_at.max(now);
+        }
     }
 }
 
@@ -124,7 +121,6 @@ mod tests {
         }
         assert_eq!(lane.wake(&cover, true), []);
         lane.set(ChannelKey(1), &[]);
-        assert!(!lane.is_turn_of(ChannelKey(4), Duration::from_secs(10), need, &cover));
         assert_eq!(lane.wake(&cover, false), [ChannelKey(3)]);
     }
 }

@@ -97,6 +97,7 @@ impl Shard {
                 );
                 self.turn.output.halt = Some(crate::Stale { channel: key, reached, reason });
             }
+            Finding::Claimed(ids) => self.note_claimed(key, ids),
             Finding::Resolved => {
                 self.change(Item::Swept(key));
                 self.remove_if_finished(key);

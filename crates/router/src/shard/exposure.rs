@@ -35,6 +35,8 @@ pub(super) struct Exposures {
     full_since: HashMap<ChannelKey, Duration>,
     /// The forwards that have failed for want of funds, and when the last did.
     unfunded: (usize, Duration),
+    /// The incoming HTLCs of closed channels that the chain has settled, in order of id.
+    claimed: HashMap<ChannelKey, Vec<HtlcId>>,
     /// The wallet and the rate by which HTLCs were last judged.
     terms: Option<(Amount, FeeRate)>,
 }
@@ -52,7 +54,6 @@ pub(super) struct Gauge {
     key: ChannelKey,
     direction: Direction,
     exposure: Exposure,
-    cover: Cover,
     /// Whether the wallet may hold more than is known.
     is_stale: bool,
     directory: Arc<Directory>,
@@ -61,8 +62,6 @@ pub(super) struct Gauge {
     full_since: Duration,
     caught_up_at: Duration,
     has_waiting: bool,
-    /// Whether it has admitted one. The rest then go too, under the same signature.
-    has_turn: bool,
     /// When the first that waits for cover came, and what it would add.
     in_line: Option<(Duration, Burden)>,
     unfunded: usize,
@@ -83,26 +82,18 @@ impl Gauge {
         let from = since.max(self.full_since).max(backlog);
         let has_time = self.now < from + WAIT_FOR_ROOM;
         let may_clear = self.is_stale || [other, self.exposure.burden()] != [Burden::default(); 2];
-        let must_yield = || {
-            let needs_cover = self.exposure.needs_cover(amount) && !self.has_turn;
-            needs_cover && has_time && !lane.is_turn_of(self.key, since, need, &self.cover)
-        };
         match verdict {
-            Ok(()) if !must_yield() => {
+            Ok(()) => {
                 lane.set(self.key, &with);
-                self.has_turn |= self.exposure.needs_cover(amount);
-                if self.has_turn && since < self.now {
-                    lane.moved_at = lane.moved_at.max(self.now);
-                }
+                lane.note_admitted(self.key, self.now);
                 Admission::Go
             }
             Err(lack) if !(may_clear && has_time) => {
                 self.unfunded += usize::from(lack == Lack::Funds);
                 Admission::Fail
             }
-            _ => {
-                self.in_line =
-                    self.in_line.or((verdict != Err(Lack::Room)).then_some((since, need)));
+            Err(lack) => {
+                self.in_line = self.in_line.or((lack == Lack::Funds).then_some((since, need)));
                 self.has_waiting = true;
                 Admission::Wait
             }
@@ -144,6 +135,22 @@ impl Shard {
         if self.now.online < last + REPORTED_FOR { count } else { 0 }
     }
 
+    /// What the wallet needs to enforce this shard's HTLCs at `rate`.
+    pub fn htlc_fees(&self, rate: FeeRate) -> Amount {
+        let channels = self.state.links().map(|link| &link.channel);
+        channels.map(|it| reserve::for_channel(it, self.claimed(it.key()), rate)).sum()
+    }
+
+    /// A closed channel keeps its incoming HTLCs for good, also once they need no more cover.
+    pub(super) fn note_claimed(&mut self, key: ChannelKey, ids: Vec<HtlcId>) {
+        self.exposures.claimed.insert(key, ids);
+        self.exposures.changed.insert(key);
+    }
+
+    fn claimed(&self, key: ChannelKey) -> &[HtlcId] {
+        self.exposures.claimed.get(&key).map_or(&[], Vec::as_slice)
+    }
+
     /// Routes a locked-in HTLC, in this turn if its channel has room.
     pub(super) fn route_when_safe(&mut self, key: ChannelKey, id: HtlcId) {
         self.exposures.unrouted.entry(key).or_default().push_back((self.now.online, id));
@@ -152,9 +159,12 @@ impl Shard {
 
     /// Time passes, and other channels and the wallet change.
     pub(super) fn retry_unrouted(&mut self) {
-        let Exposures { changed, unrouted, full_since, .. } = &mut self.exposures;
+        let Exposures { changed, unrouted, full_since, claimed, .. } = &mut self.exposures;
+        claimed.retain(|key, _| self.state.link(*key).is_some());
         changed.extend(unrouted.keys());
-        full_since.retain(|key, _| self.queues.contains_key(key));
+        for (key, _) in full_since.extract_if(|key, _| !self.queues.contains_key(key)) {
+            self.directory.burdens.lock().lane(Direction::Outgoing).line_up(key, None);
+        }
         self.hand_on_cover(true);
     }
 
@@ -233,11 +243,13 @@ impl Shard {
         let terms = channel.map(|channel| (channel.terms().capacity, channel.dust_limit()));
         let (capacity, dust_limit) = terms.unwrap_or_default();
         let mut exposure = Exposure::new(capacity, dust_limit, &self.settings.limits, &self.chain);
-        let unrouted = self.exposures.unrouted.get(&key);
-        let waits = |htlc: &IncomingHtlc| {
-            unrouted.is_some_and(|all| all.binary_search_by_key(&htlc.id, |it| it.1).is_ok())
+        let (unrouted, claimed) = (self.exposures.unrouted.get(&key), self.claimed(key));
+        let is_left_out = |htlc: &IncomingHtlc| {
+            claimed.binary_search(&htlc.id).is_ok()
+                || unrouted.is_some_and(|all| all.binary_search_by_key(&htlc.id, |it| it.1).is_ok())
         };
-        let htlcs = channel.into_iter().flat_map(|channel| at_stake(channel, direction, waits));
+        let htlcs =
+            channel.into_iter().flat_map(|channel| at_stake(channel, direction, is_left_out));
         htlcs.for_each(|amount| exposure.add(amount));
         let full_since = match direction {
             Direction::Outgoing => self.exposures.full_since.get(&key).copied().unwrap_or(now),
@@ -247,14 +259,12 @@ impl Shard {
             key,
             direction,
             exposure,
-            cover: Cover::new(&self.settings.limits, &self.chain),
             is_stale: !self.chain.is_fresh,
             directory: self.directory.clone(),
             now,
             full_since,
             caught_up_at: self.scheduler.caught_up_at(),
             has_waiting: false,
-            has_turn: false,
             in_line: None,
             unfunded: 0,
         }
@@ -273,18 +283,18 @@ impl Shard {
     }
 }
 
-/// The channel's HTLCs that the node may have to claim on chain, but for incoming ones that `wait`.
+/// The channel's HTLCs that the node may have to claim on chain, but for some incoming ones.
 fn at_stake(
     channel: &Channel,
     direction: Direction,
-    waits: impl Fn(&IncomingHtlc) -> bool,
+    is_left_out: impl Fn(&IncomingHtlc) -> bool,
 ) -> Vec<Amount> {
     match direction {
         Direction::Outgoing => {
             channel.outgoing().filter(|it| !it.is_resolved()).map(|it| it.amount.floor()).collect()
         }
         Direction::Incoming => {
-            let routed = channel.incoming().filter(|it| is_at_stake(it) && !waits(it));
+            let routed = channel.incoming().filter(|it| is_at_stake(it) && !is_left_out(it));
             routed.map(|it| it.amount.floor()).collect()
         }
     }

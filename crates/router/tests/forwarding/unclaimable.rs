@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, FeeRate};
 use picket_channel::*;
-use picket_onchain::View;
+use picket_onchain::{Finding, View};
 use picket_router::Store;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -190,4 +190,27 @@ fn cover_that_comes_free_is_handed_on_at_once() {
     node.peers[PAYER].fulfil(0, payment(0, 0).preimage);
     node.settle();
     assert_eq!(node.peers[RECEIVER].received.len(), 1);
+}
+
+#[test]
+fn a_forward_that_fits_does_not_wait_behind_one_that_does_not() {
+    let mut node = hold_one(PAYER, 1, 290_000);
+    node.pay(payment(2, 100_000));
+    node.wait(2);
+    node.pay(Payment { scid: scid(PAYER), ..payment(4, 3_000) });
+    node.wait(1);
+    assert_eq!([PAYER, RECEIVER].map(|peer| node.peers[peer].received.len()), [2, 0]);
+}
+
+#[test]
+fn an_htlc_that_is_claimed_on_chain_needs_no_cover() {
+    let mut node = hold_one(RECEIVER, 1, 250_000);
+    let key = node.channel(PAYER).key();
+    node.turn(PAYER, |shard| shard.handle_finding(key, Finding::Spent));
+    node.peers[RECEIVER].fulfil(0, payment(0, 0).preimage);
+    node.settle();
+    let fees = |node: &Fixture| node.shards[PAYER].htlc_fees(FeeRate::from_sat_per_kwu(25_000));
+    assert_eq!(fees(&node).to_sat(), 78_050);
+    node.turn(PAYER, |shard| shard.handle_finding(key, Finding::Claimed(vec![HtlcId(0)])));
+    assert_eq!(fees(&node), Amount::ZERO);
 }
