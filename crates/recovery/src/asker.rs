@@ -12,7 +12,7 @@ use bitcoin::Network;
 use bitcoin::constants::ChainHash;
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs::ChannelReestablish;
-use picket_channel::{ChannelId, ChannelKey, Keys, encode, error};
+use picket_channel::{ChannelId, ChannelKey, Keys, Side, encode, error};
 use picket_log::{Gate, Held, Position};
 use picket_transport::{Endpoint, Event, Limits, Options};
 
@@ -25,47 +25,71 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// requests for a channel that had not confirmed when the connection began.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// What to send a peer.
+#[derive(Default)]
+struct Requests {
+    safe: Vec<Vec<u8>>,
+    /// The errors for channels that we funded. If Core Lightning has not had our `channel_ready`,
+    /// it forgets such a channel on an error, and then nobody has a commitment.
+    last_resorts: Vec<Vec<u8>>,
+}
+
+impl Requests {
+    fn add(&mut self, id: ChannelId, funder: Side, keys: &Keys) {
+        let [reestablish, error] = request(id, keys);
+        self.safe.push(reestablish);
+        match funder {
+            Side::Local => self.last_resorts.push(error),
+            Side::Remote => self.safe.push(error),
+        }
+    }
+}
+
 /// The requests for one peer, which go out one at a time. Core Lightning hangs up at each
-/// `channel_reestablish`, and drops all that came with it. So each connection goes on where the last
-/// one ended.
+/// `channel_reestablish`, and drops all that came with it. So each connection begins with the next
+/// request, and the last resorts go only on one that has outlived all the others.
 #[derive(Default)]
 struct Turns {
     requests: VecDeque<Vec<u8>>,
+    last_resorts: Vec<Vec<u8>>,
     asked_on_this_connection: usize,
     due: Option<Instant>,
 }
 
 impl Turns {
     fn connected(&mut self) {
+        if self.asked_on_this_connection > 0 {
+            self.requests.rotate_left(1);
+        }
         (self.asked_on_this_connection, self.due) = (0, None);
     }
 
     /// Takes the requests that are still wanted.
-    fn renew(&mut self, wanted: Vec<Vec<u8>>) {
-        let mut new: HashSet<_> = wanted.iter().cloned().collect();
+    fn renew(&mut self, Requests { safe, last_resorts }: Requests) {
+        let mut new: HashSet<_> = safe.iter().cloned().collect();
         let before = self.requests.len();
         self.requests.retain(|request| new.remove(request));
         if before != self.requests.len() || !new.is_empty() {
-            self.asked_on_this_connection = 0;
+            (self.asked_on_this_connection, self.last_resorts) = (0, last_resorts);
         }
-        self.requests.extend(wanted.into_iter().filter(|request| new.contains(request)));
+        self.requests.extend(safe.into_iter().filter(|request| new.contains(request)));
     }
 
     /// Whether the peer has had every request, and the time to act on them.
     fn is_ignored(&self, now: Instant) -> bool {
-        self.asked_on_this_connection == self.requests.len().max(1)
+        self.asked_on_this_connection == (self.requests.len() + self.last_resorts.len()).max(1)
             && self.due.is_some_and(|due| due + PATIENCE <= now)
     }
 
     fn next(&mut self, now: Instant) -> Option<Vec<u8>> {
-        let is_done = self.asked_on_this_connection == self.requests.len();
-        if is_done || self.due.is_some_and(|due| now < due) {
+        let asked = self.asked_on_this_connection;
+        let wait = if asked == self.requests.len() { PATIENCE } else { Duration::ZERO };
+        if self.due.is_some_and(|due| now < due + wait) {
             return None;
         }
-        self.asked_on_this_connection += 1;
-        self.due = Some(now + PAUSE);
-        self.requests.rotate_left(1);
-        self.requests.back().cloned()
+        let request = self.requests.iter().chain(&self.last_resorts).nth(asked)?.clone();
+        (self.asked_on_this_connection, self.due) = (asked + 1, Some(now + PAUSE));
+        Some(request)
     }
 }
 
@@ -123,10 +147,10 @@ fn serve(
     let (mut events, mut connected) = (Vec::new(), HashMap::new());
     loop {
         if let Some(wanted) = inbox.try_iter().last() {
-            let mut requests = HashMap::<_, Vec<_>>::new();
+            let mut requests = HashMap::<_, Requests>::new();
             for listed in wanted.iter().map(|key| &list.channels[key]) {
                 let id = ChannelId::of_funding(listed.terms.funding);
-                requests.entry(listed.peer.key()).or_default().extend(request(id, keys));
+                requests.entry(listed.peer.key()).or_default().add(id, listed.terms.funder, keys);
             }
             for (peer, turns) in &mut peers {
                 let was_idle = turns.requests.is_empty();
@@ -182,16 +206,32 @@ mod tests {
     }
 
     #[test]
+    fn an_error_for_a_channel_that_we_funded_waits_for_a_connection_that_outlives_the_rest() {
+        let (keys, ids) = (Keys::from_seed(&[1; 32]), [1, 2].map(|id| ChannelId([id; 32])));
+        let (mut requests, mut turns, now) =
+            (Requests::default(), Turns::default(), Instant::now());
+        ids.iter().for_each(|id| requests.add(*id, Side::Local, &keys));
+        turns.renew(requests);
+        let errors = ids.map(|id| request(id, &keys)[1].clone());
+        let mut errors_within = |seconds: u32| {
+            turns.connected();
+            let sent = (0..seconds).filter_map(|second| turns.next(now + second * PAUSE));
+            sent.filter(|message| errors.contains(message)).count()
+        };
+        assert_eq!([1, 1, 2, 3, 10, 30].map(&mut errors_within), [0, 0, 0, 0, 0, 2]);
+    }
+
+    #[test]
     fn a_peer_that_ignores_what_is_still_wanted_is_dialled_and_asked_again() {
         let (mut turns, now) = (Turns::default(), Instant::now());
-        turns.renew(vec![vec![1]]);
+        turns.renew(Requests { safe: vec![vec![1]], ..Requests::default() });
         assert_eq!(turns.next(now), Some(vec![1]));
-        turns.renew(vec![vec![1]]);
+        turns.renew(Requests { safe: vec![vec![1]], ..Requests::default() });
         let later = now + PAUSE + PATIENCE;
         assert_eq!([now + PAUSE, later].map(|at| turns.is_ignored(at)), [false, true]);
         turns.connected();
         assert_eq!(turns.next(later), Some(vec![1]));
-        turns.renew(Vec::new());
+        turns.renew(Requests::default());
         assert!(!turns.is_ignored(later + 2 * PATIENCE));
     }
 }
