@@ -103,7 +103,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "A setting or token in the files on {{ $labels.instance }} is not the cluster's."
+          summary: "A setting or token in the files on {{ $labels.instance }} is not the cluster's, or it cannot save its mark or backup."
       - alert: PicketLogLinesLost
         expr: increase(picket_log_lines_lost_total[10m]) > 0
         labels: { severity: warning }
