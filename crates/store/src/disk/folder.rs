@@ -155,17 +155,15 @@ impl Folder {
         outcome.map_err(|error| Trouble::reading("raft/log", error))
     }
 
-    pub(super) fn free_bytes(&self) -> io::Result<u64> {
+    /// A file system that does not count its space reports none at all.
+    pub(super) fn free_bytes(&self) -> io::Result<Option<u64>> {
         let space = statvfs(&self.store)?;
-        Ok(match space.blocks() {
-            // A file system that does not count its space reports none at all.
-            0 => u64::MAX,
-            _ => space.blocks_available().saturating_mul(space.fragment_size()),
-        })
+        let free_bytes = space.blocks_available().saturating_mul(space.fragment_size());
+        Ok((space.blocks() > 0).then_some(free_bytes))
     }
 
     pub(super) fn check_room(&self, bytes: u64) -> Result<(), Trouble> {
-        match (bytes + SPARE_BYTES).checked_sub(self.free_bytes()?) {
+        match self.free_bytes()?.and_then(|free| (bytes + SPARE_BYTES).checked_sub(free)) {
             Some(lacking @ 1..) => Err(Trouble::Full(lacking)),
             _ => Ok(()),
         }

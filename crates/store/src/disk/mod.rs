@@ -147,7 +147,7 @@ impl Disk {
         let mut saved = self.saved.lock();
         if image.at() > saved.at {
             self.replace_image(&mut saved, image, Pace::Leisurely)?;
-            self.log.trim(image.at(), self.folder.free_bytes()?)?;
+            self.log.trim(image.at(), self.folder.free_bytes()?.unwrap_or(0))?;
         }
         Ok(())
     }
