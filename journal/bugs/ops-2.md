@@ -11,7 +11,7 @@ Rank 2. Fixed.
 **Fix.** Before it joins, an instance refuses a folder whose store, whose new file `node/cluster`, or failing that whose list of
 channels is another's. It writes that file once the folder has its own store, or no mark.
 
-**Test.** `another_clusters_folder_is_refused`.
+**Test.** `another_clusters_folder_is_refused`, which calls the new check. Both cases of the script are right.
 
 **Cost.** One new file, which 0.5.0 ignores. A `node` folder of 0.5.0 with no list of channels and no store beside it cannot be
 told apart, and its mark is honoured.

@@ -11,6 +11,6 @@ Rank 2. Fixed.
 **Fix.** `picket status` names the host. The runbook has a mark moved away only on a host that ran on the old data. No command
 overrules a mark: it may be the only evidence against an old store.
 
-**Test.** `every_host_names_the_one_whose_mark_the_store_lacks`.
+**Test.** `every_host_names_the_one_whose_mark_the_store_lacks`, which calls the new code. The script is right.
 
 **Cost.** None. The operator still has to move that mark.

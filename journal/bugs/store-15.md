@@ -8,9 +8,11 @@ Rank 2. Partly fixed.
 
 **Cause.** A slow disk began no new file before it had 512 MB, whatever room was left.
 
-**Fix.** With less than 2 GB free, each snapshot begins a new file and frees the dead ones.
+**Fix.** With less than 2 GB free, or on a file system that does not say, each snapshot begins a new file and frees the dead ones.
 
-**Test.** `a_slow_disk_keeps_dead_log_only_while_it_has_ample_room`, whose first case is the old behaviour. The script is still wrong on a busy machine.
+**Test.** `a_slow_disk_keeps_dead_log_only_while_it_has_ample_room`, whose first case is the old behaviour. The script is still wrong, at a load average of 136. Dead files
+are now freed, but two periods of live log (156 MB) and an image that a backlog had swollen to 59 MB filled its 220 MB. The first fix
+took the lab's file system, which counts no space, for an ample one.
 
 **Cost.** On such a disk, appends wait for three syncs after each snapshot. The log still takes about 130 MB. A volume that is
 already full needs 16 MB freed.

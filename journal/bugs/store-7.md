@@ -15,5 +15,5 @@ Rank 1. Fixed.
 **Test.** `a_member_that_cannot_load_its_disk_is_not_taken_for_one_that_is_off` and
 `a_frozen_host_that_only_the_other_reaches_is_not_taken_for_one_that_is_off`, seen to fail on 0.5.0. Both scripts are right.
 
-**Cost.** An order takes 0.5 s. There is one new call between members, `/v2/reach`. While the other member runs 0.5.0 it cannot be
+**Cost.** An order takes 1 s (see disks 1). There is one new call between members, `/v2/reach`. While the other member runs 0.5.0 it cannot be
 asked, and only this host's probe counts, or a wait during a rolling upgrade could not be ended.

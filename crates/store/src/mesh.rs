@@ -55,13 +55,7 @@ async fn obey(
     let status =
         || report.lock().status.clone().ok_or(refuse("this member has not loaded its disk"));
     let before = status()?;
-    if let [heard] = before.hears[..]
-        && before.waiting.is_some()
-    {
-        let [heard, missing] = [heard, before.id.third(heard)].map(|id| HostId::ALL[id.index()]);
-        let outcome = missing::check_is_off(&config, &client, missing, heard).await;
-        outcome.map_err(|refusal| refuse(&refusal))?;
-    }
+    missing::check_is_off(&config, &client, &before).await.map_err(|refusal| refuse(&refusal))?;
     let now = status()?;
     if (now.hears, now.waiting) != (before.hears, before.waiting) {
         return Err(refuse("this member's state changed meanwhile"));

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use picket_config::{Config, HostId, Service};
+use picket_kv::Status;
 use picket_mesh::{Client, Error};
 use tokio::net::TcpStream;
 use tokio::select;
@@ -17,13 +18,11 @@ const PROBE_WITHIN: Duration = Duration::from_millis(500);
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
-/// Says why not, if this host or the `other` reaches the member of `missing`, or cannot tell.
-pub async fn check_is_off(
-    config: &Config,
-    client: &Client,
-    missing: HostId,
-    other: HostId,
-) -> Result<(), String> {
+/// Says why not, if a member with this `status` waits beside one other, and either host reaches the
+/// third or cannot tell.
+pub async fn check_is_off(config: &Config, client: &Client, status: &Status) -> Result<(), String> {
+    let (&[heard], Some(_)) = (&status.hears[..], status.waiting) else { return Ok(()) };
+    let [other, missing] = [heard, status.id.third(heard)].map(|id| HostId::ALL[id.index()]);
     let address = config.address(other, Service::StoreMesh);
     let asked = client.post_json(address, REACH_PATH, &missing, ANSWER_WITHIN);
     let reached_from = match tokio::join!(is_in_reach(config, missing), asked) {

@@ -10,6 +10,8 @@ use rand::seq::IndexedRandom;
 use crate::disk::founded;
 use crate::{Event, Quorum, ms};
 
+const OVERRIDDEN: &str = "overrides in a new store";
+
 /// How a member's process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
@@ -115,11 +117,14 @@ impl Quorum {
     pub(crate) fn end_wait_of_new_store(&mut self) {
         let all = || MemberId::ALL.into_iter().filter_map(|id| self.status(id));
         let waits = |it: &Status| it.waiting == Some(Waiting::DataMissing) && it.hears.len() == 2;
+        // A power loss can undo an override before those two have been written to.
+        let is_repeat = self.marks.contains_key(OVERRIDDEN);
+        let is_unwritten = |it: &Status| it.term <= 1 || (is_repeat && it.revision.0 <= 1);
         if self.hosts.iter().filter(|host| host.has_forgotten).count() == 1
-            && all().filter(|it| it.term <= 1).count() == 2
-            && all().filter(waits).count() >= 2
+            && all().filter(is_unwritten).count() >= 2
+            && all().filter(waits).count() >= if is_repeat { 1 } else { 2 }
         {
-            self.mark("overrides in a new store");
+            self.mark(OVERRIDDEN);
             MemberId::ALL.into_iter().for_each(|id| _ = self.order(id, Order::AcceptDataLoss));
         }
     }
