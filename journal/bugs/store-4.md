@@ -23,3 +23,6 @@ goes on checking every write. No format or message changes.
 **Wrong guesses.** Judging by the last entry and not the term would also wait after power losses in the first election. The model
 first lost a write when a disk that was half rebuilt lost power and a second was emptied; that is the stated limit of two disks
 that go back unnoticed, so this search begins with both emptied.
+
+That wait stopped 22 of 4,000 seeds of the store's simulation until it gave the override. Its first override was also given while the
+best disk was out of reach, which lost a write in one seed of 40,000, as it may. With all three in reach, 40,000 seeds are clean.

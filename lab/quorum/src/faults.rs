@@ -116,11 +116,14 @@ impl Quorum {
     /// that were wiped and founded again. So the store waits for an override, which must lose nothing.
     pub(crate) fn end_wait_of_new_store(&mut self) {
         let all = || MemberId::ALL.into_iter().filter_map(|id| self.status(id));
-        let waits = |it: &Status| it.waiting == Some(Waiting::DataMissing) && it.hears.len() == 2;
+        let waits = |it: &Status| it.waiting == Some(Waiting::DataMissing);
+        // An override that does not see the best disk would indeed lose writes.
+        let hears_all = |it: &Status| it.hears.len() == 2 && (it.waiting.is_none() || waits(it));
         // A power loss can undo an override before those two have been written to.
         let is_repeat = self.marks.contains_key(OVERRIDDEN);
         let is_unwritten = |it: &Status| it.term <= 1 || (is_repeat && it.revision.0 <= 1);
         if self.hosts.iter().filter(|host| host.has_forgotten).count() == 1
+            && all().filter(hears_all).count() == 3
             && all().filter(is_unwritten).count() >= 2
             && all().filter(waits).count() >= if is_repeat { 1 } else { 2 }
         {
