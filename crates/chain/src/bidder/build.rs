@@ -95,8 +95,8 @@ impl<'a> Bidder<'a> {
         // A child takes no other claim's coin. Alone it may not replace anything, as it adds an
         // unconfirmed input (BIP 125, rule 2), and with its parent only under narrow rules.
         let others = self.purse.held().take(if claim.parent.is_none() { MAX_COINS } else { 0 });
-        let others = others.map(|coin| (coin, self.purse.spenders(&coin.outpoint).next()));
-        let mut candidates = at_hand.iter().map(|coin| (*coin, None)).chain(others);
+        let others = others.map(|coin| (coin, self.purse.spenders(&coin.outpoint).collect()));
+        let mut candidates = at_hand.iter().map(|coin| (*coin, Vec::new())).chain(others);
         let fee_at = |rate, plan: &Plan| self.fee(claim, rate, plan.coins.len(), 1, &plan.rivals);
         let rate_of = |plan: &Plan| self.rate_paid(claim, plan.fee, plan.coins.len(), 1);
         let mut best = None;
@@ -108,15 +108,17 @@ impl<'a> Bidder<'a> {
             } else if fee_at(self.market.floor, &plan) <= most {
                 best = [plan.clone()].into_iter().chain(best).max_by_key(rate_of);
             }
-            let with = |(coin, holder): (&'a Input, Option<Txid>)| {
+            let with = |(coin, holders): (&'a Input, Vec<Txid>)| {
                 let is_taken = plan.coins.iter().any(|taken| taken.outpoint == coin.outpoint);
                 if is_taken || reserve::once_spent(coin.value, rate) == Amount::ZERO {
                     return None;
                 }
                 let mut next = Plan { spare: plan.spare + coin.value, ..plan.clone() };
                 next.coins.push(coin);
-                let holder = holder.filter(|txid| next.replaces.insert(*txid));
-                next.rivals.extend(holder.filter(|txid| !self.purse.attempt(txid).is_kept_out));
+                // No mempool has two spends of one coin, so outbidding the dearest will do.
+                let holders = holders.into_iter().filter(|txid| next.replaces.insert(*txid));
+                let standing = holders.filter(|txid| !self.purse.attempt(txid).is_kept_out);
+                next.rivals.extend(standing.max_by_key(|txid| self.purse.attempt(txid).fee));
                 (fee_at(FeeRate::ZERO, &next) <= claim.limit()).then_some(next)
             };
             let may_grow = most < claim.limit() && plan.coins.len() < MAX_COINS;

@@ -46,6 +46,8 @@ pub(super) struct Purse<'a> {
     /// Those of attempts that the pass has not come to yet, the least urgent first. Taking any other
     /// would send its claim to take the next one's, and so on down the line.
     held: BTreeMap<(Reverse<usize>, OutPoint), &'a Input>,
+    /// Where each of those is filed.
+    turns: HashMap<OutPoint, usize>,
     live: HashMap<Txid, Live>,
     /// The children of rival parents share coins, as only one of them can confirm.
     spenders: HashMap<OutPoint, Vec<Txid>>,
@@ -73,6 +75,7 @@ impl<'a> Purse<'a> {
             coins: coins.iter().map(|coin| (coin.outpoint, coin)).collect(),
             free: coins.iter().map(|coin| (place(coin), coin)).collect(),
             held: BTreeMap::new(),
+            turns: HashMap::new(),
             live: HashMap::new(),
             spenders: HashMap::new(),
             children: HashMap::new(),
@@ -103,22 +106,7 @@ impl<'a> Purse<'a> {
         is_replaceable: bool,
     ) {
         let (tx, inputs) = (attempt.tx(), Vec::from_iter(attempt.inputs()));
-        for outpoint in &inputs {
-            let spenders = self.spenders.entry(*outpoint).or_default();
-            if let Some(coin) = self.coins.get(outpoint) {
-                self.free.remove(&place(coin));
-                match spenders.first() {
-                    Some(other) => {
-                        _ = self.held.remove(&(Reverse(self.live[other].turn), *outpoint))
-                    }
-                    None if is_replaceable => {
-                        _ = self.held.insert((Reverse(usize::MAX), *outpoint), coin)
-                    }
-                    None => {}
-                }
-            }
-            spenders.push(txid);
-        }
+        inputs.iter().for_each(|outpoint| self.spenders.entry(*outpoint).or_default().push(txid));
         let parent = match &attempt.package[..] {
             [parent, _] => Some(id_of(parent)),
             _ => attempt.is_split().then(|| (OutPoint::null(), None)),
@@ -139,6 +127,25 @@ impl<'a> Purse<'a> {
             is_protected: false,
         };
         self.live.insert(txid, live);
+        attempt.inputs().for_each(|outpoint| self.file(outpoint));
+    }
+
+    /// Files a coin as free, as held or as neither, by all the attempts that spend it now.
+    fn file(&mut self, outpoint: OutPoint) {
+        let Some(&coin) = self.coins.get(&outpoint) else { return };
+        self.free.remove(&place(coin));
+        self.turns.remove(&outpoint).map(|turn| self.held.remove(&(Reverse(turn), outpoint)));
+        let holders = || self.spenders(&outpoint).map(|txid| &self.live[&txid]);
+        let may_be_taken = holders().all(|live| live.is_replaceable && !live.is_protected);
+        let turn = holders().map(|live| live.turn).min();
+        match turn {
+            None => _ = self.free.insert(place(coin), coin),
+            Some(turn) if may_be_taken => {
+                self.turns.insert(outpoint, turn);
+                self.held.insert((Reverse(turn), outpoint), coin);
+            }
+            Some(_) => {}
+        }
     }
 
     pub fn remove(&mut self, txid: &Txid) {
@@ -147,12 +154,8 @@ impl<'a> Purse<'a> {
         siblings.into_iter().for_each(|all| all.retain(|other| other != txid));
         for outpoint in &live.inputs {
             live.bid.inspect(|bid| self.note_bid(*outpoint, *bid));
-            let spenders = self.spenders.entry(*outpoint).or_default();
-            spenders.retain(|other| other != txid);
-            if let Some(coin) = self.coins.get(outpoint).filter(|_| spenders.is_empty()) {
-                self.held.remove(&(Reverse(live.turn), coin.outpoint));
-                self.free.insert(place(coin), coin);
-            }
+            self.spenders.entry(*outpoint).or_default().retain(|other| other != txid);
+            self.file(*outpoint);
         }
     }
 
@@ -164,12 +167,8 @@ impl<'a> Purse<'a> {
     pub fn schedule(&mut self, claim: &Claim, turn: usize) {
         for txid in self.attempts_for(claim) {
             let live = self.live.get_mut(&txid).expect("it is live");
-            let before = live.turn;
-            live.turn = before.min(turn);
-            for outpoint in &live.inputs {
-                let coin = self.held.remove(&(Reverse(before), *outpoint));
-                self.held.extend(coin.map(|coin| ((Reverse(live.turn), *outpoint), coin)));
-            }
+            live.turn = live.turn.min(turn);
+            live.inputs.clone().into_iter().for_each(|outpoint| self.file(outpoint));
         }
     }
 
@@ -180,10 +179,10 @@ impl<'a> Purse<'a> {
             if !std::mem::replace(&mut live.is_protected, true) {
                 self.expected += live.change;
                 for coin in live.inputs.iter().filter_map(|outpoint| self.coins.get(outpoint)) {
-                    self.held.remove(&(Reverse(live.turn), coin.outpoint));
                     let was_counted = coin.value >= self.smallest;
                     self.expected = self.expected.saturating_sub(was_counted.into());
                 }
+                live.inputs.clone().into_iter().for_each(|outpoint| self.file(outpoint));
             }
         }
     }

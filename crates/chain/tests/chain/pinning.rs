@@ -247,3 +247,31 @@ fn our_commitment_is_raised_with_the_only_coin_while_another_source_holds_the_pe
         assert_eq!(world.spender(world.funding).unwrap().tx, with_miners);
     }
 }
+
+#[test]
+fn an_urgent_claim_takes_the_coin_that_two_commitments_children_share() {
+    let mut world = World::open(false);
+    let (funding, theirs) = (world.funding, world.commitment_of(PEER));
+    world.open_others(1, Amount::from_sat(4_000_000));
+    let payment = world.lock_in(US, 1_500_000, 20);
+    world.hosts[PEER].crash();
+    world.hosts[US].force_close();
+    let commitment = world.confirm(world.channel(US).terms().funding);
+
+    assert_eq!(world.chain.broadcast(vec![theirs]).unwrap(), [Ok(())]);
+    world.chain.set_service(1, Service::CutOff).unwrap();
+    world.chain.set_room(Room { mempool: Weight::ZERO, ..Room::default() }).unwrap();
+    world.chain.set_room(Room::default()).unwrap();
+    world.set_fees(1, 150, 6);
+    world.mine(4);
+    world.select(crate::host::KEY);
+    world.hosts[US].force_close();
+    (0..2).for_each(|_| world.block());
+    assert_eq!(world.hosts[US].service().purse().unwrap().unconfirmed.len(), 2);
+
+    // That channel is not worth this rate, so both children stay as they are.
+    world.set_fees(1, 150, 150);
+    world.mine_to(payment.expiry);
+    world.confirm_by([World::output(&commitment, 1_500_000)], payment.expiry.plus(2));
+    assert!(!world.is_mined(funding));
+}
