@@ -40,6 +40,10 @@ pub const PRICING: [&str; 3] = [
     "/picket.Operator/SetFees",
 ];
 
+/// Changes that do not wait for the store to have room.
+pub const URGENT: [&str; 3] =
+    ["/picket.Operator/Handover", "/picket.Operator/CloseChannel", "/picket.Operator/Vouch"];
+
 impl Call {
     pub fn is_read(self) -> bool {
         matches!(self, Self::Status | Self::Read | Self::Stream)

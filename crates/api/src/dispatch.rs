@@ -19,7 +19,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use crate::access::{Access, Call, TOKEN_HEADER, Tokens};
+use crate::access::{Access, Call, TOKEN_HEADER, Tokens, URGENT};
 use crate::books::actions::Begun;
 use crate::budget::Budget;
 use crate::instance::Instance;
@@ -174,7 +174,10 @@ impl Dispatcher {
             if stamp.zip(head).is_some_and(|(stamp, head)| stamp.has_expired(head)) {
                 return Err(unstarted("the call reached the active instance too late"));
             }
-            if call == Call::Status || self.instance.is_serving(&status) {
+            let is_serving = self.instance.is_serving(&status);
+            if is_serving && self.lacks_room_for(call, parts.uri.path()) {
+                obstacle = "the store has no room for changes; raise `store.quota_mb`".into();
+            } else if call == Call::Status || is_serving {
                 if call == Call::Set && turn.is_none() {
                     continue;
                 }
@@ -235,6 +238,14 @@ impl Dispatcher {
             }
             sleep(LOOK_AGAIN_AFTER).await;
         }
+    }
+
+    /// Whatever is logged then takes a checkpoint's room, and stands ahead of any claim.
+    fn lacks_room_for(&self, call: Call, path: &str) -> bool {
+        let active = self.instance.attached.get();
+        !call.is_read()
+            && !URGENT.contains(&path)
+            && active.is_some_and(|active| active.node.accounts().is_pressed_for_room())
     }
 
     /// Waits until a copy with this stamp would be refused, so that it cannot undo the caller's next change.

@@ -23,6 +23,8 @@ pub trait Accounts: Send + Sync {
     fn blocks(&self) -> Result<Vec<Block>, Failure>;
     /// The wallet's coins and unconfirmed transactions.
     fn purse(&self) -> Result<Purse, Failure>;
+    /// Whether the store's room is needed for what is under way.
+    fn is_pressed_for_room(&self) -> bool;
     /// Appends `entry` to the log, and never blocks.
     fn remember(&self, entry: Entry);
     /// Waits a while for all that has been appended to commit.

@@ -20,15 +20,23 @@ use crate::fixture::{Cluster, HOSTILE, Scripted, scid};
 pub struct Records {
     lines: Vec<Line>,
     wallet_msat: i64,
-    entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
+    pub is_pressed_for_room: bool,
     failures: Vec<Failed>,
     events: broadcast::Sender<Arc<[Observed]>>,
 }
 
 impl Default for Records {
     fn default() -> Self {
-        let (lines, wallet_msat, entries, failures) = Default::default();
-        Self { lines, wallet_msat, entries, failures, events: broadcast::Sender::new(4) }
+        let (lines, wallet_msat, entries, failures, is_pressed_for_room) = Default::default();
+        Self {
+            lines,
+            wallet_msat,
+            entries,
+            is_pressed_for_room,
+            failures,
+            events: broadcast::Sender::new(4),
+        }
     }
 }
 
@@ -46,6 +54,10 @@ impl Accounts for Scripted {
 
     fn purse(&self) -> Result<Purse, Failure> {
         Ok(Purse { height: Height(0), coins: Vec::new(), unconfirmed: Vec::new() })
+    }
+
+    fn is_pressed_for_room(&self) -> bool {
+        self.1.lock().accounts.is_pressed_for_room
     }
 
     fn remember(&self, entry: Entry) {

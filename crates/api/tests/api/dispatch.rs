@@ -215,3 +215,23 @@ fn twelve_thousand_calls_cost_the_node_one_snapshot_a_second() {
     assert!(snapshots <= started.elapsed().as_secs() + 1, "{snapshots} snapshots");
     println!("12,000 calls through a standby took {:?}", started.elapsed());
 }
+
+#[test]
+fn a_change_logs_nothing_until_the_store_has_room_and_reads_go_on() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let change = PolicyUpdateRequest { global: true, time_lock_delta: 80, ..Default::default() };
+    for host in [0, 1] {
+        let logged = cluster.world.lock().accounts.entries.len();
+        cluster.world.lock().accounts.is_pressed_for_room = true;
+        let mut lnd = LightningClient::new(cluster.connect(host, cluster.admin_token()));
+        cluster.wait(lnd.get_info(GetInfoRequest {})).unwrap();
+        let make_room = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            let accounts = &mut cluster.world.lock().accounts;
+            accounts.is_pressed_for_room = false;
+            assert_eq!(accounts.entries.len(), logged);
+        };
+        let both = async { tokio::join!(lnd.update_channel_policy(change.clone()), make_room).0 };
+        cluster.wait(both).unwrap();
+    }
+}

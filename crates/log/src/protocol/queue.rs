@@ -39,6 +39,7 @@ pub(crate) struct Queue {
     pub leave: Option<Leave>,
     stream: BytesMut,
     taken: Position,
+    last_taken_bytes: usize,
     marks: VecDeque<Position>,
     finish: Option<Finish>,
     pub(super) size: LogSize,
@@ -136,12 +137,20 @@ impl Queue {
         self.state_bytes.unwrap_or(self.size.image_bytes)
     }
 
+    /// At most what has been appended and is not yet in the store's size.
+    fn unstored_bytes(&self) -> u64 {
+        (self.waiting_bytes() + if self.is_writing { self.last_taken_bytes } else { 0 }) as u64
+    }
+
     pub fn is_pressed_for_room(&self) -> bool {
         let is_in_checkpoint =
             self.checkpoint.strong_count() > 0 || self.finish.is_some() || self.needs_checkpoint();
-        let bytes = self.waiting_bytes() as u64;
-        let is_pressed =
-            |room: Room| !room.fits(bytes) || is_in_checkpoint && room.is_needed_for_images(bytes);
+        let (bytes, image_bytes) = (self.unstored_bytes(), self.next_image_bytes());
+        // With nothing waiting, input is read until the store turns it down and is known to be full.
+        let is_pressed = |room: Room| {
+            self.has_work() && !room.fits(bytes)
+                || is_in_checkpoint && room.is_needed_for_images(bytes, image_bytes)
+        };
         self.is_full || self.room.is_some_and(is_pressed)
     }
 
@@ -165,7 +174,7 @@ impl Queue {
         let is_due = |room: Room| {
             let has_shrunk = self.next_image_bytes() < image_bytes / 2;
             let image_bytes = if has_shrunk { self.next_image_bytes() } else { image_bytes };
-            room.fits(self.next_image_bytes())
+            room.fits(self.unstored_bytes() + self.next_image_bytes())
                 && since_start_bytes > limit_bytes.min(room.longest_log_bytes(image_bytes))
         };
         self.finish.is_none() && self.room.map_or(since_start_bytes > limit_bytes, is_due)
@@ -188,7 +197,7 @@ impl Queue {
         let next_mark = self.marks.front().copied().unwrap_or(self.tail());
         let to = next_mark.min(Position(from.0 + limit_bytes as u64));
         let bytes = self.stream.split_to((to.0 - from.0) as usize);
-        self.taken = to;
+        (self.taken, self.last_taken_bytes) = (to, bytes.len());
         self.hurried &= !self.stream.is_empty();
         let finishes = self.finish.take_if(|finish| finish.mark <= from && finish.end <= to);
         Piece { from, to, bytes, begins_checkpoint, finishes }
@@ -269,8 +278,28 @@ mod tests {
         let mut queue = Queue { room: room(30, 32), ..Queue::default() };
         queue.push(&vec![0; 1_000_000]);
         assert!(!queue.is_pressed_for_room());
+        queue.take(500_000);
+        queue.is_writing = true;
         queue.push(&vec![0; 50_000]);
         assert!(queue.is_pressed_for_room());
+    }
+
+    #[test]
+    fn a_store_with_no_room_takes_input_until_it_has_turned_some_down() {
+        let mut queue = Queue { room: room(32, 32), ..Queue::default() };
+        assert!(!queue.is_pressed_for_room());
+        queue.push(b"record");
+        assert!(queue.is_pressed_for_room());
+    }
+
+    #[test]
+    fn a_large_image_has_the_store_to_itself_from_the_start() {
+        let size = LogSize { since_start_bytes: 13 << 20, image_bytes: 1 << 20 };
+        for (state_mb, is_pressed) in [(4, false), (8, true)] {
+            let state_bytes = Some(state_mb << 20);
+            let queue = Queue { size, room: room(13, 32), state_bytes, ..Queue::default() };
+            assert_eq!((queue.needs_checkpoint(), queue.is_pressed_for_room()), (true, is_pressed));
+        }
     }
 
     #[test]

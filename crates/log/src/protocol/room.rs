@@ -2,7 +2,7 @@
 //!
 //! | Up to | Takes |
 //! |---|---|
-//! | 1/2 | Peers' messages while a checkpoint is due or being written |
+//! | 1/2, or less for a large state | Peers' messages and operators' changes while a checkpoint is due or being written |
 //! | 7/8 | New payments |
 //! | 31/32 | All other records: settlements, on-chain work and checkpoints |
 //! | All but 16 KiB | What an on-chain broadcast waits for |
@@ -38,10 +38,11 @@ impl Room {
             || image_bytes > self.quota_bytes / 4
     }
 
-    /// Whether a checkpoint needs all that is left once so many more bytes are in. The other half
-    /// of the quota holds the largest image twice, since a takeover may abandon one.
-    pub(super) fn is_needed_for_images(self, bytes: u64) -> bool {
-        self.size_bytes + bytes > self.quota_bytes / 2
+    /// Whether a checkpoint needs all that is left once so many more bytes are in. That must hold
+    /// the image twice, since a takeover may abandon one, and its size is only an estimate.
+    pub(super) fn is_needed_for_images(self, bytes: u64, image_bytes: u64) -> bool {
+        let needed_bytes = (self.quota_bytes / 2).max(self.quota_bytes / 8 + 2 * image_bytes);
+        self.size_bytes + bytes + needed_bytes > self.quota_bytes
     }
 
     /// So many bytes of images can stand ahead of a claim, and leave it most of its room.

@@ -36,6 +36,10 @@ impl Accounts for Ties {
         self.committed(async { purse })
     }
 
+    fn is_pressed_for_room(&self) -> bool {
+        self.active().journal.log.is_pressed_for_room()
+    }
+
     fn remember(&self, entry: Entry) {
         self.active().journal.append_with(Record::default(), vec![entry]);
     }
