@@ -4,6 +4,9 @@ One file for each design decision: the problem, the options with their numbers, 
 Figures here are those that a decision was made on, often from a busy machine. Current ones are in
 [docs/performance.md](../docs/performance.md).
 
+[`bugs/`](bugs) has one file for each bug that was worked on or found since 0.5.0: who found it, its cause, its fix and its test. Rank 1 loses
+data or money, or acts on stale state. Rank 2 stops the node, fails accepted payments or answers wrongly. Rank 3 breaks a smaller promise.
+
 ## The baseline
 
 The first commit on which `first-run.toml` passed is `3e76d9a`, tagged `baseline`. One run of each, on

@@ -22,6 +22,8 @@ checkpoint went on queueing images, and the first claim took them all into the r
 **A first attempt** measured only each second, and held input back only once a checkpoint had begun. It passed the script,
 but 7,000 payments at once filled a store of 16 MB in under a second.
 
+A tester then broke it in two more ways: [disks 2](disks-2.md).
+
 **Not taken.** The exact sum that the review gives needs the size of an image that is still changing. A fixed half needs
 no such figure. The history's image is still one record, of up to 33 MB while a host is away.
 
