@@ -24,11 +24,11 @@ but 7,000 payments at once filled a store of 16 MB in under a second.
 
 A tester then broke it in two more ways: [disks 2](disks-2.md).
 
-**Not taken.** The exact sum that the review gives needs the size of an image that is still changing. A fixed half needs
+**Not taken.** An exact sum of what is stored, waiting and yet to come needs the size of an image that is still changing. A fixed half needs
 no such figure. The history's image is still one record, of up to 33 MB while a host is away.
 
 **Test.** Three tests in `crates/log/src/protocol/queue.rs`, and `bursts_of_held_payments_leave_a_small_store_room_to_settle_them`
 in the lab, which fails with 0.5.0. The script is right, also with `--chain`.
 
 **Cost.** In a store over half full, forwarding pauses for as long as each checkpoint takes. The default quota is never
-that full at the brief's load.
+that full at 400 payments a second.

@@ -10,7 +10,7 @@ use rand::Rng;
 use crate::disk::{Medium, leave_unread};
 use crate::history::{AUDITOR, trail};
 use crate::network::Link;
-use crate::{Disk, Event, News, Quorum, Stop, ms};
+use crate::{Disk, Event, News, OVERRIDES, Quorum, Stop, ms};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ProcessId {
@@ -163,7 +163,8 @@ impl Quorum {
                 }
                 Effect::Damaged(damage) => {
                     // Only an override leads to that, and the process then keeps the disk.
-                    self.history.require(damage == Damage::Forked, &damage.to_string());
+                    let is_due = damage == Damage::Forked && self.marks.contains_key(OVERRIDES);
+                    self.history.require(is_due, &damage.to_string());
                     self.damage.push((id, damage));
                     return self.stop_regardless(id, Stop::Crash, Disk::Wiped, ms(10));
                 }

@@ -24,6 +24,9 @@ use self::history::History;
 use self::host::{Host, ProcessId};
 use self::network::{Network, Packet};
 
+/// The mark of each override that a member has accepted.
+const OVERRIDES: &str = "overrides";
+
 /// Something that the store's clients or an auditor can see.
 #[derive(Debug)]
 pub enum News {
@@ -149,6 +152,9 @@ impl Quorum {
     pub fn order(&mut self, id: MemberId, order: Order) -> Result<(), &'static str> {
         let process = self.hosts[id.index()].process.as_mut().ok_or("it is not running")?;
         let outcome = process.member.handle_order(order);
+        if order == Order::AcceptDataLoss && outcome.is_ok() {
+            self.mark(OVERRIDES);
+        }
         self.carry_out(id);
         outcome
     }

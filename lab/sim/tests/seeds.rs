@@ -35,6 +35,10 @@ fn the_log_keeps_its_promises_and_the_runs_reach_its_rare_branches() {
 fn the_members_keep_every_write_alone_and_under_the_log() {
     for (workload, seeds) in [(Workload::Store, 5_000), (Workload::Together, 600)] {
         let coverage = pass(workload, seeds);
+        // About one seed in 200 loses a disk before the new store's first election has reached all.
+        let overrides =
+            coverage.counts.get("overrides in a new store").copied().unwrap_or_default();
+        assert!(overrides <= seeds / 50, "the store needed {overrides} overrides");
         let doubts = coverage.counts.contains_key("takeovers with only disks to go by");
         assert!(doubts || matches!(workload, Workload::Store));
         for branch in [
