@@ -1,7 +1,11 @@
 //! A node of two shards between a payer and a receiver, moved one step at a time.
 
+mod mishaps;
+mod opening;
 mod own;
 mod resuming;
+
+pub use opening::halved;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -86,6 +90,8 @@ pub struct Peer {
     /// The hash of each HTLC that was locked in here.
     pub received: Vec<PaymentHash>,
     pub outcomes: Vec<Outcome>,
+    /// Every message that it has read.
+    pub heard: Vec<Vec<u8>>,
     /// Answer no HTLC.
     pub holds: bool,
     /// Fail with a reason of this many bytes.
@@ -139,6 +145,7 @@ impl Peer {
     }
 
     fn receive(&mut self, bytes: &[u8]) {
+        self.heard.push(bytes.to_vec());
         let Ok(message) = decode(bytes) else { return };
         self.act(|peer, env, effects| match (&mut peer.channel, &mut peer.opening) {
             (Some(channel), _) => channel.handle(env, message, effects).unwrap(),
@@ -188,6 +195,12 @@ impl Fixture {
     }
 
     pub fn with_peers(limits: [Limits; 2], change: impl FnOnce(&mut Settings)) -> Self {
+        let mut this = Self::without_channels(limits, change);
+        [PAYER, RECEIVER].into_iter().for_each(|index| this.open_as_usual(index));
+        this
+    }
+
+    pub fn without_channels(limits: [Limits; 2], change: impl FnOnce(&mut Settings)) -> Self {
         let mut settings = Settings {
             keys: Keys::from_seed(&[0; 32]),
             limits: Limits::uniform(),
@@ -217,6 +230,7 @@ impl Fixture {
             memo: None,
             received: Vec::new(),
             outcomes: Vec::new(),
+            heard: Vec::new(),
             holds: false,
             failure_bytes: None,
         };
@@ -236,22 +250,6 @@ impl Fixture {
             rng: ChaCha20Rng::seed_from_u64(1),
         };
         this.take_over();
-        let node = this.settings.keys.node_id();
-        for index in [PAYER, RECEIVER] {
-            this.connect(index);
-            let push = (CAPACITY / 2).into();
-            let proposal = Proposal { capacity: CAPACITY, push, public: false };
-            this.peers[index].act(|peer, env, effects| {
-                peer.opening = Opening::propose(env, ChannelKey(1), node, proposal, effects).ok();
-            });
-            this.settle();
-            let key = this.key(index);
-            this.turn(index, |shard| shard.handle_finding(key, Finding::Confirmed(scid(index))));
-            this.peers[index].act(|peer, env, effects| {
-                peer.channel.as_mut().unwrap().funding_confirmed(env, scid(index), effects);
-            });
-            this.settle();
-        }
         this
     }
 

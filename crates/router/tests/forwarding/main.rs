@@ -7,6 +7,7 @@ mod endings;
 mod exposure;
 mod fixture;
 mod hostile;
+mod known_bugs;
 mod own;
 mod proposals;
 mod queries;

@@ -1,0 +1,197 @@
+//! Payments that fail, or wait, when they should not.
+
+use std::time::Duration;
+
+use picket_channel::*;
+use picket_history::Reason;
+use picket_onchain::Finding;
+use picket_router::{HtlcStep, Policy};
+
+use super::with_payer_alone;
+use crate::fixture::*;
+
+/// Why each forward failed.
+fn reasons(node: &Fixture) -> Vec<Reason> {
+    let reason = |step| match step {
+        HtlcStep::Failed(_, _, reason) => Some(reason),
+        _ => None,
+    };
+    node.events.iter().filter_map(|event| reason(event.step)).collect()
+}
+
+/// So many forwards were paid, unless `bug` failed some, which it does for this `reason` alone.
+fn assert_paid(node: &Fixture, count: usize, reason: Reason, bug: &str) {
+    let reasons = reasons(node);
+    assert!(reasons.iter().all(|it| *it == reason), "{reasons:?}");
+    assert_eq!(node.ledger().len() + reasons.len(), count);
+    assert_eq!(reasons, [], "{bug}");
+}
+
+fn dust(number: u8) -> Payment {
+    Payment { amount: Msat(300_000), ..Payment::new(number) }
+}
+
+#[test]
+#[should_panic(expected = "known bug load 1")]
+fn dust_that_gathered_during_a_takeover_waits_for_room() {
+    let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
+    for half in 0..5 {
+        node.pay(dust(2 * half));
+        node.settle();
+    }
+    assert_eq!(node.ledger().len(), 5);
+    node.take_over();
+    (5..10).for_each(|half| node.pay(dust(2 * half)));
+    node.connect(RECEIVER);
+    node.connect(PAYER);
+    node.wait(9);
+    assert_paid(&node, 10, Reason::IncomingLimit, "known bug load 1");
+}
+
+#[test]
+#[should_panic(expected = "known bug load 2")]
+fn an_invoice_outlives_a_wall_clock_that_is_briefly_ahead() {
+    let (mut node, amount) = (Fixture::new(), Msat(6_000_000));
+    for (hours, bug) in [(0, "the clock was right"), (2, "known bug load 2")] {
+        let invoice = node.invoice(Some(amount));
+        node.wait_with_clock_ahead(2, Duration::from_secs(hours * 3600));
+        let hop = Hop { node: node.node_id(), scid: scid(PAYER), amount, expiry: TIP.plus(80) };
+        let secret = Some(invoice.secret);
+        let path = Path { hops: vec![hop], secret, total: amount, ..Path::default() };
+        node.offer(PAYER, invoice.hash, &path, |_| ());
+        node.settle();
+        let outcome = node.peers[PAYER].outcomes.pop().unwrap();
+        assert!(outcome == Outcome::Fulfilled(invoice.preimage), "{bug}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug clients 2")]
+fn a_forward_does_not_wait_long_behind_a_signature_that_gets_no_answer() {
+    let mut node = Fixture::new();
+    node.wait(20);
+    node.pay(Payment::new(2));
+    while !node.channel(RECEIVER).awaits_revocation() {
+        assert!(node.step());
+    }
+    node.overlook_messages(RECEIVER);
+    node.pay(Payment::new(4));
+    node.wait(30);
+    assert!(node.channel(RECEIVER).awaits_revocation() && node.peers[RECEIVER].received.is_empty());
+    assert_eq!(node.shards[RECEIVER].waiting_forwards() + reasons(&node).len(), 1);
+    assert_eq!(reasons(&node), [Reason::PeerOffline], "known bug clients 2");
+}
+
+#[test]
+#[should_panic(expected = "known bug peers 8")]
+fn an_old_policy_is_honoured_after_two_changes_in_a_row() {
+    let mut node = Fixture::new();
+    let (key, first) = (node.key(RECEIVER), Policy { base_msat: 2_000, ..POLICY });
+    node.turn(RECEIVER, |shard| shard.set_terms(key, Some(first), None));
+    node.pay(Payment::new(2));
+    node.wait(1);
+    assert_eq!(node.ledger().len(), 1);
+    let second = Policy { rate_ppm: 500, ..first };
+    node.turn(RECEIVER, |shard| shard.set_terms(key, Some(second), None));
+    node.pay(Payment::new(4));
+    node.wait(1);
+    assert_paid(&node, 2, Reason::FeeTooLow, "known bug peers 8");
+}
+
+#[test]
+#[should_panic(expected = "known bug parts 8")]
+fn a_forward_that_the_chain_did_not_decide_in_time_is_listed_as_on_chain() {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(2));
+    node.settle();
+    node.hang_up(RECEIVER);
+    let tip = Height(node.channel(PAYER).incoming().next().unwrap().expiry.0 - 3);
+    (0..2).for_each(|shard| node.turn(shard, |shard| shard.set_chain(view(tip, true))));
+    node.wait(11);
+    assert!(node.channel(RECEIVER).is_closed() && reasons(&node).len() == 1);
+    assert_eq!(reasons(&node), [Reason::OnChain], "known bug parts 8");
+}
+
+#[test]
+#[should_panic(expected = "known bug chain 17")]
+fn a_channel_that_takes_a_reorganised_ones_id_forwards() {
+    let mut node = Fixture::without_channels([Limits::uniform(), Limits::uniform()], |_| ());
+    node.open_by_peer(PAYER, halved());
+    node.confirm(PAYER, scid(RECEIVER));
+    let moved = node.key(PAYER);
+    node.hang_up(PAYER);
+    node.turn(PAYER, |shard| shard.handle_finding(moved, Finding::FundingLost));
+    assert!(node.channel(PAYER).is_closed());
+    node.open_as_usual(RECEIVER);
+    node.turn(PAYER, |shard| shard.handle_finding(moved, Finding::Resolved));
+    assert_eq!(node.shards[PAYER].state().links().len(), 0);
+    node.open_as_usual(PAYER);
+    node.pay(Payment { scid: node.channel(RECEIVER).alias(), ..Payment::new(2) });
+    node.settle();
+    assert_eq!(node.ledger().len(), 1);
+    node.pay(Payment::new(4));
+    node.settle();
+    assert_paid(&node, 2, Reason::UnknownChannel, "known bug chain 17");
+}
+
+#[test]
+#[should_panic(expected = "known bug record 9")]
+fn forwards_that_waited_for_the_chain_also_wait_for_a_slot() {
+    let receivers = Limits { max_htlcs: Some(1), ..Limits::uniform() };
+    let mut node = Fixture::with_peers([Limits::uniform(), receivers], |_| ());
+    node.wait(20);
+    node.turn(RECEIVER, |shard| shard.set_chain(view(TIP, false)));
+    [2, 4].into_iter().for_each(|number| node.pay(Payment::new(number)));
+    node.wait(18);
+    assert_eq!(node.shards[RECEIVER].waiting_forwards(), 2);
+    node.turn(RECEIVER, |shard| shard.set_chain(view(TIP, true)));
+    node.wait(5);
+    assert_paid(&node, 2, Reason::NoSlot, "known bug record 9");
+}
+
+#[test]
+#[should_panic(expected = "known bug record 3")]
+fn a_takeovers_wait_holds_for_a_peer_whose_resumed_connection_was_already_dead() {
+    let mut node = Fixture::new();
+    assert_eq!(node.take_over_resuming(), [true, true]);
+    // The peer left during the outage, so its host answers the successor with a reset.
+    node.hang_up(RECEIVER);
+    node.pay(Payment::new(2));
+    node.wait(26);
+    node.connect(RECEIVER);
+    node.settle();
+    assert_paid(&node, 1, Reason::PeerOffline, "known bug record 3");
+}
+
+#[test]
+#[should_panic(expected = "known bug peers 14")]
+fn a_funder_that_starts_under_its_reserve_can_be_paid_dust() {
+    let mut node = with_payer_alone();
+    let push = (CAPACITY - CAPACITY / 100).into();
+    node.open_by_peer(RECEIVER, Proposal { push, ..halved() });
+    node.confirm(RECEIVER, scid(RECEIVER));
+    assert_eq!(node.channel(RECEIVER).balances().local, push);
+    node.pay(dust(2));
+    node.settle();
+    assert_paid(&node, 1, Reason::NoBalance, "known bug peers 14");
+}
+
+/// LND, as funder, may at the same moment spend all but the fee of one more HTLC at twice the rate.
+/// That pays for eight of ours, and it force-closes over more.
+#[test]
+#[should_panic(expected = "known bug resume 4")]
+fn a_burst_under_one_signature_stays_within_the_funders_fee_buffer() {
+    let mut node = Fixture::new();
+    node.hang_up(RECEIVER);
+    (0..20).for_each(|half| node.pay(Payment::new(2 * half)));
+    node.settle();
+    node.connect(RECEIVER);
+    while !node.channel(RECEIVER).awaits_revocation() {
+        assert!(node.step());
+    }
+    let burst = node.channel(RECEIVER).outgoing().len();
+    node.wait(5);
+    assert_eq!(node.ledger().len(), 20);
+    assert!(burst <= 8, "known bug resume 4: {burst} HTLCs under one signature");
+}
