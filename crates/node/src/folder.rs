@@ -10,7 +10,7 @@ use picket_config::Config;
 /// Names the cluster whose folder it is. Releases up to 0.5.0 neither write nor read it.
 const OWNER: &str = "cluster";
 
-/// The data folder is not this host's. Its mark would tell the others that their store is old.
+/// The data folder is not this cluster's. Its mark would tell the others that their store is old.
 #[derive(Debug)]
 pub struct Foreign(String);
 
@@ -22,9 +22,9 @@ impl std::fmt::Display for Foreign {
 
 impl std::error::Error for Foreign {}
 
-/// Refuses a data folder that is known to be another's, and names the owner in one that is ours.
+/// Refuses a data folder that is known to be another cluster's, and names the owner in one that is ours.
 pub fn check_owner(config: &Config) -> Result<(), Foreign> {
-    picket_store::check_owner(config).map_err(|error| Foreign(error.to_string()))?;
+    picket_store::check_cluster(config).map_err(|error| Foreign(error.to_string()))?;
     let (folder, ours) = (config.node_dir(), config.cluster.id.as_str());
     // The name is there twice, so that a damaged file is not taken for another cluster's.
     let stamp = fs::read_to_string(folder.join(OWNER)).unwrap_or_default();

@@ -15,7 +15,7 @@ mod report;
 mod sealed;
 
 pub use command::{Args, run};
-pub use disk::{check_owner, found, init, is_founded};
+pub use disk::{check_cluster, found, init, is_founded};
 pub use log_access::store_options;
 pub use mesh::{report_of, reports};
 pub use picket_kv::Waiting;

@@ -7,7 +7,7 @@ use std::{io, thread};
 use anyhow::{Context, Result, bail, ensure};
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use nix::sys::statvfs::statvfs;
-use picket_config::Config;
+use picket_config::{Config, HostId};
 use picket_consensus::Image;
 use picket_kv::Pair;
 
@@ -60,9 +60,10 @@ pub fn found(
     write().with_context(|| format!("cannot write {} (under `data_dir`)", folder.raft().display()))
 }
 
-/// Fails if this host's folder holds another host's store, another cluster's or a later release's.
-pub fn check_owner(config: &Config) -> Result<()> {
-    Folder::of(config).check_owner()
+/// Fails if this host's folder holds another cluster's store, or a later release's.
+pub fn check_cluster(config: &Config) -> Result<()> {
+    let is_of = |host| Folder::as_of(config, host).check_owner().is_ok();
+    if HostId::ALL.into_iter().any(is_of) { Ok(()) } else { Folder::of(config).check_owner() }
 }
 
 /// Whether this host's disk was founded, or was since built from the others.
@@ -79,7 +80,11 @@ pub struct Folder {
 
 impl Folder {
     pub fn of(config: &Config) -> Self {
-        let owner = format!("cluster {}, {}", config.cluster.id, config.host);
+        Self::as_of(config, config.host)
+    }
+
+    fn as_of(config: &Config, host: HostId) -> Self {
+        let owner = format!("cluster {}, {host}", config.cluster.id);
         Self { store: config.store_dir(), owner }
     }
 

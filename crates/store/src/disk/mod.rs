@@ -29,7 +29,7 @@ use std::{fs, thread};
 use parking_lot::Mutex;
 use picket_consensus::{Damage, Image, LogId, Stored, Write};
 
-pub use self::folder::{Folder, check_owner, found, init, is_founded};
+pub use self::folder::{Folder, check_cluster, found, init, is_founded};
 use self::image::Pace;
 use self::loading::{Tail, Unread};
 use self::log::{KINDS, Log};
