@@ -128,6 +128,10 @@ impl Record {
 
 #[cfg(test)]
 mod tests {
+    use picket_channel::Point;
+    use picket_router::Item;
+    use serde_json::{from_value, json};
+
     use super::*;
 
     fn flaps(tests: &str) -> bool {
@@ -144,5 +148,40 @@ mod tests {
         assert!(!flaps("..xxxxx..."));
         assert!(!flaps("..x....x.."));
         assert!(!flaps("xx..xx......"));
+    }
+
+    fn address(number: u8) -> SocketAddr {
+        ([192, 0, 2, number], 9735).into()
+    }
+
+    /// The peer with this number has announced its [`address`], where a dial may have worked.
+    fn add_peer(state: &mut State, number: u8, absent: bool, has_worked: bool) {
+        let announced = [address(number)];
+        let peer =
+            json!({ "ip_addresses": announced, "alias": "", "announced_at": 0, "absent": absent });
+        let worked = has_worked.then_some(address(number));
+        let reach = from_value(json!({ "worked": worked, "names": [] })).unwrap();
+        state.apply(Item::ReachedPeer(Point([number; 33]), from_value(peer).unwrap(), reach));
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug fence 3")]
+    fn peers_are_still_tried_when_all_count_as_away() {
+        let mut state = State::default();
+        add_peer(&mut state, 1, false, true);
+        assert_eq!(sample(&state).len(), 1);
+        add_peer(&mut state, 1, true, true);
+        assert_eq!(sample(&state).len(), 1, "known bug fence 3");
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug fence 7")]
+    fn low_ids_whose_addresses_never_worked_do_not_crowd_out_one_that_has() {
+        let mut state = State::default();
+        let is_tried = |state: &State| sample(state).iter().any(|(_, at)| *at == address(99));
+        add_peer(&mut state, 99, false, true);
+        assert!(is_tried(&state));
+        (0..TARGET_PEERS as u8).for_each(|number| add_peer(&mut state, number, false, false));
+        assert!(is_tried(&state), "known bug fence 7");
     }
 }

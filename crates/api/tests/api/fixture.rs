@@ -43,6 +43,9 @@ pub struct World {
     pub choices: Arc<Choices>,
     pub health: Health,
     pub offline: Option<Offline>,
+    /// Unlike the other ways to be offline, this parks nobody.
+    pub is_store_full: bool,
+    pub is_tip_stale: bool,
     /// The holder's clock, as its latest head gives it.
     pub renewed_ms: u64,
     pub stages: Vec<Stage>,
@@ -250,6 +253,7 @@ impl Member for Scripted {
             (true, Some(_)) => Role::Parked,
         };
         let (quorum, offline) = (world.offline.is_none(), world.offline.clone());
+        let offline = offline.or(world.is_store_full.then_some(Offline::StoreFull));
         let eligible = !world.out_of_reach.contains(&self.0);
         Status { role, head: Some(head), quorum, offline, eligible, ..Status::default() }
     }
@@ -362,8 +366,8 @@ impl Node for Scripted {
                 let connection = (channel.stage == Stage::Active).then_some((address, true));
                 (channel.peer, Peer { alias: HOSTILE.into(), connection, ..Peer::default() })
             };
-            let tip =
-                Tip { height: Height(500), hash: BlockHash::all_zeros(), unix_s: 1, healthy: true };
+            let healthy = !world.is_tip_stale;
+            let tip = Tip { height: Height(500), hash: BlockHash::all_zeros(), unix_s: 1, healthy };
             Snapshot {
                 node_id: node_id(0),
                 tip,

@@ -7,6 +7,7 @@ mod dispatch;
 mod fixture;
 mod graph;
 mod handover;
+mod known_bugs;
 mod lnd;
 mod paying;
 mod watch;

@@ -64,3 +64,19 @@ async fn listen(instance: Arc<Instance>, other: usize) {
         tokio::time::sleep(ASK_EVERY).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The default stands for a host that does not answer.
+    #[test]
+    #[should_panic(expected = "known bug store 11")]
+    fn two_short_disks_are_still_short_when_one_of_their_hosts_falls_silent() {
+        let disks = Disks::default();
+        (0..2).for_each(|other| disks.set(other, Space::Scarce));
+        assert_eq!(disks.of_quorum(), Space::Scarce);
+        disks.set(1, Condition::default().space);
+        assert_ne!(disks.of_quorum(), Space::Ample, "known bug store 11");
+    }
+}

@@ -57,3 +57,16 @@ impl Health {
         self.set_trouble(error.map(|error| format!("it could not follow the chain: {error:#}")));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known bug books 4")]
+    fn a_standby_whose_chain_source_has_never_answered_is_not_healthy() {
+        let health = Health::default();
+        health.note_probe(&Err(anyhow::anyhow!("connection refused")));
+        assert!(health.trouble().is_some(), "known bug books 4");
+    }
+}

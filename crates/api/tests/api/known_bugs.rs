@@ -1,0 +1,93 @@
+//! Bugs that are still open. Each test asserts what is right, and is expected to fail.
+
+use std::time::{Duration, Instant};
+
+use picket_api::model::Stage;
+use picket_api::proto::lnrpc::ForwardingHistoryResponse;
+use picket_api::proto::routerrpc::SendPaymentRequest;
+use picket_api::proto::routerrpc::router_client::RouterClient;
+use picket_config::HostId;
+use picket_history::Forward;
+
+use crate::fixture::*;
+
+/// Some fields of `ForwardingHistoryRequest` as today's LND has it.
+#[derive(prost::Message)]
+struct FilteredRequest {
+    #[prost(uint64, tag = "1")]
+    start_time: u64,
+    #[prost(uint64, repeated, tag = "6")]
+    incoming_chan_ids: Vec<u64>,
+}
+
+#[test]
+#[should_panic(expected = "known bug api 10")]
+fn a_filter_of_the_forwarding_history_is_applied_or_refused() {
+    let cluster = Cluster::start(&[Stage::Active; 2]);
+    let forward = |[incoming_scid, outgoing_scid]: [u64; 2]| Forward {
+        unix_ms: 5_000,
+        incoming_scid,
+        outgoing_scid,
+        amount_msat: 1_000,
+        fee_msat: 1,
+    };
+    cluster.world.lock().forwards = [[0, 1], [1, 0]].map(|ends| forward(ends.map(scid))).into();
+    let count = |incoming_chan_ids| {
+        let mut client = tonic::client::Grpc::new(cluster.connect(0, cluster.admin_token()));
+        let request = tonic::Request::new(FilteredRequest { start_time: 1, incoming_chan_ids });
+        let path = "/lnrpc.Lightning/ForwardingHistory".parse().unwrap();
+        let answer = cluster.wait(async {
+            client.ready().await.unwrap();
+            client.unary(request, path, tonic_prost::ProstCodec::default()).await
+        });
+        answer.map(|it: ForwardingHistoryResponse| it.forwarding_events.len())
+    };
+    assert_eq!(count(Vec::new()).unwrap(), 2);
+    let filtered = count(vec![scid(0)]);
+    assert!(matches!(filtered, Ok(1) | Err(_)), "known bug api 10: {filtered:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug books 6")]
+fn alerts_stay_in_the_metrics_while_the_node_is_slow_to_answer() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().alerts.push("the wallet is below its reserve".into());
+    let shows_alert = || cluster.get(0, "/metrics").1.contains("picket_alerts 1");
+    assert!((0..20).any(|_| shows_alert()));
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    // A measurement is reused for a while.
+    let (measured, began) = (cluster.world.lock().count("activity"), Instant::now());
+    while cluster.world.lock().count("activity") == measured {
+        assert!(began.elapsed() < Duration::from_secs(30), "the node is never asked again");
+        shows_alert();
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    assert!(shows_alert(), "known bug books 6");
+}
+
+#[test]
+#[should_panic(expected = "known bug books 8")]
+fn an_active_whose_store_is_full_is_not_ready() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().is_store_full = true;
+    let (code, text) = cluster.get(0, "/health/ready");
+    assert!(text.contains("the store is full"), "{text}");
+    assert_eq!(code, 503, "known bug books 8");
+}
+
+#[test]
+#[should_panic(expected = "known bug parts 6")]
+fn no_attempt_takes_its_expiry_from_a_stale_tip() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().is_tip_stale = true;
+    let (dest, payment_hash) = (node_id(1).0.to_vec(), vec![3; 32]);
+    let request = SendPaymentRequest { dest, payment_hash, amt: 1000, ..Default::default() };
+    let mut router = RouterClient::new(cluster.connect(0, cluster.admin_token()));
+    cluster.wait(router.send_payment_v2(request)).unwrap();
+    let began = Instant::now();
+    while cluster.world.lock().count("end") == 0 {
+        assert!(began.elapsed() < Duration::from_secs(90), "the search never ends");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(cluster.world.lock().count("send"), 0, "known bug parts 6");
+}

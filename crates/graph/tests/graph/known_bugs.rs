@@ -1,0 +1,68 @@
+//! Bugs that are still open. Each test asserts what is right, and is expected to fail.
+
+use std::time::Duration;
+
+use lightning::util::ser::Writeable;
+use picket_channel::{Fault, Height, Msat};
+use picket_graph::{Edge, Policy, Query};
+
+use crate::fixture::*;
+
+const AMOUNT: Msat = Msat(100_000_000);
+const TEMPORARY_CHANNEL_FAILURE: u16 = 0x1007;
+const FEE_INSUFFICIENT: u16 = 0x100c;
+
+fn now() -> Duration {
+    Duration::from_secs(unix_s().into())
+}
+
+fn edge(channel: u32, pair: [u32; 2], base_msat: u32) -> Edge {
+    let max_htlc = CAPACITY.into();
+    let policy = Policy { expiry_delta: 40, max_htlc, base_msat, ..Policy::default() };
+    Edge { pair: pair.map(id), scid: scid(channel), policy, inbound: (0, 0) }
+}
+
+fn query(target: u32, edges: [Edge; 2]) -> Query {
+    Query { edges: edges.into(), ..Query::new(id(US), id(target), AMOUNT, Height(1_000)) }
+}
+
+#[test]
+#[should_panic(expected = "known bug api 9")]
+fn an_inbound_discount_brings_a_route_within_the_fee_limit() {
+    let instance = Instance::new();
+    let discounted = Edge { inbound: (-950, 0), ..edge(0, [US, 1], 0) };
+    let query = query(2, [discounted, edge(1, [1, 2], 1_000)]);
+    let route = instance.network.find_route(&query, now()).unwrap();
+    assert_eq!(route.hops[0].amount - AMOUNT, Msat(50));
+    let limited = instance.network.find_route(&Query { fee_limit: Msat(100), ..query }, now());
+    assert!(limited.is_some(), "known bug api 9");
+}
+
+#[test]
+#[should_panic(expected = "known bug parts 3")]
+fn a_full_channel_does_not_rule_out_another_to_the_same_peer() {
+    let (instance, now) = (Instance::new(), now());
+    let query = query(1, [0, 1].map(|channel| edge(channel, [US, 1], 0)));
+    let first = instance.network.find_route(&query, now).unwrap();
+    let fault = Fault { from: Some(0), code: TEMPORARY_CHANNEL_FAILURE, data: Vec::new() };
+    instance.network.learn(&first.hops, &Err(fault), now);
+    let edges = query.edges.iter().copied().filter(|it| it.scid != first.hops[0].scid).collect();
+    let second = instance.network.find_route(&Query { edges, ..query }, now);
+    assert!(second.is_some(), "known bug parts 3");
+}
+
+#[test]
+#[should_panic(expected = "known bug clients 1")]
+fn a_hinted_channel_that_has_raised_its_fee_is_used_at_the_new_fee() {
+    let (instance, now) = (Instance::new(), now());
+    let hinted = |base_msat| query(2, [edge(0, [US, 1], 0), edge(1, [1, 2], base_msat)]);
+    assert!(instance.network.find_route(&hinted(2_000), now).is_some());
+    let first = instance.network.find_route(&hinted(1_000), now).unwrap();
+    let (mut listing, end) = (Listing::new(1, [1, 2]), usize::from(id(1) > id(2)));
+    listing.change(end, |it| (it.fee_base_msat, it.fee_proportional_millionths) = (2_000, 0));
+    let update = listing.updates[end].encode();
+    let data = [AMOUNT.0.encode(), (update.len() as u16).encode(), update].concat();
+    let fault = Fault { from: Some(1), code: FEE_INSUFFICIENT, data };
+    instance.network.learn(&first.hops, &Err(fault), now);
+    assert!(instance.network.find_route(&hinted(2_000), now).is_some(), "known bug clients 1");
+}
