@@ -22,7 +22,11 @@ checkpoint went on queueing images, and the first claim took them all into the r
 **A first attempt** measured only each second, and held input back only once a checkpoint had begun. It passed the script,
 but 7,000 payments at once filled a store of 16 MB in under a second.
 
-A tester then broke it in two more ways: [disks 2](disks-2.md).
+That test failed again later: one round of turns took in 8 MB of onions before anything was measured. Each shard now takes in one turn only
+its share of what the state may grow by (`one_turn_takes_no_more_onions_than_its_share_of_the_stores_room`). On two cores it then failed
+once more, by work that had been read and waited in line. That line now stands still during the pause too, and the share counts the log's room.
+
+A tester also broke it in two more ways: [disks 2](disks-2.md).
 
 **Not taken.** An exact sum of what is stored, waiting and yet to come needs the size of an image that is still changing. A fixed half needs
 no such figure. The history's image is still one record, of up to 33 MB while a host is away.

@@ -152,6 +152,11 @@ impl Log {
         self.0.queue.lock().image_ration_bytes()
     }
 
+    /// By how much the state may grow now, once the quota is known.
+    pub fn spare_state_bytes(&self) -> Option<usize> {
+        self.0.queue.lock().spare_state_bytes()
+    }
+
     /// Says how large the state is now, which a checkpoint must have room for.
     pub fn set_state_bytes(&self, bytes: u64) {
         self.0.queue.lock().state_bytes = Some(bytes);

@@ -5,7 +5,7 @@ use std::sync::mpsc::Receiver;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
-use picket_log::{Gate, GateState, Held, Position};
+use picket_log::{Gate, GateState, Held, Log, Position};
 use picket_router::{Connection, Now, Output, Shard, Store};
 use picket_transport::{ConnId, Endpoint, Event};
 use slotmap::{Key, KeyData};
@@ -55,8 +55,9 @@ impl Worker {
             self.active.journal.set_channel_bytes(self.active.workers.directory.state_bytes());
             self.shard.set_store(Store {
                 is_slow: log.is_store_slow(),
-                is_congested: log.is_congested(),
+                is_congested: must_wait(log),
                 is_short_of_room: log.is_short_of_room() || space >= Space::Scarce,
+                spare_bytes: log.spare_state_bytes(),
             });
             events.drain(..).for_each(|event| self.handle_event(event));
             while let Ok(task) = self.inbox.try_recv() {
@@ -88,8 +89,7 @@ impl Worker {
             looks.drain(..).for_each(|look| look(&self.shard));
 
             sleep(self.shard.shortest_turn().saturating_sub(self.last_turn.elapsed()));
-            let read = !self.active.journal.log.is_congested()
-                && !self.active.journal.log.is_pressed_for_room()
+            let read = !must_wait(&self.active.journal.log)
                 && !self.active.workers.are_backed_up()
                 && space != Space::Spent;
             self.endpoint.poll(
@@ -169,6 +169,11 @@ impl Worker {
             }
         }
     }
+}
+
+/// Whether the log can take no more work for now, be it new input or what waits in line.
+fn must_wait(log: &Log) -> bool {
+    log.is_congested() || log.is_pressed_for_room()
 }
 
 fn conn_id(connection: Connection) -> ConnId {

@@ -61,6 +61,8 @@ pub struct Store {
     pub is_congested: bool,
     /// It is nearly full. New forwards fail back, so that the rest is left for settling and claiming.
     pub is_short_of_room: bool,
+    /// By how much the state may grow, if that is known.
+    pub spare_bytes: Option<usize>,
 }
 
 impl Settings {

@@ -132,6 +132,10 @@ impl Queue {
         self.room.is_some_and(|room| room.is_short(self.next_image_bytes()))
     }
 
+    pub fn spare_state_bytes(&self) -> Option<usize> {
+        Some(self.room?.spare_state_bytes(self.unstored_bytes(), self.next_image_bytes()) as usize)
+    }
+
     /// The state may be several times as large as its last image, or a small part of it.
     fn next_image_bytes(&self) -> u64 {
         self.state_bytes.unwrap_or(self.size.image_bytes)
@@ -290,6 +294,15 @@ mod tests {
         assert!(!queue.is_pressed_for_room());
         queue.push(b"record");
         assert!(queue.is_pressed_for_room());
+    }
+
+    #[test]
+    fn the_state_may_grow_by_what_fits_in_the_log_and_in_two_images() {
+        for (size_mb, state_mb, spare_mb) in [(1, 1, 7), (14, 1, 4), (14, 7, 0), (9, 8, 0)] {
+            let state_bytes = Some(state_mb << 20);
+            let queue = Queue { room: room(size_mb, 32), state_bytes, ..Queue::default() };
+            assert_eq!(queue.spare_state_bytes(), Some(spare_mb << 20));
+        }
     }
 
     #[test]

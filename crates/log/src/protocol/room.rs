@@ -38,6 +38,14 @@ impl Room {
             || image_bytes > self.quota_bytes / 4
     }
 
+    /// By how much the state may grow once so many more bytes are in. Each byte of it must fit in
+    /// the log, and in both images.
+    pub(super) fn spare_state_bytes(self, bytes: u64, image_bytes: u64) -> u64 {
+        let taken_bytes = self.size_bytes + bytes + self.quota_bytes / 8 + 2 * image_bytes;
+        let spare_bytes = self.quota_bytes.saturating_sub(taken_bytes) / 3;
+        spare_bytes.min((self.quota_bytes / 4).saturating_sub(image_bytes))
+    }
+
     /// Whether a checkpoint needs all that is left once so many more bytes are in. That must hold
     /// the image twice, since a takeover may abandon one, and its size is only an estimate.
     pub(super) fn is_needed_for_images(self, bytes: u64, image_bytes: u64) -> bool {

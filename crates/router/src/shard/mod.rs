@@ -88,6 +88,8 @@ pub struct Shard {
     max_onions: usize,
     /// What this shard has logged since it last measured its state.
     unmeasured_bytes: usize,
+    /// How many more onions it may take until it next hears of the store.
+    spare_onions: usize,
     callers: Callers,
     receiving: Receiving,
     announcing: Announcing,
@@ -147,6 +149,7 @@ impl Shard {
             scheduler,
             max_onions: usize::MAX,
             unmeasured_bytes: 0,
+            spare_onions: usize::MAX,
             callers: Callers::new(),
             receiving: Receiving::default(),
             announcing: Announcing::default(),
@@ -208,6 +211,7 @@ impl Shard {
     /// Says how the store is keeping up.
     pub fn set_store(&mut self, store: Store) {
         self.scheduler.set_store(store);
+        self.share_out(store.spare_bytes);
     }
 
     /// Sets the time. Call it before each turn.
@@ -278,6 +282,8 @@ impl Shard {
     ) -> Option<T> {
         let max_onions = self.onion_limit();
         let link = self.state.links.get_mut(&key)?;
+        let max_onions =
+            max_onions.min(self.spare_onions.saturating_add(link.channel.incoming().len()));
         let mut effects = Effects::default();
         let (htlcs, was_closed) = (link.htlcs(), link.channel.is_closed());
         let env = Env { max_onions, ..self.settings.env(&self.chain) };
@@ -295,7 +301,10 @@ impl Shard {
         self.turn.changed.extend((!effects.events.is_empty()).then_some(peer));
         self.exposures.changed.extend((!effects.events.is_empty()).then_some(key));
         for event in effects.events {
-            if matches!(&event, Event::Accepted { added, .. } if !added.is_empty()) {
+            if let Event::Accepted { added, .. } = &event
+                && !added.is_empty()
+            {
+                self.spare_onions = self.spare_onions.saturating_sub(added.len());
                 self.directory.replays.lock().note(&link.channel, &event);
             }
             self.turn.record.push(&Item::Channel(key, event));

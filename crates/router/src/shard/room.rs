@@ -9,6 +9,8 @@ use super::Shard;
 
 /// About the images of a channel and of its peer.
 const CHANNEL_BYTES: usize = 1_300;
+/// About an onion and both of its HTLCs.
+const FORWARD_BYTES: usize = 1_700;
 const ONIONS_WHEN_CROWDED: usize = 8;
 /// The state is measured again whenever the node has logged about this fraction of its budget.
 const MEASURES_PER_BUDGET: usize = 32;
@@ -16,6 +18,13 @@ const MEASURES_PER_BUDGET: usize = 32;
 const MEASURE_EVERY_BYTES: usize = 64 << 10;
 
 impl Shard {
+    /// Takes this shard's share of what the state may grow by. One turn can bring an onion for every
+    /// slot of every channel, and all shards take their turns at once.
+    pub(super) fn share_out(&mut self, spare_bytes: Option<usize>) {
+        let onions = |bytes| bytes / self.directory.shards() / FORWARD_BYTES;
+        self.spare_onions = spare_bytes.map_or(usize::MAX, onions);
+    }
+
     /// A burst can fill a small store between two ticks.
     pub(super) fn note_logged(&mut self, bytes: usize) {
         self.unmeasured_bytes += bytes;
