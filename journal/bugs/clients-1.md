@@ -9,3 +9,5 @@ Rank 3. Open.
 **Cause.** `learn_update` drops an update for a channel that is not in the graph, hints are never amended, and the pair is then shunned for any amount.
 
 **No fix has been tried.** The update could be verified against the hint's node, and amend that hint.
+
+**Test.** The one that says `known bug clients 1` is expected to fail.

@@ -9,3 +9,5 @@ Rank 2. Open.
 **Cause.** A channel whose signature is unanswered counts as usable in `check_usable`, in its stage and in the search.
 
 **No fix has been tried.** After some seconds with no answer and no backlog, it could count as inactive.
+
+**Test.** The one that says `known bug clients 2` is expected to fail.

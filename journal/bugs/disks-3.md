@@ -9,3 +9,5 @@ Rank 3. Open.
 **Cause.** `check_one` in `crates/history/src/keeping.rs` finds one segment missing at a time, and fetches it before it looks at the next.
 
 **No fix has been tried.** It could look at all the files before it fetches any.
+
+**Test.** The one that says `known bug disks 3` is expected to fail.

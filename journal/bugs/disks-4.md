@@ -9,3 +9,5 @@ Rank 3. Open.
 **Cause.** `catalog_since` looks for an older entry only in sealed segments after the gap.
 
 **No fix has been tried.** It could look in the open part too.
+
+**Test.** The one that says `known bug disks 4` is expected to fail.

@@ -11,3 +11,5 @@ With 600 sat, which is not dust, none was.
 backlog under one signature.
 
 **No fix has been tried.** Such an HTLC could keep its route, and wait among the unrouted until earlier dust has ended.
+
+**Test.** The one that says `known bug load 1` is expected to fail.

@@ -9,3 +9,5 @@ Rank 2. Open.
 **Cause.** `review_invoices` logs a final cancellation on one reading of one host's wall clock.
 
 **No fix has been tried.** Refusing a payment by the clock is reversible, so the cancellation could wait for the monotonic clock or for a second host.
+
+**Test.** The one that says `known bug load 2` is expected to fail.
