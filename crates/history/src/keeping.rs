@@ -151,8 +151,8 @@ impl Archive {
         }
         self.kept.lock().sound.remove(&number);
         let (segment, began) = (found?.segment, Instant::now());
+        tracing::warn!(segment = number, "history segment missing or damaged; fetching");
         self.write(&segment)?;
-        tracing::warn!(segment = number, "fetched a history segment that was missing or damaged");
         sleep(rest_after(began.elapsed()));
         Ok(())
     }
