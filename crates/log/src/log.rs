@@ -1,7 +1,7 @@
 //! The application's side of an epoch.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -23,10 +23,23 @@ struct Shared {
     follows_stall: bool,
     gate: Gate,
     queue: Mutex<Queue>,
-    congested: AtomicBool,
+    gauges: Gauges,
     congested_from_bytes: usize,
     wake: Callback,
     ended: OnceLock<Ended>,
+}
+
+/// What workers ask at every turn. One that is preempted with the queue's lock holds up the lease.
+#[derive(Default)]
+struct Gauges {
+    congested: AtomicBool,
+    store_slow: AtomicBool,
+    short_of_room: AtomicBool,
+    pressed_for_room: AtomicBool,
+    /// Zero until the quota is known, and then one more than the figure.
+    spare_state_bytes: AtomicUsize,
+    /// As last given.
+    state_bytes: AtomicU64,
 }
 
 /// The mark at which a checkpoint began. Dropping it abandons the checkpoint.
@@ -47,7 +60,7 @@ impl Log {
             follows_stall,
             gate,
             queue: Mutex::default(),
-            congested: AtomicBool::new(false),
+            gauges: Gauges::default(),
             congested_from_bytes,
             wake,
             ended: OnceLock::new(),
@@ -58,7 +71,12 @@ impl Log {
         let mut queue = self.0.queue.lock();
         let result = action(&mut queue);
         let is_long = queue.waiting_bytes() >= self.0.congested_from_bytes;
-        self.0.congested.store(is_long || queue.is_full, SeqCst);
+        let gauges = &self.0.gauges;
+        gauges.congested.store(is_long || queue.is_full, SeqCst);
+        gauges.store_slow.store(queue.is_store_slow, Relaxed);
+        gauges.short_of_room.store(queue.is_short_of_room(), Relaxed);
+        gauges.pressed_for_room.store(queue.is_pressed_for_room(), Relaxed);
+        gauges.spare_state_bytes.store(queue.spare_state_bytes().map_or(0, |it| it + 1), Relaxed);
         result
     }
 
@@ -120,7 +138,7 @@ impl Log {
     /// Whether the store is falling behind, or full. Stop taking in work while it is: nothing else bounds
     /// the queue. The gate's subscribers are woken when it ends.
     pub fn is_congested(&self) -> bool {
-        self.0.congested.load(SeqCst)
+        self.0.gauges.congested.load(SeqCst)
     }
 
     /// Whether a whole batch waits already. More records then commit no sooner for being appended
@@ -131,19 +149,19 @@ impl Log {
 
     /// Whether a recent commit took too long for the usual lease.
     pub fn is_store_slow(&self) -> bool {
-        self.0.queue.lock().is_store_slow
+        self.0.gauges.store_slow.load(Relaxed)
     }
 
     /// Whether the store is nearly full. Take on nothing new while it is: the room that is left is
     /// for finishing what was begun, and for on-chain work.
     pub fn is_short_of_room(&self) -> bool {
-        self.0.queue.lock().is_short_of_room()
+        self.0.gauges.short_of_room.load(Relaxed)
     }
 
     /// Whether the room that is left is needed for what waits, or to finish a checkpoint. Read no
     /// input while it is.
     pub fn is_pressed_for_room(&self) -> bool {
-        self.0.queue.lock().is_pressed_for_room()
+        self.0.gauges.pressed_for_room.load(Relaxed)
     }
 
     /// While the log [is pressed for room](Self::is_pressed_for_room): the bytes of images to append
@@ -154,12 +172,15 @@ impl Log {
 
     /// By how much the state may grow now, once the quota is known.
     pub fn spare_state_bytes(&self) -> Option<usize> {
-        self.0.queue.lock().spare_state_bytes()
+        self.0.gauges.spare_state_bytes.load(Relaxed).checked_sub(1)
     }
 
     /// Says how large the state is now, which a checkpoint must have room for.
     pub fn set_state_bytes(&self, bytes: u64) {
-        self.0.queue.lock().state_bytes = Some(bytes);
+        let given = &self.0.gauges.state_bytes;
+        if given.swap(bytes, Relaxed) != bytes {
+            self.with_queue(|queue| queue.state_bytes = Some(given.load(Relaxed)));
+        }
     }
 
     /// Whether the log since its start has grown long for the size of the last checkpoint's images.
