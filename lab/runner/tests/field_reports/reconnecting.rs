@@ -22,6 +22,11 @@ fn peers_that_never_answer_do_not_hold_up_the_dials_to_the_others() {
         }
         let peers = setup.peers.len();
         let scenario = Scenario::start(setup);
+        // These peers called the node, so only their announcements say where to dial them.
+        scenario.eventually("every peer's announcement to be committed", || {
+            let known = scenario.ask(scenario.testbed.epochs().last()?.host, "peers").ok()?;
+            (known.iter().filter(|peer| peer["alias"] != "").count() == peers).then_some(())
+        });
         let living: Vec<usize> = (0..peers).step_by(peers / 6).collect();
         for peer in (0..peers).filter(|peer| !living.contains(peer)) {
             scenario.swarm.set_presence(PeerIndex(peer), Presence::Vanished);
