@@ -68,7 +68,10 @@ impl Worker {
                     }
                     Task::Job(job) => replies.push(job(&mut self.shard)),
                     Task::Look(look) => looks.push(look),
-                    Task::UplinkReturned => self.endpoint.uplink_returned(),
+                    Task::UplinkReturned => {
+                        self.endpoint.uplink_returned();
+                        self.shard.handle_uplink_returned();
+                    }
                 }
             }
             let is_loaded = self.shard.is_loaded();

@@ -1,6 +1,8 @@
 //! What shards tell each other about a payment. Mail is never logged: [`resume`](crate::resume)
 //! works out from the state whatever was still on its way.
 
+use std::time::Duration;
+
 use picket_channel::{ChannelKey, Height, NewHtlc, Outcome, PaymentHash, ShortChannelId, Source};
 use picket_history::Reason;
 
@@ -41,6 +43,8 @@ pub(crate) struct Forward {
     pub(crate) source_expiry: Height,
     /// The name by which the payer knows the outgoing channel.
     pub(crate) scid: ShortChannelId,
+    /// For how long it has waited for room on its incoming channel.
+    pub(crate) waited: Duration,
 }
 
 #[derive(Clone, Debug)]

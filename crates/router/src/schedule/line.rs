@@ -14,8 +14,6 @@ use crate::{Backlog, Store};
 
 /// A shard is behind once its first job has waited this long.
 pub(super) const BEHIND: Duration = Duration::from_millis(250);
-/// The payments of a backlog may go on ending for this long after the line has caught up.
-const AFTERMATH: Duration = Duration::from_secs(10);
 /// What a commitment costs by itself, in HTLCs.
 pub(super) const COMMITMENT_COST: usize = 4;
 const CROWD_JOBS: usize = 12;
@@ -40,8 +38,8 @@ pub(super) struct Line {
     /// The HTLCs on this shard's channels.
     pub(super) htlcs: usize,
     pub(super) store: Store,
-    /// When the shard was last behind or the store slow, or else the takeover.
-    behind_at: Duration,
+    /// When payments last piled up: in this line, on a slow store, in an outage or in the takeover.
+    pub(super) behind_at: Duration,
     /// This shard's share.
     backlog: Backlog,
     /// Every job, by its arrival.
@@ -121,11 +119,6 @@ impl Line {
         now.saturating_sub(self.arrivals.earliest().unwrap_or(now))
     }
 
-    /// Whether payments have lately piled up: in this line, on a slow store or during a takeover.
-    pub(super) fn was_behind(&self, now: Duration) -> bool {
-        now < self.behind_at + AFTERMATH
-    }
-
     pub(super) fn has_backlog(&self) -> bool {
         self.htlcs >= self.backlog.from_htlcs
     }
@@ -152,11 +145,6 @@ impl Line {
         let turn = self.ready.earliest().filter(|turn| *turn > self.now)?;
         let must_wait = self.unanswered.len() >= MOST_UNANSWERED && !self.store.is_slow;
         must_wait.then(|| self.unanswered.earliest().map_or(turn, |at| at.min(turn)))
-    }
-
-    /// When payments last piled up.
-    pub(super) fn behind_at(&self) -> Duration {
-        self.behind_at
     }
 
     fn is_held(&self) -> bool {
@@ -253,11 +241,12 @@ mod tests {
     }
 
     #[test]
-    fn a_long_wait_is_remembered_for_a_while() {
-        let (mut line, late) = (line(), 2 * AFTERMATH);
-        assert!(line.was_behind(START) && !line.was_behind(late));
-        turn(&mut line, 0, late);
+    fn a_long_wait_is_remembered() {
+        let (mut line, late) = (line(), 20 * SECOND);
+        assert_eq!(line.behind_at, START);
         assert_eq!(line.lag(late), late);
-        assert!(line.was_behind(late + AFTERMATH / 2) && !line.was_behind(late + AFTERMATH));
+        while !turn(&mut line, 0, late).is_empty() {}
+        turn(&mut line, 0, 2 * late);
+        assert_eq!(line.behind_at, late);
     }
 }

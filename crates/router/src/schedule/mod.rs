@@ -7,12 +7,13 @@ mod intake;
 mod line;
 mod order;
 mod pacing;
+mod wait;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use picket_channel::{ChannelKey, Work};
+use picket_channel::{ChannelKey, Direction, Work};
 use rand::Rng;
 
 pub(crate) use self::intake::Allowance;
@@ -20,6 +21,8 @@ use self::intake::Intake;
 pub(crate) use self::line::Job;
 use self::line::Line;
 use self::pacing::Pacing;
+use self::wait::Pace;
+pub(crate) use self::wait::{Wait, longest_wait};
 use crate::{Backlog, Store};
 
 /// One shard's scheduling policy. Times are those of [`Now::online`](crate::Now::online).
@@ -32,6 +35,7 @@ pub(crate) struct Scheduler {
     line: Line,
     pacing: Pacing,
     intake: Intake,
+    paces: HashMap<(ChannelKey, Direction), Pace>,
 }
 
 /// What the shard tells it.
@@ -45,6 +49,7 @@ impl Scheduler {
             line: Line::new(backlog, shards),
             pacing: Pacing::default(),
             intake: Intake::new(allowance, backlog.allowance, shards),
+            paces: HashMap::new(),
         }
     }
 
@@ -54,6 +59,16 @@ impl Scheduler {
 
     pub(crate) fn set_store(&mut self, store: Store) {
         self.line.store = store;
+    }
+
+    /// No forward can leave at this moment, or none could until now.
+    pub(crate) fn note_outage(&mut self) {
+        self.line.behind_at = self.now;
+    }
+
+    /// No forward waits for more than `longest`.
+    pub(crate) fn forget_waits(&mut self, longest: Duration) {
+        self.paces.retain(|_, pace| !pace.is_over(self.now, longest));
     }
 
     /// A second has passed.
@@ -131,6 +146,11 @@ impl Scheduler {
         self.intake.inherit(offers);
     }
 
+    /// A channel's line has been tried.
+    pub(crate) fn waited(&mut self, line: (ChannelKey, Direction), wait: Wait) {
+        self.paces.extend(wait.end().map(|pace| (line, pace)));
+    }
+
     pub(crate) fn disconnected(&mut self, key: ChannelKey) {
         self.checked.remove(&key);
         self.pacing.disconnected(key);
@@ -172,16 +192,15 @@ impl Scheduler {
         self.intake.ration(offers, self.line.lag(self.now), self.now, rng)
     }
 
-    /// Whether a forward may wait for room on a full channel. Behind a backlog the channel's HTLCs
-    /// are about to end. At other times they may be held for hours, and in overload more keep coming.
-    pub(crate) fn waits_for_room(&self) -> bool {
-        self.line.was_behind(self.now) && !self.intake.is_spent()
-    }
-
-    /// Behind a backlog, HTLCs end late for no fault of theirs. A wait for them to make room counts
-    /// from this time, except in overload.
-    pub(crate) fn caught_up_at(&self) -> Duration {
-        if self.intake.is_spent() { Duration::ZERO } else { self.line.behind_at() }
+    /// How long those in a channel's line may wait. Its peer was last away at `away_at`.
+    pub(crate) fn wait(
+        &self,
+        line: (ChannelKey, Direction),
+        away_at: Duration,
+        longest: Duration,
+    ) -> Wait {
+        let outage_at = (!self.intake.is_spent()).then(|| self.line.behind_at.max(away_at));
+        Wait::new(self.paces.get(&line).copied().unwrap_or_default(), self.now, longest, outage_at)
     }
 
     pub(crate) fn store(&self) -> Store {

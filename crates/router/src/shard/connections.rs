@@ -35,6 +35,7 @@ pub(super) struct Session {
     pub(super) connection: Connection,
     address: SocketAddr,
     inbound: bool,
+    began_at: Duration,
     backed_up: bool,
     pub(super) is_resumed: bool,
     /// What a peer with no channel has announced, to be logged if it opens one.
@@ -80,6 +81,7 @@ impl Shard {
             connection,
             address,
             inbound,
+            began_at: self.now.online,
             backed_up: false,
             is_resumed: false,
             reader: Reader::default(),
@@ -93,9 +95,7 @@ impl Shard {
     /// `peer`'s connection has ended, by this node's doing or not.
     pub fn handle_disconnected(&mut self, peer: NodeId, by_us: bool) {
         let Some(contact) = self.peers.contacts.get_mut(&peer) else { return };
-        if contact.session.take().is_none() {
-            return;
-        }
+        let Some(session) = contact.session.take() else { return };
         self.openings.abandon(peer);
         if contact.channels.is_empty() {
             self.peers.contacts.remove(&peer);
@@ -108,7 +108,26 @@ impl Shard {
         }
         let longest = self.settings.reconnect_wait;
         let wait = if by_us { longest } else { longest.min(WAIT_AFTER_HANG_UP) };
-        self.peers.awaited.insert(peer, self.now.online + wait);
+        // A resumed connection may have ended during the takeover, at which the clock began.
+        let at_least = if session.is_resumed { longest } else { Duration::ZERO };
+        self.peers.awaited.insert(peer, at_least.max(self.now.online + wait));
+    }
+
+    /// The node's own way to its peers was cut, and works again. Those that it lost meanwhile did
+    /// not hang up by themselves.
+    pub fn handle_uplink_returned(&mut self) {
+        self.scheduler.note_outage();
+        let until = self.now.online + self.settings.reconnect_wait;
+        self.peers.awaited.values_mut().for_each(|awaited| *awaited = until);
+    }
+
+    /// When payments last waited for `peer` to connect.
+    pub(super) fn away_at(&self, peer: NodeId) -> Duration {
+        match self.session(peer) {
+            Some(session) => session.began_at,
+            None if self.peers.awaited.contains_key(&peer) => self.now.online,
+            None => Duration::ZERO,
+        }
     }
 
     /// `peer` has fallen behind in reading, or caught up. It is offered nothing in between.

@@ -16,11 +16,9 @@ use picket_onchain::reserve;
 
 use super::Shard;
 use crate::mail::{Letter, Settle};
+use crate::schedule::{Wait, longest_wait};
 use crate::{Directory, State};
 
-const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
-/// A backlog lengthens that wait by so much at most.
-const LONGEST_BACKLOG: Duration = Duration::from_secs(30);
 const DIRECTIONS: [Direction; 2] = [Direction::Incoming, Direction::Outgoing];
 /// For how long a forward that failed for want of funds is reported.
 const REPORTED_FOR: Duration = Duration::from_secs(600);
@@ -31,8 +29,8 @@ pub(super) struct Exposures {
     pub(super) changed: BTreeSet<ChannelKey>,
     /// Incoming HTLCs that have not been routed, in order of id, each with the time at which it came.
     unrouted: BTreeMap<ChannelKey, VecDeque<(Duration, HtlcId)>>,
-    /// Since when forwards have been waiting for room on each outgoing channel.
-    full_since: HashMap<ChannelKey, Duration>,
+    /// The outgoing channels on which forwards have been waiting for room.
+    full: BTreeSet<ChannelKey>,
     /// The forwards that have failed for want of funds, and when the last did.
     unfunded: (usize, Duration),
     /// The incoming HTLCs of closed channels that the chain has settled, in order of id.
@@ -58,29 +56,44 @@ pub(super) struct Gauge {
     is_stale: bool,
     directory: Arc<Directory>,
     now: Duration,
-    /// An HTLC's wait is counted from this at the earliest.
-    full_since: Duration,
-    caught_up_at: Duration,
+    /// Only for incoming HTLCs, which cannot be declined. The channel itself limits those it offers.
+    dust: Option<Dust>,
+    pub(super) wait: Wait,
     has_waiting: bool,
     /// When the first that waits for cover came, and what it would add.
     in_line: Option<(Duration, Burden)>,
     unfunded: usize,
 }
 
+/// What a close of the channel would cost us in HTLCs with no output, whichever way they go.
+struct Dust {
+    below: Msat,
+    held: Msat,
+    most: Msat,
+}
+
+impl Dust {
+    fn of(&self, amount: Msat) -> Msat {
+        if amount < self.below { amount } else { Msat::ZERO }
+    }
+}
+
 impl Gauge {
     /// Judges an HTLC that came at `since`, and in the same step takes its cover. If it then goes on,
     /// [`add`](Self::add) it, or the cover is given back.
     pub(super) fn admit(&mut self, amount: Msat, since: Duration) -> Admission {
+        if let Some(dust) = &self.dust
+            && dust.of(amount) > dust.most.saturating_sub(dust.held)
+        {
+            let waits = amount <= dust.most && self.wait.for_room(since, Duration::ZERO);
+            return if waits { Admission::Wait } else { Admission::Fail };
+        }
         let mut burdens = self.directory.burdens.lock();
         let (lane, amount) = (burdens.lane(self.direction), amount.floor());
         lane.set(self.key, self.exposure.htlcs());
         let (other, with) = (lane.without(self.key), self.exposure.htlcs_with(amount));
         let (verdict, need) = (self.exposure.check(amount, other), lane.would_add(self.key, &with));
-        // A line that moves is a backlog too.
         let moved_at = if verdict == Err(Lack::Room) { Duration::ZERO } else { lane.moved_at };
-        let backlog = self.caught_up_at.max(moved_at).min(since + LONGEST_BACKLOG);
-        let from = since.max(self.full_since).max(backlog);
-        let has_time = self.now < from + WAIT_FOR_ROOM;
         let may_clear = self.is_stale || [other, self.exposure.burden()] != [Burden::default(); 2];
         match verdict {
             Ok(()) => {
@@ -88,7 +101,7 @@ impl Gauge {
                 lane.note_admitted(self.key, self.now);
                 Admission::Go
             }
-            Err(lack) if !(may_clear && has_time) => {
+            Err(lack) if !(may_clear && self.wait.for_room(since, moved_at)) => {
                 self.unfunded += usize::from(lack == Lack::Funds);
                 Admission::Fail
             }
@@ -100,8 +113,12 @@ impl Gauge {
         }
     }
 
-    pub(super) fn add(&mut self, amount: Msat) {
+    pub(super) fn add(&mut self, amount: Msat, since: Duration) {
         self.exposure.add(amount.floor());
+        if let Some(dust) = &mut self.dust {
+            dust.held += dust.of(amount);
+        }
+        self.wait.went(since);
     }
 
     fn publish(&self) {
@@ -120,8 +137,8 @@ impl Directory {
                 !it.is_settled() && !forwarded.contains(&Source { channel: key, htlc: it.id })
             };
             for direction in DIRECTIONS {
-                let mut htlcs = at_stake(channel, direction, waits);
-                htlcs.retain(|amount| *amount >= channel.dust_limit());
+                let htlcs = at_stake(channel, direction, waits).into_iter().map(Msat::floor);
+                let htlcs = Vec::from_iter(htlcs.filter(|amount| *amount >= channel.dust_limit()));
                 burdens.lane(direction).set(key, &htlcs);
             }
         }
@@ -159,10 +176,10 @@ impl Shard {
 
     /// Time passes, and other channels and the wallet change.
     pub(super) fn retry_unrouted(&mut self) {
-        let Exposures { changed, unrouted, full_since, claimed, .. } = &mut self.exposures;
+        let Exposures { changed, unrouted, full, claimed, .. } = &mut self.exposures;
         claimed.retain(|key, _| self.state.link(*key).is_some());
         changed.extend(unrouted.keys());
-        for (key, _) in full_since.extract_if(|key, _| !self.queues.contains_key(key)) {
+        for key in full.extract_if(.., |key| !self.queues.contains_key(key)) {
             self.directory.burdens.lock().lane(Direction::Outgoing).line_up(key, None);
         }
         self.hand_on_cover(true);
@@ -193,7 +210,7 @@ impl Shard {
                 |direction| self.directory.burdens.lock().lane(direction).set_rate(spike);
             DIRECTIONS.into_iter().for_each(set_rate);
             self.retry_unrouted();
-            self.scheduler.touch(self.exposures.full_since.keys().copied());
+            self.scheduler.touch(self.exposures.full.iter().copied());
         }
         let has_changes = !self.exposures.changed.is_empty();
         while let Some(key) = self.exposures.changed.pop_first() {
@@ -224,8 +241,8 @@ impl Shard {
         match gauge.admit(amount, *since) {
             Admission::Wait => return true,
             Admission::Go => {
-                gauge.add(amount);
-                self.route(gauge.key, id);
+                gauge.add(amount, *since);
+                self.route(gauge.key, id, self.now.online - *since);
             }
             Admission::Fail => {
                 let source = Source { channel: gauge.key, htlc: id };
@@ -250,11 +267,14 @@ impl Shard {
         };
         let htlcs =
             channel.into_iter().flat_map(|channel| at_stake(channel, direction, is_left_out));
-        htlcs.for_each(|amount| exposure.add(amount));
-        let full_since = match direction {
-            Direction::Outgoing => self.exposures.full_since.get(&key).copied().unwrap_or(now),
-            Direction::Incoming => Duration::ZERO,
-        };
+        let htlcs = Vec::from_iter(htlcs);
+        htlcs.iter().for_each(|amount| exposure.add(amount.floor()));
+        let dust = channel.filter(|_| direction == Direction::Incoming).map(|channel| {
+            let (below, offered) =
+                (dust_limit.into(), at_stake(channel, Direction::Outgoing, |_| false));
+            let held = htlcs.into_iter().chain(offered).filter(|amount| *amount < below).sum();
+            Dust { below, held, most: self.settings.limits.dust_for(capacity) }
+        });
         Gauge {
             key,
             direction,
@@ -262,20 +282,28 @@ impl Shard {
             is_stale: !self.chain.is_fresh,
             directory: self.directory.clone(),
             now,
-            full_since,
-            caught_up_at: self.scheduler.caught_up_at(),
+            dust,
+            wait: self.wait(key, direction),
             has_waiting: false,
             in_line: None,
             unfunded: 0,
         }
     }
 
+    /// How long HTLCs may wait for room on the channel.
+    pub(super) fn wait(&self, key: ChannelKey, direction: Direction) -> Wait {
+        let away_at = self.channel(key).map(|channel| self.away_at(channel.peer()));
+        let longest = longest_wait(self.settings.reconnect_wait);
+        self.scheduler.wait((key, direction), away_at.unwrap_or_default(), longest)
+    }
+
     /// Keeps what a gauge has found.
     pub(super) fn put_down(&mut self, gauge: Gauge) {
+        self.scheduler.waited((gauge.key, gauge.direction), gauge.wait);
         gauge.publish();
         self.directory.burdens.lock().lane(gauge.direction).line_up(gauge.key, gauge.in_line);
         if gauge.direction == Direction::Outgoing && gauge.has_waiting {
-            self.exposures.full_since.insert(gauge.key, gauge.full_since);
+            self.exposures.full.insert(gauge.key);
         }
         if gauge.unfunded > 0 {
             self.exposures.unfunded = (self.unfunded_forwards() + gauge.unfunded, gauge.now);
@@ -288,14 +316,14 @@ fn at_stake(
     channel: &Channel,
     direction: Direction,
     is_left_out: impl Fn(&IncomingHtlc) -> bool,
-) -> Vec<Amount> {
+) -> Vec<Msat> {
     match direction {
         Direction::Outgoing => {
-            channel.outgoing().filter(|it| !it.is_resolved()).map(|it| it.amount.floor()).collect()
+            channel.outgoing().filter(|it| !it.is_resolved()).map(|it| it.amount).collect()
         }
         Direction::Incoming => {
             let routed = channel.incoming().filter(|it| is_at_stake(it) && !is_left_out(it));
-            routed.map(|it| it.amount.floor()).collect()
+            routed.map(|it| it.amount).collect()
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The incoming side of a forward: hand it over once, and settle it as the outgoing side says.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use picket_channel::{
     ChannelKey, Failure, FailureCode, HtlcId, NewHtlc, Outcome, Route, ShortChannelId, Source,
@@ -35,9 +36,9 @@ impl Shard {
     }
 
     /// Acts on the onion of an HTLC that is locked in and has not been handed over.
-    pub(super) fn route(&mut self, key: ChannelKey, id: HtlcId) {
+    pub(super) fn route(&mut self, key: ChannelKey, id: HtlcId, waited: Duration) {
         let source = Source { channel: key, htlc: id };
-        match self.destination(source) {
+        match self.destination(source, waited) {
             Ok((shard, letter)) => self.post(shard, letter),
             Err(failure) => {
                 let outcome = Outcome::Failed(failure);
@@ -46,7 +47,11 @@ impl Shard {
         }
     }
 
-    fn destination(&self, source: Source) -> Result<(crate::ShardId, Letter), Failure> {
+    fn destination(
+        &self,
+        source: Source,
+        waited: Duration,
+    ) -> Result<(crate::ShardId, Letter), Failure> {
         let link = self.state.link(source.channel).expect("a locked-in HTLC has a channel");
         let channel = &link.channel;
         let incoming = channel.incoming_htlc(source.htlc).expect("a locked-in HTLC is listed");
@@ -83,7 +88,7 @@ impl Shard {
                     expiry: *expiry,
                     onion: onion.clone(),
                 };
-                let forward = Forward { htlc, source_expiry: incoming.expiry, scid: *scid };
+                let forward = Forward { htlc, source_expiry: incoming.expiry, scid: *scid, waited };
                 Ok((shard, Letter::Forward(key, forward)))
             }
         }

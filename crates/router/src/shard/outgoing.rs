@@ -14,6 +14,7 @@ use super::exposure::Admission;
 use super::observing::Grounds;
 use crate::mail::{Forward, Letter, Settle};
 use crate::policy::check_expiry;
+use crate::schedule::longest_wait;
 use crate::{Directory, Link, Update};
 
 /// Twice what a channel can have pending. Only a backlog makes more worth keeping.
@@ -41,7 +42,7 @@ impl Shard {
             Some(_) if self.scheduler.store().is_short_of_room => {
                 Err(Grounds::temporarily(Reason::Overload))
             }
-            Some(_) if is_full && !self.scheduler.waits_for_room() => {
+            Some(_) if is_full && !self.wait(key, Direction::Outgoing).follows_outage() => {
                 Err(Grounds::temporarily(Reason::NoSlot))
             }
             Some(link) if forward.htlc.source.is_own() => self.check_usable(link),
@@ -106,17 +107,21 @@ impl Shard {
     pub(super) fn offer_and_sign(&mut self, key: ChannelKey) {
         let Some(channel) = self.channel(key) else { return };
         let (could_sign, owed) = (channel.can_sign(), channel.unsigned_updates());
-        let (pending, may_wait) = (channel.outgoing().len(), self.scheduler.waits_for_room());
+        let (outgoing, incoming) = (channel.outgoing().len(), channel.incoming().len());
         let queue = if self.has_forwards(channel) { self.queues.remove(&key) } else { None };
         let (mut queue, mut waiting) = (queue.unwrap_or_default(), Queue::new());
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
         let (mut offered, mut waited) = (0, Duration::ZERO);
         let (directory, mut refused) = (self.directory.clone(), Vec::new());
         let mut source_expiries = Vec::new();
-        let mut gauge = (!queue.is_empty()).then(|| self.gauge(key, Direction::Outgoing));
+        let mut gauge = queue.front().map(|(oldest, _)| {
+            let mut gauge = self.gauge(key, Direction::Outgoing);
+            gauge.wait.begin(*oldest);
+            gauge
+        });
         let signing = self.decide(key, |channel, env, effects| {
             while let Some(((since, forward), gauge)) = queue.pop_front().zip(gauge.as_mut()) {
-                let Forward { ref htlc, source_expiry, scid } = forward;
+                let Forward { ref htlc, source_expiry, scid, .. } = forward;
                 match gauge.admit(htlc.amount, since) {
                     Admission::Go => {}
                     Admission::Wait => {
@@ -131,15 +136,19 @@ impl Shard {
                 let verdict = check_source(&directory, htlc.source)
                     .and_then(|()| check_expiry(env.height, max_expiry, htlc.expiry, source_expiry))
                     .map(|()| channel.offer(env, htlc.clone()));
+                let may_clear = |why| match why {
+                    Refusal::NoSlot | Refusal::InFlight => outgoing + offered > 0,
+                    Refusal::DustExposure => outgoing + offered + incoming > 0,
+                    _ => false,
+                };
                 match verdict {
                     Ok(Ok(())) => {
-                        gauge.add(htlc.amount);
+                        gauge.add(htlc.amount, since);
+                        gauge.wait.took_slot();
                         source_expiries.push(source_expiry);
                         (offered, waited) = (offered + 1, waited + (now - since));
                     }
-                    Ok(Err(
-                        why @ (Refusal::NoSlot | Refusal::InFlight | Refusal::DustExposure),
-                    )) if may_wait && pending + offered > 0 => {
+                    Ok(Err(why)) if may_clear(why) && gauge.wait.for_slot() => {
                         waiting.push_back((since, forward));
                         if why == Refusal::NoSlot {
                             waiting.append(&mut queue);
@@ -174,6 +183,11 @@ impl Shard {
 
     /// Fails the waiting forwards that have run out of time or of hope.
     pub(super) fn give_up_on_forwards(&mut self) {
+        let longest = longest_wait(self.settings.reconnect_wait);
+        if !self.chain.is_fresh {
+            self.scheduler.note_outage();
+        }
+        self.scheduler.forget_waits(longest);
         for (key, mut queue) in std::mem::take(&mut self.queues) {
             let link = self.state.link(key);
             let usable =
@@ -185,9 +199,10 @@ impl Shard {
                 Some(peer) if peer.absent => (WAIT_FOR_ABSENT_PEER, FailureCode::ChannelDisabled),
                 _ => (self.settings.reconnect_wait, FailureCode::TemporaryChannelFailure),
             };
-            queue.retain(|(since, Forward { htlc, source_expiry, scid })| {
+            queue.retain(|(since, Forward { htlc, source_expiry, scid, waited })| {
                 let verdict = usable.and_then(|()| {
-                    if self.now.online - *since >= patience {
+                    let here = self.now.online - *since;
+                    if here >= patience || here + *waited >= longest {
                         return Err(Grounds(code, reason));
                     }
                     // A stale tip makes every expiry look further off than it is.
@@ -199,7 +214,7 @@ impl Shard {
             });
             if !queue.is_empty() {
                 self.queues.insert(key, queue);
-                // Those that wait for room try again, and fail if the backlog has passed.
+                // Those that wait for room try again, and fail if their line stands still.
                 if self.channel(key).is_some_and(|channel| self.has_forwards(channel)) {
                     self.scheduler.touch([key]);
                 }

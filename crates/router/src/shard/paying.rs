@@ -124,7 +124,7 @@ impl Shard {
         let htlc = NewHtlc { source, source_amount, amount, hash: *hash, expiry, onion };
         match self.directory.find(scid) {
             Some((shard, key)) => {
-                let forward = Forward { htlc, source_expiry: expiry, scid };
+                let forward = Forward { htlc, source_expiry: expiry, scid, waited: Duration::ZERO };
                 self.post(shard, Letter::Forward(key, forward));
             }
             None => self.end_attempt(source, Outcome::Failed(FailureCode::UnknownNextPeer.into())),

@@ -80,10 +80,10 @@ fn two_forwards_for_one_slot(seconds_after_takeover: u64, holds: bool) -> Fixtur
 }
 
 #[test]
-fn a_forward_waits_for_a_slot_after_a_takeover_and_fails_at_once_on_a_quiet_node() {
-    assert_each_ended_once(&two_forwards_for_one_slot(0, false));
-    let quiet = two_forwards_for_one_slot(10, false);
-    assert_eq!(quiet.refusals(), [FailureCode::TemporaryChannelFailure]);
+fn a_forward_that_waited_for_its_peer_waits_for_a_slot_however_long_ago_the_takeover_was() {
+    for seconds in [0, 10, 100] {
+        assert_each_ended_once(&two_forwards_for_one_slot(seconds, false));
+    }
 }
 
 #[test]

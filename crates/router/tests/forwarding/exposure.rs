@@ -209,7 +209,7 @@ fn dust_that_crosses_ours_counts_against_the_same_limit() {
     }
     // The payer signs for this one before it acknowledges ours.
     node.pay(small(1, Msat(500_000)));
-    node.wait(2);
+    node.wait(11);
     assert_eq!(node.refusals(), [FailureCode::TemporaryChannelFailure]);
     assert_eq!(node.channel(PAYER).balances().pending.floor().to_sat(), 1_001);
 }

@@ -13,6 +13,7 @@ mod proposals;
 mod queries;
 mod resuming;
 mod unclaimable;
+mod waiting;
 
 use fixture::*;
 use picket_channel::{ChannelKey, FailureCode, Height, Msat, Outcome, ShortChannelId};

@@ -32,23 +32,6 @@ fn dust(number: u8) -> Payment {
 }
 
 #[test]
-#[should_panic(expected = "known bug load 1")]
-fn dust_that_gathered_during_a_takeover_waits_for_room() {
-    let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
-    for half in 0..5 {
-        node.pay(dust(2 * half));
-        node.settle();
-    }
-    assert_eq!(node.ledger().len(), 5);
-    node.take_over();
-    (5..10).for_each(|half| node.pay(dust(2 * half)));
-    node.connect(RECEIVER);
-    node.connect(PAYER);
-    node.wait(9);
-    assert_paid(&node, 10, Reason::IncomingLimit, "known bug load 1");
-}
-
-#[test]
 #[should_panic(expected = "known bug load 2")]
 fn an_invoice_outlives_a_wall_clock_that_is_briefly_ahead() {
     let (mut node, amount) = (Fixture::new(), Msat(6_000_000));
@@ -133,35 +116,6 @@ fn a_channel_that_takes_a_reorganised_ones_id_forwards() {
     node.pay(Payment::new(4));
     node.settle();
     assert_paid(&node, 2, Reason::UnknownChannel, "known bug chain 17");
-}
-
-#[test]
-#[should_panic(expected = "known bug record 9")]
-fn forwards_that_waited_for_the_chain_also_wait_for_a_slot() {
-    let receivers = Limits { max_htlcs: Some(1), ..Limits::uniform() };
-    let mut node = Fixture::with_peers([Limits::uniform(), receivers], |_| ());
-    node.wait(20);
-    node.turn(RECEIVER, |shard| shard.set_chain(view(TIP, false)));
-    [2, 4].into_iter().for_each(|number| node.pay(Payment::new(number)));
-    node.wait(18);
-    assert_eq!(node.shards[RECEIVER].waiting_forwards(), 2);
-    node.turn(RECEIVER, |shard| shard.set_chain(view(TIP, true)));
-    node.wait(5);
-    assert_paid(&node, 2, Reason::NoSlot, "known bug record 9");
-}
-
-#[test]
-#[should_panic(expected = "known bug record 3")]
-fn a_takeovers_wait_holds_for_a_peer_whose_resumed_connection_was_already_dead() {
-    let mut node = Fixture::new();
-    assert_eq!(node.take_over_resuming(), [true, true]);
-    // The peer left during the outage, so its host answers the successor with a reset.
-    node.hang_up(RECEIVER);
-    node.pay(Payment::new(2));
-    node.wait(26);
-    node.connect(RECEIVER);
-    node.settle();
-    assert_paid(&node, 1, Reason::PeerOffline, "known bug record 3");
 }
 
 #[test]

@@ -1,0 +1,189 @@
+//! Forwards that an outage has piled up wait for room, and for the peers that it cut off.
+
+use picket_channel::*;
+use picket_history::Reason;
+use picket_router::HtlcStep;
+
+use crate::fixture::*;
+
+/// How many forwards were paid, and why each other one failed.
+pub fn ends(node: &Fixture) -> (usize, Vec<Reason>) {
+    let reason = |step| match step {
+        HtlcStep::Failed(_, _, reason) => Some(reason),
+        _ => None,
+    };
+    (node.ledger().len(), node.events.iter().filter_map(|event| reason(event.step)).collect())
+}
+
+fn payment(half: u8, sat: u64) -> Payment {
+    let amount = Msat(sat * 1000);
+    Payment { amount, fee: POLICY.fee(amount), ..Payment::new(2 * half) }
+}
+
+/// The receiver takes one HTLC at a time, and the takeover is long past.
+fn with_one_slot() -> Fixture {
+    let receivers = Limits { max_htlcs: Some(1), ..Limits::uniform() };
+    let mut node = Fixture::with_peers([Limits::uniform(), receivers], |_| ());
+    node.wait(100);
+    node
+}
+
+/// Two payments of 30,000 sat fit on a channel at once.
+fn with_default_limits() -> Fixture {
+    Fixture::configured(|settings| settings.limits = Limits::default())
+}
+
+fn show_chain(node: &mut Fixture, is_fresh: bool) {
+    (0..2).for_each(|shard| node.turn(shard, |shard| shard.set_chain(view(TIP, is_fresh))));
+}
+
+/// The receiver settles so many of the HTLCs that it holds, one every few `seconds`.
+fn settle_slowly(node: &mut Fixture, count: u8, seconds: u64) {
+    for half in 0..count {
+        node.wait(seconds);
+        if node.peers[RECEIVER].received.len() > half.into() {
+            node.peers[RECEIVER].fulfil(half.into(), payment(half, 0).preimage);
+            node.settle();
+        }
+    }
+}
+
+#[test]
+fn forwards_that_waited_for_the_chain_also_wait_for_a_slot() {
+    let mut node = with_one_slot();
+    show_chain(&mut node, false);
+    (0..2).for_each(|half| node.pay(payment(half, 5_000)));
+    node.wait(18);
+    assert_eq!(node.shards[RECEIVER].waiting_forwards(), 2);
+    show_chain(&mut node, true);
+    node.wait(5);
+    assert_eq!(ends(&node), (2, vec![]));
+}
+
+#[test]
+fn a_wait_for_room_does_not_run_while_the_chain_is_away() {
+    let mut node = with_default_limits();
+    node.wait(100);
+    show_chain(&mut node, false);
+    (0..6).for_each(|half| node.pay(payment(half, 30_000)));
+    node.wait(18);
+    show_chain(&mut node, true);
+    node.wait(5);
+    assert_eq!(ends(&node), (6, vec![]));
+}
+
+#[test]
+fn a_burst_waits_for_slots_whatever_held_it_up() {
+    let mut node = with_one_slot();
+    node.peers[RECEIVER].holds = true;
+    (0..5).for_each(|half| node.pay(payment(half, 5_000)));
+    settle_slowly(&mut node, 5, 1);
+    assert_eq!(ends(&node), (5, vec![]));
+}
+
+#[test]
+fn a_forward_fails_at_once_on_a_channel_whose_slots_are_held() {
+    let mut node = with_one_slot();
+    node.peers[RECEIVER].holds = true;
+    node.pay(payment(0, 5_000));
+    node.wait(11);
+    node.pay(payment(1, 5_000));
+    node.settle();
+    assert_eq!(ends(&node), (0, vec![Reason::NoSlot]));
+}
+
+#[test]
+fn with_no_outage_a_line_for_slots_lasts_ten_seconds_although_it_moves() {
+    let mut node = with_one_slot();
+    node.peers[RECEIVER].holds = true;
+    (0..6).for_each(|half| node.pay(payment(half, 5_000)));
+    settle_slowly(&mut node, 3, 4);
+    assert_eq!(ends(&node), (3, vec![Reason::NoSlot; 3]));
+}
+
+#[test]
+fn the_backlog_of_a_late_peer_waits_for_slots_while_it_moves_and_goes_oldest_first() {
+    let mut node = with_one_slot();
+    node.take_over();
+    node.connect(PAYER);
+    node.peers[RECEIVER].holds = true;
+    (0..6).for_each(|half| node.pay(payment(half, 5_000)));
+    node.wait(30);
+    node.connect(RECEIVER);
+    settle_slowly(&mut node, 6, 6);
+    assert_eq!(ends(&node), (6, vec![]));
+    let in_order = Vec::from_iter((0..6).map(|half| payment(half, 0).preimage.hash()));
+    assert_eq!(node.peers[RECEIVER].received, in_order);
+}
+
+#[test]
+fn a_backlog_waits_for_room_while_it_moves_and_for_one_bound_in_all() {
+    let mut node = with_default_limits();
+    node.peers[RECEIVER].holds = true;
+    (0..15).for_each(|half| node.pay(payment(half, 30_000)));
+    settle_slowly(&mut node, 11, 8);
+    assert_eq!(ends(&node), (11, vec![]));
+    node.wait(3);
+    assert_eq!(ends(&node), (11, vec![Reason::Exposure; 2]));
+}
+
+#[test]
+fn a_forward_waits_for_room_on_its_own_channel_while_that_peer_is_awaited() {
+    let mut node = with_default_limits();
+    node.peers[RECEIVER].holds = true;
+    (0..3).for_each(|half| node.pay(payment(half, 30_000)));
+    node.wait(1);
+    node.take_over();
+    node.connect(RECEIVER);
+    node.peers[RECEIVER].holds = false;
+    node.settle();
+    settle_slowly(&mut node, 2, 15);
+    node.connect(PAYER);
+    node.wait(2);
+    assert_eq!(ends(&node), (3, vec![]));
+}
+
+#[test]
+#[should_panic(expected = "IncomingLimit")]
+fn dust_that_gathered_during_a_takeover_waits_for_room() {
+    let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
+    node.take_over();
+    (0..5).for_each(|half| node.pay(payment(half, 300)));
+    node.connect(RECEIVER);
+    node.connect(PAYER);
+    node.wait(9);
+    assert_eq!(ends(&node), (5, vec![]));
+}
+
+#[test]
+fn incoming_dust_past_the_limit_is_not_forwarded_also_by_a_successor() {
+    let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
+    // Only the incoming channel's limit is left to stop it.
+    let lift = |node: &mut Fixture| {
+        node.shards[RECEIVER].reconfigure(|settings| settings.limits.max_dust_sat = Some(9_000))
+    };
+    node.peers[RECEIVER].holds = true;
+    lift(&mut node);
+    (0..5).for_each(|half| node.pay(payment(half, 300)));
+    node.wait(3);
+    node.take_over();
+    lift(&mut node);
+    [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
+    node.wait(11);
+    assert_eq!((node.peers[RECEIVER].received.len(), node.refusals().len()), (3, 2));
+}
+
+#[test]
+fn a_takeovers_wait_holds_for_a_peer_whose_resumed_connection_was_already_dead() {
+    for (away_s, expected) in [(26, (1, vec![])), (91, (0, vec![Reason::PeerOffline]))] {
+        let mut node = Fixture::new();
+        assert_eq!(node.take_over_resuming(), [true, true]);
+        // The peer left during the outage, so its host answers the successor with a reset.
+        node.hang_up(RECEIVER);
+        node.pay(Payment::new(2));
+        node.wait(away_s);
+        node.connect(RECEIVER);
+        node.settle();
+        assert_eq!(ends(&node), expected);
+    }
+}
