@@ -24,6 +24,8 @@ use crate::{
 
 const SAVE_MARK_EVERY: Duration = Duration::from_millis(250);
 const SAVE_MARK_WITHIN: Duration = Duration::from_secs(5);
+/// The thread that follows or writes the log publishes its view at every tick.
+const VIEW_COUNTS_FOR: Duration = Duration::from_secs(2);
 
 /// The application's state, built from committed records.
 pub trait Replica {
@@ -63,6 +65,7 @@ struct Shared {
 }
 
 struct View {
+    at: Time,
     status: Status,
     report: Report,
     remembered: Remembered,
@@ -225,6 +228,7 @@ impl View {
     fn of_standby(standby: &Standby) -> Self {
         let status = standby.status(Time::now());
         Self {
+            at: Time::now(),
             report: standby.report(&status),
             status,
             remembered: standby.remembered(),
@@ -234,18 +238,30 @@ impl View {
 
     fn of_holder(holder: &Holder) -> Self {
         Self {
+            at: Time::now(),
             status: holder.status(),
             report: holder.report(),
             remembered: holder.remembered(),
             takeovers: holder.takeovers(),
         }
     }
+
+    fn stalled_for(&self) -> Option<Duration> {
+        let age = Time::now().since(self.at);
+        (age > VIEW_COUNTS_FOR && self.status.role != Role::Ended).then_some(age)
+    }
 }
 
 impl Handle {
     /// The member's view of the cluster.
     pub fn status(&self) -> Status {
-        self.0.view.lock().status.clone()
+        let view = self.0.view.lock();
+        Status { quorum: view.status.quorum && view.stalled_for().is_none(), ..view.status.clone() }
+    }
+
+    /// The age of that view, if the thread that keeps it has stopped doing so.
+    pub fn stalled_for(&self) -> Option<Duration> {
+        self.0.view.lock().stalled_for()
     }
 
     /// The latest takeovers, oldest first.
@@ -256,7 +272,8 @@ impl Handle {
 
     /// What to answer to another host's [`OtherHost::report`](crate::OtherHost::report).
     pub fn report(&self) -> Report {
-        self.0.view.lock().report.clone()
+        let view = self.0.view.lock();
+        Report { ready: view.report.ready && view.stalled_for().is_none(), ..view.report.clone() }
     }
 
     /// Says whether this host could serve, which is assumed at first. An ineligible standby lets
