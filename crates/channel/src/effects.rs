@@ -60,7 +60,10 @@ pub enum Notice {
 /// Why a message was refused. The channel is as it was before.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
-    /// Send a `warning` and disconnect; the channel stays open.
+    /// Send a `warning`. The message was no update, so the channel goes on without it.
+    #[error("{0}")]
+    Decline(String),
+    /// Send a `warning`, and disconnect or [park](crate::Channel::park) the channel. It stays open.
     #[error("{0}")]
     Warn(String),
     /// Send an `error` and force-close the channel, or drop it if it is still opening.

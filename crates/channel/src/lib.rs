@@ -35,7 +35,9 @@ mod units;
 mod vectors;
 
 pub use address::PeerAddress;
-pub use channel::{Balances, Channel, Claim, Closure, Counters, LocalCommitment, Signing, Work};
+pub use channel::{
+    Awaited, Balances, Channel, Claim, Closure, Counters, LocalCommitment, Signing, Work,
+};
 pub use effects::{Effects, Notice, Refusal, Violation};
 pub use env::Env;
 pub use event::{AddedHtlc, AnnouncementProof, Event, ReceivedHtlc};
@@ -48,7 +50,10 @@ pub use ids::{
 };
 pub use keys::{ChannelSecrets, Keys};
 pub use limits::Limits;
-pub use message::{AddHtlc, DecodeError, Message, decode, encode, error, read, warning};
+pub use message::{
+    AddHtlc, DecodeError, Message, channel_named_by, decode, encode, error, read, unused_too,
+    warning,
+};
 pub use onion::Onion;
 pub use opening::{Opening, Progress, Proposal};
 pub use payer::{Fault, Hop, Path, Sealed};

@@ -1,11 +1,12 @@
 //! The wire messages that concern one channel. LDK parses them; this module picks the parser.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs;
 use lightning::ln::wire::Type;
-use lightning::util::ser::LengthReadable;
+use lightning::util::ser::{BigSize, LengthReadable, Readable};
 
 use crate::failure::MAX_RELAYED_LENGTH;
 use crate::{ChannelId, Failure, Height, HtlcId, Msat, Onion, Outcome, PaymentHash, Preimage};
@@ -91,7 +92,7 @@ pub enum DecodeError {
     /// Another layer's message or an unknown one. BOLT 1: ignore an odd type, disconnect on even.
     #[error("message type {0} is not known")]
     OtherType(u16),
-    /// Send a `warning` and disconnect.
+    /// Refuse it, as for [`Violation::Warn`](crate::Violation::Warn).
     #[error("a message is malformed: {0}")]
     Malformed(String),
 }
@@ -130,6 +131,11 @@ pub fn decode(bytes: &[u8]) -> Result<Message, DecodeError> {
     })
 }
 
+/// The channel that a message which [`decode`] found malformed would be about, if any.
+pub fn channel_named_by(bytes: &[u8]) -> Option<ChannelId> {
+    bytes.get(2..)?.first_chunk().copied().map(ChannelId)
+}
+
 /// Reads an `error` or a `warning`. BOLT 1 lets their data be any bytes, and LDK refuses all but
 /// UTF-8.
 fn decode_complaint(body: &[u8]) -> Result<msgs::ErrorMessage, DecodeError> {
@@ -145,15 +151,39 @@ fn field<const LENGTH: usize>(body: &[u8], offset: usize) -> [u8; LENGTH] {
     *body[offset..].first_chunk().expect("LDK has read this field")
 }
 
+/// An update without the odd fields that follow its `fixed` ones. We use none, so BOLT 1 has us
+/// ignore them, but LDK has meanings of its own for some and refuses other values.
+fn without_odd_fields(body: &[u8], fixed: usize) -> Cow<'_, [u8]> {
+    let strip = || {
+        let (kept, mut rest) = body.split_at_checked(fixed).filter(|_| body.len() > fixed)?;
+        let (mut kept, mut last) = (kept.to_vec(), None);
+        while !rest.is_empty() {
+            let field = rest;
+            let (kind, length) =
+                (BigSize::read(&mut rest).ok()?.0, BigSize::read(&mut rest).ok()?.0);
+            rest = rest.get(usize::try_from(length).ok()?..)?;
+            if last.replace(kind) >= Some(kind) {
+                return None;
+            }
+            if kind % 2 == 0 {
+                kept.extend(&field[..field.len() - rest.len()]);
+            }
+        }
+        Some(kept)
+    };
+    strip().map_or(Cow::Borrowed(body), Cow::Owned)
+}
+
 fn decode_add(body: &[u8]) -> Result<AddHtlc, DecodeError> {
-    let add: msgs::UpdateAddHTLC = read(body)?;
+    const ONION_AT: usize = AFTER_IDS + 8 + 32 + 4;
+    let add: msgs::UpdateAddHTLC = read(&without_odd_fields(body, ONION_AT + Onion::LENGTH))?;
     Ok(AddHtlc {
         channel_id: add.channel_id.into(),
         id: HtlcId(add.htlc_id),
         amount: Msat(add.amount_msat),
         hash: PaymentHash(add.payment_hash.0),
         expiry: Height(add.cltv_expiry),
-        onion: Arc::new(Onion(field(body, AFTER_IDS + 8 + 32 + 4))),
+        onion: Arc::new(Onion(field(body, ONION_AT))),
         onion_key: add.onion_routing_packet.public_key.ok(),
         blinded: add.blinding_point.is_some(),
     })
@@ -162,12 +192,13 @@ fn decode_add(body: &[u8]) -> Result<AddHtlc, DecodeError> {
 fn decode_removal(kind: u16, body: &[u8]) -> Result<Message, DecodeError> {
     let outcome = match kind {
         FULFILL => {
-            let fulfill: msgs::UpdateFulfillHTLC = read(body)?;
+            let fulfill: msgs::UpdateFulfillHTLC = read(&without_odd_fields(body, AFTER_IDS + 32))?;
             Outcome::Fulfilled(Preimage(fulfill.payment_preimage.0))
         }
         FAIL => {
-            read::<msgs::UpdateFailHTLC>(body)?;
-            let length = usize::from(u16::from_be_bytes(field(body, AFTER_IDS)));
+            let length = body.get(AFTER_IDS..).and_then(<[u8]>::first_chunk);
+            let length = length.map_or(0, |bytes| usize::from(u16::from_be_bytes(*bytes)));
+            read::<msgs::UpdateFailHTLC>(&without_odd_fields(body, AFTER_IDS + 2 + length))?;
             let reason = body[AFTER_IDS + 2..].iter().take(length.min(MAX_RELAYED_LENGTH));
             Outcome::Failed(Failure::Downstream(reason.copied().collect()))
         }
@@ -215,6 +246,19 @@ pub fn encode(message: &impl Type) -> Vec<u8> {
 /// An `error`, which makes the peer force-close the channel.
 pub fn error(channel_id: ChannelId, text: &str) -> Vec<u8> {
     encode(&msgs::ErrorMessage { channel_id: channel_id.into(), data: text.into() })
+}
+
+/// The answer to a `channel_reestablish` that says its channel has had no update, which says the
+/// same. `None` if it says otherwise.
+pub fn unused_too(theirs: &msgs::ChannelReestablish) -> Option<Vec<u8>> {
+    let numbers = (theirs.next_local_commitment_number, theirs.next_remote_commitment_number);
+    let ours = msgs::ChannelReestablish {
+        your_last_per_commitment_secret: [0; 32],
+        next_funding: None,
+        my_current_funding_locked: None,
+        ..theirs.clone()
+    };
+    (numbers == (1, 0) && theirs.my_current_funding_locked.is_none()).then(|| encode(&ours))
 }
 
 /// A `warning`, which the peer only logs.

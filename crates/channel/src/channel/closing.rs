@@ -10,11 +10,22 @@ use lightning::ln::msgs::{ClosingSigned, ClosingSignedFeeRange, Shutdown};
 use super::{Channel, Closure};
 use crate::commitment::{funding_digest, with_signatures};
 use crate::effects::require;
+use crate::htlc::OutgoingStage;
 use crate::message::encode;
 use crate::{Effects, Env, Event, Feerate, Msat, Side, Violation, curve};
 
 /// The witness of a spend of the funding output, with signatures of the largest size.
 const WITNESS_WEIGHT: u64 = 224;
+
+/// The last message of the peer's that our first `closing_signed` waits for. It changes no balance,
+/// and some peers never send it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    /// The revocation that ends our last HTLCs. LND does not repeat it once it is closing.
+    Revocation,
+    /// The signature for our new fee rate. Core Lightning signs nothing after its `shutdown`.
+    Signature,
+}
 
 /// Whether BOLT 2 lets a `shutdown` name this script.
 pub(crate) fn is_close_script(script: &Script) -> bool {
@@ -40,9 +51,12 @@ impl Channel {
         if self.session.owes_shutdown {
             return;
         }
-        if let Some(scriptpubkey) = self.shutdown.clone().filter(|_| self.is_reestablished()) {
-            effects.messages.push(encode(&Shutdown { channel_id: self.id().into(), scriptpubkey }));
-        }
+        effects.messages.extend(self.shutdown_message().filter(|_| self.is_reestablished()));
+    }
+
+    fn shutdown_message(&self) -> Option<Vec<u8>> {
+        let scriptpubkey = self.shutdown.clone()?;
+        Some(encode(&Shutdown { channel_id: self.id().into(), scriptpubkey }))
     }
 
     pub(super) fn on_shutdown(
@@ -52,11 +66,13 @@ impl Channel {
         effects: &mut Effects,
     ) -> Result<(), Violation> {
         if !is_close_script(&script) {
-            return Err(Violation::Warn("the script in `shutdown` is not a segwit script".into()));
+            return Err(Violation::Decline(
+                "the script in `shutdown` is not a segwit script".into(),
+            ));
         }
         let promised = self.peer_shutdown.as_ref().or(self.terms.remote.upfront_script.as_ref());
         if promised.is_some_and(|promised| *promised != script) {
-            return Err(Violation::Warn("the script in `shutdown` differs from before".into()));
+            return Err(Violation::Decline("the script in `shutdown` differs from before".into()));
         }
         if self.peer_shutdown.is_none() {
             self.emit(Event::PeerShutdown(script), effects);
@@ -66,27 +82,98 @@ impl Channel {
         Ok(())
     }
 
-    /// Whether both sides have shut down on this connection and nothing is left to settle.
+    /// Whether both sides have shut down on this connection and both balances are final.
+    ///
+    /// An HTLC of ours may be left that both sides have signed away, in a commitment that the peer
+    /// has yet to revoke. If it failed, the chain decides it: the peer could still mine that one.
     fn is_drained(&self) -> bool {
         self.session.peer_shutdown
             && self.incoming.is_empty()
-            && self.outgoing.is_empty()
+            && self.outgoing.iter().all(|htlc| htlc.stage == OutgoingStage::RemovalSigned)
             && self.session.adds.is_empty()
     }
 
-    /// We wait for this, but a peer need not: a fee update changes no balance, and Core Lightning
-    /// proposes its close before it has revoked for one, and then never does.
-    fn is_feerate_agreed(&self) -> bool {
-        self.session.feerate.is_none()
-            && self.local.feerate == self.remote.feerate
-            && !self.awaits_revocation()
+    /// Whether `closing` could be hurried past the commitment that holds a failed HTLC, if one does.
+    /// That takes an output of ours for a child to spend.
+    fn can_hurry(&self, closing: &Transaction) -> bool {
+        self.outgoing.iter().all(|htlc| htlc.resolved)
+            || closing.output.iter().any(|it| Some(&it.script_pubkey) == self.shutdown.as_ref())
+    }
+
+    fn owes_proposal(&self) -> bool {
+        self.terms.funder == Side::Local
+            && self.session.closing_fee.is_none()
+            && self.is_drained()
+            && !self.stopped
+    }
+
+    /// What alone keeps us from proposing a close, if anything does. A peer need not wait for the
+    /// like: Core Lightning proposes before it has revoked for a fee update, and then never does.
+    pub fn close_awaits(&self) -> Option<Awaited> {
+        let is_agreed = self.local.feerate == self.remote.feerate;
+        match self.remote.signed_feerate {
+            _ if !self.owes_proposal() => None,
+            None => (!is_agreed).then_some(Awaited::Signature),
+            // LDK force-closes on a proposal that overtakes a fee update.
+            Some(signed) => {
+                (is_agreed && signed == self.local.feerate).then_some(Awaited::Revocation)
+            }
+        }
+    }
+
+    /// Proposes the close without what it [awaits](Self::close_awaits), once that is overdue.
+    pub fn propose_close_anyway(&mut self, env: &Env, effects: &mut Effects) {
+        if self.close_awaits().is_some() {
+            self.propose(env, effects);
+        }
     }
 
     pub(super) fn propose_close(&mut self, env: &Env, effects: &mut Effects) {
-        let our_turn = self.terms.funder == Side::Local && self.session.closing_fee.is_none();
-        if our_turn && self.is_drained() && self.is_feerate_agreed() && !self.stopped {
-            let fee = self.closing_cost(env.feerate.max(Feerate::FLOOR));
-            self.send_closing_signed(env, fee, &self.closing_transaction(fee), effects);
+        if self.owes_proposal() && !self.awaits_revocation() && self.close_awaits().is_none() {
+            self.propose(env, effects);
+        }
+    }
+
+    fn propose(&mut self, env: &Env, effects: &mut Effects) {
+        let fee = self.closing_cost(env.feerate.max(Feerate::FLOOR));
+        let transaction = self.closing_transaction(fee);
+        if self.can_hurry(&transaction) {
+            self.send_closing_signed(env, fee, self.closing_fees(env), &transaction, effects);
+        }
+    }
+
+    /// Repeats our `shutdown` for a channel that was closed by agreement, and as funder the
+    /// signature on what was agreed.
+    pub(super) fn recount_close(&mut self, env: &Env, effects: &mut Effects) {
+        effects.messages.extend(self.shutdown_message());
+        if let Some(Closure::Cooperative(agreed)) = self.closure().cloned()
+            && self.terms.funder == Side::Local
+        {
+            let ours =
+                agreed.output.iter().find(|it| Some(&it.script_pubkey) == self.shutdown.as_ref());
+            let payout = ours.map_or(Amount::ZERO, |output| output.value);
+            if let Some(fee) = self.share(Side::Local).checked_sub(payout) {
+                self.send_closing_signed(env, fee, fee..=fee, &agreed, effects);
+            }
+        }
+    }
+
+    /// Agrees again with a funder that missed our answer. Its estimate may have moved, and LDK
+    /// force-closes if it gets no agreement. Any fee of its own leaves us the same output.
+    pub(super) fn sign_closing_again(
+        &mut self,
+        env: &Env,
+        signed: &ClosingSigned,
+        effects: &mut Effects,
+    ) {
+        let (fee, acceptable) = (Amount::from_sat(signed.fee_satoshis), self.closing_fees(env));
+        if self.terms.funder == Side::Remote
+            && self.session.closing_fee.is_none()
+            && acceptable.contains(&fee)
+            && let Some(transaction) = self.signed_variant(fee, &signed.signature)
+            && self.can_hurry(&transaction)
+        {
+            self.send_closing_signed(env, fee, acceptable, &transaction, effects);
         }
     }
 
@@ -96,21 +183,25 @@ impl Channel {
         signed: &ClosingSigned,
         effects: &mut Effects,
     ) -> Result<(), Violation> {
+        let early = || Violation::Warn("`closing_signed` came before the channel drained".into());
         if !self.is_drained() {
-            return Err(Violation::Warn("`closing_signed` came before the channel drained".into()));
+            return Err(early());
         }
         let fee = Amount::from_sat(signed.fee_satoshis);
         require!(fee <= self.share(self.terms.funder), "the funder cannot pay that closing fee");
         let Some(transaction) = self.signed_variant(fee, &signed.signature) else {
             return Err(Violation::Fail("the signature in `closing_signed` is invalid".into()));
         };
+        if !self.can_hurry(&transaction) {
+            return Err(early());
+        }
 
         let (acceptable, last) = (self.closing_fees(env), self.session.closing_fee);
         if acceptable.contains(&fee) || last == Some(fee) {
             let ours = if last == Some(fee) {
                 self.sign_closing(env, &transaction)
             } else {
-                self.send_closing_signed(env, fee, &transaction, effects)
+                self.send_closing_signed(env, fee, acceptable, &transaction, effects)
             };
             let complete = with_signatures(&self.terms, transaction, ours, signed.signature);
             self.close(Closure::Cooperative(complete), effects);
@@ -128,21 +219,28 @@ impl Channel {
             let (min, max) = (acceptable.start().to_sat(), acceptable.end().to_sat());
             return Err(Violation::Warn(format!("the closing fee must be {min} to {max} sat")));
         }
-        self.send_closing_signed(env, counter, &self.closing_transaction(counter), effects);
+        let transaction = self.closing_transaction(counter);
+        if !self.can_hurry(&transaction) {
+            return Err(early());
+        }
+        self.send_closing_signed(env, counter, acceptable, &transaction, effects);
         Ok(())
     }
 
     fn share(&self, side: Side) -> Amount {
         match side {
-            Side::Local => self.balance.floor(),
-            Side::Remote => (Msat::from(self.terms.capacity) - self.balance).floor(),
+            Side::Local => self.worth().floor(),
+            Side::Remote => (Msat::from(self.terms.capacity) - self.worth()).floor(),
         }
     }
 
     /// The closing fee at `feerate`, as far as the funder can pay it.
     fn closing_cost(&self, feerate: Feerate) -> Amount {
-        let weight = self.closing_transaction(Amount::ZERO).weight().to_wu() + WITNESS_WEIGHT;
-        feerate.fee(weight).min(self.share(self.terms.funder))
+        feerate.fee(self.closing_weight()).min(self.share(self.terms.funder))
+    }
+
+    fn closing_weight(&self) -> u64 {
+        self.closing_transaction(Amount::ZERO).weight().to_wu() + WITNESS_WEIGHT
     }
 
     /// Anything that relays if the peer pays, and up to twice our estimate if we do.
@@ -153,7 +251,9 @@ impl Channel {
             }
             Side::Remote => self.share(Side::Remote),
         };
-        self.closing_cost(Feerate::FLOOR)..=most
+        // At its own lowest rate LDK counts a smaller witness, and still pays a satoshi a byte.
+        let least = Amount::from_sat(self.closing_weight().div_ceil(4));
+        least.min(self.closing_cost(Feerate::FLOOR))..=most
     }
 
     fn closing_payout(&self, side: Side, fee: Amount) -> Amount {
@@ -203,10 +303,11 @@ impl Channel {
         &mut self,
         env: &Env,
         fee: Amount,
+        fees: RangeInclusive<Amount>,
         transaction: &Transaction,
         effects: &mut Effects,
     ) -> Signature {
-        let (signature, fees) = (self.sign_closing(env, transaction), self.closing_fees(env));
+        let signature = self.sign_closing(env, transaction);
         self.session.closing_fee = Some(fee);
         effects.messages.push(encode(&ClosingSigned {
             channel_id: self.id().into(),

@@ -60,7 +60,7 @@ impl Channel {
         }
         let first_time = self.scid.is_none();
         self.emit(Event::FundingConfirmed(scid), effects);
-        if first_time && self.is_reestablished() {
+        if first_time && (self.is_reestablished() || self.is_ready_ahead_of_reestablish()) {
             self.send_channel_ready(&env.keys.channel(self.key), effects);
         }
     }
@@ -83,11 +83,25 @@ impl Channel {
         }
     }
 
-    pub(super) fn on_channel_ready(&mut self, ready: &ChannelReady, effects: &mut Effects) {
+    /// LND reestablishes a channel that has confirmed on this connection only after our
+    /// `channel_ready`.
+    fn is_ready_ahead_of_reestablish(&self) -> bool {
+        self.session.link == Link::Reestablishing && self.is_ready()
+    }
+
+    pub(super) fn on_channel_ready(
+        &mut self,
+        env: &Env,
+        ready: &ChannelReady,
+        effects: &mut Effects,
+    ) {
         if self.remote.next_point.is_none() {
             let next_point = ready.next_per_commitment_point.into();
             let alias = ready.short_channel_id_alias.map(ShortChannelId);
             self.emit(Event::PeerReady { next_point, alias }, effects);
+            if self.is_ready_ahead_of_reestablish() {
+                self.send_channel_ready(&env.keys.channel(self.key), effects);
+            }
         }
     }
 }

@@ -34,6 +34,7 @@ use crate::{
 };
 
 pub use claim::Claim;
+pub use closing::Awaited;
 pub(crate) use closing::is_close_script;
 pub use signatures::Signing;
 pub(crate) use signatures::{sign_commitment, verify_commitment};
@@ -124,6 +125,10 @@ enum Link {
     Up,
     /// The peer has sent `error`, and the channel waits for another connection.
     Failed,
+    /// We have set it aside, and it waits likewise.
+    Parked,
+    /// It was closed by agreement, and the peer has asked to go through that again.
+    Recounting,
 }
 
 /// How a channel ended.
@@ -266,6 +271,16 @@ impl Channel {
     /// Whether the peer has sent `error` for the channel on this connection.
     pub fn is_failed_by_peer(&self) -> bool {
         self.session.link == Link::Failed
+    }
+
+    /// Whether it is [parked](Channel::park).
+    pub fn is_parked(&self) -> bool {
+        self.session.link == Link::Parked
+    }
+
+    /// Whether it is open, and has had no part in the present connection, if there is one.
+    pub fn is_unnamed(&self) -> bool {
+        self.session.link == Link::Down && !self.is_closed()
     }
 
     /// Whether updates can flow: reestablished, ready, and neither stopped nor closed.

@@ -37,6 +37,10 @@ impl Channel {
                 effects.notices.extend(self.preimage_notice(id, &outcome));
                 Ok(())
             }
+            Message::ClosingSigned(signed) if self.session.link == Link::Recounting => {
+                self.sign_closing_again(env, &signed, effects);
+                Ok(())
+            }
             _ if self.is_deaf() => Ok(()),
             // LND sends one for any passing trouble, and closes nothing. A peer that wants a close
             // broadcasts, or shows in `channel_reestablish` that it has lost its state.
@@ -47,7 +51,7 @@ impl Channel {
             }
             // LND may send this ahead of `channel_reestablish`.
             Message::ChannelReady(ready) => {
-                self.on_channel_ready(&ready, effects);
+                self.on_channel_ready(env, &ready, effects);
                 Ok(())
             }
             _ if self.session.link != Link::Up => {
@@ -73,7 +77,7 @@ impl Channel {
     }
 
     fn is_deaf(&self) -> bool {
-        self.is_closed() || self.stopped || self.is_failed_by_peer()
+        self.is_closed() || self.stopped || self.is_failed_by_peer() || self.is_parked()
     }
 
     /// Checks what can be checked alone. The rest waits for the signature, because what the peer

@@ -18,10 +18,13 @@ impl Channel {
     /// the channel's last event to commit.
     pub fn connected(&mut self, _env: &Env, effects: &mut Effects) {
         self.disconnected();
-        if self.is_closed() {
-            return;
+        if !self.is_closed() {
+            self.session.link = Link::Reestablishing;
+            self.send_reestablish(effects);
         }
-        self.session.link = Link::Reestablishing;
+    }
+
+    fn send_reestablish(&self, effects: &mut Effects) {
         let next_revocation = self.remote.revocations.next();
         let last_revoked = next_revocation.0.checked_sub(1).map(CommitmentNumber);
         let last_secret = last_revoked.and_then(|number| self.revocation_secret(number));
@@ -40,6 +43,15 @@ impl Channel {
     /// Forgets the peer's unsigned updates, as the peer does.
     pub fn disconnected(&mut self) {
         self.session = Session { next_point: self.session.next_point, ..Session::default() };
+    }
+
+    /// Takes the channel out of the present connection, which goes on for the peer's other ones.
+    /// Only preimages and signs of lost data are heard until the next.
+    pub fn park(&mut self) {
+        if !self.is_closed() {
+            self.disconnected();
+            self.session.link = Link::Parked;
+        }
     }
 
     /// Stops the channel after [`Violation::ClaimedBehind`]. It then signs nothing and refuses to
@@ -66,12 +78,23 @@ impl Channel {
     ) -> Result<(), Violation> {
         match self.closure() {
             // An error would make the peer race its commitment against the agreed transaction.
-            Some(Closure::Cooperative(_)) => return Ok(()),
+            Some(Closure::Cooperative(_)) => {
+                // The peer may have missed our last word, and LDK hangs up until it has that.
+                let missed = self.compare(&env.keys.channel(self.key), reestablish);
+                if self.session.link == Link::Down
+                    && missed.is_ok_and(|missed| !missed.revocation && !missed.commitment)
+                {
+                    self.session.link = Link::Recounting;
+                    self.send_reestablish(effects);
+                    self.recount_close(env, effects);
+                }
+                return Ok(());
+            }
             Some(_) => {
                 effects.messages.push(error(self.id(), "the channel is closed"));
                 return Ok(());
             }
-            None if self.is_failed_by_peer() => {
+            None if self.is_failed_by_peer() || self.is_parked() => {
                 return self.compare(&env.keys.channel(self.key), reestablish).map(drop);
             }
             None if self.session.link != Link::Reestablishing => {

@@ -85,6 +85,23 @@ fn a_cooperative_close_survives_a_takeover_at_every_message() {
     }
 }
 
+/// LDK hangs up every two minutes until it has heard, and takes its other channels with it.
+#[test]
+fn a_peer_that_missed_our_last_closing_signed_finishes_the_close() {
+    for (link, by) in roles() {
+        let mut network = Network::new();
+        // As fundee it then asks for more than we offer, which leaves us the last word.
+        network.peers[OPENED].set_feerate(300);
+        network.hub.settings.feerate = Feerate(if link == OPENED { 280 } else { 253 });
+        start_close(&mut network, link, by);
+        network.step_until(|network| our_close(network, link).is_some());
+        assert_eq!(their_close(&network, link), None);
+        network.take_over(true);
+        network.finish();
+        assert_eq!(our_close(&network, link), their_close(&network, link));
+    }
+}
+
 #[test]
 fn a_share_near_the_dust_limits_closes_cooperatively() {
     for ((link, by), push) in
@@ -105,8 +122,6 @@ fn a_close_is_agreed_although_the_funder_never_revokes_for_its_last_fee_update()
     start_close(&mut twin, ACCEPTED, Side::Remote);
     let shutdown = twin.intercept(ACCEPTED, SHUTDOWN);
     twin.hub.receive(ACCEPTED, decode(&shutdown).unwrap()).unwrap();
-    let too_low = twin.intercept(ACCEPTED, CLOSING_SIGNED);
-    twin.hub.receive(ACCEPTED, decode(&too_low).unwrap()).unwrap();
     let offer = twin.intercept(ACCEPTED, CLOSING_SIGNED);
 
     let mut network = Network::new();

@@ -67,6 +67,9 @@ impl Shard {
                 self.channel_reestablished(key);
             }
             None | Some(Ok(())) => {}
+            Some(Err(Violation::Decline(reason))) => {
+                self.send_all(peer, [picket_channel::warning(id, &reason)]);
+            }
             Some(Err(Violation::Warn(reason))) => self.disconnect(peer, id, &reason),
             Some(Err(Violation::Fail(reason))) if self.is_resumed(peer) => {
                 self.disconnect(peer, id, &reason);

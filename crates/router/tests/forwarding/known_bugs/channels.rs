@@ -40,7 +40,6 @@ fn feerates(node: &Fixture) -> Vec<u32> {
 
 /// LND starts no link for a channel that it is closing, and so repeats no revocation.
 #[test]
-#[should_panic(expected = "known bug peers 2")]
 fn a_close_finishes_although_the_peers_last_revocation_is_lost_for_good() {
     let mut node = Fixture::new();
     node.peers[RECEIVER].holds = true;
@@ -61,7 +60,6 @@ fn a_close_finishes_although_the_peers_last_revocation_is_lost_for_good() {
 
 /// LND repeats it on every connection, so hanging up cuts off its other channels for good.
 #[test]
-#[should_panic(expected = "known bug peers 3")]
 fn a_shutdown_with_a_refused_script_leaves_the_connection_up() {
     let mut node = Fixture::new();
     let channel_id = node.channel(RECEIVER).id().into();
@@ -73,7 +71,6 @@ fn a_shutdown_with_a_refused_script_leaves_the_connection_up() {
 }
 
 #[test]
-#[should_panic(expected = "known bug peers 3")]
 fn an_odd_field_of_an_offer_is_ignored_although_ldk_has_a_use_for_its_type() {
     for (kind, bug) in [(65_539u32, "nobody uses this type"), (65_537, "known bug peers 3")] {
         let mut node = Fixture::new();
@@ -101,7 +98,6 @@ fn a_peer_is_told_to_drop_an_opening_that_a_takeover_cut() {
 
 /// LND reestablishes such a channel only after our `channel_ready`.
 #[test]
-#[should_panic(expected = "known bug peers 7")]
 fn channel_ready_is_answered_on_a_new_channel_that_is_not_reestablished() {
     let mut node = with_payer_alone();
     node.open_by_peer(RECEIVER, halved());
@@ -165,7 +161,6 @@ fn a_dip_of_seconds_in_the_estimate_does_not_lower_the_commitments_fee_rate() {
 
 /// LDK hangs up every two minutes while its `channel_reestablish` has no answer.
 #[test]
-#[should_panic(expected = "known bug resume 6")]
 fn a_peer_that_missed_our_last_closing_signed_is_answered() {
     let mut node = Fixture::new();
     node.as_peer(RECEIVER, Channel::shutdown);
