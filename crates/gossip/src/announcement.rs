@@ -24,7 +24,7 @@ pub fn is_announceable(channel: &Channel, tip: Height) -> bool {
 /// What both ends of a public channel sign.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Announcement {
-    key: ChannelKey,
+    pub(crate) key: ChannelKey,
     contents: UnsignedChannelAnnouncement,
 }
 
@@ -78,6 +78,30 @@ impl Announcement {
             node_signature: theirs.node_signature.into(),
             funding_signature: theirs.bitcoin_signature.into(),
         })
+    }
+
+    /// The same, from a whole announcement.
+    pub fn verify_whole(
+        &self,
+        channel: &Channel,
+        whole: &ChannelAnnouncement,
+    ) -> Option<AnnouncementProof> {
+        let (node_signature, bitcoin_signature) = match self.contents.node_id_1 {
+            first if first == name(channel.peer()) => {
+                (whole.node_signature_1, whole.bitcoin_signature_1)
+            }
+            _ => (whole.node_signature_2, whole.bitcoin_signature_2),
+        };
+        let (channel_id, short_channel_id) = (channel.id().into(), self.contents.short_channel_id);
+        self.verify(
+            channel,
+            &AnnouncementSignatures {
+                channel_id,
+                short_channel_id,
+                node_signature,
+                bitcoin_signature,
+            },
+        )
     }
 
     /// The `channel_announcement` with all four signatures.

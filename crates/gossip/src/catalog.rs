@@ -6,9 +6,9 @@ use std::ops::RangeBounds;
 use std::sync::OnceLock;
 
 use bitcoin::constants::ChainHash;
-use picket_channel::{AnnouncementProof, Channel, Keys, NodeId, ShortChannelId};
+use picket_channel::{AnnouncementProof, Channel, ChannelKey, Keys, NodeId, ShortChannelId};
 
-use crate::{Announcement, PeerUpdate, RENEW_AFTER_S, Update};
+use crate::{Announcement, PeerUpdate, RENEW_AFTER_S, Update, is_out_of_reach};
 
 /// Counts the changes to a [`Catalog`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +42,11 @@ impl Listing {
             theirs: theirs.cloned(),
             signed: OnceLock::new(),
         })
+    }
+
+    /// Whose it is.
+    pub fn channel(&self) -> ChannelKey {
+        self.announcement.key
     }
 
     /// The `channel_announcement`, followed by each update whose timestamp is `wanted`. Nothing if
@@ -99,7 +104,9 @@ impl Catalog {
 
     /// Whether our `node_announcement` is missing, or old enough to be signed afresh.
     pub fn needs_node(&self, unix_s: u32) -> bool {
-        self.node.as_ref().is_none_or(|(signed, _)| unix_s >= signed.saturating_add(RENEW_AFTER_S))
+        self.node.as_ref().is_none_or(|(signed, _)| {
+            unix_s >= signed.saturating_add(RENEW_AFTER_S) || is_out_of_reach(*signed, unix_s)
+        })
     }
 
     /// Replaces our `node_announcement`.

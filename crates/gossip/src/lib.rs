@@ -6,6 +6,7 @@
 
 mod announcement;
 mod catalog;
+mod clock;
 mod feed;
 mod message;
 mod node;
@@ -15,6 +16,7 @@ mod update;
 
 pub use announcement::{Announcement, is_announceable};
 pub use catalog::{Catalog, Listing, Revision};
+pub use clock::{Clock, is_out_of_reach};
 pub use feed::{Feed, Heard, Tap};
 pub use message::{Message, Request, decode};
 pub use node::{COLOR, PeerProfile, Profile};

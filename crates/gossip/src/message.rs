@@ -9,13 +9,15 @@ use picket_channel::{DecodeError, read};
 pub enum Message {
     /// `announcement_signatures`, for [`Announcement::verify`](crate::Announcement::verify).
     Signatures(msgs::AnnouncementSignatures),
+    /// `channel_announcement`, for [`Announcement::verify_whole`](crate::Announcement::verify_whole).
+    Channel(Box<msgs::ChannelAnnouncement>),
     /// `node_announcement`, for [`PeerProfile::verify`](crate::PeerProfile::verify).
     Node(msgs::NodeAnnouncement),
     /// `channel_update`, for [`PeerUpdate::verify`](crate::PeerUpdate::verify).
     Update(msgs::ChannelUpdate),
     /// For [`Reader::request`](crate::Reader::request).
     Request(Request),
-    /// A `channel_announcement`, the answer to a query, or gossip with a value that LDK refuses.
+    /// The answer to a query, or gossip with a value that LDK refuses.
     /// Only the graph has a use for it.
     Unused,
 }
@@ -34,7 +36,8 @@ pub enum Request {
 /// Parses the `body` of a message of type `kind`.
 pub fn decode(kind: u16, body: &[u8]) -> Result<Message, DecodeError> {
     Ok(match kind {
-        256 | 262 | 264 => Message::Unused,
+        256 => read(body).map(Box::new).map_or(Message::Unused, Message::Channel),
+        262 | 264 => Message::Unused,
         257 => read_if_usable(body, Message::Node)?,
         258 => read_if_usable(body, Message::Update)?,
         259 => Message::Signatures(read(body)?),

@@ -41,7 +41,10 @@ pub struct Directory {
 #[derive(Debug)]
 struct Entries {
     owners: HashMap<ChannelKey, ShardId>,
-    names: HashMap<ShortChannelId, ChannelKey>,
+    /// A reorganisation can give a closed channel's short id to another.
+    names: HashMap<ShortChannelId, Vec<ChannelKey>>,
+    /// Channels that payers may know only by their alias.
+    alias_only: HashSet<ChannelKey>,
     scids: HashMap<ChannelKey, ShortChannelId>,
     open: HashSet<ChannelKey>,
     /// Channels whose funding output is gone, whether or not their shards may close them.
@@ -54,8 +57,26 @@ impl Default for Entries {
     /// The node's own payments come from a channel that never closes.
     fn default() -> Self {
         let (owners, open) = ([(Source::OWN, own::HOME)].into(), [Source::OWN].into());
-        let (names, scids, unfunded, doubted) = Default::default();
-        Self { owners, names, scids, open, unfunded, doubted }
+        let (names, alias_only, scids, unfunded, doubted) = Default::default();
+        Self { owners, names, alias_only, scids, open, unfunded, doubted }
+    }
+}
+
+impl Entries {
+    fn is_open(&self, key: ChannelKey) -> bool {
+        self.open.contains(&key) && !self.unfunded.contains(&key)
+    }
+
+    fn bearer(&self, scid: ShortChannelId) -> Option<ChannelKey> {
+        self.names.get(&scid)?.iter().copied().max_by_key(|key| self.is_open(*key))
+    }
+
+    fn unname(&mut self, scid: ShortChannelId, key: ChannelKey) {
+        let Some(bearers) = self.names.get_mut(&scid) else { return };
+        bearers.retain(|bearer| *bearer != key);
+        if bearers.is_empty() {
+            self.names.remove(&scid);
+        }
     }
 }
 
@@ -114,8 +135,20 @@ impl Directory {
     /// The channel that payers know by `scid`.
     pub fn find(&self, scid: ShortChannelId) -> Option<(ShardId, ChannelKey)> {
         let entries = self.entries.read();
-        let key = *entries.names.get(&scid)?;
-        Some((*entries.owners.get(&key)?, key))
+        let key = entries.bearer(scid)?;
+        let is_hidden = entries.alias_only.contains(&key) && entries.scids.get(&key) == Some(&scid);
+        (!is_hidden).then_some((*entries.owners.get(&key)?, key))
+    }
+
+    /// The channel that has this short id or alias, whether or not payers may use it.
+    pub(crate) fn bearer(&self, scid: ShortChannelId) -> Option<ChannelKey> {
+        self.entries.read().bearer(scid)
+    }
+
+    /// Whether a forward to `scid` is sure to have been for a channel that is still open.
+    pub(crate) fn names_only_open(&self, scid: ShortChannelId) -> bool {
+        let entries = self.entries.read();
+        entries.names.get(&scid).is_some_and(|all| all.iter().all(|key| entries.is_open(*key)))
     }
 
     /// Where a channel is in the chain.
@@ -135,8 +168,7 @@ impl Directory {
 
     /// Whether the channel exists, and its shard has not closed it, or seen it spent or unfunded.
     pub(crate) fn is_open(&self, key: ChannelKey) -> bool {
-        let entries = self.entries.read();
-        entries.open.contains(&key) && !entries.unfunded.contains(&key)
+        self.entries.read().is_open(key)
     }
 
     pub(crate) fn note_unfunded(&self, key: ChannelKey) {
@@ -165,8 +197,13 @@ impl Directory {
     pub(crate) fn insert(&self, channel: &Channel) {
         let mut entries = self.entries.write();
         entries.owners.insert(channel.key(), self.shard_of_peer(&channel.peer()));
-        entries.scids.extend(channel.scid().map(|scid| (channel.key(), scid)));
-        entries.names.extend(names(channel).map(|scid| (scid, channel.key())));
+        if let Some(before) = channel.scid().and_then(|it| entries.scids.insert(channel.key(), it))
+        {
+            entries.unname(before, channel.key());
+        }
+        entries.unname(channel.alias(), channel.key());
+        names(channel).for_each(|scid| entries.names.entry(scid).or_default().push(channel.key()));
+        entries.alias_only.extend(channel.terms().alias_only.then_some(channel.key()));
         if channel.is_closed() {
             entries.open.remove(&channel.key());
         } else {
@@ -189,14 +226,13 @@ impl Directory {
         entries.scids.remove(&channel.key());
         entries.unfunded.remove(&channel.key());
         entries.doubted.remove(&channel.key());
-        for scid in names(channel) {
-            entries.names.remove(&scid);
-        }
+        entries.alias_only.remove(&channel.key());
+        names(channel).for_each(|scid| entries.unname(scid, channel.key()));
     }
 }
 
 fn names(channel: &Channel) -> impl Iterator<Item = ShortChannelId> {
-    channel.scid().filter(|_| !channel.terms().alias_only).into_iter().chain([channel.alias()])
+    channel.scid().into_iter().chain([channel.alias()])
 }
 
 #[cfg(test)]

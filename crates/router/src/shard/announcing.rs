@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use lightning::ln::msgs::{AnnouncementSignatures, ChannelUpdate};
+use lightning::ln::msgs::{AnnouncementSignatures, ChannelAnnouncement, ChannelUpdate};
 use lightning::types::features::NodeFeatures;
-use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId};
-use picket_gossip::{Announcement, Listing, PeerUpdate, Update, is_announceable};
+use picket_channel::{Channel, ChannelKey, Closure, NodeId, ShortChannelId};
+use picket_gossip::{
+    Announcement, Clock, Listing, PeerUpdate, Update, is_announceable, is_out_of_reach,
+};
 
 use super::Shard;
 use crate::{Item, Link, features};
@@ -21,6 +23,10 @@ const REVIEWED_PER_TICK: usize = 256;
 /// use them up, so its channel is not disabled this soon after the last one.
 const DISABLE_DAMPING_S: u32 = 20 * 60;
 
+/// A closed channel is listed for so long after it was disabled. Peers shun a node that goes on
+/// announcing channels whose funding is spent.
+const PARTING_S: u32 = 10 * 60;
+
 #[derive(Default)]
 pub(super) struct Announcing {
     /// Where the last tick's review stopped.
@@ -32,7 +38,8 @@ pub(super) struct Announcing {
     /// Channels whose peer has reconnected, and may have missed our last update.
     pub(super) untold: BTreeSet<ChannelKey>,
     /// Changes to the catalog, which wait until this turn's record is in the log.
-    unpublished: Vec<(ShortChannelId, Option<Listing>)>,
+    unpublished: Vec<(ShortChannelId, ChannelKey, Option<Listing>)>,
+    clock: Clock,
 }
 
 impl Announcing {
@@ -43,7 +50,7 @@ impl Announcing {
     pub(super) fn forget(&mut self, channel: &Channel) {
         self.signed.remove(&channel.key());
         self.early.remove(&channel.key());
-        self.unpublished.extend(channel.scid().map(|scid| (scid, None)));
+        self.unpublished.extend(channel.scid().map(|scid| (scid, channel.key(), None)));
     }
 }
 
@@ -63,7 +70,12 @@ impl Shard {
         self.announce(key);
     }
 
+    fn gossip_time(&self) -> u32 {
+        self.announcing.clock.read(self.now.unix_s(), self.now.online)
+    }
+
     pub(super) fn review_announcements(&mut self) {
+        self.announcing.clock.follow(self.now.unix_s(), self.now.online);
         let after = self.announcing.reviewed.map_or(Unbounded, Excluded);
         let links = self.state.links.range((after, Unbounded)).take(REVIEWED_PER_TICK);
         let keys: Vec<ChannelKey> = links.map(|(key, _)| *key).collect();
@@ -73,7 +85,7 @@ impl Shard {
         self.scheduler.touch(keys.iter().filter(owes_feerate).copied());
         keys.into_iter().for_each(|key| self.announce(key));
 
-        let (settings, unix_s) = (&self.settings, self.now.unix_s());
+        let (settings, unix_s) = (&self.settings, self.gossip_time());
         if self.id == 0 && self.directory.catalog.read().needs_node(unix_s) {
             let features = NodeFeatures::from_le_bytes(features().le_flags().to_vec());
             let announcement = settings.profile.sign(&settings.keys, features, unix_s);
@@ -87,13 +99,12 @@ impl Shard {
         let (channel, scid) = (&link.channel, link.channel.scid());
         let wants_proof = channel.announcement().is_none() && !channel.is_shutting_down();
         let owes_signatures = wants_proof && is_announceable(channel, self.chain.height);
-        let is_listed = scid.is_some_and(|scid| self.directory.catalog.read().get(scid).is_some());
-        let update = self.current_update(link).and_then(|now| now.succeeding(link.update.as_ref()));
-        let is_public =
-            update.or(link.update).is_some_and(|ours| ours.public) && !channel.is_closed();
+        let listed = scid.and_then(|scid| Some(self.directory.catalog.read().get(scid)?.channel()));
+        let update = self.current_update(link).and_then(|now| self.succeeding(link, now));
+        let is_public = update.or(link.update).is_some_and(|ours| self.is_public(channel, ours));
         let moved_from = link.update.filter(|last| last.public && Some(last.scid) != scid);
 
-        self.announcing.unpublished.extend(moved_from.map(|last| (last.scid, None)));
+        self.announcing.unpublished.extend(moved_from.map(|last| (last.scid, key, None)));
         if owes_signatures {
             self.send_signatures(key);
         }
@@ -101,13 +112,45 @@ impl Shard {
             self.change(Item::Update(key, update));
             self.tell_peer(key);
         }
-        if update.is_some() || is_listed != is_public {
+        if update.is_some() || (listed == Some(key)) != is_public {
             self.relist(key);
         }
     }
 
+    /// Tells payers to avoid a channel that has closed, until they see its funding spent.
+    pub(super) fn announce_close(&mut self, key: ChannelKey) {
+        let Some(link) = self.state.link(key) else { return };
+        let is_unseen = link.channel.closure().is_some_and(|it| !matches!(it, Closure::OnChain));
+        let last = link.update.filter(|last| is_unseen && !last.disabled);
+        let next =
+            last.map(|last| Update { disabled: true, timestamp: self.gossip_time(), ..last });
+        let next = next.and_then(|next| self.succeeding(link, next));
+        if let Some(update) = next.filter(|next| self.is_public(&link.channel, *next)) {
+            self.change(Item::Update(key, update));
+            self.relist(key);
+        }
+    }
+
+    /// Timestamps rise, except after one that came from a clock far ahead. A later update of the
+    /// peer's shows that this clock is behind instead.
+    fn succeeding(&self, link: &Link, next: Update) -> Option<Update> {
+        let is_far = |update: &Update| is_out_of_reach(update.timestamp, next.timestamp);
+        let is_behind = || link.peer_update().is_some_and(|it| it.timestamp > next.timestamp);
+        next.succeeding(link.update.as_ref().filter(|last| !is_far(last) || is_behind()))
+    }
+
+    /// Whether the network is to hear of the channel, with this update of `ours`.
+    fn is_public(&self, channel: &Channel, ours: Update) -> bool {
+        let is_parting =
+            || ours.disabled && self.gossip_time() < ours.timestamp.saturating_add(PARTING_S);
+        ours.public
+            && (!channel.is_closed() || is_parting())
+            && !self.directory.is_unfunded(channel.key())
+            && self.directory.bearer(ours.scid) == Some(channel.key())
+    }
+
     fn current_update(&self, link: &Link) -> Option<Update> {
-        let (channel, terms, unix_s) = (&link.channel, link.channel.terms(), self.now.unix_s());
+        let (channel, terms, unix_s) = (&link.channel, link.channel.terms(), self.gossip_time());
         let scid = if terms.alias_only { channel.peer_alias() } else { channel.scid() };
         let policy = link.policy().unwrap_or(self.settings.policy);
         let is_absent = self.state.peers.get(&channel.peer()).is_some_and(|peer| peer.absent);
@@ -135,13 +178,13 @@ impl Shard {
     }
 
     fn listing(&self, link: &Link) -> Option<Listing> {
-        let ours = link.update.filter(|_| !link.channel.is_closed())?;
+        let ours = link.update.filter(|ours| self.is_public(&link.channel, *ours))?;
         Listing::new(&link.channel, self.settings.announcer(), ours, link.peer_update.as_ref())
     }
 
     fn relist(&mut self, key: ChannelKey) {
         let link = &self.state.links[&key];
-        let change = link.channel.scid().map(|scid| (scid, self.listing(link)));
+        let change = link.channel.scid().map(|scid| (scid, key, self.listing(link)));
         self.announcing.unpublished.extend(change);
     }
 
@@ -149,8 +192,11 @@ impl Shard {
     pub(super) fn publish(&mut self) {
         if !self.announcing.unpublished.is_empty() {
             let mut catalog = self.directory.catalog.write();
-            for (scid, listing) in mem::take(&mut self.announcing.unpublished) {
-                catalog.set(scid, listing);
+            for (scid, key, listing) in mem::take(&mut self.announcing.unpublished) {
+                // A reorganisation may have given the id to another channel.
+                if listing.is_some() || catalog.get(scid).is_some_and(|it| it.channel() == key) {
+                    catalog.set(scid, listing);
+                }
             }
         }
     }
@@ -160,7 +206,9 @@ impl Shard {
         self.announcing.untold.remove(&key);
         let Some(link) = self.state.link(key).filter(|link| link.channel.is_live()) else { return };
         let (peer, settings) = (link.channel.peer(), &self.settings);
-        let update = link.update.map(|ours| ours.sign(&settings.keys, settings.chain_hash, peer));
+        // LND keeps the first of two updates that differ only in `dont_forward`, and passes that on.
+        let update = link.update.map(|ours| Update { public: link.channel.terms().public, ..ours });
+        let update = update.map(|ours| ours.sign(&settings.keys, settings.chain_hash, peer));
         let is_public = link.update.is_some_and(|ours| ours.public);
         let node = self.directory.catalog.read().node().map(|(_, bytes)| bytes.to_vec());
         self.send_all(peer, update.into_iter().chain(node.filter(|_| is_public)));
@@ -202,11 +250,27 @@ impl Shard {
         self.announce(key);
     }
 
+    /// Once LND has the whole announcement, it answers our signatures with that in place of its own.
+    pub(super) fn learn_announcement(&mut self, peer: NodeId, whole: &ChannelAnnouncement) {
+        let link = self.link_named(peer, whole.contents.short_channel_id);
+        let lacks_proof = |it: &&Channel| it.announcement().is_none() && it.is_ready();
+        let Some(channel) = link.map(|link| &link.channel).filter(lacks_proof) else { return };
+        let (key, ours) = (channel.key(), self.announcement(channel));
+        if let Some(proof) = ours.and_then(|ours| ours.verify_whole(channel, whole)) {
+            self.decide(key, |channel, _, effects| channel.record_announcement(proof, effects));
+            self.announce(key);
+        }
+    }
+
+    /// Our channel with `peer` that has this short id or alias.
+    fn link_named(&self, peer: NodeId, scid: u64) -> Option<&Link> {
+        let link = self.state.link(self.directory.bearer(ShortChannelId(scid))?);
+        link.filter(|link| link.channel.peer() == peer)
+    }
+
     /// Keeps a peer's update for its own end of a channel with us, and ignores any other.
     pub(super) fn learn_update(&mut self, peer: NodeId, update: &ChannelUpdate) {
-        let found = self.directory.find(ShortChannelId(update.contents.short_channel_id));
-        let link = found.and_then(|(_, key)| self.state.link(key));
-        let Some(link) = link.filter(|link| link.channel.peer() == peer) else { return };
+        let Some(link) = self.link_named(peer, update.contents.short_channel_id) else { return };
         let (key, node, last) =
             (link.channel.key(), self.settings.announcer(), link.peer_update.as_ref());
         if let Some(update) =

@@ -110,6 +110,7 @@ impl Shard {
     pub(super) fn enforce(&mut self, key: ChannelKey) {
         let closed = self.channel(key).filter(|channel| channel.is_closed()).cloned();
         self.turn.output.chain.extend(closed.map(|channel| ToChain::Enforce(Box::new(channel))));
+        self.announce_close(key);
     }
 
     /// Forgets a swept channel once no forward depends on it.

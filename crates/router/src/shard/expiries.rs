@@ -6,6 +6,7 @@ use std::time::Duration;
 use picket_channel::{
     Channel, ChannelKey, FailureCode, Height, HtlcId, IncomingHtlc, Outcome, Route, Source,
 };
+use picket_history::Reason;
 
 use super::Shard;
 use crate::mail::Settle;
@@ -65,7 +66,8 @@ impl Shard {
             tracing::warn!(?source, "failing an HTLC that the chain has not decided in time");
             let outcome = Outcome::Failed(FailureCode::PermanentChannelFailure.into());
             self.book_stranded(source);
-            self.settle(Settle { source, outcome, scid: None, keeper: None });
+            let settle = Settle { source, outcome, scid: None, keeper: None };
+            self.settle_for(settle, Some(Reason::OnChain));
         }
     }
 
@@ -73,6 +75,6 @@ impl Shard {
         let Some(Route::Forward { scid, .. }) = htlc.route() else { return false };
         htlc.is_locked_in()
             && is_expiring(htlc, self.chain.height)
-            && self.directory.find(*scid).is_none_or(|(_, key)| !self.directory.is_open(key))
+            && !self.directory.names_only_open(*scid)
     }
 }

@@ -52,11 +52,12 @@ impl Shard {
         body: &[u8],
     ) -> Result<(), DecodeError> {
         let message = picket_gossip::decode(kind, body)?;
-        if matches!(message, Message::Node(_) | Message::Update(_) | Message::Unused) {
+        if !matches!(message, Message::Signatures(_) | Message::Request(_)) {
             self.tell_tap(peer, || Heard::Message(kind, body.to_vec()));
         }
         match message {
             Message::Signatures(signatures) => self.learn_signatures(peer, &signatures),
+            Message::Channel(whole) => self.learn_announcement(peer, &whole),
             Message::Node(announcement) => self.learn_profile(peer, &announcement),
             Message::Update(update) => self.learn_update(peer, &update),
             Message::Request(request) => {

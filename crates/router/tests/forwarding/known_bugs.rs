@@ -2,7 +2,6 @@
 //! assertion that names its bug. A fix takes the `should_panic` away.
 
 mod channels;
-mod gossip;
 mod payments;
 
 use picket_channel::Limits;

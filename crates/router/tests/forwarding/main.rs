@@ -1,5 +1,6 @@
 //! Forwarding between two channels, with takeovers, absent peers and bad offers.
 
+mod announcing;
 mod backlog;
 mod books;
 mod doubt;
@@ -11,6 +12,7 @@ mod known_bugs;
 mod own;
 mod proposals;
 mod queries;
+mod reorganised;
 mod resuming;
 mod unclaimable;
 mod waiting;

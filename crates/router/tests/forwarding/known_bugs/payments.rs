@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use picket_channel::*;
 use picket_history::Reason;
-use picket_onchain::Finding;
 use picket_router::{HtlcStep, Policy};
 
 use super::with_payer_alone;
@@ -79,43 +78,6 @@ fn an_old_policy_is_honoured_after_two_changes_in_a_row() {
     node.pay(Payment::new(4));
     node.wait(1);
     assert_paid(&node, 2, Reason::FeeTooLow, "known bug peers 8");
-}
-
-#[test]
-#[should_panic(expected = "known bug parts 8")]
-fn a_forward_that_the_chain_did_not_decide_in_time_is_listed_as_on_chain() {
-    let mut node = Fixture::new();
-    node.peers[RECEIVER].holds = true;
-    node.pay(Payment::new(2));
-    node.settle();
-    node.hang_up(RECEIVER);
-    let tip = Height(node.channel(PAYER).incoming().next().unwrap().expiry.0 - 3);
-    (0..2).for_each(|shard| node.turn(shard, |shard| shard.set_chain(view(tip, true))));
-    node.wait(11);
-    assert!(node.channel(RECEIVER).is_closed() && reasons(&node).len() == 1);
-    assert_eq!(reasons(&node), [Reason::OnChain], "known bug parts 8");
-}
-
-#[test]
-#[should_panic(expected = "known bug chain 17")]
-fn a_channel_that_takes_a_reorganised_ones_id_forwards() {
-    let mut node = Fixture::without_channels([Limits::uniform(), Limits::uniform()], |_| ());
-    node.open_by_peer(PAYER, halved());
-    node.confirm(PAYER, scid(RECEIVER));
-    let moved = node.key(PAYER);
-    node.hang_up(PAYER);
-    node.turn(PAYER, |shard| shard.handle_finding(moved, Finding::FundingLost));
-    assert!(node.channel(PAYER).is_closed());
-    node.open_as_usual(RECEIVER);
-    node.turn(PAYER, |shard| shard.handle_finding(moved, Finding::Resolved));
-    assert_eq!(node.shards[PAYER].state().links().len(), 0);
-    node.open_as_usual(PAYER);
-    node.pay(Payment { scid: node.channel(RECEIVER).alias(), ..Payment::new(2) });
-    node.settle();
-    assert_eq!(node.ledger().len(), 1);
-    node.pay(Payment::new(4));
-    node.settle();
-    assert_paid(&node, 2, Reason::UnknownChannel, "known bug chain 17");
 }
 
 #[test]

@@ -10,32 +10,52 @@ use lightning::ln::msgs::{
 use lightning::routing::gossip::NodeId as Name;
 use lightning::types::features::ChannelFeatures;
 use picket_channel::*;
-use picket_gossip::{Announcement, verify};
+use picket_gossip::{Announcement, Update, verify};
+use picket_onchain::Finding;
 use picket_router::Policy;
 
-use super::with_payer_alone;
 use crate::fixture::*;
 
 const CHANNEL_UPDATE: u16 = 258;
 const ANNOUNCEMENT_SIGNATURES: u16 = 259;
+const DAY_S: u64 = 24 * 3600;
 const DISABLED: u8 = 2;
 const DONT_FORWARD: u8 = 2;
 
 /// The receiver's channel is public and buried, and the payer subscribes to gossip. Gives the
 /// receiver's `announcement_signatures`, which it has not sent.
 fn unannounced() -> (Fixture, Vec<u8>) {
-    let (mut node, mut theirs) = (with_payer_alone(), Vec::new());
-    node.open_by_peer(RECEIVER, Proposal { public: true, ..halved() });
-    node.confirm(RECEIVER, scid(RECEIVER));
-    node.as_peer(RECEIVER, |channel, env, _| {
+    let mut node = without_channels();
+    node.open_as_usual(PAYER);
+    let theirs = open_public(&mut node, RECEIVER);
+    subscribe(&mut node, PAYER);
+    (node, theirs)
+}
+
+fn without_channels() -> Fixture {
+    Fixture::without_channels([Limits::uniform(), Limits::uniform()], |_| ())
+}
+
+/// Whichever `peer` opens it, it has the receiver's short id.
+fn open_public(node: &mut Fixture, peer: usize) -> Vec<u8> {
+    let mut theirs = Vec::new();
+    node.open_by_peer(peer, Proposal { public: true, ..halved() });
+    node.confirm(peer, scid(RECEIVER));
+    node.as_peer(peer, |channel, env, _| {
         let announcement = Announcement::of(channel, env.keys, env.chain_hash).unwrap();
         theirs = announcement.signatures(env.keys, channel.id());
     });
+    theirs
+}
+
+/// Gives the updates that the peer is then sent.
+fn subscribe(node: &mut Fixture, peer: usize) -> Vec<UnsignedChannelUpdate> {
     let chain_hash = ChainHash::REGTEST;
     let all = GossipTimestampFilter { chain_hash, first_timestamp: 0, timestamp_range: u32::MAX };
-    node.send_raw(PAYER, encode(&all));
-    node.wait(1);
-    (node, theirs)
+    node.peers[peer].heard.clear();
+    node.send_raw(peer, encode(&all));
+    node.wait(2);
+    updates(node, peer)
 }
 
 fn announced() -> Fixture {
@@ -55,21 +75,31 @@ fn updates(node: &Fixture, peer: usize) -> Vec<UnsignedChannelUpdate> {
 
 /// LDK drops an update from over a day ahead.
 #[test]
-#[should_panic(expected = "known bug peers 4")]
 fn an_update_bears_the_present_time_after_the_wall_clock_was_briefly_ahead() {
-    const DAY_S: u64 = 24 * 3600;
     let mut node = announced();
-    node.wait_with_clock_ahead(5, Duration::from_secs(365 * DAY_S));
+    node.wait_with_clock_ahead(5, Duration::from_secs(10 * DAY_S));
     let (key, policy) = (node.key(RECEIVER), Policy { rate_ppm: 900, ..POLICY });
     node.turn(RECEIVER, |shard| shard.set_terms(key, Some(policy), None));
     node.wait(2);
     let last = updates(&node, RECEIVER).pop().unwrap();
     assert_eq!(last.fee_proportional_millionths, 900);
-    assert!(u64::from(last.timestamp) < node.unix_s() + DAY_S, "known bug peers 4");
+    assert!(u64::from(last.timestamp) < node.unix_s() + DAY_S);
 }
 
 #[test]
-#[should_panic(expected = "known bug peers 6")]
+fn a_timestamp_that_nobody_can_have_taken_is_given_up() {
+    let mut node = announced();
+    // For so long that the node believes it.
+    node.wait_with_clock_ahead(700, Duration::from_secs(365 * DAY_S));
+    let lead = |node: &Fixture| {
+        u64::from(updates(node, PAYER).pop().unwrap().timestamp).abs_diff(node.unix_s())
+    };
+    assert!(lead(&node) > 364 * DAY_S);
+    node.wait(700);
+    assert!(lead(&node) < 700);
+}
+
+#[test]
 fn a_force_closed_channel_is_announced_as_disabled() {
     let mut node = announced();
     let key = node.key(RECEIVER);
@@ -77,21 +107,65 @@ fn a_force_closed_channel_is_announced_as_disabled() {
     node.wait(30);
     assert!(node.channel(RECEIVER).is_closed());
     let last = updates(&node, PAYER).pop().unwrap();
-    assert_eq!(last.channel_flags & DISABLED, DISABLED, "known bug peers 6");
+    assert_eq!(last.channel_flags & DISABLED, DISABLED);
+    node.wait(600);
+    assert_eq!(subscribe(&mut node, PAYER), [], "its funding is spent by now");
+}
+
+#[test]
+fn a_channel_that_takes_a_reorganised_ones_id_stays_announced() {
+    let mut node = without_channels();
+    for peer in [PAYER, RECEIVER] {
+        let theirs = open_public(&mut node, peer);
+        node.send_raw(peer, theirs);
+        node.wait(1);
+        if peer == PAYER {
+            let moved = node.key(PAYER);
+            node.hang_up(PAYER);
+            node.turn(PAYER, |shard| shard.handle_finding(moved, Finding::FundingLost));
+        }
+    }
+    let moved = node.key(PAYER);
+    for is_forgotten in [false, true] {
+        node.wait(2);
+        if is_forgotten {
+            node.turn(PAYER, |shard| shard.handle_finding(moved, Finding::Resolved));
+        }
+        node.peers[RECEIVER].heard.clear();
+        node.wait(5);
+        assert_eq!(updates(&node, RECEIVER), [], "it was withdrawn and listed again");
+        let heard = subscribe(&mut node, RECEIVER);
+        assert_eq!(Vec::from_iter(heard.iter().map(|it| it.channel_flags & DISABLED)), [0]);
+    }
+}
+
+/// LND names such a channel by its place in the chain in what it sends us.
+#[test]
+fn a_peers_update_of_a_channel_that_payers_know_only_by_alias_is_kept() {
+    let mut node = without_channels();
+    node.open_as_usual(PAYER);
+    node.open_alias_only(RECEIVER);
+    let ours = node.shards[PAYER].state().links().next().unwrap().update().unwrap();
+    let (theirs, id) = (Update { scid: scid(RECEIVER), rate_ppm: 7, ..ours }, node.node_id());
+    node.as_peer(RECEIVER, |_, env, effects| {
+        effects.messages.push(theirs.sign(env.keys, env.chain_hash, id));
+    });
+    node.pay(Payment::new(2));
+    node.settle();
+    assert_eq!(node.shards[RECEIVER].state().links().next().unwrap().peer_update(), Some(theirs));
+    assert_eq!(node.refusals(), [FailureCode::UnknownNextPeer]);
 }
 
 /// LND keeps the first of two updates that differ only in that flag, and gives it to the network.
 #[test]
-#[should_panic(expected = "known bug peers 12")]
 fn no_update_of_a_public_channel_says_dont_forward() {
     let updates = updates(&announced(), RECEIVER);
     assert_eq!(updates.last().unwrap().message_flags & DONT_FORWARD, 0);
-    assert!(updates.iter().all(|it| it.message_flags & DONT_FORWARD == 0), "known bug peers 12");
+    assert!(updates.iter().all(|it| it.message_flags & DONT_FORWARD == 0));
 }
 
 /// Once LND has the whole proof, it answers our signatures with that, and not with its own.
 #[test]
-#[should_panic(expected = "known bug peers 10")]
 fn the_peers_signatures_are_taken_from_its_channel_announcement() {
     let (mut node, theirs) = unannounced();
     let signatures = |body| read::<AnnouncementSignatures>(body).unwrap();
@@ -123,8 +197,16 @@ fn the_peers_signatures_are_taken_from_its_channel_announcement() {
         bitcoin_signature_2: second.bitcoin_signature,
         contents,
     };
+    let forged = ChannelAnnouncement {
+        bitcoin_signature_1: first.node_signature,
+        bitcoin_signature_2: second.node_signature,
+        ..whole.clone()
+    };
+    node.send_raw(RECEIVER, encode(&forged));
+    node.wait(2);
+    assert!(node.channel(RECEIVER).announcement().is_none());
     node.send_raw(RECEIVER, encode(&whole));
     node.wait(2);
     assert!(node.is_connected(RECEIVER));
-    assert!(node.channel(RECEIVER).announcement().is_some(), "known bug peers 10");
+    assert!(node.channel(RECEIVER).announcement().is_some());
 }

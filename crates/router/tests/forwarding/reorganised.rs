@@ -1,0 +1,45 @@
+//! A reorganisation can give one channel's short id to another.
+
+use picket_channel::*;
+use picket_history::Reason;
+use picket_onchain::Finding;
+
+use crate::fixture::*;
+use crate::waiting::ends;
+
+#[test]
+fn a_channel_that_takes_a_reorganised_ones_id_forwards() {
+    let mut node = Fixture::without_channels([Limits::uniform(), Limits::uniform()], |_| ());
+    node.open_by_peer(PAYER, halved());
+    node.confirm(PAYER, scid(RECEIVER));
+    let moved = node.key(PAYER);
+    node.hang_up(PAYER);
+    node.open_as_usual(RECEIVER);
+    node.turn(PAYER, |shard| shard.handle_finding(moved, Finding::FundingLost));
+    assert!(node.channel(PAYER).is_closed());
+    node.turn(PAYER, |shard| shard.handle_finding(moved, Finding::Resolved));
+    assert_eq!(node.shards[PAYER].state().links().len(), 0);
+    node.open_as_usual(PAYER);
+    node.pay(Payment::new(2));
+    node.settle();
+    assert_eq!(ends(&node), (1, vec![]));
+}
+
+#[test]
+fn a_forward_that_the_chain_did_not_decide_in_time_fails_as_on_chain_whoever_has_its_id_now() {
+    for is_reused in [false, true] {
+        let mut node = Fixture::new();
+        node.peers[RECEIVER].holds = true;
+        node.pay(Payment::new(2));
+        node.settle();
+        node.hang_up(RECEIVER);
+        let tip = Height(node.channel(PAYER).incoming().next().unwrap().expiry.0 - 3);
+        (0..2).for_each(|shard| node.turn(shard, |shard| shard.set_chain(view(tip, true))));
+        assert!(node.channel(RECEIVER).is_closed());
+        if is_reused {
+            node.confirm(PAYER, scid(RECEIVER));
+        }
+        node.wait(11);
+        assert_eq!(ends(&node), (0, vec![Reason::OnChain]));
+    }
+}
