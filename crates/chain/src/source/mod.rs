@@ -4,14 +4,15 @@
 mod landmark;
 mod mempool;
 mod poller;
+mod recency;
 mod rpc;
 mod socket;
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, Thread};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Network, Transaction};
@@ -26,40 +27,57 @@ pub(crate) use self::landmark::another_chain;
 use self::mempool::Lookout;
 pub(crate) use self::mempool::{Mempools, News};
 use self::poller::Poller;
+use self::recency::Recency;
 pub use self::rpc::{ChainInfo, Rpc};
 
 /// This few blocks behind the best known header counts as near the tip.
 pub(crate) const NEAR: u32 = 2;
-/// A source whose newest block is older than this has probably lost the network.
-const MAX_TIP_AGE: Duration = Duration::from_secs(3 * 3600);
-/// Whoever surrounds a source can keep its tip young by mining a block now and then, but not six
-/// in this time without a fifth of all mining power. The network fails to once in 40 million tries.
-const MAX_MEDIAN_AGE: Duration = Duration::from_secs(5 * 3600);
+/// How long a probe waits for sources that are listed before one that has passed.
+const EARLIER_SOURCES_WITHIN: Duration = Duration::from_millis(250);
 /// Packages that may wait for one source. Whatever is dropped is sent again at the next block.
 const MAX_QUEUED: usize = 50_000;
 
-/// The height of a chain source that answers, is up to date and has the `landmark`. It makes only
-/// read-only calls, to each until one does, so a standby may use it. The error is the last source's.
+/// The height of the first chain source that answers, is up to date and has the `landmark`. It makes
+/// only read-only calls, so a standby may use it, and to all at once, so a dead one costs little
+/// time. The error is the last source's.
 pub fn probe(endpoints: &[ChainEndpoint], network: Network, landmark: &Landmark) -> Result<Height> {
-    let mut outcome = None.context("no `[[chain]]` is configured");
-    for endpoint in endpoints {
-        outcome = outcome.or_else(|_| {
-            let rpc = Rpc::ungated(endpoint.clone());
-            let info = rpc.chain_info(network)?;
-            ensure!(is_synced(&info, network), "{} is behind the chain", endpoint.url);
-            landmark.check(&rpc, &info)?;
-            Ok(Height(info.blocks))
-        });
+    let (sender, answers) = mpsc::channel();
+    for (index, endpoint) in endpoints.iter().cloned().enumerate() {
+        let (sender, landmark) = (sender.clone(), landmark.clone());
+        let ask = move || sender.send((index, probe_one(endpoint, network, &landmark)));
+        thread::Builder::new().name("chain-probe".into()).spawn(ask)?;
     }
-    outcome
+    drop(sender);
+    let (mut outcomes, mut until) = (BTreeMap::new(), None::<Instant>);
+    while let Some((index, outcome)) = match until {
+        None => answers.recv().ok(),
+        Some(until) => answers.recv_timeout(until.saturating_duration_since(Instant::now())).ok(),
+    } {
+        until = until.or(outcome.is_ok().then(|| Instant::now() + EARLIER_SOURCES_WITHIN));
+        outcomes.insert(index, outcome);
+        if (0..).map_while(|index| outcomes.get(&index)).any(Result::is_ok) {
+            break;
+        }
+    }
+    outcomes.into_values().reduce(Result::or).context("no `[[chain]]` is configured")?
+}
+
+fn probe_one(endpoint: ChainEndpoint, network: Network, landmark: &Landmark) -> Result<Height> {
+    let rpc = Rpc::ungated(endpoint);
+    let info = rpc.chain_info(network)?;
+    let is_recent = Recency::default().is_recent(&info);
+    ensure!(is_synced(&info, network, true), "{} is behind the chain", rpc.url());
+    ensure!(
+        is_synced(&info, network, is_recent),
+        "{} is behind the chain, or this host's clock is ahead",
+        rpc.url()
+    );
+    landmark.check(&rpc, &info)?;
+    Ok(Height(info.blocks))
 }
 
 /// Whether a source has no reason to think that it is cut off or still loading the chain.
-fn is_synced(info: &ChainInfo, network: Network) -> bool {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let age = |time| now.saturating_sub(Duration::from_secs(time));
-    let is_recent = age(info.time) < MAX_TIP_AGE
-        && info.mediantime.is_none_or(|median| age(median) < MAX_MEDIAN_AGE);
+fn is_synced(info: &ChainInfo, network: Network, is_recent: bool) -> bool {
     // A private chain may stand still for days.
     (network == Network::Regtest || is_recent && !info.initialblockdownload)
         && info.headers.saturating_sub(info.blocks) <= NEAR
@@ -88,6 +106,7 @@ struct Shared {
     /// When it was last found in sync, or else when polling began.
     last_good: Mutex<Instant>,
     reading: Mutex<Option<Reading>>,
+    recency: Mutex<Recency>,
     /// Why the latest call failed.
     error: Mutex<Option<String>>,
     queue: Mutex<VecDeque<Package>>,
@@ -108,6 +127,7 @@ impl Source {
         let shared = Arc::new(Shared {
             last_good: Instant::now().into(),
             reading: Mutex::default(),
+            recency: Mutex::default(),
             error: Mutex::default(),
             queue: Mutex::default(),
             mempool: Lookout::default(),
@@ -155,24 +175,5 @@ impl Source {
 impl Drop for Source {
     fn drop(&mut self) {
         self.shared.is_dropped.store(true, Relaxed);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_source_whose_blocks_come_late_or_too_seldom_is_not_trusted() {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
-        let verdicts = [(10, 60), (170, 290), (190, 240), (10, 310)].map(|(tip, median)| {
-            let info = serde_json::json!({
-                "chain": "main", "blocks": 9, "headers": 9, "bestblockhash": "00".repeat(32),
-                "initialblockdownload": false,
-                "time": now - 60 * tip, "mediantime": now - 60 * median,
-            });
-            is_synced(&serde_json::from_value(info).unwrap(), Network::Bitcoin)
-        });
-        assert_eq!(verdicts, [true, true, false, false]);
     }
 }

@@ -73,7 +73,7 @@ impl Poller {
                 && self.gate.state() == GateState::Open
                 && let Ok((at, info, _)) = self.read_tip()
             {
-                let is_synced = is_synced(&info, self.network);
+                let is_synced = self.is_synced(&info);
                 // The other thread may have found the source failing meanwhile.
                 let renewed = Reading { at, info, is_synced, ..last };
                 self.publish(|now| now.is_some().then_some(renewed), &changed);
@@ -144,8 +144,12 @@ impl Poller {
             Some((read_at, rates)) if !moved && at < read_at + FEE_PERIOD => rates,
             _ => fees.insert((at, self.rates()?)).1,
         };
-        let is_synced = is_synced(&info, self.network);
+        let is_synced = self.is_synced(&info);
         Ok(Reading { at, info, feerates, has_estimates, is_synced })
+    }
+
+    fn is_synced(&self, info: &ChainInfo) -> bool {
+        is_synced(info, self.network, self.shared.recency.lock().is_recent(info))
     }
 
     fn rates(&self) -> Result<Rates> {

@@ -153,6 +153,23 @@ fn a_parked_instance_makes_no_call() {
 }
 
 #[test]
+fn a_probe_does_not_wait_out_a_dead_source_that_is_listed_first() {
+    let world = World::new(false);
+    let (dead, good) = (
+        std::net::TcpListener::bind("127.0.0.1:0").unwrap(),
+        &world.hosts[US].options.endpoints[0],
+    );
+    let url = format!("http://{}", dead.local_addr().unwrap()).parse().unwrap();
+    let endpoints = [picket_config::ChainEndpoint { url, ..good.clone() }, good.clone()];
+    let height = picket_chain::probe(&endpoints, Network::Regtest, &Landmark::default());
+    assert_eq!(height.unwrap(), world.height());
+    let mut call = dead.accept().unwrap().0;
+    call.set_nonblocking(true).unwrap();
+    let end = std::io::copy(&mut call, &mut std::io::sink()).map_err(|error| error.kind());
+    assert_eq!(end, Err(std::io::ErrorKind::WouldBlock), "the call had been given up");
+}
+
+#[test]
 fn a_probe_names_the_cause() {
     let world = World::new(false);
     let mut endpoints = world.hosts[US].options.endpoints[..1].to_vec();

@@ -1,10 +1,6 @@
 //! Bugs that are still open. Each test asserts what is right, and is expected to fail.
 
-use std::io::Read;
-use std::net::TcpListener;
-
-use bitcoin::{Amount, Network};
-use picket_chain::Landmark;
+use bitcoin::Amount;
 use picket_history::Kind;
 
 use crate::host::KEY;
@@ -40,22 +36,4 @@ fn an_unconfirmed_sweep_is_counted_once() {
     let (unconfirmed, closing) = sums(&world);
     let is_within_our_half = (unconfirmed + closing).to_sat() <= CAPACITY / 2;
     assert!(is_within_our_half, "known bug books 12: {unconfirmed} and {closing}");
-}
-
-#[test]
-#[should_panic(expected = "known bug fence 6")]
-fn a_probe_asks_the_second_source_before_it_has_given_up_on_the_first() {
-    let world = World::new(false);
-    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let endpoints = listeners.each_ref().map(|listener| picket_config::ChainEndpoint {
-        url: format!("http://{}", listener.local_addr().unwrap()).parse().unwrap(),
-        ..world.hosts[US].options.endpoints[0].clone()
-    });
-    std::thread::spawn(move || {
-        picket_chain::probe(&endpoints, Network::Regtest, &Landmark::default())
-    });
-    let [mut first, _second] = listeners.each_ref().map(|it| it.accept().unwrap().0);
-    first.set_nonblocking(true).unwrap();
-    let end = first.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
-    assert_eq!(end, Err(std::io::ErrorKind::WouldBlock), "known bug fence 6");
 }
