@@ -90,20 +90,21 @@ pub type FailureId = (u64, u64);
 pub struct Failures(VecDeque<(FailureId, Failed)>);
 
 impl Failures {
-    /// The newest one's id.
-    pub fn last(&self) -> FailureId {
+    fn last(&self) -> FailureId {
         self.0.back().map_or((0, 0), |(id, _)| *id)
     }
 
     /// Adds a failure that the holder of `epoch` has just seen.
     pub fn push(&mut self, epoch: u64, failed: Failed) {
-        let (last_epoch, number) = self.last();
-        let number = if last_epoch == epoch { number } else { 0 };
+        let earlier = self.0.range(..self.0.partition_point(|((other, _), _)| *other <= epoch));
+        let last = earlier.map(|(id, _)| *id).next_back().filter(|(other, _)| *other == epoch);
+        let number = last.map_or(0, |(_, number)| number);
         self.extend([((epoch, number + 1), failed)]);
     }
 
-    /// Adds those of another host's that are newer than any here.
+    /// Adds those of another host's that are missing here, however old.
     pub fn extend(&mut self, failures: impl IntoIterator<Item = (FailureId, Failed)>) {
+        let mut older = Vec::new();
         for (id, failed) in failures {
             if id > self.last() {
                 if self.0.len() == FAILURES_KEPT {
@@ -112,8 +113,15 @@ impl Failures {
                     self.0.reserve_exact(self.0.len().clamp(1, FAILURES_KEPT - self.0.len()));
                 }
                 self.0.push_back((id, failed));
+            } else if self.0.binary_search_by_key(&id, |(other, _)| *other).is_err() {
+                older.push((id, failed));
             }
         }
+        let Some(oldest) = older.iter().map(|(id, _)| *id).min() else { return };
+        older.extend(self.0.drain(self.0.partition_point(|(id, _)| *id < oldest)..));
+        older.sort_by_key(|(id, _)| *id);
+        older.dedup_by_key(|(id, _)| *id);
+        self.extend(older);
     }
 
     /// Those that are newer than `id`.
@@ -142,6 +150,18 @@ mod tests {
         (0..FAILURES_KEPT as u64 + 10).for_each(|time| failures.push(1, failed(time)));
         assert_eq!(times(&failures), Vec::from_iter(10..FAILURES_KEPT as u64 + 10));
         assert!(failures.0.capacity() * size_of::<(FailureId, Failed)>() <= 32_000_000);
+    }
+
+    #[test]
+    fn a_successor_that_began_with_none_takes_the_older_ones_of_a_standby() {
+        let [mut standby, mut successor]: [Failures; 2] = Default::default();
+        (0..3).for_each(|time| standby.push(1, failed(time)));
+        successor.push(2, failed(3));
+        for skipped in [1, 0, 0] {
+            successor.extend(standby.after((0, 0)).skip(skipped).copied());
+        }
+        successor.push(2, failed(4));
+        assert_eq!(times(&successor), [0, 1, 2, 3, 4]);
     }
 
     #[test]

@@ -1,5 +1,5 @@
-//! On the active, gives out HTLC events once they have committed. On a standby, copies the failures
-//! among them, so that a takeover keeps those.
+//! On the active, gives out HTLC events once they have committed. In every role, copies the other
+//! hosts' failures, so that those last for as long as one instance does.
 
 use std::sync::Arc;
 use std::thread::sleep;
@@ -17,13 +17,13 @@ const COPY_EVERY: Duration = Duration::from_millis(500);
 const FAILURES_PER_ANSWER: usize = 20_000;
 
 pub fn keep(instance: &Arc<Instance>) {
+    for other in [0, 1] {
+        instance.spawn("failures", move |instance| copy(instance, other));
+    }
+    let active = instance.active.wait();
     loop {
-        if let Some(active) = instance.active.get() {
-            publish(instance, active);
-            sleep(PUBLISH_EVERY);
-        } else if copy(instance) < FAILURES_PER_ANSWER {
-            sleep(COPY_EVERY);
-        }
+        publish(instance, active);
+        sleep(PUBLISH_EVERY);
     }
 }
 
@@ -43,22 +43,23 @@ fn publish(instance: &Instance, active: &Active) {
     }
 }
 
-/// Asks the holder of the lease for what is new, and says how much that was.
-fn copy(instance: &Instance) -> usize {
-    let holder = instance.member.status().head.map(|head| head.host);
-    let others = instance.config.host.others().map(|host| host.to_string());
-    let Some(other) = others.into_iter().position(|host| Some(host) == holder) else { return 0 };
-    let (epoch, number) = instance.feed.failures.lock().last();
-    let path = format!("/failures/{epoch}/{number}");
-    let answer = instance.hosts.download(other, &path);
-    let newer: Vec<(FailureId, Failed)> =
-        answer.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default();
-    let count = newer.len();
-    instance.feed.failures.lock().extend(newer);
-    count
+/// Keeps asking one of the other hosts for what follows the last that it gave.
+fn copy(instance: &Instance, other: usize) {
+    let mut last: FailureId = (0, 0);
+    loop {
+        let answer = instance.hosts.download(other, &format!("/failures/{}/{}", last.0, last.1));
+        let newer: Vec<(FailureId, Failed)> =
+            answer.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default();
+        let is_all = newer.len() < FAILURES_PER_ANSWER;
+        last = newer.last().map_or(last, |(id, _)| *id);
+        instance.feed.failures.lock().extend(newer);
+        if is_all {
+            sleep(COPY_EVERY);
+        }
+    }
 }
 
-/// The answer to a standby that has the failures up to `last`.
+/// The answer to a host that has the failures up to `last`.
 pub fn failures_after(instance: &Instance, last: FailureId) -> Vec<u8> {
     let failures = instance.feed.failures.lock();
     let newer: Vec<_> = failures.after(last).take(FAILURES_PER_ANSWER).collect();
