@@ -233,17 +233,12 @@ impl Channel {
         }
 
         let adds = mem::take(&mut self.session.adds);
-        let older = &contents.htlcs[..contents.htlcs.len() - adds.len()];
-        // Our newest offers are not in this commitment, but will share the next with these HTLCs.
-        let crossed = self.outgoing.iter().filter(|htlc| htlc.stage == OutgoingStage::Signed);
-        let crossed = crossed.map(|htlc| htlc.amount).filter(|&amount| self.is_dust(amount));
-        let mut dust = self.dust_exposure(older) + crossed.sum();
         self.session.feerate = None;
         let event = Event::Accepted {
             number: contents.number,
             feerate: contents.feerate,
             added: (adds.iter().zip(self.incoming.len()..))
-                .map(|(add, held)| self.admit(env, add, held, &mut dust))
+                .map(|(add, held)| self.admit(env, add, held))
                 .collect(),
             removed: mem::take(&mut self.session.removals),
             signature: signed.signature.into(),
@@ -256,15 +251,9 @@ impl Channel {
 
     /// Peels an HTLC's onion, and refuses to forward one that this channel should not hold
     /// beside the `held` ones that it has.
-    fn admit(&self, env: &Env, add: &AddHtlc, held: usize, dust: &mut Msat) -> ReceivedHtlc {
+    fn admit(&self, env: &Env, add: &AddHtlc, held: usize) -> ReceivedHtlc {
         let (mut route, secret) = onion::peel(&env.keys.node_secret(), add, env.height);
-        let is_dust = self.is_dust(add.amount);
-        if is_dust {
-            *dust += add.amount;
-        }
-        let unwanted = self.is_shutting_down()
-            || is_dust && *dust > env.limits.dust_for(self.terms.capacity)
-            || held >= env.max_onions;
+        let unwanted = self.is_shutting_down() || held >= env.max_onions;
         if unwanted && let Some(code) = route.refusal() {
             route = Route::Reject(code.into());
         }

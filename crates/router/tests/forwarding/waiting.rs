@@ -144,7 +144,6 @@ fn a_forward_waits_for_room_on_its_own_channel_while_that_peer_is_awaited() {
 }
 
 #[test]
-#[should_panic(expected = "IncomingLimit")]
 fn dust_that_gathered_during_a_takeover_waits_for_room() {
     let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
     node.take_over();
