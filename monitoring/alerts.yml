@@ -9,11 +9,11 @@ groups:
         annotations:
           summary: No instance is forwarding. `picket status` gives the reason.
       - alert: PicketNeedsOperator
-        expr: picket_alerts > 0
+        expr: picket_alerts > 0 or (picket_active == 1 unless picket_alerts)
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: A deadline, the wallet or the history waits on you. `picket status` says what to do.
+          summary: A deadline, the wallet or the history waits on you, or the active does not say. `picket status` says what to do.
       - alert: PicketChainUnhealthy
         expr: picket_chain_healthy == 0
         for: 2m
@@ -69,7 +69,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} set a damaged store aside. Check its disk. Delete store/damaged only while the node works."
       - alert: PicketStandbyMissing
-        expr: sum(picket_standby) < 2
+        expr: sum(picket_standby * (1 - picket_unhealthy)) < 2
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -110,7 +110,7 @@ groups:
         annotations:
           summary: "The log of {{ $labels.instance }} is stalled, or its disk is full."
       - alert: PicketFlapping
-        expr: max(delta(picket_epoch[15m])) > 4
+        expr: max(picket_epoch) - min_over_time(max(picket_epoch > 0)[15m:15s]) > 4
         labels: { severity: warning }
         annotations:
           summary: Over four takeovers in 15 minutes. `picket history` gives their causes.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::{FeeRate, OutPoint};
 use picket_router::OpenRequest;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Semaphore, watch};
 
 use crate::model::{PolicyChange, View};
 use crate::proto::picket::Activity;
@@ -30,7 +30,8 @@ pub struct Active {
     /// Counts changes made through the API. A caller always reads its own.
     changes: Arc<AtomicU64>,
     view: Kept<View>,
-    activity: Kept<Activity>,
+    measuring: Kept<()>,
+    activity: watch::Sender<Option<Activity>>,
     /// Held by the one tool that decides on offered channels.
     pub acceptor: Arc<Mutex<()>>,
 }
@@ -40,7 +41,7 @@ type Kept<T> = Arc<Mutex<Option<(Arc<T>, Instant, u64)>>>;
 
 impl Active {
     pub fn new(node: Arc<dyn Node>) -> Self {
-        let (changes, view, activity, acceptor) = Default::default();
+        let (changes, view, measuring, activity, acceptor) = Default::default();
         let [reading, changing, waiting] =
             [READS, CHANGES, WAITS_FOR_PEERS].map(|threads| Arc::new(Semaphore::new(threads)));
         Self {
@@ -51,6 +52,7 @@ impl Active {
             waiting,
             changes,
             view,
+            measuring,
             activity,
             acceptor,
         }
@@ -60,12 +62,23 @@ impl Active {
         self.kept(&self.view, KEEP_VIEW, |node| node.snapshot().map(View::new)).await
     }
 
-    pub async fn activity(&self) -> Result<Arc<Activity>, Failure> {
-        let since = self.since;
+    /// Brings [`latest_activity`](Self::latest_activity) up to date, even if the caller hangs up.
+    pub async fn measure_activity(&self) {
+        let (since, latest) = (self.since, self.activity.clone());
         let read = move |node: &dyn Node| {
-            Ok(Activity { sampled_us: since.elapsed().as_micros() as u64, ..node.activity()? })
+            let activity = node.activity()?;
+            let sampled_us = since.elapsed().as_micros() as u64;
+            latest.send_replace(Some(Activity { sampled_us, ..activity }));
+            Ok(())
         };
-        self.kept(&self.activity, KEEP_ACTIVITY, read).await
+        _ = self.kept(&self.measuring, KEEP_ACTIVITY, read).await;
+    }
+
+    /// The last counts and alerts that the node gave, and their age.
+    pub fn latest_activity(&self) -> Option<(Activity, Duration)> {
+        let activity = self.activity.borrow().clone()?;
+        let age = self.since.elapsed().saturating_sub(Duration::from_micros(activity.sampled_us));
+        Some((activity, age))
     }
 
     /// Runs a blocking call at once, for a caller that makes one at a time. It finishes even if the

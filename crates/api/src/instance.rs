@@ -5,21 +5,27 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use picket_config::{Config, HostId, Service};
-use picket_log::{Offline, Role, Status};
+use picket_log::{Counters, Offline, Role, Status};
 use picket_mesh::listener::Door;
 
+use crate::Member;
 use crate::active::Active;
 use crate::pooled::Pooled;
 use crate::proto::picket::{Activity, Cluster, Host, Takeover};
 use crate::shared::Outage;
-use crate::{Health, Member};
+use crate::verdict::Verdict;
 
 /// Where the other hosts ask this one for its [`Host`].
 pub const HOST_PATH: &str = "/api/host";
 
 const ACTIVITY_WITHIN: Duration = Duration::from_millis(500);
+const ACTIVITY_IS_OLD_AFTER: Duration = Duration::from_secs(2);
+/// Each scrape must find the measurement that the one before it began.
+const ACTIVITY_COUNTS_FOR: Duration = Duration::from_secs(300);
 const PUBLIC_SURVEY_AGE: Duration = Duration::from_millis(100);
 const HOST_WITHIN: Duration = Duration::from_millis(900);
+/// A caller may have to wait for another's survey, and then for its own.
+pub const CLUSTER_WITHIN: Duration = HOST_WITHIN.saturating_mul(2);
 
 pub struct Instance {
     pub config: Config,
@@ -48,26 +54,42 @@ impl Instance {
         status.role == Role::Active && self.attached.get().is_some()
     }
 
-    pub async fn activity(&self, status: &Status) -> Option<Activity> {
-        let active = self.attached.get().filter(|_| self.is_serving(status))?;
-        let activity = tokio::time::timeout(ACTIVITY_WITHIN, active.activity()).await.ok()?.ok()?;
-        let (commits, commit_time_us) = (status.counters.commits, status.counters.commit_time_us);
-        Some(Activity { commits, commit_time_us, ..Activity::clone(&activity) })
+    pub fn verdict(&self) -> Verdict {
+        let is_attached = self.attached.get().is_some();
+        Verdict { status: self.member.status(), health: self.member.health(), is_attached }
+    }
+
+    /// The node's counts and alerts, or the last that it gave if it is slow, and a remark if those
+    /// are old or missing.
+    pub async fn activity(&self, verdict: &Verdict) -> (Option<Activity>, Option<String>) {
+        let Some(active) = self.attached.get().filter(|_| verdict.speaks_for_node()) else {
+            return (None, None);
+        };
+        _ = tokio::time::timeout(ACTIVITY_WITHIN, active.measure_activity()).await;
+        let latest = active.latest_activity().filter(|(_, age)| *age < ACTIVITY_COUNTS_FOR);
+        let Some((activity, age)) = latest else {
+            return (None, Some("it is slow to answer, so its alerts are not known".into()));
+        };
+        let remark = (age >= ACTIVITY_IS_OLD_AFTER)
+            .then(|| format!("it is slow to answer, so its alerts are {} s old", age.as_secs()));
+        let Counters { commits, commit_time_us, .. } = verdict.status.counters;
+        (Some(Activity { commits, commit_time_us, ..activity }), remark)
     }
 
     pub async fn host(&self) -> Host {
-        let (status, health) = (self.member.status(), self.member.health());
+        let verdict = self.verdict();
+        let (reason, (activity, remark)) = (verdict.reason(), self.activity(&verdict).await);
+        let Verdict { status, health, .. } = verdict;
         Host {
             role: role_name(status.role).to_owned(),
             epoch: status.head.as_ref().map_or(0, |head| head.epoch.0),
             lag_batches: status.lag_batches,
             quorum: status.quorum,
-            reason: reason(&status, &health).unwrap_or_default()
-                + &own_mark(&status, self.config.host),
-            warnings: health.history.remarks().chain(health.warnings).collect(),
+            reason: reason.unwrap_or_default() + &own_mark(&status, self.config.host),
+            warnings: health.history.remarks().chain(health.warnings).chain(remark).collect(),
             eligible: status.eligible,
             version: env!("CARGO_PKG_VERSION").to_owned(),
-            activity: self.activity(&status).await,
+            activity,
             ..self.unreachable(self.config.host, String::new())
         }
     }
@@ -140,11 +162,6 @@ impl Instance {
         let (name, address) = (host.to_string(), self.config.ip(host).to_string());
         Host { name, address, role: "unreachable".to_owned(), reason, ..Host::default() }
     }
-}
-
-/// Why an instance refuses work or fails at it.
-pub fn reason(status: &Status, health: &Health) -> Option<String> {
-    status.offline.as_ref().map(ToString::to_string).or_else(|| health.trouble.clone())
 }
 
 const OWN_MARK: &str = ". That batch is named by node/mark on ";

@@ -23,6 +23,7 @@ pub mod shared;
 mod short_id;
 mod stamp;
 mod streams;
+mod verdict;
 mod watch;
 
 pub use node::{Change, Failure, Health, Member, Node};

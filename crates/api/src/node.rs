@@ -25,7 +25,7 @@ pub trait Member: Send + Sync {
     fn status(&self) -> Status;
     /// The latest takeovers, oldest first.
     fn takeovers(&self) -> Vec<Takeover>;
-    /// The latest outages that ended with no takeover, oldest first.
+    /// The latest outages within an epoch, oldest first.
     fn outages(&self) -> Vec<Outage>;
     /// The settings and tokens, as far as this instance has followed or written the log.
     fn choices(&self) -> Arc<Choices>;
@@ -46,6 +46,11 @@ pub struct Health {
     pub lost_log_lines: u64,
 }
 
+impl Health {
+    /// The trouble of a process that has only just started.
+    pub const UNTESTED: &str = "it has yet to hear from a chain source";
+}
+
 /// A change to the settings or tokens. If it fails, nothing changes.
 pub type Change = Box<dyn FnOnce(&mut Choices) -> anyhow::Result<()> + Send>;
 
@@ -54,7 +59,8 @@ pub type Change = Box<dyn FnOnce(&mut Choices) -> anyhow::Result<()> + Send>;
 pub trait Node: Send + Sync {
     /// Every channel and peer.
     fn snapshot(&self) -> Result<Snapshot, Failure>;
-    /// Counters, cheap enough to ask for each second. The log's own are left at zero.
+    /// Counters and alerts, cheap enough to ask for each second. The log's own are left at zero.
+    /// They alone wait for no commit, since they matter most when the store is slow or full.
     fn activity(&self) -> Result<Activity, Failure>;
     /// Every channel that is closing or has closed.
     fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure>;

@@ -51,8 +51,8 @@ pub(crate) struct Token {
     pub sha256: sha256::Hash,
 }
 
-/// A time in which the active could not commit, and that ended with no takeover.
-#[derive(Clone, Serialize, Deserialize)]
+/// A time within one epoch in which the active could not commit, or lacked the room to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outage {
     /// The active's epoch.
     pub epoch: u64,
@@ -84,8 +84,33 @@ impl Shared {
 
     /// Adds an outage, and forgets the oldest if there are many.
     pub fn note_outage(&mut self, outage: Outage) {
-        self.outages.push(outage);
-        self.outages.drain(..self.outages.len().saturating_sub(OUTAGES_KEPT));
+        outage.merge_into(&mut self.outages, OUTAGES_KEPT);
+    }
+}
+
+impl Outage {
+    /// Its epoch and its start, which stay the same while it grows.
+    fn identity(&self) -> (u64, u64) {
+        (self.epoch, self.at_unix_ms.saturating_sub(self.outage_ms))
+    }
+
+    /// Puts it among `outages`, which are oldest first, unless they have it at least as long. The
+    /// latest `kept` remain.
+    pub fn merge_into(self, outages: &mut Vec<Outage>, kept: usize) {
+        match outages.iter_mut().find(|known| known.identity() == self.identity()) {
+            Some(known) if known.outage_ms < self.outage_ms => *known = self,
+            Some(_) => {}
+            None => outages.insert(outages.partition_point(|it| it.epoch <= self.epoch), self),
+        }
+        outages.drain(..outages.len().saturating_sub(kept));
+    }
+
+    /// Whether logging it would add to those that the log has.
+    pub fn is_news_to(&self, logged: &[Outage]) -> bool {
+        let covers =
+            |it: &Outage| it.identity() == self.identity() && it.outage_ms >= self.outage_ms;
+        let is_forgotten = logged.len() >= OUTAGES_KEPT && self.epoch <= logged[0].epoch;
+        !is_forgotten && !logged.iter().any(covers)
     }
 }
 
@@ -212,6 +237,23 @@ mod tests {
         assert!(Choices::agreed(&[&old, &current, &current]) == Some(current.clone()));
         assert!(Choices::agreed(&[&old, &current]).is_none());
         assert!(Choices::agreed(&[&old]).is_none());
+    }
+
+    #[test]
+    fn an_outage_is_logged_once_and_as_long_as_any_host_saw_it() {
+        let outage = |epoch, outage_ms| {
+            let (host, cause) = ("host-1".into(), "store-full".into());
+            Outage { epoch, host, cause, at_unix_ms: 9_000 + outage_ms, outage_ms }
+        };
+        let mut shared = Shared::default();
+        for (epoch, length_ms) in [(2, 1_000), (1, 2_000), (1, 5_000), (1, 3_000)] {
+            shared.note_outage(outage(epoch, length_ms));
+        }
+        assert_eq!(shared.outages, [outage(1, 5_000), outage(2, 1_000)]);
+        let is_news = |length_ms| outage(1, length_ms).is_news_to(&shared.outages);
+        assert_eq!([5_000, 5_001].map(is_news), [false, true]);
+        (3..80).for_each(|epoch| shared.note_outage(outage(epoch, 1_000)));
+        assert!(!outage(1, 5_000).is_news_to(&shared.outages));
     }
 
     #[test]

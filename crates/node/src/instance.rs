@@ -11,6 +11,7 @@ use crate::feed::Feed;
 use crate::health::Health;
 use crate::history::Historian;
 use crate::hosts::Hosts;
+use crate::outages::Unlogged;
 use crate::shared;
 
 /// What an instance has in any role.
@@ -22,6 +23,7 @@ pub struct Instance {
     pub history: Arc<Historian>,
     pub feed: Arc<Feed>,
     pub health: Arc<Health>,
+    pub outages: Unlogged,
     pub shared: Arc<shared::Keeper>,
     /// Set when this process has won its epoch.
     pub active: OnceLock<Active>,
@@ -34,6 +36,10 @@ impl Instance {
     pub fn spawn(self: &Arc<Self>, name: &str, job: impl FnOnce(&Arc<Self>) + Send + 'static) {
         let instance = self.clone();
         let thread = thread::Builder::new().name(name.into());
-        thread.spawn(move || job(&instance)).expect("the system can start a thread");
+        let run = move || {
+            instance.health.threads.add_this_one();
+            job(&instance);
+        };
+        thread.spawn(run).expect("the system can start a thread");
     }
 }

@@ -81,7 +81,7 @@ fn live(args: Args) -> Result<()> {
         history: history.clone(),
         channel_list: channel_list.clone(),
     };
-    let api = picket_api::Api::start(&config, shown, mesh)?;
+    let api = picket_api::Api::start(&config, shown, mesh.clone())?;
     let instance = Arc::new(Instance {
         config,
         member: handle,
@@ -90,6 +90,7 @@ fn live(args: Args) -> Result<()> {
         history,
         feed: Arc::default(),
         health,
+        outages: Default::default(),
         shared,
         active,
         runtime,
@@ -100,7 +101,9 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("graph-copy", duties::graph::copy);
     instance.spawn("feed", duties::feed::keep);
     instance.spawn("shared", duties::shared::keep);
+    instance.spawn("outages", duties::outages::keep);
     duties::conditions::start(&instance);
+    duties::disks::start(&instance, &mesh);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));
 
     let keeper = channel_list.clone();

@@ -20,6 +20,7 @@ mod life;
 mod local;
 mod logging;
 mod open_files;
+mod outages;
 mod parent;
 mod reach;
 mod replica;

@@ -13,10 +13,12 @@ mod missing;
 mod parent;
 mod report;
 mod sealed;
+mod space;
 
 pub use command::{Args, run};
 pub use disk::{check_cluster, found, init, is_founded};
 pub use log_access::store_options;
-pub use mesh::{report_of, reports};
+pub use mesh::{report_of, reports, space_of};
 pub use picket_kv::Waiting;
 pub use report::Report;
+pub use space::DiskSpace;

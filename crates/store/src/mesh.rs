@@ -11,14 +11,16 @@ use parking_lot::Mutex;
 use picket_config::{Config, HostId, Service};
 use picket_consensus::Order;
 use picket_mesh::{Client, Error};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::spawn_blocking;
 
 use crate::member::{Event, Events};
-use crate::{Report, missing};
+use crate::{DiskSpace, Report, missing};
 
 /// The supervisors of 0.3.0 answer under `/v1` on the same port.
 const REPORT_PATH: &str = "/v2/report";
 const ORDER_PATH: &str = "/v2/order";
+const SPACE_PATH: &str = "/v2/space";
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
@@ -41,9 +43,18 @@ pub fn router(
     };
     Router::new()
         .route(REPORT_PATH, get(report_now))
+        .route(SPACE_PATH, get(measure))
         .route(ORDER_PATH, post(obey))
         .route(missing::REACH_PATH, post(reach))
         .with_state(Shared { config: config.clone().into(), client: client.into(), report, events })
+}
+
+async fn measure(State(shared): State<Shared>) -> Result<Json<DiskSpace>, StatusCode> {
+    // So that a hung disk keeps only one thread.
+    static TURN: Semaphore = Semaphore::const_new(1);
+    let turn = TURN.acquire().await;
+    let measured = spawn_blocking(move || (DiskSpace::under(&shared.config.store_dir()), turn).0);
+    measured.await.ok().and_then(Result::ok).map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
 }
 
 async fn obey(
@@ -74,6 +85,11 @@ pub async fn reports(config: &Config, client: &Client) -> [Result<Report, Error>
 /// Asks one host's member about itself.
 pub async fn report_of(config: &Config, client: &Client, host: HostId) -> Result<Report, Error> {
     client.get_json(config.address(host, Service::StoreMesh), REPORT_PATH, ANSWER_WITHIN).await
+}
+
+/// Asks one host's member about the disk under its store. A member of 0.5.0 refuses.
+pub async fn space_of(config: &Config, client: &Client, host: HostId) -> Result<DiskSpace, Error> {
+    client.get_json(config.address(host, Service::StoreMesh), SPACE_PATH, ANSWER_WITHIN).await
 }
 
 /// Gives this host's member an order.

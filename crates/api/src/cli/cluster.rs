@@ -10,11 +10,14 @@ use tonic::Code;
 
 use super::output::{Printer, printable, row, timestamp};
 use super::session::Session;
+use crate::Health;
+use crate::instance::CLUSTER_WITHIN;
 use crate::proto::picket::{Cluster, Empty, HandoverRequest, Host, Takeover};
 
 const HANDOVER_WITHIN: Duration = Duration::from_secs(15);
 const ACTIVE_WITHIN: Duration = Duration::from_secs(1);
-const OTHER_VIEW_WITHIN: Duration = Duration::from_millis(1_500);
+/// With a second to connect.
+const OTHER_VIEW_WITHIN: Duration = CLUSTER_WITHIN.saturating_add(Duration::from_secs(1));
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -128,9 +131,10 @@ async fn takeovers_after(epoch: u64, like: &Session, host: HostId) -> Vec<Takeov
     }
 }
 
-/// Whether it has only just started, and has had no answer from the store yet.
+/// Whether it has only just started, and has had no answer from the store or the chain yet.
 fn is_joining(host: &Host) -> bool {
-    matches!(host.role.as_str(), "loading" | "standby") && !host.quorum && host.reason.is_empty()
+    matches!(host.role.as_str(), "loading" | "standby")
+        && (host.reason == Health::UNTESTED || !host.quorum && host.reason.is_empty())
 }
 
 async fn ask(session: &mut Session) -> Result<Cluster> {

@@ -1,14 +1,14 @@
 //! This instance's state as Prometheus metrics. `monitoring/alerts.yml` holds rules for them.
 
 use picket_channel::curve::Operation;
-use picket_log::{Role, Status, Takeover};
+use picket_log::{Role, Takeover};
 use picket_store::{Report, Waiting};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
-use crate::Health;
 use crate::proto::picket::Activity;
+use crate::verdict::Verdict;
 
 struct Metrics(Registry);
 
@@ -27,15 +27,14 @@ impl Metrics {
 }
 
 pub fn render(
-    status: &Status,
-    health: &Health,
+    verdict: &Verdict,
     store: Option<&Report>,
     takeover: Option<&Takeover>,
     activity: Option<&Activity>,
 ) -> String {
     let mut metrics = Metrics(Registry::with_prefix("picket"));
-    add_member(&mut metrics, status);
-    add_health(&mut metrics, health);
+    add_member(&mut metrics, verdict);
+    add_health(&mut metrics, verdict);
     add_store(&mut metrics, store);
     if let Some(outage_ms) = takeover.and_then(|takeover| takeover.outage_ms) {
         let help = "Time from the last renewal of the previous epoch to the start of this one";
@@ -49,18 +48,16 @@ pub fn render(
     text
 }
 
-fn add_member(m: &mut Metrics, status: &Status) {
-    let epoch = status.head.as_ref().map_or(0, |head| head.epoch.0);
+fn add_member(m: &mut Metrics, verdict: &Verdict) {
+    let status = &verdict.status;
     m.gauge("active", "Whether this instance holds the lease", status.role == Role::Active);
-    m.gauge(
-        "standby",
-        "Whether it is a standby in touch with the store",
-        super::is_standing_by(status),
-    );
+    m.gauge("standby", "Whether it is a standby in touch with the store", verdict.is_standing_by());
     m.gauge("quorum", "Whether it lately saw the store commit", status.quorum);
     m.gauge("offline", "Whether it refuses work", status.offline.is_some());
     m.gauge("eligible", "Whether it reaches peers and the chain", status.eligible);
-    m.gauge("epoch", "The newest epoch that it has seen", epoch);
+    if let Some(head) = &status.head {
+        m.gauge("epoch", "The newest epoch that it has seen", head.epoch.0);
+    }
     m.gauge("lag_batches", "Committed batches that it has not applied", status.lag_batches);
 
     let counters = status.counters;
@@ -70,11 +67,12 @@ fn add_member(m: &mut Metrics, status: &Status) {
     m.counter("parkings", "Times that the lease could not be renewed in time", counters.parkings);
 }
 
-fn add_health(m: &mut Metrics, health: &Health) {
+fn add_health(m: &mut Metrics, verdict: &Verdict) {
+    let health = &verdict.health;
     m.gauge(
         "unhealthy",
-        "Whether it fails at its work, or as a standby would",
-        health.trouble.is_some(),
+        "Whether it refuses work, fails at it, or as a standby would",
+        verdict.reason().is_some(),
     );
     m.gauge("warnings", "Things to put right on this host", health.warnings.len() as u64);
     let history = &health.history;

@@ -14,16 +14,16 @@ use axum::http::header::{
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use picket_log::{Role, Status};
 
-use crate::instance::{Instance, reason, role_name};
+use crate::instance::{Instance, role_name};
+use crate::verdict::Verdict;
 
 type Shared = State<Arc<Instance>>;
 
 pub fn routes(instance: Arc<Instance>) -> Router {
     let file = |kind, text: &'static str| get(async move || typed(kind, text));
-    let check = |passes: fn(&Instance, &Status) -> bool| {
-        get(async move |State(instance): Shared| health(&instance, passes))
+    let check = |passes: fn(&Verdict) -> bool| {
+        get(async move |State(instance): Shared| health(&instance.verdict(), passes))
     };
     Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("page.html")))
@@ -34,44 +34,25 @@ pub fn routes(instance: Arc<Instance>) -> Router {
             get(async |State(instance): Shared| Json(instance.public_cluster().await)),
         )
         .route("/metrics", get(scrape))
-        .route("/health/live", check(|_, _| true))
-        .route("/health/ready", check(is_ready))
-        .route("/health/active", check(Instance::is_serving))
-        .route("/health/standby", check(|instance, s| is_standing_by(s) && is_ready(instance, s)))
+        .route("/health/live", check(|_| true))
+        .route("/health/ready", check(Verdict::is_ready))
+        .route("/health/active", check(Verdict::may_send))
+        .route("/health/standby", check(|it| it.is_standing_by() && it.is_ready()))
         .with_state(instance)
 }
 
-fn is_ready(instance: &Instance, status: &Status) -> bool {
-    let health = instance.member.health();
-    (instance.is_serving(status) || is_standing_by(status))
-        && health.trouble.is_none()
-        && health.history.is_complete()
-}
-
-fn is_standing_by(status: &Status) -> bool {
-    status.role == Role::Standby && status.quorum && status.offline.is_none()
-}
-
-fn health(instance: &Instance, passes: fn(&Instance, &Status) -> bool) -> Response {
-    let status = instance.member.status();
-    let code =
-        if passes(instance, &status) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    let health = instance.member.health();
-    let reason = reason(&status, &health).or_else(|| health.history.remarks().next());
-    (code, Json(serde_json::json!({ "role": role_name(status.role), "reason": reason })))
+fn health(verdict: &Verdict, passes: fn(&Verdict) -> bool) -> Response {
+    let code = if passes(verdict) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    let reason = verdict.reason().or_else(|| verdict.health.history.remarks().next());
+    (code, Json(serde_json::json!({ "role": role_name(verdict.status.role), "reason": reason })))
         .into_response()
 }
 
 async fn scrape(State(instance): Shared) -> Response {
-    let status = instance.member.status();
-    let (activity, store) = tokio::join!(instance.activity(&status), instance.own_store());
-    let text = metrics::render(
-        &status,
-        &instance.member.health(),
-        store.as_ref(),
-        instance.member.takeovers().last(),
-        activity.as_ref(),
-    );
+    let verdict = instance.verdict();
+    let ((activity, _), store) = tokio::join!(instance.activity(&verdict), instance.own_store());
+    let takeovers = instance.member.takeovers();
+    let text = metrics::render(&verdict, store.as_ref(), takeovers.last(), activity.as_ref());
     typed("application/openmetrics-text; version=1.0.0; charset=utf-8", text)
 }
 

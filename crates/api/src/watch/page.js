@@ -157,7 +157,7 @@ async function refresh() {
     const response = await fetch("status.json", { cache: "no-store", signal: AbortSignal.timeout(3000) });
     const cluster = await response.json();
     const nowMs = Date.parse(response.headers.get("date"));
-    active = cluster.hosts.find((host) => host.activity) ?? cluster.hosts.find((host) => host.role === "active");
+    active = cluster.hosts.filter((host) => host.role === "active").sort((a, b) => b.epoch - a.epoch)[0];
     unwellSinceMs = active?.activity && !active.reason ? undefined : (unwellSinceMs ?? nowMs);
     if (active && unwellSinceMs !== undefined) {
       summarise("bad", `${active.name} is active, but ${active.reason || "it is slow to answer"}`);

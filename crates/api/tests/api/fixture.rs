@@ -46,6 +46,8 @@ pub struct World {
     /// Unlike the other ways to be offline, this parks nobody.
     pub is_store_full: bool,
     pub is_tip_stale: bool,
+    /// No instance has heard from the store yet.
+    pub has_no_head: bool,
     /// The holder's clock, as its latest head gives it.
     pub renewed_ms: u64,
     pub stages: Vec<Stage>,
@@ -255,7 +257,8 @@ impl Member for Scripted {
         let (quorum, offline) = (world.offline.is_none(), world.offline.clone());
         let offline = offline.or(world.is_store_full.then_some(Offline::StoreFull));
         let eligible = !world.out_of_reach.contains(&self.0);
-        Status { role, head: Some(head), quorum, offline, eligible, ..Status::default() }
+        let head = Some(head).filter(|_| !world.has_no_head);
+        Status { role, head, quorum, offline, eligible, ..Status::default() }
     }
 
     fn takeovers(&self) -> Vec<Takeover> {

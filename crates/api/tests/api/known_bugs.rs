@@ -6,7 +6,6 @@ use picket_api::model::Stage;
 use picket_api::proto::lnrpc::ForwardingHistoryResponse;
 use picket_api::proto::routerrpc::SendPaymentRequest;
 use picket_api::proto::routerrpc::router_client::RouterClient;
-use picket_config::HostId;
 use picket_history::Forward;
 
 use crate::fixture::*;
@@ -45,34 +44,6 @@ fn a_filter_of_the_forwarding_history_is_applied_or_refused() {
     assert_eq!(count(Vec::new()).unwrap(), 2);
     let filtered = count(vec![scid(0)]);
     assert!(matches!(filtered, Ok(1) | Err(_)), "known bug api 10: {filtered:?}");
-}
-
-#[test]
-#[should_panic(expected = "known bug books 6")]
-fn alerts_stay_in_the_metrics_while_the_node_is_slow_to_answer() {
-    let cluster = Cluster::start(&[]);
-    cluster.world.lock().alerts.push("the wallet is below its reserve".into());
-    let shows_alert = || cluster.get(0, "/metrics").1.contains("picket_alerts 1");
-    assert!((0..20).any(|_| shows_alert()));
-    cluster.world.lock().stuck = Some(HostId::ALL[0]);
-    // A measurement is reused for a while.
-    let (measured, began) = (cluster.world.lock().count("activity"), Instant::now());
-    while cluster.world.lock().count("activity") == measured {
-        assert!(began.elapsed() < Duration::from_secs(30), "the node is never asked again");
-        shows_alert();
-        std::thread::sleep(Duration::from_millis(20));
-    }
-    assert!(shows_alert(), "known bug books 6");
-}
-
-#[test]
-#[should_panic(expected = "known bug books 8")]
-fn an_active_whose_store_is_full_is_not_ready() {
-    let cluster = Cluster::start(&[]);
-    cluster.world.lock().is_store_full = true;
-    let (code, text) = cluster.get(0, "/health/ready");
-    assert!(text.contains("the store is full"), "{text}");
-    assert_eq!(code, 503, "known bug books 8");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Health, metrics, alert rules and the page.
 
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use picket_api::model::Stage;
 use picket_api::shared::Outage;
@@ -42,6 +43,50 @@ fn health_is_told_by_status_code() {
     cluster.world.lock().offline = Some(Offline::NoQuorum);
     assert_eq!([codes(0), codes(1)], [[200, 503, 503, 503]; 2]);
     assert!(cluster.get(1, "/health/ready").1.contains("no quorum"));
+}
+
+#[test]
+fn an_active_whose_store_is_full_is_unhealthy_by_every_sign() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().is_store_full = true;
+    for path in ["/health/ready", "/health/active"] {
+        let (code, text) = cluster.get(0, path);
+        assert!(code == 503 && text.contains("the store is full"), "{code} {text}");
+    }
+    assert!(cluster.get(0, "/metrics").1.contains("picket_unhealthy 1"));
+    assert!(cluster.picket("status").unwrap_err().contains("the store is full"));
+}
+
+#[test]
+fn alerts_stay_in_the_metrics_while_the_node_is_slow_to_answer() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().alerts.push("the wallet is below its reserve".into());
+    let shows_alert = || cluster.get(0, "/metrics").1.contains("picket_alerts 1");
+    assert!((0..20).any(|_| shows_alert()));
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    let began = Instant::now();
+    while !cluster.get(0, "/status.json").1.contains("its alerts are") {
+        assert!(began.elapsed() < Duration::from_secs(30), "their age is never told");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    assert!(shows_alert());
+    assert!(cluster.get(0, "/status.json").1.contains("below its reserve"));
+}
+
+#[test]
+fn a_node_that_has_never_answered_is_not_said_to_have_no_alerts() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    assert!(!cluster.get(0, "/metrics").1.contains("picket_alerts"));
+    assert!(cluster.get(0, "/status.json").1.contains("its alerts are not known"));
+}
+
+#[test]
+fn no_epoch_is_exported_before_one_is_known() {
+    let cluster = Cluster::start(&[]);
+    assert!(cluster.get(1, "/metrics").1.contains("picket_epoch 1"));
+    cluster.world.lock().has_no_head = true;
+    assert!(!cluster.get(1, "/metrics").1.contains("picket_epoch"));
 }
 
 #[test]

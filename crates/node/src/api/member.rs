@@ -36,8 +36,11 @@ impl picket_api::Member for Member {
 
     fn health(&self) -> picket_api::Health {
         let unsaved = self.channel_list.fault().into_iter().chain(self.log.mark_fault());
+        let stalled = self.log.stalled_for().map(|age| {
+            format!("the thread that follows the log has been stuck for {} s", age.as_secs())
+        });
         picket_api::Health {
-            trouble: self.health.trouble(),
+            trouble: stalled.or_else(|| self.health.trouble()),
             warnings: unsaved.chain(self.shared.warnings()).collect(),
             history: self.history.holding(),
             lost_log_lines: crate::logging::lost_lines(),

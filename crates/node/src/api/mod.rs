@@ -1,5 +1,5 @@
-//! Ties the API to the shards, the chain service and the history. Every answer is read from memory
-//! and then held until a later write has committed.
+//! Ties the API to the shards, the chain service and the history. Every answer but the counters is
+//! read from memory and then held until a later write has committed.
 
 mod activity;
 mod books;
@@ -80,7 +80,7 @@ impl Node for Ties {
     }
 
     fn activity(&self) -> Result<Activity, Failure> {
-        self.committed(activity::measure(&self.0, self.active()))
+        Ok(self.0.runtime.block_on(activity::measure(&self.0, self.active())))
     }
 
     fn payments(&self) -> Arc<dyn picket_api::Payments> {

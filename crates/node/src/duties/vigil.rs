@@ -9,12 +9,21 @@ use picket_api::shared::Outage;
 use picket_log::{GateState, Offline};
 
 use super::succession::{self, Complaint};
-use crate::health::{Following, Screen, Watch};
+use crate::health::{Following, Screen, Space, Stillness, Watch};
 use crate::instance::Instance;
 
 const TICK: Duration = Duration::from_millis(100);
 /// A shorter wait for the store is not worth a line in `picket history`.
 const SHORTEST_OUTAGE: Duration = Duration::from_secs(1);
+/// Until then, not having found its chain source yet is no error to log.
+const QUIET_START: Duration = Duration::from_secs(2);
+
+/// A time in which nothing is forwarded.
+struct Stop {
+    began: Instant,
+    began_unix_ms: u64,
+    lacked_room: bool,
+}
 
 pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
     let (active, health) = (instance.active.wait(), &instance.health);
@@ -22,33 +31,34 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
     let heard = complaint.clone();
     instance.spawn("succession", move |instance| succession::keep(instance, &heard));
 
-    let mut following = Following::new(Instant::now(), *health.fresh_until.lock());
+    let began = Instant::now();
+    let mut following = Following::new(began, *health.fresh_until.lock());
     let mut watch = Watch::new(&active.workers);
-    let (gate, mut parking, mut was_troubled) = (active.journal.log.gate(), None, false);
+    let (gate, mut stop, mut was_troubled) = (active.journal.log.gate(), None, false);
+    let mut chain_thread = Stillness::default();
     loop {
         sleep(TICK);
+        following.stillness = chain_thread.tick(TICK, health.threads.cpu_time("chain"));
         let elsewhere = health.others_heights.lock().iter().copied().max().flatten();
         let verdict = following.judge(Instant::now(), &active.chain.pulse(), elsewhere);
         screen.overrule(verdict.overruled);
         *health.fresh_until.lock() = verdict.fresh_until;
-        watch.tick(&active.workers);
+        watch.tick(TICK, &active.workers);
 
         // A full store leaves the gate open, with nothing new to let through.
         let is_full = instance.member.status().offline == Some(Offline::StoreFull);
-        if gate.state() != GateState::Open || is_full {
-            let (_, was_full) = parking.get_or_insert((Instant::now(), false));
-            *was_full |= is_full;
+        let (is_open, space) = (gate.state() == GateState::Open, health.disks.of_quorum());
+        note_stop(instance, &mut stop, is_open, is_full || space == Space::Spent);
+        if !is_open || is_full {
             following.excuse();
-            health.set_trouble(None);
+            health.excuse();
             *complaint.lock() = None;
             continue;
-        } else if let Some((since, is_full)) = parking.take() {
-            record_outage(instance, since.elapsed(), is_full);
         }
 
         let (stuck, starved) = (watch.stuck_for(), watch.starved_share());
         let flapping = health.reach.lock().flapping();
-        let worst = (verdict.should_yield || stuck.is_some())
+        let worst = (verdict.should_yield || watch.is_hung())
             .then_some(Complaint::Stalled)
             .or(flapping.map(|(first, last)| Complaint::Flapping(first, last)))
             .or(starved.map(Complaint::Starved));
@@ -59,10 +69,11 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         });
         let cramped = active.journal.log.is_short_of_room();
         let cramped = cramped.then(|| "the store is nearly full, so new forwards fail".into());
+        let cramped = space.trouble().or(cramped);
         health.set_trouble(verdict.trouble.or(cramped).or(stuck).or(flapping).or(starved));
         *complaint.lock() = worst;
 
-        let trouble = health.trouble();
+        let trouble = health.trouble().filter(|_| began.elapsed() >= QUIET_START);
         match (&trouble, std::mem::replace(&mut was_troubled, trouble.is_some())) {
             (Some(reason), false) => tracing::error!(reason, "the active is unhealthy"),
             (None, true) => tracing::info!("the active is healthy again"),
@@ -71,16 +82,35 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
     }
 }
 
-fn record_outage(instance: &Instance, length: Duration, is_full: bool) {
-    if length >= SHORTEST_OUTAGE {
-        let active = instance.active.wait();
-        let outage = Outage {
-            epoch: active.journal.log.epoch().0,
+fn note_stop(instance: &Instance, stop: &mut Option<Stop>, is_open: bool, lacks_room: bool) {
+    if is_open && !lacks_room {
+        if let Some(outage) = stop.take().and_then(|stop| stop.so_far(instance)) {
+            instance.shared.note_outage(instance.active.wait(), outage);
+        }
+        return;
+    }
+    let stop = stop.get_or_insert_with(|| Stop {
+        began: Instant::now(),
+        began_unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        lacked_room: false,
+    });
+    stop.lacked_room |= lacks_room;
+    // A takeover counts the time since the last renewal by itself.
+    if let Some(outage) = stop.so_far(instance).filter(|_| is_open) {
+        instance.outages.note(outage);
+    }
+}
+
+impl Stop {
+    fn so_far(&self, instance: &Instance) -> Option<Outage> {
+        let length = Some(self.began.elapsed()).filter(|length| *length >= SHORTEST_OUTAGE)?;
+        let outage_ms = length.as_millis() as u64;
+        Some(Outage {
+            epoch: instance.active.wait().journal.log.epoch().0,
             host: instance.config.host.to_string(),
-            cause: if is_full { "store-full" } else { "no-quorum" }.into(),
-            at_unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
-            outage_ms: length.as_millis() as u64,
-        };
-        instance.shared.note_outage(active, outage);
+            cause: if self.lacked_room { "store-full" } else { "no-quorum" }.into(),
+            at_unix_ms: self.began_unix_ms + outage_ms,
+            outage_ms,
+        })
     }
 }

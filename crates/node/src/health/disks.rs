@@ -1,10 +1,11 @@
 //! The hosts' free disk space. Anybody can make the history grow, by HTLCs that fail. If it took
 //! the last of two disks, the store could commit nothing and the node could claim nothing.
 
-use std::path::Path;
+use std::time::{Duration, Instant};
 
-use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
+use picket_config::Config;
+use picket_store::DiskSpace;
 use serde::{Deserialize, Serialize};
 
 /// How much a host's disk has left.
@@ -19,15 +20,14 @@ pub enum Space {
 }
 
 impl Space {
-    /// That of the file system which holds `folder`, for a store with this quota.
-    pub fn measure(folder: &Path, quota_mb: u64) -> Space {
-        statvfs(folder).map_or(Space::Ample, |space| {
-            let bytes = |blocks: u64| blocks.saturating_mul(space.fragment_size());
-            Space::of(bytes(space.blocks_available()), bytes(space.blocks()), quota_mb << 20)
-        })
+    /// That of the fullest file system that this host writes to. Each folder may have its own.
+    pub fn measure(config: &Config) -> Option<Space> {
+        let folders = [config.store_dir(), config.node_dir(), config.node_dir().join("history")];
+        let each = folders.iter().filter_map(|folder| DiskSpace::under(folder).ok());
+        each.map(|disk| Space::of(disk, config.store.quota_mb << 20)).max()
     }
 
-    fn of(free_bytes: u64, total_bytes: u64, quota_bytes: u64) -> Space {
+    pub fn of(DiskSpace { free_bytes, total_bytes }: DiskSpace, quota_bytes: u64) -> Space {
         let kept_bytes = picket_config::kept_free_bytes(total_bytes, quota_bytes);
         match free_bytes {
             _ if free_bytes < kept_bytes / 2 => Space::Spent,
@@ -35,32 +35,66 @@ impl Space {
             _ => Space::Ample,
         }
     }
+
+    /// What it means for the node if a quorum has only this.
+    pub fn trouble(self) -> Option<String> {
+        let effect = match self {
+            Space::Ample => return None,
+            Space::Scarce => "new forwards fail",
+            Space::Spent => "it reads no peer",
+        };
+        Some(format!("fewer than two working hosts have enough disk space, so {effect}"))
+    }
 }
 
-/// What the two other hosts last said, and then this one's own.
+#[derive(Clone, Copy, Default)]
+struct Disk {
+    /// As last measured. A host's silence changes nothing.
+    space: Space,
+    heard: Option<Instant>,
+    /// Whether its store member has lately been no part of the quorum.
+    is_away: bool,
+}
+
+/// The two other hosts' disks, and then this one's own.
 #[derive(Default)]
-pub struct Disks(Mutex<[Space; 3]>);
+pub struct Disks(Mutex<[Disk; 3]>);
 
 impl Disks {
     pub const OWN: usize = 2;
 
-    pub fn set(&self, host: usize, space: Space) {
-        self.0.lock()[host] = space;
+    /// Takes in a measurement, if there was one.
+    pub fn note(&self, host: usize, space: Option<Space>) {
+        if let Some(space) = space {
+            let disk = &mut self.0.lock()[host];
+            (disk.space, disk.heard) = (space, Some(Instant::now()));
+        }
+    }
+
+    /// That of the latest measurement.
+    pub fn age(&self, host: usize) -> Option<Duration> {
+        self.0.lock()[host].heard.map(|at| at.elapsed())
+    }
+
+    pub fn set_away(&self, host: usize, is_away: bool) {
+        self.0.lock()[host].is_away = is_away;
     }
 
     pub fn get(&self, host: usize) -> Space {
-        self.0.lock()[host]
+        self.0.lock()[host].space
     }
 
-    /// What a quorum has. One full disk stops nothing.
+    /// What a quorum has. One full disk stops nothing, unless another host's member is away.
     pub fn of_quorum(&self) -> Space {
         let mut all = *self.0.lock();
-        all.sort();
-        all[1]
+        // With two away there is no quorum, or this host has a false picture.
+        let is_one_away = all.iter().filter(|disk| disk.is_away).count() == 1;
+        all.sort_by_key(|disk| (is_one_away && disk.is_away, disk.space));
+        all[1].space
     }
 
     pub fn short_hosts(&self) -> usize {
-        self.0.lock().iter().filter(|space| **space != Space::Ample).count()
+        self.0.lock().iter().filter(|disk| disk.space != Space::Ample).count()
     }
 }
 
@@ -68,11 +102,35 @@ impl Disks {
 mod tests {
     use super::*;
 
+    fn space(free_bytes: u64, total_bytes: u64, quota_bytes: u64) -> Space {
+        Space::of(DiskSpace { free_bytes, total_bytes }, quota_bytes)
+    }
+
+    #[test]
+    fn two_short_disks_are_still_short_when_one_of_their_hosts_falls_silent() {
+        let disks = Disks::default();
+        (0..2).for_each(|other| disks.note(other, Some(Space::Scarce)));
+        disks.note(1, None);
+        assert_eq!(disks.of_quorum(), Space::Scarce);
+    }
+
+    #[test]
+    fn with_one_member_away_the_fuller_of_the_other_two_disks_decides() {
+        let of_quorum = |away: &[usize]| {
+            let disks = Disks::default();
+            disks.note(0, Some(Space::Spent));
+            away.iter().for_each(|host| disks.set_away(*host, true));
+            disks.of_quorum()
+        };
+        assert_eq!(of_quorum(&[1]), Space::Spent);
+        assert_eq!([&[][..], &[0], &[1, 2]].map(of_quorum), [Space::Ample; 3]);
+    }
+
     #[test]
     fn the_second_disk_to_fill_decides() {
         let (disks, gb) = (Disks::default(), 1 << 30);
         let steps = [(0, 0), (1, 2 * gb), (1, gb), (2, gb - 1), (0, 9 * gb)].map(|(host, free)| {
-            disks.set(host, Space::of(free, 100 * gb, 2 * gb));
+            disks.note(host, Some(space(free, 100 * gb, 2 * gb)));
             disks.of_quorum()
         });
         assert_eq!(steps, [Space::Ample, Space::Ample, Space::Scarce, Space::Spent, Space::Scarce]);
@@ -80,10 +138,7 @@ mod tests {
 
     #[test]
     fn a_small_disk_keeps_a_twentieth_and_one_that_does_not_count_keeps_nothing() {
-        assert_eq!(
-            [50, 49].map(|free| Space::of(free, 1_000, 1 << 30)),
-            [Space::Ample, Space::Scarce]
-        );
-        assert_eq!(Space::of(0, 0, 1 << 30), Space::Ample);
+        assert_eq!([50, 49].map(|free| space(free, 1_000, 1 << 30)), [Space::Ample, Space::Scarce]);
+        assert_eq!(space(0, 0, 1 << 30), Space::Ample);
     }
 }

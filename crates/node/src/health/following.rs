@@ -22,6 +22,10 @@ const FIRST_READING_WITHIN: Duration = Duration::from_millis(500);
 const YIELD_AFTER: Duration = Duration::from_secs(5);
 /// The same during one long turn, which may be honest work that a successor would only repeat.
 const YIELD_IN_TURN_AFTER: Duration = Duration::from_secs(20);
+/// A thread that has not run for this long is worth telling of, though forwards still go on.
+const STILL_AFTER: Duration = Duration::from_secs(2);
+/// No call to a source takes this long, so the thread is at no work.
+const HUNG_AFTER: Duration = Duration::from_secs(10);
 
 /// Stands between the chain thread and the shards, and may overrule its word on freshness.
 pub struct Screen {
@@ -64,6 +68,8 @@ pub struct Following {
     target: Option<(Height, Instant)>,
     /// The tip while forwards are stopped, and since when it has been that.
     stalled: Option<(Option<Height>, Instant)>,
+    /// For how long the chain thread has not run at all.
+    pub stillness: Duration,
 }
 
 #[derive(Debug)]
@@ -77,7 +83,7 @@ pub struct Verdict {
 
 impl Following {
     pub fn new(began: Instant, inherited: Option<Instant>) -> Self {
-        Self { began, inherited, target: None, stalled: None }
+        Self { began, inherited, target: None, stalled: None, stillness: Duration::ZERO }
     }
 
     /// A parked instance may not ask its sources, so the wait says nothing about this host.
@@ -107,13 +113,14 @@ impl Following {
 
         let same_tip = self.stalled.filter(|(stalled_at, _)| *stalled_at == pulse.tip);
         self.stalled = left.is_none().then(|| same_tip.unwrap_or((pulse.tip, now)));
-        let patience = if is_in_long_turn { YIELD_IN_TURN_AFTER } else { YIELD_AFTER };
+        let is_at_work = is_in_long_turn && self.stillness < HUNG_AFTER;
+        let patience = if is_at_work { YIELD_IN_TURN_AFTER } else { YIELD_AFTER };
         let should_yield = self.stalled.is_some_and(|(_, since)| now - since >= patience);
 
         let cause = match (&pulse.obstacle, elsewhere) {
             (Some(obstacle), _) => Some(obstacle.clone()),
             _ if !pulse.has_source && !is_in_long_turn => Some("no chain source answers".into()),
-            _ if left.is_some() => None,
+            _ if left.is_some() && !(is_in_long_turn && self.stillness >= STILL_AFTER) => None,
             _ if is_in_long_turn => {
                 Some(format!("the chain thread has finished nothing for {} s", turn.as_secs()))
             }
@@ -149,7 +156,7 @@ mod tests {
     }
 
     #[test]
-    fn a_hung_thread_stops_forwards_at_the_end_of_its_grace_and_yields_later() {
+    fn a_long_turn_stops_forwards_at_the_end_of_its_grace_and_yields_later() {
         let clock = Clock(Instant::now());
         let mut following = Following::new(clock.at(0), None);
         let verdicts = [9, 11, 30, 31].map(|second| {
@@ -158,6 +165,21 @@ mod tests {
         });
         let stopped = |yields| (Some(false), true, yields);
         assert_eq!(verdicts, [(None, false, false), stopped(false), stopped(false), stopped(true)]);
+    }
+
+    #[test]
+    fn a_thread_that_does_not_run_is_told_of_at_once_and_stops_forwards_for_only_5_s() {
+        let clock = Clock(Instant::now());
+        let mut following = Following::new(clock.at(0), None);
+        let verdicts = [1, 2, 11, 15, 16].map(|second| {
+            following.stillness = Duration::from_secs(second);
+            let verdict = following.judge(clock.at(second), &clock.healthy(0, 100), None);
+            (verdict.trouble.is_some(), verdict.should_yield)
+        });
+        assert_eq!(
+            verdicts,
+            [(false, false), (true, false), (true, false), (true, false), (true, true)]
+        );
     }
 
     #[test]

@@ -18,12 +18,16 @@ const LONGEST_COUNTED: Duration = Duration::from_secs(1);
 /// With this share of a core, a late worker has too much to do, and would have on any host.
 const FAIR_SHARE: f64 = 0.25;
 /// A turn is a bounded amount of work, which takes well under a second.
-const STUCK_AFTER: Duration = Duration::from_secs(10);
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+/// Payments through its channels must go on within 10 s, on a successor if need be.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
 const TRIAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Default)]
 struct Timing {
     asked: Option<Instant>,
+    /// Since it was asked. It is counted in ticks, which leaves out a pause of the whole process.
+    unanswered: Duration,
     /// The thread's CPU time at its latest answer, and at the last one before this window.
     cpu: Duration,
     cpu_before: Duration,
@@ -43,7 +47,7 @@ impl Watch {
         Self { timings, window_began: Instant::now(), share: None }
     }
 
-    pub fn tick(&mut self, workers: &Workers) {
+    pub fn tick(&mut self, tick: Duration, workers: &Workers) {
         let mut timings = self.timings.lock();
         if self.window_began.elapsed() >= WINDOW {
             (self.share, self.window_began) = (starved_share(&timings), Instant::now());
@@ -52,8 +56,12 @@ impl Watch {
                     (timing.cpu, 0, Duration::ZERO);
             }
         }
-        for (shard, timing) in timings.iter_mut().enumerate().filter(|(_, t)| t.asked.is_none()) {
-            timing.asked = Some(Instant::now());
+        for (shard, timing) in timings.iter_mut().enumerate() {
+            if timing.asked.is_some() {
+                timing.unanswered += tick;
+                continue;
+            }
+            (timing.asked, timing.unanswered) = (Some(Instant::now()), Duration::ZERO);
             let timings = self.timings.clone();
             workers.tell(shard, move |_| {
                 let (cpu, timing) = (thread_cpu_time(), &mut timings.lock()[shard]);
@@ -66,8 +74,13 @@ impl Watch {
 
     /// For how long a worker has been stuck, if one is.
     pub fn stuck_for(&self) -> Option<Duration> {
-        let asked = self.timings.lock().iter().filter_map(|timing| timing.asked).min();
-        asked.map(|at| at.elapsed()).filter(|wait| *wait >= STUCK_AFTER)
+        let longest = self.timings.lock().iter().map(|timing| timing.unanswered).max();
+        longest.filter(|wait| *wait >= STUCK_AFTER)
+    }
+
+    /// Whether one has been stuck for so long that a standby should take over.
+    pub fn is_hung(&self) -> bool {
+        self.stuck_for().is_some_and(|wait| wait >= HUNG_AFTER)
     }
 
     /// If the workers were starved in the last window: the most that each had of a core.

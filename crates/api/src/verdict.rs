@@ -1,0 +1,41 @@
+//! The one judgement of an instance's health. `picket status`, the health checks, the metrics and the
+//! page each show it, and none judges for itself.
+
+use picket_log::{Role, Status};
+
+use crate::Health;
+
+pub struct Verdict {
+    pub status: Status,
+    pub health: Health,
+    /// Whether its takeover is complete.
+    pub is_attached: bool,
+}
+
+impl Verdict {
+    /// Why it refuses work or fails at it.
+    pub fn reason(&self) -> Option<String> {
+        let offline = self.status.offline.as_ref().map(ToString::to_string);
+        offline.or_else(|| self.health.trouble.clone())
+    }
+
+    pub fn may_send(&self) -> bool {
+        self.status.role == Role::Active && self.is_attached && self.status.offline.is_none()
+    }
+
+    pub fn is_standing_by(&self) -> bool {
+        self.status.role == Role::Standby && self.status.quorum && self.status.offline.is_none()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        (self.may_send() || self.is_standing_by())
+            && self.reason().is_none()
+            && self.health.history.is_complete()
+    }
+
+    /// Whether its counts and alerts are the node's. A short wait for the store changes nothing.
+    pub fn speaks_for_node(&self) -> bool {
+        let Status { role, offline, .. } = &self.status;
+        *role == Role::Active || *role == Role::Parked && offline.is_none()
+    }
+}
