@@ -44,6 +44,9 @@ pub enum Damage {
     /// Someone accepted data loss while this member was away.
     #[error("it has committed entries that the leader's log contradicts")]
     Forked,
+    /// It may only have lagged.
+    #[error("the leader's log is too far ahead to show that it has all of this disk's entries")]
+    Unproven,
 }
 
 /// A command from outside.

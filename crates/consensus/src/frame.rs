@@ -24,9 +24,14 @@ pub struct Frame(
     /// 0.5.0 ends its frames before this, and ignores it in ours.
     #[serde(deserialize_with = "if_present")]
     pub(crate) Option<Word>,
+    /// Likewise. With an append: the [leader](crate::lineage::Reign) of the entry that it follows.
+    #[serde(deserialize_with = "if_present")]
+    pub(crate) Option<u64>,
 );
 
-fn if_present<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Word>, D::Error> {
+fn if_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    rest: D,
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
@@ -133,9 +138,9 @@ mod tests {
     fn frames_pass_both_ways_between_this_release_and_one_that_gives_no_word() {
         let body = Body::Propose { term: 7, data: "write".into() };
         let word = Some(Word::assumed(true));
-        let (old, new) = (encode(&body), encode(&Frame(body, word)));
+        let (old, new) = (encode(&body), encode(&Frame(body, word, Some(9))));
         assert!(matches!(postcard::from_bytes(&new), Ok(Body::Propose { term: 7, .. })));
-        assert_eq!(postcard::from_bytes::<Frame>(&new).unwrap().1, word);
-        assert_eq!(postcard::from_bytes::<Frame>(&old).unwrap().1, None);
+        let rest = |bytes| postcard::from_bytes(bytes).map(|it: Frame| (it.1, it.2)).unwrap();
+        assert_eq!([rest(&new), rest(&old)], [(word, Some(9)), (None, None)]);
     }
 }

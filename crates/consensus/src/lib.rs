@@ -12,6 +12,7 @@
 //! | A member votes as if its disk had forgotten nothing | `recovery.rs` |
 //! | One witness may answer for a missing host | `pact.rs` |
 //! | If the store may have lost a write, it says so before it takes another | `doubt.rs` |
+//! | No log or image replaces a history that it lacks | `member/forks.rs`, `lineage.rs` |
 //! | A vote or an acknowledgement waits for the disk | `member/replication.rs` |
 //! | A member votes before it has read all of its disk | `member/loading.rs` |
 //! | Damage is found, and never copied | `machine.rs`, `comparison.rs`, `transfer.rs` |
@@ -23,6 +24,7 @@ pub mod doubt;
 mod effect;
 mod election;
 mod frame;
+pub mod lineage;
 mod log;
 mod machine;
 mod member;

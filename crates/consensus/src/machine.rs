@@ -109,6 +109,18 @@ impl Image {
         self.records.contains_key(key)
     }
 
+    pub(crate) fn pairs<'a>(
+        &'a self,
+        range: &'a Range<String>,
+    ) -> impl Iterator<Item = Result<(&'a str, &'a [u8]), Damage>> {
+        self.range(range).map(|record| record.checked().map(|it| (&*it.key, &*it.value)))
+    }
+
+    /// The index of the last entry that put one of its records.
+    pub(crate) fn last_put(&self) -> u64 {
+        self.records.values().map(|record| record.put_at.0).max().unwrap_or(0)
+    }
+
     /// Its records in key order, each checked as it is taken.
     pub fn records(&self) -> impl ExactSizeIterator<Item = Result<&Record, Damage>> {
         self.records.values().map(|record| record.checked())

@@ -112,8 +112,8 @@ impl Quorum {
         self.hosts[id.index()].disk.replace(stored);
     }
 
-    /// If one disk goes back to its founding before another has left it, that looks just like two
-    /// that were wiped and founded again. So the store waits for an override, which must lose nothing.
+    /// If one disk forgets before another has left its founding, that one looks just as if it had been
+    /// wiped and founded again. So the store waits for an override, which must lose nothing.
     pub(crate) fn end_wait_of_new_store(&mut self) {
         let all = || MemberId::ALL.into_iter().filter_map(|id| self.status(id));
         let waits = |it: &Status| it.waiting == Some(Waiting::DataMissing);
@@ -122,9 +122,10 @@ impl Quorum {
         // A power loss can undo an override before those two have been written to.
         let is_repeat = self.marks.contains_key(OVERRIDDEN);
         let is_unwritten = |it: &Status| it.term <= 1 || (is_repeat && it.revision.0 <= 1);
+        let seems_lost = |it: &Status| is_unwritten(it) || self.hosts[it.id.index()].has_forgotten;
         if self.hosts.iter().filter(|host| host.has_forgotten).count() == 1
             && all().filter(hears_all).count() == 3
-            && all().filter(is_unwritten).count() >= 2
+            && all().filter(seems_lost).count() >= 2
             && all().filter(waits).count() >= if is_repeat { 1 } else { 2 }
         {
             self.mark(OVERRIDDEN);

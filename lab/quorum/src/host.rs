@@ -163,7 +163,8 @@ impl Quorum {
                 }
                 Effect::Damaged(damage) => {
                     // Only an override leads to that, and the process then keeps the disk.
-                    let is_due = damage == Damage::Forked && self.marks.contains_key(OVERRIDES);
+                    let is_due = matches!(damage, Damage::Forked | Damage::Unproven)
+                        && self.marks.contains_key(OVERRIDES);
                     self.history.require(is_due, &damage.to_string());
                     self.damage.push((id, damage));
                     return self.stop_regardless(id, Stop::Crash, Disk::Wiped, ms(10));

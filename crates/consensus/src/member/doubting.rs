@@ -42,6 +42,7 @@ impl Member {
             self.has_declared = false;
             return self.doubts.handle_not_leading();
         }
+        self.record_reign();
         if self.doubts.is_notice_due(&self.recovery) {
             self.node.raft.abort_leader_transfer();
             let covers = MemberId::ALL.map(|peer| self.sessions.is_greeted(peer));

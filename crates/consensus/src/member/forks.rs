@@ -3,15 +3,16 @@
 //! Two disks can hold different histories after an override, or after old disks were put back. Raft
 //! would take the leader's. But neither a term nor a majority tells which is the true one, so the
 //! member stops with its disk as it is. Only an override has settled the matter: the disk is then
-//! set aside, and so kept.
+//! set aside, and so kept. So is one of which the leader's image [cannot tell](crate::lineage).
 
 use picket_kv::MemberId;
 use picket_sabotage::sabotaged;
 use raft::prelude::Message;
-use raft::prelude::MessageType::MsgSnapshot;
+use raft::prelude::MessageType::MsgAppend;
 
 use super::Member;
-use crate::{Damage, LogId};
+use crate::lineage::{Descent, Lineage, REIGNS_KEPT, Reign};
+use crate::{Damage, Image, LogId};
 
 /// Takes a store that goes on without some of its data past every term that the missing host has seen.
 pub(super) const TERMS_SKIPPED: u64 = 1_000_000;
@@ -23,30 +24,66 @@ impl Member {
         self.contradicted_by
     }
 
-    /// Whether a leader's append or image is of another history than this member's.
-    pub(super) fn finds_fork(&mut self, leader: MemberId, message: &Message) -> bool {
-        let (last, image) = (self.standing().last, message.get_snapshot().get_metadata());
-        // The missing host may have seen more terms than those that went on without it.
-        let is_overridden = message.term >= last.term + TERMS_SKIPPED / 2 && last.index > 1;
-        // A write that was given up may have committed without this member's hearing of it.
-        let through = if is_overridden { last.index } else { self.node.raft.raft_log.committed };
-        let is_fork = if message.msg_type == MsgSnapshot {
-            let may_lack_ours = is_overridden && image.index > last.index;
-            let end = LogId { term: image.term, index: image.index };
-            (may_lack_ours || self.contradicts(end, through)) && !sabotaged("image_overwrites_fork")
-        } else {
-            let previous = LogId { term: message.log_term, index: message.index };
-            let entries = message.entries.iter().map(|it| LogId { term: it.term, index: it.index });
-            [previous].into_iter().chain(entries).any(|id| self.contradicts(id, through))
-        };
-        if !is_fork || sabotaged("no_fork_check") {
+    /// Comes before a leader proposes anything else.
+    pub(super) fn record_reign(&mut self) {
+        let (term, log) = (self.node.raft.term, self.node.store());
+        if std::mem::replace(&mut self.recorded_term, term) == term {
+            return;
+        }
+        let unsynced = self.node.raft.raft_log.unstable_entries();
+        let stored_end = unsynced.first().map_or(self.standing().last.index + 1, |it| it.index);
+        let stored = (log.base().index + 1..stored_end).filter_map(|index| log.entry(index));
+        let last_write = stored.chain(unsynced).rfind(|entry| !entry.data.is_empty());
+        let after = last_write.map_or(log.base().index, |entry| entry.index);
+        let txn = Reign { term, leader: self.settings.incarnation, after }.record(self.image());
+        if let Some(txn) = self.sound(txn) {
+            let data = self.clients.own_write(txn);
+            self.propose(data);
+        }
+    }
+
+    /// Who made the entry that an append follows, if this member knows.
+    pub(super) fn author_before(&mut self, message: &Message) -> Option<u64> {
+        let term = Some(message.log_term).filter(|_| message.msg_type == MsgAppend)?;
+        if term == self.recorded_term {
+            return Some(self.settings.incarnation);
+        }
+        Some(self.sound(Reign::of(term, self.image()))??.leader)
+    }
+
+    /// Whether an append follows an entry of `author`'s, in a term that another process led here.
+    pub(super) fn finds_rival(&mut self, leader: MemberId, append: &Message, author: u64) -> bool {
+        let own = self.sound(Reign::of(append.log_term, self.image())).flatten();
+        let is_rival = own.is_some_and(|own| own.leader != author) && !sabotaged("any_author");
+        is_rival && append.term >= self.node.raft.term && self.refuse(leader, append.term)
+    }
+
+    /// Whether a leader's append is of another history than this member's.
+    pub(super) fn finds_fork(&mut self, leader: MemberId, append: &Message) -> bool {
+        let previous = LogId { term: append.log_term, index: append.index };
+        let entries = append.entries.iter().map(|it| LogId { term: it.term, index: it.index });
+        [previous].into_iter().chain(entries).any(|id| self.contradicts(id, append.term))
+            && self.refuse(leader, append.term)
+    }
+
+    /// Whether the image of the leader of `term` may lack something that this member has.
+    pub(super) fn refuses_image(&mut self, leader: MemberId, term: u64, image: &Image) -> bool {
+        if sabotaged("image_overwrites_fork") {
             return false;
         }
-        match is_overridden || sabotaged("leader_decides_fork") {
-            true => self.damage = Some(Damage::Forked),
-            false => self.contradicted_by = Some(leader),
+        let descent = match image.at().index > self.node.raft.raft_log.committed {
+            _ if self.contradicts(image.at(), term) => Descent::Forked,
+            true => self.descent_of(image),
+            // Raft takes no such image.
+            false => return false,
+        };
+        let is_unproven = descent == Descent::Unknown
+            || self.is_overridden(term) && image.at().index > self.standing().last.index;
+        if descent == Descent::Forked {
+            return self.refuse(leader, term);
         }
-        true
+        self.damage = self.damage.take().or(is_unproven.then_some(Damage::Unproven));
+        is_unproven
     }
 
     /// Whether both others have another state than this member, although the log is the same. A
@@ -62,9 +99,35 @@ impl Member {
         outvoting.count() == 2
     }
 
-    /// Whether a log with this entry differs from this member's, as far as the index `through`.
-    fn contradicts(&self, id: LogId, through: u64) -> bool {
+    fn descent_of(&mut self, image: &Image) -> Descent {
+        let both = Lineage::of(image).and_then(|theirs| Ok((theirs, Lineage::of(self.image())?)));
+        let both = self.sound(both);
+        both.map_or(Descent::Unknown, |(theirs, own)| theirs.descent_from(&own, REIGNS_KEPT))
+    }
+
+    /// Stops for the leader of `term`, which has another history.
+    fn refuse(&mut self, leader: MemberId, term: u64) -> bool {
+        if sabotaged("no_fork_check") {
+            return false;
+        }
+        match self.is_overridden(term) || sabotaged("leader_decides_fork") {
+            true => self.damage = Some(Damage::Forked),
+            false => self.contradicted_by = Some(leader),
+        }
+        true
+    }
+
+    /// The missing host may have seen more terms than those that went on without it.
+    fn is_overridden(&self, term: u64) -> bool {
+        let last = self.standing().last;
+        term >= last.term + TERMS_SKIPPED / 2 && last.index > 1
+    }
+
+    /// Whether the leader of `term` contradicts this member, if its log has this entry.
+    fn contradicts(&self, id: LogId, term: u64) -> bool {
         let log = &self.node.raft.raft_log;
+        // A write that was given up may have committed without this member's hearing of it.
+        let through = if self.is_overridden(term) { log.last_index() } else { log.committed };
         match log.term(id.index) {
             _ if id.index > through => false,
             Ok(term) if id.index >= self.node.store().base().index && term != 0 => term != id.term,

@@ -18,14 +18,11 @@ pub(super) enum Loading {
 impl Member {
     /// All that was [unread](crate::Stored::unread) has been read and found sound.
     pub fn handle_loaded(&mut self, image: Image, entries: Vec<Entry>) {
-        // A leader may have sent a later image.
-        if self.image().at().index == 0 {
-            let joined = self.node.mut_store().prepend(image, entries);
-            if self.sound(joined).is_none() {
-                return;
-            }
-            self.comparison.note(&self.node.store().applied);
+        let joined = self.node.mut_store().prepend(image, entries);
+        if self.sound(joined).is_none() {
+            return;
         }
+        self.comparison.note(&self.node.store().applied);
         self.loading = Loading::Replaying;
     }
 
@@ -34,11 +31,12 @@ impl Member {
         self.loading != Loading::Done
     }
 
-    /// Whether it is to leave, or no other member that it hears has a state which its log can bring
+    /// Whether it is to leave or has an image to judge, or no other member that it hears has a state which its log can bring
     /// up to date.
     pub fn is_state_awaited(&self) -> bool {
         let base = self.node.store().base();
         self.leaving.is_some()
+            || self.early_image.is_some()
             || !self.reports().any(|(_, it)| it.sample.index > 0 && it.standing.last >= base)
     }
 
@@ -49,6 +47,10 @@ impl Member {
                 self.loading = Loading::Done;
             }
             self.report_applied();
+        }
+        let is_ready = !self.is_loading();
+        if let Some((leader, term, image)) = self.early_image.take_if(|_| is_ready) {
+            self.handle_image(leader, term, image);
         }
     }
 

@@ -43,12 +43,16 @@ pub struct Member {
     gives_word: [bool; 3],
     /// Whether this leader has seen to it that the store says so.
     has_declared: bool,
+    /// The last term that this process has led.
+    recorded_term: u64,
     sessions: Sessions,
     election: Election,
     leading: Leading,
     loading: Loading,
     syncing: Syncing,
     receiving: Receiving,
+    /// A leader's image, with its term, that waits until this member has read the state that it would replace.
+    early_image: Option<(MemberId, u64, Image)>,
     clients: Clients,
     comparison: Comparison,
     contradicted_by: Option<MemberId>,
@@ -90,12 +94,14 @@ impl Member {
             doubts: Doubts::default(),
             gives_word: [false; 3],
             has_declared: false,
+            recorded_term: 0,
             sessions: Sessions::new(settings.missing_ticks()),
             election: Election::new(settings.failover_ticks(), id.index() as Ticks),
             leading: Leading::default(),
             loading,
             syncing: Syncing::new(standing),
             receiving: Receiving::default(),
+            early_image: None,
             clients: Clients::new(settings.incarnation),
             comparison: Comparison::default(),
             contradicted_by: None,
@@ -195,8 +201,12 @@ impl Member {
     }
 
     fn send(&mut self, to: MemberId, body: Body) {
+        self.send_with(to, body, None);
+    }
+
+    fn send_with(&mut self, to: MemberId, body: Body, author: Option<u64>) {
         if self.sessions.is_greeted(to) {
-            self.effects.push(Effect::Send(to, Frame(body, Some(self.word_for(to)))));
+            self.effects.push(Effect::Send(to, Frame(body, Some(self.word_for(to)), author)));
         }
     }
 

@@ -32,8 +32,9 @@ impl Member {
         self.pacts.handle_session(peer);
         self.doubts.handle_session(peer);
         self.comparison.forget(peer);
+        self.early_image.take_if(|(leader, ..)| *leader == peer);
         self.contradicted_by.take_if(|leader| *leader == peer);
-        self.effects.push(Effect::Send(peer, Frame(Body::Hello, Some(self.word_for(peer)))));
+        self.effects.push(Effect::Send(peer, Frame(Body::Hello, Some(self.word_for(peer)), None)));
         true
     }
 
@@ -48,7 +49,8 @@ impl Member {
     }
 
     /// A frame has come. Those of one session must come in order, with none left out.
-    pub fn handle_frame(&mut self, peer: MemberId, session: SessionId, Frame(body, word): Frame) {
+    pub fn handle_frame(&mut self, peer: MemberId, session: SessionId, frame: Frame) {
+        let Frame(body, word, author) = frame;
         if self.damage.is_some() || !self.sessions.hear(peer, session) {
             return;
         }
@@ -68,7 +70,9 @@ impl Member {
             Body::Report(report) => self.handle_report(peer, report, word),
             _ if !self.works_with(peer) => {}
             Body::Raft(message) => {
-                if let Some(message) = message.unpack(peer, self.id()) {
+                if let Some(message) = message.unpack(peer, self.id())
+                    && !author.is_some_and(|author| self.finds_rival(peer, &message, author))
+                {
                     self.weigh(peer, word, &message);
                     self.step(peer, message);
                 }

@@ -54,7 +54,7 @@ impl Member {
             }
             MsgTimeoutNow => self.may_stand(),
             MsgReadIndex => self.is_leader(),
-            MsgAppend | MsgSnapshot if is_current && self.finds_fork(peer, &message) => false,
+            MsgAppend if is_current && self.finds_fork(peer, &message) => false,
             MsgAppend => self.syncing.unsynced_bytes() < self.settings.unsynced_bytes,
             MsgAppendResponse | MsgHeartbeatResponse => {
                 self.leading.hear_follower();
@@ -87,13 +87,23 @@ impl Member {
         }
         self.send(peer, Body::NextPart);
         let Some(image) = self.receiving.take(part) else { return };
+        match self.is_loading() {
+            true => self.early_image = Some((peer, term, image)),
+            false => self.handle_image(peer, term, image),
+        }
+    }
+
+    pub(super) fn handle_image(&mut self, peer: MemberId, term: u64, image: Image) {
         let mut message = Message { msg_type: MsgSnapshot, term, ..Message::default() };
         (message.from, message.to) = (raft_id(peer), self.node.raft.id);
         message.set_snapshot(snapshot_at(image.at()));
         // Entries that are committed but not yet applied must not be applied on top of the image.
         self.advance();
-        self.step(peer, message);
-        self.advance_with(Some(image));
+        let is_current = term >= self.node.raft.term && self.works_with(peer);
+        if is_current && !self.refuses_image(peer, term, &image) {
+            self.step(peer, message);
+            self.advance_with(Some(image));
+        }
     }
 
     pub(super) fn advance(&mut self) {
@@ -180,7 +190,8 @@ impl Member {
         if message.msg_type == MsgSnapshot {
             self.send_image(to);
         } else if self.works_with(to) {
-            self.send(to, Body::Raft(RaftMessage::pack(message)));
+            let author = self.author_before(&message);
+            self.send_with(to, Body::Raft(RaftMessage::pack(message)), author);
         }
     }
 

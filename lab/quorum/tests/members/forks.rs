@@ -1,7 +1,8 @@
 //! Disks with different histories: none is overwritten, and only an override decides between them.
 
+use picket_consensus::lineage::REIGNS_KEPT;
 use picket_consensus::{Damage, Order};
-use picket_kv::{MemberId, Response, Waiting};
+use picket_kv::{Freshness, MemberId, Request, Response, Waiting};
 use picket_quorum::{Disk, Stop, ms};
 
 use crate::fixture::{FOR_GOOD, Store, in_every_order, put};
@@ -26,8 +27,18 @@ fn start_all(store: &mut Store) {
 
 /// Old disks are put on all hosts and run into later terms. Then the `newest` get theirs back.
 fn fork(store: &mut Store, newest: &[MemberId], old_writes: usize) {
+    fork_and(store, newest, old_writes, |_| ());
+}
+
+fn fork_and(
+    store: &mut Store,
+    newest: &[MemberId],
+    old_writes: usize,
+    before_last_start: impl FnOnce(&mut Store),
+) {
     let any = MemberId::ALL[0];
     let old = MemberId::ALL.map(|id| store.quorum.back_up(id));
+    start_all(store);
     write(store, any, 30, "newest");
     stop_all(store);
     let backups: Vec<_> = newest.iter().map(|id| store.quorum.back_up(*id)).collect();
@@ -37,6 +48,7 @@ fn fork(store: &mut Store, newest: &[MemberId], old_writes: usize) {
     write(store, any, old_writes, "old");
     stop_all(store);
     backups.into_iter().for_each(|backup| store.quorum.put_back(backup));
+    before_last_start(store);
     start_all(store);
     store.wait(ms(1_000));
 }
@@ -75,15 +87,78 @@ fn two_old_disks_do_not_outvote_the_newest() {
     });
 }
 
+fn with_a_short_log(seed: u64) -> Store {
+    Store::new(seed, |settings| (settings.kept_log_bytes, settings.save_every_bytes) = (500, 2_000))
+}
+
+/// It has stopped, and has its own last write.
+#[track_caller]
+fn assert_kept(store: &mut Store, newest: MemberId) {
+    assert_eq!(store.quorum.damage, []);
+    let read = Request::Read("key".into().."kez".into(), Freshness::Local);
+    let Response::Read { items, .. } = store.ask(newest, read) else { panic!("no state") };
+    assert_eq!(items[0].value, "newest", "it is overwritten");
+    assert!(!store.quorum.status(newest).unwrap().differs_from.is_empty());
+}
+
 #[test]
-#[should_panic(expected = "known bug ops 7")]
 fn an_old_store_that_has_outgrown_the_newest_disk_does_not_overwrite_it() {
-    let store = &mut Store::new(0, |settings| {
-        (settings.kept_log_bytes, settings.save_every_bytes) = (500, 500);
-    });
-    fork(store, &[MemberId::ALL[0]], 100);
-    let is_kept = !store.quorum.is_healthy() || !store.quorum.damage.is_empty();
-    assert!(is_kept, "known bug ops 7");
+    for (seed, newest) in (0..12).zip(MemberId::ALL.into_iter().cycle()) {
+        let store = &mut with_a_short_log(seed);
+        // The last start of every other run reads that disk only after the image has come.
+        let load = (seed % 2 == 1).then_some(ms(500));
+        fork_and(store, &[newest], 100, |store| {
+            load.inspect(|length| store.quorum.slow_load(newest, *length, 1));
+        });
+        assert_kept(store, newest);
+    }
+}
+
+/// Both histories begin with an election in the same term, at the same index.
+#[test]
+fn old_disks_from_a_clean_stop_neither_overwrite_the_newest_nor_append_to_it() {
+    for (seed, newest) in (0..12).zip(MemberId::ALL.into_iter().cycle()) {
+        let store = &mut if seed < 6 { with_a_short_log(seed) } else { Store::new(seed, |_| ()) };
+        stop_all(store);
+        fork(store, &[newest], 100);
+        assert_kept(store, newest);
+    }
+}
+
+#[test]
+fn a_member_that_has_missed_more_leaders_than_the_store_remembers_keeps_its_disk() {
+    let [away, a, b] = MemberId::ALL;
+    for (leaders, damage) in [(REIGNS_KEPT - 10, None), (REIGNS_KEPT + 10, Some(Damage::Unproven))]
+    {
+        let store = &mut with_a_short_log(0);
+        store.quorum.expect_loss();
+        write(store, away, 2, "before");
+        store.quorum.stop(away, Stop::Crash, Disk::Sound, FOR_GOOD);
+        for _ in 0..leaders {
+            store.commits_within(a, ms(1_000));
+            store.quorum.stop(store.leader(), Stop::Crash, Disk::Sound, ms(0));
+            store.quorum.news.clear();
+        }
+        store.commits_within(b, ms(1_000));
+        store.quorum.restart(away);
+        store.heals();
+        assert_eq!(store.quorum.damage, Vec::from_iter(damage.map(|it| (away, it))));
+    }
+}
+
+#[test]
+fn after_an_override_a_member_that_only_lagged_is_not_said_to_be_contradicted() {
+    let [missing, wiped, other] = MemberId::ALL;
+    let store = &mut with_a_short_log(0);
+    store.quorum.stop(missing, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+    write(store, other, 2, "kept");
+    store.quorum.stop(wiped, Stop::PowerLoss, Disk::Wiped, ms(0));
+    store.waits(wiped, Waiting::Unvouched { missing });
+    store.quorum.order(wiped, Order::AcceptDataLoss).unwrap();
+    write(store, other, 50, "later");
+    store.quorum.restart(missing);
+    store.heals();
+    assert_eq!(store.quorum.damage, [(missing, Damage::Unproven)]);
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn writes_in_flight_together_keep_their_order() {
 fn a_full_store_keeps_a_reserve_and_can_always_shrink() {
     let (mut store, id) = (Store::new(1, |it| it.quota_bytes = 8_000), MemberId::ALL[0]);
     let large = |key, bytes| put(key, &"x".repeat(bytes));
-    assert_eq!(store.write(id, large("a", 6_900)), Response::Committed);
+    assert_eq!(store.write(id, large("a", 6_850)), Response::Committed);
     assert_eq!(store.write(id, large("b", 500)), Response::Full);
     assert!(store.quorum.status(id).unwrap().is_full);
     let urgent = |key, bytes| Txn { may_use_reserve: true, ..large(key, bytes) };

@@ -10,6 +10,8 @@ const LED_TWICE: &str = "not true that no term is led twice";
 const HIDDEN: &str = "not true that no loss is hidden";
 const BOTH_COPIES: &str =
     "model::doubt::one_copy_of_a_write_goes_back_under_its_parent_and_the_other_without";
+const FORKS: &str =
+    "model::forks::no_image_replaces_a_write_that_it_lacks_and_none_is_refused_without_cause";
 const STORM: &str = "sabotage::storm";
 
 /// Each fault, a test that it must fail, and what that test must then say.
@@ -24,8 +26,10 @@ macro_rules! caught {
 }
 
 caught! {
+    any_author: "forks::old_disks_from_a_clean_stop_neither_overwrite_the_newest_nor_append_to_it", "panicked";
     any_promise_is_sure: "model::doubt::a_pact_after_both_copies_went_back", HIDDEN;
     disk_keeps_vote: "model::a_backup_with_a_vote_that_was_since_forgotten", LED_TWICE;
+    forgotten_is_kept: FORKS, "it is overwritten";
     founding_hides_loss: "model::both_copies_of_a_write_are_emptied_or_founded_again", LOST;
     image_overwrites_fork:
         "forks::writes_that_were_given_up_are_set_aside_before_an_image_replaces_them", "left: []";
@@ -58,7 +62,9 @@ caught! {
         "waits::a_parent_that_knows_of_a_write_keeps_its_member_from_going_on_without_it", "a quorum could";
     read_tag_reused:
         "requests::late_heartbeat_answers_do_not_let_a_deposed_leader_serve_a_read", "is stale";
+    reign_is_kept_whole: FORKS, "it is overwritten";
     sure_while_behind: BOTH_COPIES, HIDDEN;
+    terms_tell: FORKS, "it is overwritten";
     unripe_pact: "model::a_pact_at_any_moment", LOST;
     unsure_leader_counts: BOTH_COPIES, HIDDEN;
     unsure_supporter_counts: BOTH_COPIES, HIDDEN;

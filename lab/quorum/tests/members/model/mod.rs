@@ -5,6 +5,7 @@
 //! opening. What the model leaves out is in `journal/store-model.md`.
 
 mod cluster;
+mod forks;
 mod host;
 mod search;
 

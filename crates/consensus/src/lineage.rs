@@ -1,0 +1,113 @@
+//! An image says which history it comes from, so that it replaces no state that it lacks.
+//!
+//! An image has no log, and once old disks have run, a term and an index can name two entries. So each
+//! leader first puts a record of its *reign*. The entries of one reign have one order, and the next
+//! reign's record says how many of them it kept.
+
+use picket_kv::Txn;
+use picket_sabotage::sabotaged;
+
+use crate::{Damage, Image};
+
+/// Sorts after all that the node's log watches.
+const REIGNS: &str = "picket/term/";
+const REIGNS_END: &str = "picket/term0";
+
+/// How many reigns the store keeps.
+pub const REIGNS_KEPT: usize = 256;
+
+/// One process's time as the leader of one term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Reign {
+    /// The term.
+    pub term: u64,
+    /// The leader's [incarnation](crate::Settings::incarnation).
+    pub leader: u64,
+    /// The index of the last write before it.
+    pub after: u64,
+}
+
+/// Where one state comes from.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Lineage {
+    /// Oldest first.
+    pub reigns: Vec<Reign>,
+    /// The index of the last write that put something.
+    pub last_put: u64,
+    /// The term of its last entry.
+    pub term: u64,
+}
+
+/// What a later state knows of an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Descent {
+    /// It has all of its writes.
+    Direct,
+    /// It lacks some.
+    Forked,
+    /// It keeps no reign that is old enough to tell.
+    Unknown,
+}
+
+fn key(term: u64) -> String {
+    format!("{REIGNS}{term:020}")
+}
+
+impl Reign {
+    /// The write that records it, from a leader with the state `image`.
+    pub(crate) fn record(self, image: &Image) -> Result<Txn, Damage> {
+        let value = [self.leader, self.after].map(u64::to_be_bytes).concat();
+        let oldest = reigns(image)?.iter().rev().nth(REIGNS_KEPT - 1).map(|it| key(it.term));
+        let delete = oldest.map(|oldest| REIGNS.into()..oldest);
+        Ok(Txn { delete, puts: vec![(key(self.term), value.into())], ..Txn::default() })
+    }
+
+    /// The reign of `term` in the history of `image`.
+    pub(crate) fn of(term: u64, image: &Image) -> Result<Option<Self>, Damage> {
+        Ok(read(image, key(term)..key(term.saturating_add(1)))?.pop())
+    }
+}
+
+fn reigns(image: &Image) -> Result<Vec<Reign>, Damage> {
+    read(image, REIGNS.into()..REIGNS_END.into())
+}
+
+fn read(image: &Image, range: std::ops::Range<String>) -> Result<Vec<Reign>, Damage> {
+    let parse = |(key, value): (&str, &[u8])| {
+        let ([leader, after], []) = value.as_chunks() else { return None };
+        let [leader, after] = [*leader, *after].map(u64::from_be_bytes);
+        Some(Reign { term: key.strip_prefix(REIGNS)?.parse().ok()?, leader, after })
+    };
+    image.pairs(&range).filter_map(|pair| pair.map(parse).transpose()).collect()
+}
+
+impl Lineage {
+    pub(crate) fn of(image: &Image) -> Result<Self, Damage> {
+        Ok(Self { reigns: reigns(image)?, last_put: image.last_put(), term: image.at().term })
+    }
+
+    /// What this state knows of `earlier`, whose index is lower. Only a leader of 0.5.0 records no
+    /// reign, and a state that none has recorded one in passes for an ancestor, as it did then.
+    pub fn descent_from(&self, earlier: &Self, reigns_kept: usize) -> Descent {
+        let Some(last) = earlier.reigns.last() else { return Descent::Direct };
+        let is_same = |it: &Reign| it == last || it.term == last.term && sabotaged("terms_tell");
+        let Some(place) = self.reigns.iter().position(is_same) else {
+            let is_forgotten = self.reigns.len() >= reigns_kept && last.term < self.reigns[0].term;
+            return match is_forgotten {
+                true if sabotaged("forgotten_is_kept") => Descent::Direct,
+                true => Descent::Unknown,
+                false => Descent::Forked,
+            };
+        };
+        let kept = match self.reigns.get(place + 1) {
+            Some(next) => next.after,
+            // A leader's first entry is empty, and can commit before its record does.
+            None if self.term > last.term => self.last_put,
+            None => return Descent::Direct,
+        };
+        match kept >= earlier.last_put || sabotaged("reign_is_kept_whole") {
+            true => Descent::Direct,
+            false => Descent::Forked,
+        }
+    }
+}
