@@ -49,6 +49,8 @@ pub trait Node: Send + Sync {
     fn hold_channels(&self, count: &mut dyn FnMut(&Holdings));
     /// Asks the log to commit now, even into a full store, and returns the position of its last record, whoever wrote it.
     fn flush(&self) -> Position;
+    /// Makes [`Node::flush`] cover a batch that is sent only after all that is logged now has committed.
+    fn add_batch(&self) {}
     /// Tells every shard.
     fn show(&self, view: View);
     /// Tells the shard that owns the channel, in the order of these calls.
@@ -72,6 +74,8 @@ pub struct Needs {
     pub refused: u32,
     /// Claims that are worth making and have missed their deadline.
     pub overdue_claims: u32,
+    /// Force closes that [wait](ToChain::Withhold) for someone to vouch for their channels.
+    pub withheld_closes: u32,
 }
 
 pub(crate) type Audit = Box<dyn FnOnce(Worth, &Holdings) + Send>;

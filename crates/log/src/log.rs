@@ -130,6 +130,12 @@ impl Log {
         tail
     }
 
+    /// Keeps what is appended from now on out of the batch that takes the last append. It is then sent
+    /// only after that one has committed.
+    pub fn end_batch(&self) {
+        self.with_queue(Queue::end_batch);
+    }
+
     /// The position of the last append.
     pub fn tail(&self) -> Position {
         self.0.queue.lock().tail()

@@ -55,6 +55,11 @@ impl picket_chain::Node for Ties {
         self.journal.log.insist()
     }
 
+    fn add_batch(&self) {
+        self.journal.log.end_batch();
+        self.journal.append(&Item::Barrier);
+    }
+
     fn show(&self, view: View) {
         self.screen.show(view);
     }

@@ -44,6 +44,10 @@ impl picket_log::Replica for Replica {
         self.shared.reset();
     }
 
+    fn begin_batch(&mut self) {
+        self.router.begin_batch();
+    }
+
     fn lacks(&self, evidence: &[u8]) -> bool {
         self.router.lacks(evidence)
     }

@@ -8,7 +8,7 @@ use picket_channel::Keys;
 use picket_config::Config;
 use picket_graph::Network;
 use picket_log::Log;
-use picket_router::{Backlog, Directory, Item, Profile, Record, Settings};
+use picket_router::{Backlog, Directory, Profile, Settings};
 use picket_transport::Prepared;
 use picket_transport::floating::{FloatingAddress, Succession};
 
@@ -73,8 +73,7 @@ impl Standing {
         shared::impose(&instance.shared.choices(), Arc::make_mut(&mut settings));
         if !log.memory_survived() {
             // It must be the epoch's first record: successors take any record as proof of this one.
-            log.append(Record::of(&Item::Doubt).bytes());
-            replica.router.apply(Item::Doubt);
+            log.append(replica.router.doubt().bytes());
         }
         let journal = Journal::new(log, instance.history.clone());
         let claim = |address: FloatingAddress| {

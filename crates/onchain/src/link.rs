@@ -20,6 +20,11 @@ pub enum ToChain {
     /// The channel is closed: get its closing transaction confirmed and claim what is ours. Send it
     /// again whenever one of its incoming HTLCs is given a preimage.
     Enforce(Box<Channel>),
+    /// The channel's state may be old: do not broadcast our commitment, unless it is public already.
+    /// It must be sent before [`ToChain::Enforce`].
+    Withhold(ChannelKey),
+    /// Ends [`ToChain::Withhold`].
+    Release(ChannelKey),
     /// Build a transaction with this output, without broadcasting it. Answered by
     /// [`Finding::Funded`].
     Fund {

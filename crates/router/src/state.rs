@@ -1,15 +1,15 @@
 //! The durable state, and the one `apply` that builds it on the active, a standby and a cold start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use picket_channel::{Channel, ChannelKey, Msat, NodeId, Notice, Outcome, Source};
+use picket_channel::{Channel, ChannelKey, Closure, Event, Msat, NodeId, Notice, Outcome, Source};
 use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::own::Book;
 use crate::policy::Policies;
-use crate::{Bounds, Item, Peer, Policy, Replays};
+use crate::{Bounds, Item, Peer, Policy, Record, Replays};
 
 /// A channel, and what forwarding adds to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,6 +77,15 @@ impl Link {
         (self.in_doubt || self.channel.is_stopped()) && !self.channel.is_closed()
     }
 
+    /// Whether it was force-closed from a state that may be old, so that its commitment must wait.
+    pub fn is_close_withheld(&self) -> bool {
+        self.in_doubt && self.is_forced()
+    }
+
+    fn is_forced(&self) -> bool {
+        self.channel.closure() == Some(&Closure::Forced)
+    }
+
     /// Keeps what must outlive the channel's own memory of it.
     pub(crate) fn note(&mut self, notice: &Notice) {
         if let Notice::Resolved { source, outcome, .. } = notice {
@@ -102,6 +111,8 @@ pub struct State {
     pub(crate) replays: Replays,
     /// Empty in every shard but its home.
     pub(crate) own: Book,
+    /// The channels that the latest batch of the log force-closed.
+    last_closed: BTreeSet<ChannelKey>,
 }
 
 impl State {
@@ -110,6 +121,9 @@ impl State {
     pub fn apply(&mut self, item: Item) {
         match item {
             Item::Channel(key, event) => {
+                if matches!(event, Event::Closed(Closure::Forced)) {
+                    self.last_closed.insert(key);
+                }
                 let Some(link) = self.links.get_mut(&key) else { return };
                 let mut notices = Vec::new();
                 link.channel.apply(&event, &mut notices);
@@ -140,6 +154,29 @@ impl State {
             Item::Barrier | Item::History(_) | Item::Chain(_) | Item::Endpoints(_) => {}
             Item::Shared(_) => {}
         }
+    }
+
+    /// The items that follow are of a later batch of the log than those before.
+    pub fn begin_batch(&mut self) {
+        self.last_closed.clear();
+    }
+
+    /// Puts every channel in doubt, and returns the record that says so.
+    ///
+    /// The last batch may have waited on a host that was cut off, while the others revoked the state
+    /// that it closes. An earlier batch had committed before that one was sent, so its closes stand.
+    pub fn doubt(&mut self) -> Record {
+        let stands = |key: &ChannelKey, link: &Link| {
+            let is_recent = self.last_closed.contains(key);
+            (link.is_forced() && !link.in_doubt && !is_recent).then_some(Item::Vouched(*key))
+        };
+        let standing = self.links.iter().filter_map(|(key, link)| stands(key, link));
+        let mut record = Record::default();
+        for item in Vec::from_iter([Item::Doubt].into_iter().chain(standing)) {
+            record.push(&item);
+            self.apply(item);
+        }
+        record
     }
 
     fn change(&mut self, key: ChannelKey, change: impl FnOnce(&mut Link)) {

@@ -269,6 +269,15 @@ impl Store {
         self.real.iter_mut().for_each(|real| real.end_watch(process));
     }
 
+    /// What a leader does that is not sure.
+    pub fn put_notice(&mut self, schedule: &mut Schedule) {
+        self.write(Change { delete: None, puts: vec![(keys::DOUBT.into(), Vec::new())] }, schedule);
+    }
+
+    pub fn has_notice(&self) -> bool {
+        [keys::DOUBT, keys::DOUBT_WEIGHED].iter().any(|key| self.latest.contains_key(*key))
+    }
+
     /// What the operator's command does.
     pub fn clear_halts(&mut self, schedule: &mut Schedule) {
         let halts = self.latest.iter().filter(|(key, _)| key.starts_with(keys::HALTS));

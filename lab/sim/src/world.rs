@@ -42,6 +42,8 @@ pub struct World<A: App> {
     is_store_restored: bool,
     /// Whether the next epoch must begin in doubt.
     is_doubt_due: bool,
+    /// While the fake store's last notice of doubt stands: which host has since answered which.
+    since_notice: Option<[[bool; HOSTS]; HOSTS]>,
 }
 
 pub struct Host<A: App> {
@@ -82,6 +84,7 @@ impl<A: App> World<A> {
             batch_bytes: *A::BATCH_BYTES.choose(&mut schedule.rng).expect("there are sizes"),
             is_store_restored: false,
             is_doubt_due: false,
+            since_notice: None,
             schedule,
         }
     }
@@ -119,6 +122,7 @@ impl<A: App> World<A> {
             return Err(Violation::Flapped);
         }
         match (self.schedule.one_in(10), &self.store.real) {
+            (false, None) if self.schedule.one_in(10) => self.put_notices(),
             (false, _) => Ok(()),
             (true, None) => self.restore_old_store(),
             (true, Some(_)) => self.leave_only_disks(),
@@ -140,6 +144,39 @@ impl<A: App> World<A> {
         }
         self.is_doubt_due = true;
         self.run_until(self.schedule.now + ms(4_000))
+    }
+
+    /// Notices of doubt come so closely that one meets the write that takes the last away.
+    fn put_notices(&mut self) -> Result<(), Violation> {
+        self.run_until(self.schedule.now.max(HEALED) + ms(500))?;
+        for _ in 0..20 {
+            self.store.put_notice(&mut self.schedule);
+            self.since_notice = Some(Default::default());
+            let next = self.schedule.soon(1..=80);
+            self.run_until(next)?;
+        }
+        let victim = self.schedule.rng.random_range(0..HOSTS);
+        self.kill(victim, false, 0..=100);
+        self.run_until(self.schedule.now + ms(2_000))
+    }
+
+    /// Only a takeover in doubt takes a notice away, or a holder that has since asked both other hosts.
+    fn audit_notice(&mut self, txn: &Txn) -> Result<(), Violation> {
+        let Some(answered) = self.since_notice else { return Ok(()) };
+        let put = |prefix| txn.puts.iter().find(|(key, _)| key.starts_with(prefix));
+        let is_sound = match put(keys::EPOCHS) {
+            Some((_, takeover)) => is_in_doubt(takeover),
+            None if self.store.has_notice() => put(keys::BATCHES).is_none(),
+            None => {
+                self.schedule.coverage.note("notices of doubt that a holder dispelled");
+                let host = self.store.head().expect("a holder wrote it").host;
+                let holder =
+                    (0..HOSTS).find(|it| host == format!("host-{it}")).expect("it is ours");
+                (0..HOSTS).all(|other| other == holder || answered[holder][other])
+            }
+        };
+        self.since_notice.take_if(|_| !self.store.has_notice());
+        is_sound.then_some(()).ok_or(Violation::Undoubted)
     }
 
     fn check_finished(&mut self) -> Result<(), String> {
@@ -230,11 +267,12 @@ impl<A: App> World<A> {
     }
 
     fn audit_commit(&mut self, txn: &Txn) -> Result<(), Violation> {
+        self.audit_notice(txn)?;
         if let Some((_, takeover)) = txn.puts.iter().find(|(key, _)| key.starts_with(keys::EPOCHS))
             && std::mem::take(&mut self.is_doubt_due)
         {
             self.schedule.coverage.note("takeovers with only disks to go by");
-            if !String::from_utf8_lossy(takeover).contains(r#""memory_survived":false"#) {
+            if !is_in_doubt(takeover) {
                 return Err(Violation::Undoubted);
             }
         }
@@ -422,6 +460,7 @@ impl<A: App> World<A> {
     }
 
     fn answer_with_report(&mut self, host: usize, by: ProcessId, call: CallId) {
+        self.since_notice.iter_mut().for_each(|answered| answered[by.host][host] = true);
         let (now, host) = (self.schedule.now, &self.hosts[host]);
         let answer = match &host.process {
             _ if now < host.deaf_until.max(host.mute_until) => return,
@@ -431,4 +470,8 @@ impl<A: App> World<A> {
         };
         store::answer(Some((by, call)), answer, now, &mut self.schedule);
     }
+}
+
+fn is_in_doubt(takeover: &[u8]) -> bool {
+    String::from_utf8_lossy(takeover).contains(r#""memory_survived":false"#)
 }

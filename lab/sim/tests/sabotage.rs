@@ -43,6 +43,16 @@ fn a_takeover_that_overlooks_the_stores_doubt_is_seen() {
 }
 
 #[test]
+fn a_write_that_takes_a_later_notice_away_is_seen() {
+    assert_caught("later_doubt_dispelled", "counters", "Undoubted");
+}
+
+#[test]
+fn a_takeover_that_overlooks_a_notice_that_was_being_weighed_is_seen() {
+    assert_caught("weighed_doubt_unheeded", "counters", "Undoubted");
+}
+
+#[test]
 fn a_halt_by_a_superseded_instance_is_seen() {
     assert_caught("any_proof_halts", "payments", "FalseAlarm");
 }

@@ -23,6 +23,9 @@ pub(super) struct Case {
     is_reported_resolved: bool,
     /// The tip at which its closing transaction was last broadcast.
     sent_at: Option<Height>,
+    is_withheld: bool,
+    /// Whether our commitment has been seen in a mempool or a block.
+    is_public: bool,
 }
 
 impl Case {
@@ -33,6 +36,39 @@ impl Case {
             claimed: Vec::new(),
             is_reported_resolved: false,
             sent_at: None,
+            is_withheld: false,
+            is_public: false,
+        }
+    }
+
+    /// Holds our commitment back if the shard asks for that, and nobody has it yet.
+    pub fn set_withheld(
+        &mut self,
+        is_asked: bool,
+        journal: &Journal,
+        mempools: &Mempools,
+        review: &mut Review,
+    ) {
+        let was_withheld = std::mem::take(&mut self.is_withheld);
+        let channel = self.enforcer.channel();
+        let (key, funding) = (channel.key(), channel.terms().funding);
+        if is_asked && channel.closure() == Some(&Closure::Forced) && !self.is_public {
+            let (ours, state) = (self.enforcer.commitment().compute_txid(), journal.state());
+            let mined = state.trails.get(&key).map(|trail| trail.txid);
+            self.is_public =
+                mined == Some(ours) || mempools.spenders(&funding).any(|(txid, _)| txid == ours);
+            self.is_withheld = !self.is_public && mined.is_none();
+            review.withheld.extend((!self.is_public).then_some(ours));
+            review.waiting_closes += u32::from(self.is_withheld);
+        }
+        match (was_withheld, self.is_withheld) {
+            (false, true) => error!(
+                channel = %funding,
+                "a force close is held back, because this channel's state may be old; reach the \
+                 peer, or vouch for the state if it is the latest"
+            ),
+            (true, false) => self.sent_at = None,
+            _ => {}
         }
     }
 
@@ -82,6 +118,7 @@ impl Case {
                 if is_funded {
                     let funding = self.enforcer.channel().terms().funding;
                     review.watched.insert(funding);
+                    review.has_new_close |= self.sent_at.is_none() && tx.is_some();
                     let is_new_tip = self.sent_at.replace(height) != Some(height);
                     if is_new_tip || review.vacated.contains(&funding) {
                         review.broadcasts.extend(tx.map(|tx| vec![tx]));
@@ -159,6 +196,7 @@ impl Case {
         rate: FeeRate,
     ) -> (Option<Transaction>, Vec<Claim>) {
         let own = match self.enforcer.channel().closure() {
+            Some(Closure::Forced) if self.is_withheld => None,
             Some(Closure::Forced) => Some(self.enforcer.commitment().clone()),
             Some(Closure::Cooperative(tx)) => Some(tx.clone()),
             // Our commitment goes out only on a shard's decision, which knows if it is safe.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Transaction, Txid};
 use picket_channel::{Channel, ChannelKey, Height, Keys, Preimage};
 use picket_onchain::{Enforcer, Finding};
 use tracing::error;
@@ -28,6 +28,8 @@ pub(crate) struct Closes {
     cases: BTreeMap<ChannelKey, Case>,
     /// Channels whose shard has been told of a spend and has not answered yet.
     awaited: HashSet<ChannelKey>,
+    /// Those whose commitment must not be the first to show their state.
+    withheld: HashSet<ChannelKey>,
     asking_since: Option<Instant>,
     /// Those whose lookup met a gap in the history, and when to try them again.
     unfinished: Option<(Breaches, Instant)>,
@@ -42,6 +44,12 @@ pub(crate) struct Review {
     pub watched: HashSet<OutPoint>,
     /// The outputs that have lost their unconfirmed spender since the last review.
     pub vacated: HashSet<OutPoint>,
+    /// Commitments of ours that must not go out.
+    pub withheld: HashSet<Txid>,
+    /// How many of their channels are still open on the chain.
+    pub waiting_closes: u32,
+    /// Whether a closing transaction goes out that this instance has not sent before.
+    pub has_new_close: bool,
 }
 
 impl Closes {
@@ -51,6 +59,7 @@ impl Closes {
             keys,
             cases: BTreeMap::new(),
             awaited: HashSet::new(),
+            withheld: HashSet::new(),
             asking_since: None,
             unfinished: None,
         }
@@ -67,12 +76,21 @@ impl Closes {
         }
     }
 
+    pub fn withhold(&mut self, key: ChannelKey) {
+        self.withheld.insert(key);
+    }
+
+    pub fn release(&mut self, key: ChannelKey) {
+        self.withheld.remove(&key);
+    }
+
     pub fn enforcer(&mut self, key: ChannelKey) -> Option<&mut Enforcer> {
         self.cases.get_mut(&key).map(|case| &mut case.enforcer)
     }
 
     pub fn forget(&mut self, key: ChannelKey) {
         self.cases.remove(&key);
+        self.release(key);
     }
 
     pub fn review(
@@ -89,6 +107,7 @@ impl Closes {
             }
         }
         for (&key, case) in &mut self.cases {
+            case.set_withheld(self.withheld.contains(&key), &self.journal, mempools, review);
             let is_abandoned = fundings.is_abandoned(key, height);
             let claims = case.review(&self.journal, is_abandoned, wallet, mempools, height, review);
             let since = self.journal.state().closes[&key].since;

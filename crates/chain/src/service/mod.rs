@@ -276,6 +276,8 @@ impl Running {
                 self.fundings.watch(*watch);
             }
             ToChain::Enforce(channel) => self.closes.enforce(*channel),
+            ToChain::Withhold(key) => self.closes.withhold(key),
+            ToChain::Release(key) => self.closes.release(key),
             ToChain::Forget(key) => self.forget(key),
             ToChain::Fund { key, output, feerate, batch: Some(batch) } => {
                 self.join_batch(batch, key, output, feerate);
@@ -312,7 +314,8 @@ impl Running {
         review.broadcasts.extend(round.raised);
         self.add_live_attempts(&mut review, hash);
         self.follower.watch_mempools(&review.watched);
-        self.broadcast(&review.broadcasts);
+        self.needs.lock().withheld_closes = review.waiting_closes;
+        self.broadcast(review);
         self.book_closes();
         self.record_balance(round.starved);
         self.needs.lock().overdue_claims = round.overdue;
@@ -363,7 +366,15 @@ impl Running {
         self.vacated.extend(news.vacated);
     }
 
-    fn broadcast(&self, packages: &[Vec<Transaction>]) {
+    fn broadcast(&self, Review { broadcasts: mut packages, withheld, has_new_close, .. }: Review) {
+        // A child that is in the log carries its commitment along.
+        if !withheld.is_empty() {
+            packages.retain(|package| !withheld.contains(&package[0].compute_txid()));
+        }
+        // A batch can commit ahead of the store's notice of doubt, but the one after it cannot.
+        if has_new_close {
+            self.journal.node.add_batch();
+        }
         if !packages.is_empty() {
             let position = self.journal.node.flush();
             packages.iter().for_each(|package| self.follower.broadcast(package, position));

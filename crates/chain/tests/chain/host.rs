@@ -109,6 +109,8 @@ pub struct Host {
     pub is_proven_old: bool,
     /// Whether they answer nothing more once the service runs.
     pub has_busy_shards: bool,
+    /// Whether they tell a successor to withhold the channel's close.
+    pub is_in_doubt: bool,
     pub options: Options,
     gate: Gate,
     running: Option<(Handle, JoinHandle<()>)>,
@@ -151,6 +153,7 @@ impl Host {
             is_resolved: false,
             is_proven_old: false,
             has_busy_shards: false,
+            is_in_doubt: false,
             options: Options { endpoints, network: Network::Regtest, seed: [seed; 32] },
             gate,
             running: None,
@@ -191,11 +194,22 @@ impl Host {
         let service =
             Service::new(self.options.clone(), self.replay(), self.gate.clone(), self.ties.clone());
         let handle = service.handle();
+        if self.is_in_doubt {
+            handle.send(ToChain::Withhold(self.key));
+        }
         let channels = self.channel.iter().chain(self.others.values());
         channels.flat_map(ToChain::introduce).for_each(|message| handle.send(message));
         handle.checkpoint();
         *self.ties.are_shards_busy.lock() = self.has_busy_shards;
         self.running = Some((handle, std::thread::spawn(|| service.run())));
+    }
+
+    /// As [`Host::take_over`], and what waited for a stalled store never leaves.
+    pub fn take_over_with_a_new_gate(&mut self) {
+        let (gate, keeper) = Gate::detached();
+        (self.gate, *self.ties.keeper.lock()) = (gate, keeper);
+        *self.ties.is_store_stalled.lock() = false;
+        self.take_over();
     }
 
     pub fn select(&mut self, key: ChannelKey) {

@@ -5,6 +5,7 @@ mod adversary;
 mod books;
 mod closes;
 mod cost;
+mod doubt;
 mod fees;
 mod flood;
 mod following;

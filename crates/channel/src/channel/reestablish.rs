@@ -128,6 +128,11 @@ impl Channel {
         Ok(())
     }
 
+    /// Whether the peer's message agrees with our state, also if the channel is closed.
+    pub fn check_agreement(&self, env: &Env, theirs: &ChannelReestablish) -> Result<(), Violation> {
+        self.compare(&env.keys.channel(self.key), theirs).map(drop)
+    }
+
     /// Any sign that we are behind is reported first: failing the channel would broadcast.
     fn compare(
         &self,

@@ -12,6 +12,9 @@ pub const REPORTS_DOUBT: &str = picket_kv::REPORTS_DOUBT_KEY;
 /// Put by the store when it may have lost a write. It sorts just before [`EPOCHS`], so that a takeover
 /// deletes it with the oldest of those.
 pub const DOUBT: &str = picket_kv::DOUBT_KEY;
+/// What a holder turns [`DOUBT`] into before it asks the other hosts. A later notice is then a new key,
+/// which their answers cannot take away.
+pub const DOUBT_WEIGHED: &str = "picket/doubt/weighed";
 /// The prefix of the [`Takeover`](crate::Takeover) records.
 pub const EPOCHS: &str = "picket/epoch/";
 /// The prefix of the [`Halt`](crate::Halt) records.

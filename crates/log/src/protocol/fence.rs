@@ -45,10 +45,10 @@ impl Txn {
         Self { absent, ..Self::fenced(expected, puts) }
     }
 
-    /// Keeps it from committing while the store says that it may have lost a write.
-    pub(crate) fn forbid_doubt(&mut self) {
+    /// Keeps it from committing while this key says that the store may have lost a write.
+    pub(crate) fn forbid_doubt(&mut self, key: &str) {
         if !sabotaged("doubt_unheeded") {
-            self.absent.push(keys::DOUBT.into());
+            self.absent.push(key.into());
         }
     }
 

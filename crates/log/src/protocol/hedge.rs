@@ -120,7 +120,7 @@ impl HedgedWrite {
                 return Some(if is_ours { Outcome::Committed } else { Outcome::Lost(head) });
             }
             Answer::Full => self.obstacle = Some(Offline::StoreFull),
-            Answer::Occupied(key) if key == keys::DOUBT => return Some(Outcome::Doubted),
+            Answer::Occupied(key) if key.starts_with(keys::DOUBT) => return Some(Outcome::Doubted),
             Answer::Occupied(key) => self.obstacle = Some(Offline::head_is_behind(key)),
             // The first member is plainly down, so there is nothing to wait for.
             Answer::Failed if call == self.first_copy => self.next_round = self.first_sent,

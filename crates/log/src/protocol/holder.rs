@@ -73,9 +73,11 @@ pub struct Holder {
 
 /// The store may have lost a write. It still has this holder's last, but a whole later epoch may be gone.
 enum Doubt {
-    /// Since when the other hosts are asked, and the batch that was turned down.
+    /// The next write sets the store's notice apart from any later one. With the batch that was turned down.
+    Noticed(Option<Sealed>),
+    /// Since when the other hosts are asked, and that batch.
     Asking(Time, Option<Sealed>),
-    /// The next write takes the store's notice away.
+    /// The next write takes that notice away.
     Dispelled,
     /// The holder leaves, and nothing that it has queued may commit.
     Stands,
@@ -216,7 +218,7 @@ impl Holder {
             Some(Outcome::Lost(_)) => self.end(Ended::Forked),
             Some(Outcome::Doubted) => {
                 let batch = self.in_flight.take().and_then(|in_flight| in_flight.batch);
-                (self.displaced, self.doubt) = (None, Some(Doubt::Asking(now, batch)));
+                (self.displaced, self.doubt) = (None, Some(Doubt::Noticed(batch)));
                 self.batcher.trim_afresh();
             }
         }
@@ -225,7 +227,11 @@ impl Holder {
     fn handle_commit(&mut self, now: Time) {
         let InFlight { write, term, batch } = self.in_flight.take().expect("one was in flight");
         self.displaced = None;
-        self.doubt.take_if(|doubt| matches!(doubt, Doubt::Dispelled));
+        self.doubt = match self.doubt.take() {
+            Some(Doubt::Noticed(batch)) => Some(Doubt::Asking(now, batch)),
+            Some(Doubt::Dispelled) => None,
+            other => other,
+        };
         self.turned_down.take_if(|_| batch.is_some());
         let committed = self.log.gate().committed();
         self.log.with_queue(|queue| {
@@ -253,7 +259,7 @@ impl Holder {
         if let Some(release) = &write.next.released {
             self.has_committed_halt = release.cause == Cause::Halt;
             self.end(Ended::HandedOver);
-        } else if self.leaving.is_none() {
+        } else if self.leaving.is_none() && self.doubt.is_none() {
             self.lease.renew(now, write.first_sent, term);
             self.lease.keeper.commit(batch.map(|batch| batch.position).unwrap_or_default());
         }
@@ -316,6 +322,8 @@ impl Holder {
         let Some(Doubt::Asking(since, batch)) = &self.doubt else { return };
         match self.others.rule_out_successor(*since, self.head()) {
             None => {}
+            // The head must differ from the last one.
+            Some(true) if now.since(self.last_sent) < TICK => {}
             Some(true) => {
                 let batch = batch.clone();
                 self.doubt = Some(Doubt::Dispelled);
@@ -349,7 +357,8 @@ impl Holder {
             Some(Doubt::Asking(..)) => return,
             // What was decided on a state that may be old must not commit with the halt.
             _ if self.wanted_halt().is_some() => return self.write(now, None),
-            Some(Doubt::Stands) => return self.write(now, None),
+            Some(Doubt::Noticed(_)) if now.since(self.last_sent) < TICK => return,
+            Some(Doubt::Noticed(_) | Doubt::Stands) => return self.write(now, None),
             Some(Doubt::Dispelled) | None => {}
         }
         let idle = now.since(self.last_sent);
@@ -405,10 +414,20 @@ impl Holder {
         let mut txn = Txn::swap(Some(self.head()), &next, puts);
         match self.doubt {
             None => {
-                txn.forbid_doubt();
+                txn.forbid_doubt(keys::DOUBT);
                 txn.delete = self.batcher.trim(self.head().start);
             }
-            Some(Doubt::Dispelled) => txn.delete = Some(keys::only(keys::DOUBT)),
+            Some(Doubt::Noticed(_)) => {
+                txn.delete = Some(keys::only(keys::DOUBT));
+                txn.puts.insert(0, (keys::DOUBT_WEIGHED.into(), Vec::new()));
+            }
+            Some(Doubt::Dispelled) if sabotaged("later_doubt_dispelled") => {
+                txn.delete = Some(keys::DOUBT.into()..keys::EPOCHS.into());
+            }
+            Some(Doubt::Dispelled) => {
+                txn.forbid_doubt(keys::DOUBT);
+                txn.delete = Some(keys::only(keys::DOUBT_WEIGHED));
+            }
             Some(Doubt::Asking(..) | Doubt::Stands) => {}
         }
         let (room, vital_to) = self.log.with_queue(|queue| {

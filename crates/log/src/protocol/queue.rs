@@ -41,6 +41,8 @@ pub(crate) struct Queue {
     taken: Position,
     last_taken_bytes: usize,
     marks: VecDeque<Position>,
+    /// Other places at which a batch must end.
+    ends: VecDeque<Position>,
     finish: Option<Finish>,
     pub(super) size: LogSize,
 }
@@ -191,6 +193,12 @@ impl Queue {
         self.tail()
     }
 
+    pub fn end_batch(&mut self) {
+        if !self.stream.is_empty() && self.ends.back() != Some(&self.tail()) {
+            self.ends.push_back(self.tail());
+        }
+    }
+
     pub fn finish(&mut self, mark: Position, image_bytes: u64) {
         self.finish = Some(Finish { mark, image_bytes, end: self.tail() });
     }
@@ -200,6 +208,7 @@ impl Queue {
         let begins_checkpoint = self.marks.pop_front_if(|mark| *mark == from).is_some();
         let next_mark = self.marks.front().copied().unwrap_or(self.tail());
         let to = next_mark.min(Position(from.0 + limit_bytes as u64));
+        let to = self.ends.pop_front_if(|end| *end <= to).unwrap_or(to);
         let bytes = self.stream.split_to((to.0 - from.0) as usize);
         (self.taken, self.last_taken_bytes) = (to, bytes.len());
         self.hurried &= !self.stream.is_empty();
@@ -368,5 +377,18 @@ mod tests {
         let size = LogSize { since_start_bytes: 49 << 20, image_bytes: 8 << 20 };
         let within = |mb: u64| Queue { size, room: room(0, mb), ..Queue::default() };
         assert!(within(128).wants_checkpoint() && !within(2048).wants_checkpoint());
+    }
+
+    #[test]
+    fn what_follows_the_end_of_a_batch_never_shares_one_with_what_came_before() {
+        for (limit_bytes, expected) in [(100, &[6, 8][..]), (4, &[4, 6, 8]), (3, &[3, 6, 8])] {
+            let mut queue = Queue::default();
+            queue.push(b"close");
+            queue.end_batch();
+            queue.push(b"b");
+            let ends =
+                std::iter::from_fn(|| queue.has_work().then(|| queue.take(limit_bytes).to.0));
+            assert_eq!(Vec::from_iter(ends), expected);
+        }
     }
 }

@@ -36,6 +36,9 @@ pub trait Replica {
     /// Applies the next committed record. An error ends [`Member::follow`].
     fn apply(&mut self, record: &[u8]) -> Result<(), BoxError>;
 
+    /// The records that follow were completed by a later batch than those before.
+    fn begin_batch(&mut self) {}
+
     /// Whether the state lacks what was given to [`Log::halt_if_current`] on this host.
     fn lacks(&self, _evidence: &[u8]) -> bool {
         true
@@ -163,6 +166,7 @@ async fn stand_by(
     handle: &Handle,
     replica: &mut dyn Replica,
 ) -> Result<(), Error> {
+    let mut batch = None;
     while !standby.has_won() {
         standby.set_eligible(handle.0.eligible.load(SeqCst));
         standby.judge_proof(|evidence| replica.lacks(evidence));
@@ -177,7 +181,12 @@ async fn stand_by(
         while let Some(observed) = standby.poll_observed() {
             match observed {
                 Observed::Reset => replica.reset(),
-                Observed::Record { bytes, .. } => replica.apply(&bytes).map_err(Error::Replica)?,
+                Observed::Record { sequence, bytes, .. } => {
+                    if batch.replace(sequence) != Some(sequence) {
+                        replica.begin_batch();
+                    }
+                    replica.apply(&bytes).map_err(Error::Replica)?;
+                }
                 Observed::Head(_) => {}
             }
         }

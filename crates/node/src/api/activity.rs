@@ -36,6 +36,11 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
             1,
             "channels in doubt have an HTLC near or past its deadline; see `picket channels`",
         ),
+        (
+            needs.withheld_closes as usize,
+            1,
+            "force closes are held back, since their channels are in doubt; the log names them",
+        ),
         (starved, 1, "on-chain claims need a coin for fees; pay one to `picket wallet address`"),
         (
             activity.wallet_shortfall_sat as usize,

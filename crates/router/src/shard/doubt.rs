@@ -3,9 +3,11 @@
 //! If only disks speak for the store, all of them may be old. HTLCs long settled then look expired,
 //! and the commitment that would enforce them may be revoked. So each channel stays in doubt, across
 //! later takeovers too, until its peer's `channel_reestablish` agrees or the operator vouches for it.
-//! Until then the node could not enforce its HTLCs, so it gives nothing for them.
+//! Until then the node could not enforce its HTLCs, so it gives nothing for them. A force close that
+//! [may rest on such a state](crate::State::doubt) waits in the same way.
 
 use picket_channel::{ChannelKey, HtlcId, Route};
+use picket_onchain::ToChain;
 use picket_onchain::deadlines::must_close;
 
 use super::Shard;
@@ -47,7 +49,8 @@ impl Shard {
 
     /// The peer's `channel_reestablish` was taken.
     pub(super) fn peer_agreed(&mut self, key: ChannelKey) {
-        if self.channel(key).is_some_and(|channel| channel.is_reestablished()) {
+        let has_agreed = |link: &Link| link.channel.is_reestablished() || link.is_close_withheld();
+        if self.state.link(key).is_some_and(has_agreed) {
             self.lift_doubt(key);
         }
     }
@@ -63,6 +66,9 @@ impl Shard {
     }
 
     fn lift_doubt(&mut self, key: ChannelKey) {
+        if self.state.link(key).is_some_and(Link::is_close_withheld) {
+            self.turn.output.chain.push(ToChain::Release(key));
+        }
         if self.state.link(key).is_some_and(|link| link.in_doubt) {
             self.change(Item::Vouched(key));
             self.directory.lift_doubt(key);

@@ -4,7 +4,7 @@ use picket_channel::{ChannelId, ChannelKey, DecodeError, Message, NodeId, Violat
 use picket_sabotage::sabotaged;
 
 use super::Shard;
-use crate::Stale;
+use crate::{Link, Stale};
 
 impl Shard {
     /// Takes in one message from a connected peer, with its two-byte type.
@@ -61,7 +61,14 @@ impl Shard {
         if sabotaged("close_on_reconnect") && is_reestablish {
             self.force_close(key, "the peer reconnected");
         }
-        match self.decide(key, |channel, env, effects| channel.handle(env, message, effects)) {
+        let is_withheld = self.state.link(key).is_some_and(Link::is_close_withheld);
+        let handled = self.decide(key, |channel, env, effects| {
+            if let (Message::Reestablish(theirs), true) = (&message, is_withheld) {
+                channel.check_agreement(env, theirs)?;
+            }
+            channel.handle(env, message, effects)
+        });
+        match handled {
             Some(Ok(())) if is_reestablish => {
                 self.peer_agreed(key);
                 self.channel_reestablished(key);

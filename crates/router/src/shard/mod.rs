@@ -270,6 +270,7 @@ impl Shard {
         if channel.scid().is_none() {
             self.openings.unconfirmed.insert((channel.peer(), key));
         }
+        self.turn.output.chain.extend(link.is_close_withheld().then_some(ToChain::Withhold(key)));
         self.turn.output.chain.extend(ToChain::introduce(channel));
         self.note_burn(key);
     }

@@ -1,8 +1,8 @@
 //! The node gives nothing for an HTLC that it could not enforce.
 
 use picket_channel::{Closure, Height, Hop, Msat, Outcome, Path};
-use picket_onchain::Finding;
-use picket_router::{Item, Record};
+use picket_onchain::{Finding, ToChain};
+use picket_router::{Item, Record, State};
 
 use crate::fixture::*;
 
@@ -120,4 +120,60 @@ fn a_waiting_forward_from_a_stopped_channel_that_lost_its_funding_is_never_offer
     node.connect(RECEIVER);
     node.settle();
     assert_eq!(node.peers[RECEIVER].received, []);
+}
+
+/// As a successor does whose last batch begins with the record `last_batch` of the log.
+fn restart_in_doubt_after(node: &mut Fixture, last_batch: usize) {
+    let mut state = State::default();
+    for (index, record) in node.log.iter().enumerate() {
+        if index == last_batch {
+            state.begin_batch();
+        }
+        Record::decode(record).unwrap().into_iter().for_each(|item| state.apply(item));
+    }
+    node.log.push(state.doubt().bytes().to_vec());
+    node.take_over();
+}
+
+fn withheld(node: &Fixture) -> [bool; 2] {
+    let link = |peer: usize| node.shards[peer].state().link(node.key(peer)).unwrap();
+    [PAYER, RECEIVER].map(|peer| link(peer).is_close_withheld())
+}
+
+/// Both channels are force-closed, the receiver's in the last batch before a takeover in doubt.
+fn with_a_close_in_the_last_batch() -> Fixture {
+    let (mut node, mut last_batch) = (Fixture::new(), 0);
+    for peer in [PAYER, RECEIVER] {
+        node.hang_up(peer);
+        let key = node.key(peer);
+        last_batch = node.log.len();
+        node.turn(peer, |shard| shard.force_close(key, "asked"));
+    }
+    restart_in_doubt_after(&mut node, last_batch);
+    node
+}
+
+#[test]
+fn a_close_in_the_last_batch_before_a_doubt_is_withheld_until_the_operator_vouches() {
+    let mut node = with_a_close_in_the_last_batch();
+    assert_eq!(withheld(&node), [false, true]);
+    let last_batch = node.log.len() - 1;
+    restart_in_doubt_after(&mut node, last_batch);
+    assert_eq!(withheld(&node), [false, true]);
+
+    let key = node.key(RECEIVER);
+    node.shards[RECEIVER].vouch(key);
+    let said = node.shards[RECEIVER].finish_turn(|_, _, _| ()).chain;
+    assert!(matches!(said[..], [ToChain::Release(released)] if released == key));
+}
+
+#[test]
+fn a_withheld_close_goes_out_only_for_a_peer_that_agrees() {
+    let mut node = with_a_close_in_the_last_batch();
+    node.claim_that_the_node_is_behind(RECEIVER);
+    assert_eq!(withheld(&node), [false, true]);
+    node.connect(RECEIVER);
+    let (peer, agreement) = (node.channel(RECEIVER).peer(), node.take_raw(RECEIVER));
+    node.turn(RECEIVER, |shard| shard.handle_message(peer, &agreement));
+    assert_eq!(withheld(&node), [false, false]);
 }

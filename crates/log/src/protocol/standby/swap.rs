@@ -123,7 +123,10 @@ impl Standby {
         }
         let mut txn = Txn::swap(previous, &next, puts);
         if previous.is_some() && takeover.memory_survived {
-            txn.forbid_doubt();
+            txn.forbid_doubt(keys::DOUBT);
+            if !sabotaged("weighed_doubt_unheeded") {
+                txn.forbid_doubt(keys::DOUBT_WEIGHED);
+            }
         }
         let forgotten = next.epoch.0.saturating_sub(TAKEOVERS_KEPT);
         txn.delete = Some(keys::DOUBT.into()..keys::epoch(Epoch(forgotten + 1)));

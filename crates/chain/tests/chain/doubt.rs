@@ -1,0 +1,59 @@
+//! A force close from a state that may be old is not the first to show that state.
+
+use picket_onchain::deadlines::GRACE;
+use picket_onchain::{CloseKind, ToChain};
+
+use crate::closes::USUAL_FEES;
+use crate::host::KEY;
+use crate::world::{PEER, US, World};
+
+/// A close for an expired HTLC is in the log, with the child that pays for it.
+fn with_a_logged_close(has_left: bool) -> World {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 500_000, 20);
+    world.mine_to(payment.expiry.plus(GRACE));
+    world.set_fees(1, 30, 30);
+    world.settle();
+    *world.hosts[US].ties.is_store_stalled.lock() = !has_left;
+    world.hosts[US].force_close();
+    world.until_closing();
+    world.set_fees(1, 1_000, 30);
+    world.block();
+    let has_child = |state: &picket_chain::State| state.balance().unconfirmed.to_sat() > 0;
+    world.until("a child", |world| world.hosts[US].service().with_state(has_child));
+    world.settle();
+    assert_eq!(world.spender(world.funding).is_some(), has_left);
+    world.hosts[US].crash();
+    world.hosts[US].is_in_doubt = true;
+    world.hosts[US].take_over_with_a_new_gate();
+    world
+}
+
+#[test]
+fn a_withheld_commitment_leaves_neither_alone_nor_with_its_child_until_it_is_released() {
+    let mut world = with_a_logged_close(false);
+    (0..2).for_each(|_| world.block());
+    world.settle();
+    assert!(world.spender(world.funding).is_none());
+    assert_eq!(world.hosts[US].service().needs().withheld_closes, 1);
+
+    world.hosts[US].service().send(ToChain::Release(KEY));
+    world.until("our commitment", |world| world.spender(world.funding).is_some());
+    assert_eq!(world.hosts[US].service().needs().withheld_closes, 0);
+}
+
+#[test]
+fn a_withheld_commitment_that_is_out_already_is_raised() {
+    let mut world = with_a_logged_close(true);
+    world.set_fees(1, 100, 100);
+    world.confirm_by([world.funding], world.height().plus(8));
+}
+
+#[test]
+fn the_peers_commitment_ends_a_withheld_close() {
+    let mut world = with_a_logged_close(false);
+    world.set_fees(1, 1, 1);
+    world.hosts[PEER].force_close();
+    world.confirm(world.funding);
+    world.audit(CloseKind::RemoteForce, 0, USUAL_FEES);
+}
