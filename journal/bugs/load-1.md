@@ -1,15 +1,23 @@
 # load 1: an outage of 4 s fails accepted dust payments
 
-Rank 2. Open.
+Rank 2. Fixed.
 
 **Found** by an independent tester, a model.
 
-**Showed.** A payer sent 500 sat eight times a second. After a takeover or a store stall of 4 s, 7 to 11 of 80 were locked in and failed at once.
-With 600 sat, which is not dust, none was.
+**Showed** with a payer that sent 500 sat eight times a second. After a takeover or a store stall of 4 s, 7 to 11 of 80 were locked in and
+failed at once.
 
-**Cause.** `admit` in `crates/channel/src/channel/receive.rs` rejects incoming dust over the bound for good, and an outage delivers a whole
+**Cause.** `admit` in `crates/channel/src/channel/receive.rs` rejected incoming dust over the bound for good, and an outage delivers a whole
 backlog under one signature.
 
-**No fix has been tried.** Such an HTLC could keep its route, and wait among the unrouted until earlier dust has ended.
+**Fix.** Such an HTLC keeps its route. The router holds the same bound as it routes, over the dust that it has routed and the dust that it
+has offered on that channel, and the rest [waits](record-9.md).
 
-**Test.** The one that says `known bug load 1` is expected to fail.
+**Test.** `dust_that_gathered_during_a_takeover_waits_for_room`, seen to fail.
+`incoming_dust_past_the_limit_is_not_forwarded_also_by_a_successor` holds the bound.
+
+**Cost.** Dust past the bound fails after 10 s, not at once, and is listed as `exposure`. If 0.5.0 takes over, it forwards the dust that was
+waiting at that moment, within the outgoing channels' bounds only.
+
+**What stays.** The bound is shared by both directions. Two channels that each fill it with dust for the other block each other until 10 s
+fail some.

@@ -1,0 +1,28 @@
+# record 9: after a bitcoind restart or an uplink outage, the backlog fails at once for want of slots
+
+Rank 2. Fixed.
+
+**Found** by an independent tester, a model.
+
+**Showed** as 30 of 60 payments failed with `no-slot` in the instant that the chain source returned, and 16 to 30 after a cut of the uplink.
+
+**Cause.** A forward waited for room only within 10 s of a takeover, a slow store or a late line. Other outages were not on that list, a
+late peer was not either, and the 10 s ended a backlog that was still draining (core 8). Waits for small HTLCs' room also ran on while the
+chain was away.
+
+**Fix.** One rule for every kind of room, in `crates/router/src/schedule/wait.rs`. A burst gets 10 s whatever caused it, so an outage that
+nobody noticed is covered too. A stale view, the uplink's return, a peer's absence and a line that could not be tried for 2 s count as
+outages, and after one a line lasts while it moves. A forward carries its wait from the incoming channel to the outgoing one, so
+`reconnect_wait_s` bounds the whole.
+
+**Test.** `crates/router/tests/forwarding/waiting.rs`. `forwards_that_waited_for_the_chain_also_wait_for_a_slot` and the tests of the stale
+view, the late peer, the awaited payer and the one bound were seen to fail.
+
+**Cost.** On a channel that has just filled with HTLCs that are then held, a forward fails after up to 10 s, not at once. After an outage
+one may be held for 90 s, not 40.
+
+**Not taken.** Always waiting while the line moves would make every payer wait 90 s on a channel that is always short of slots. Having
+newcomers yield to the oldest was undone in [coins 3](coins-3.md).
+
+**What stays.** Forwards that wait for an absent peer use their incoming channel's room for small HTLCs, so others from that payer can fail
+after 10 s.
