@@ -82,6 +82,8 @@ pub struct Setup {
     pub seed: u64,
     /// Whether the peers report every message's bytes.
     pub reports_wire: bool,
+    /// The open files that the peers may use, if not all that the machine allows.
+    pub peers_open_files: Option<u64>,
 }
 
 /// Three hosts, their peers and their chain. Dropping it stops them all.
@@ -106,7 +108,7 @@ impl Cluster {
     /// Starts everything and opens the channels. From the start, `observe` gets all that the peers
     /// see, on a thread of its own.
     pub fn start(setup: Setup, observe: impl FnMut(Observation) + Send + 'static) -> Result<Self> {
-        let open_files = machine::open_files()?;
+        let open_files = setup.peers_open_files.map_or_else(machine::open_files, Ok)?;
         let scratch = TempDir::new()?;
         let chain_process = setup.node.chain.is_none().then(ChainProcess::start).transpose()?;
         let chain = Client::connect(setup.node.chain.unwrap_or(CHAIN_ADDRESS))?;

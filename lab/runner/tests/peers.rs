@@ -173,6 +173,19 @@ fn a_vanished_peer_answers_a_held_payment_when_it_returns() {
 }
 
 #[test]
+fn the_sockets_of_vanished_peers_do_not_keep_them_from_returning() {
+    let mut setup = Setup { peers_open_files: Some(20), ..Setup::with_peers(19) };
+    setup.peers.iter_mut().for_each(|peer| peer.dialable = false);
+    isolated(|| {
+        let lab = Scenario::start(setup);
+        for (presence, live) in [(Presence::Vanished, false), (Presence::Online, true)] {
+            (0..19).for_each(|peer| lab.swarm.set_presence(PeerIndex(peer), presence));
+            until(&lab, |channels| channels.iter().all(|channel| channel.live == live));
+        }
+    });
+}
+
+#[test]
 fn after_a_silent_loss_each_kind_of_peer_comes_back_in_its_own_way() {
     let kind = |dialable, second_connection| PeerSpec {
         dialable,

@@ -23,11 +23,23 @@ fn keeps_the_promises(name: &str) {
         let timings = [Measure::FirstForwardS, Measure::ResumeP99S, Measure::LongestGapS];
         let workload =
             timings.into_iter().fold(workload, |it, time| it.expecting(time, Some(10.0)));
-        let report = run(&workload.scaled(affordable_scale().0.min(SCALE)), &Options::default());
-        println!("{report}");
-        // Other tests share the machine, and a payment's wait counts from its scheduled time.
-        let mut objections = report.reasons.iter().filter(|it| !it.contains("100 ms late"));
-        assert_eq!(objections.next(), None, "{}", report.logs.join("\n"));
+        assert_passes(&workload.scaled(affordable_scale().0.min(SCALE)));
+    });
+}
+
+fn assert_passes(workload: &Workload) {
+    let report = run(workload, &Options::default());
+    println!("{report}");
+    // Other tests share the machine, and a payment's wait counts from its scheduled time.
+    let mut objections = report.reasons.iter().filter(|it| !it.contains("100 ms late"));
+    assert_eq!(objections.next(), None, "{}", report.logs.join("\n"));
+}
+
+#[test]
+fn a_peer_that_the_node_waits_for_is_called_back_while_other_payments_are_open() {
+    isolated(|| {
+        let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/late_call_back.toml");
+        assert_passes(&Workload::read(&file).unwrap());
     });
 }
 

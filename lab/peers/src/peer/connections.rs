@@ -24,6 +24,8 @@ const SET_UP_REDIAL: Duration = Duration::from_millis(250);
 /// A peer pings after this fraction of its silence timeout, and so notices a silence between 0.8
 /// and 1 timeouts after it began.
 const PINGS_PER_TIMEOUT: u32 = 5;
+/// How often the socket of a vanished peer is offered up, in case the others need its room.
+const ROOM_CHECK: Duration = Duration::from_secs(1);
 /// After this long on one connection, a thread looks for payments to start.
 const TURN: Duration = Duration::from_millis(5);
 
@@ -323,7 +325,12 @@ impl Peer {
             return;
         };
         let timeout = match state {
-            State::Vanished => return,
+            State::Vanished if self.shared().has_more_sockets_than(CROWDED) => {
+                return self.discard(serial);
+            }
+            State::Vanished => {
+                return self.set_timer(Instant::now() + ROOM_CHECK, Timer::Silence(serial));
+            }
             State::Opening => HANDSHAKE_TIMEOUT,
             State::Current | State::Left => self.spec.silence_timeout,
         };

@@ -39,6 +39,11 @@ impl Peer {
     pub fn is_away(&self, span: Span) -> bool {
         self.absences.iter().any(|away| Span::new(away.from, away.until).overlaps(span))
     }
+
+    /// Whether it stays away after the load, unless it is called back.
+    pub fn is_away_at_end(&self) -> bool {
+        self.absences.last().is_some_and(|absence| absence.until.is_infinite())
+    }
 }
 
 #[derive(Clone, Debug)]

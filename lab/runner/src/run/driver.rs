@@ -156,10 +156,7 @@ impl<'a> Driver<'a> {
     fn call_back(&mut self, channels: Vec<usize>) {
         let population = &self.record.population;
         for peer in channels.into_iter().filter_map(|it| Some(population.channels.get(it)?.peer)) {
-            let last = population.peers[peer].absences.last();
-            if last.is_some_and(|absence| absence.until.is_infinite())
-                && self.called_back.insert(peer)
-            {
+            if population.peers[peer].is_away_at_end() && self.called_back.insert(peer) {
                 self.cluster.swarm.set_presence(PeerIndex(peer), Presence::Online);
             }
         }
@@ -283,19 +280,25 @@ impl<'a> Driver<'a> {
     /// is watched for a broadcast.
     fn is_drained(&mut self) -> bool {
         let record = &mut *self.record;
-        let waiting = record.cutoff().is_some()
-            || self.open.values().any(|route| !record.involves_cheater(*route))
+        if record.cutoff().is_some() {
+            return false;
+        }
+        let waiting = self.open.values().any(|route| !record.involves_cheater(*route))
             || self.agenda.values().any(|task| matches!(task, Task::Sample(_)))
             || record.cheats.iter().any(|cheat| cheat.punished.is_none());
-        if waiting {
+        let mut peers = record.population.peers.iter().enumerate();
+        let is_any_away =
+            peers.any(|(index, peer)| peer.is_away_at_end() && !self.called_back.contains(&index));
+        if waiting && !is_any_away {
             return false;
         }
         record.balances = audit::read_books(self.cluster, self.clock).ok();
-        // The node may have an HTLC of which an absent peer has not heard.
+        // The node may have an HTLC of which an absent peer has not heard, or lack its last revocation.
+        // That peer must not wait for the payments of others.
         let books = record.balances.iter().flat_map(|balances| &balances.channels).enumerate();
         let busy = books.filter(|(_, books)| books.has(View::Busy)).map(|(channel, _)| channel);
         let busy = busy.collect();
         self.call_back(busy);
-        self.cluster.runs_other_node || judge::balances::at_rest(self.record)
+        !waiting && (self.cluster.runs_other_node || judge::balances::at_rest(self.record))
     }
 }
