@@ -58,11 +58,16 @@ pub fn run(args: Args) -> Result<()> {
         return if is_old { take_part(&config, None) } else { Ok(()) };
     }
     // A host with an empty disk takes part too.
-    if is_old || !picket_store::is_founded(&config) {
+    let is_empty = !is_old && !picket_store::is_founded(&config);
+    if is_old || is_empty {
         let wish = if args.accept_data_loss { Wish::AcceptsDataLoss } else { Wish::Operator };
         take_part(&config, Some(wish))?;
     }
     println!("The data is in the new store, and etcd is no longer used.");
+    if is_empty {
+        println!("Start `picket store` and `picket node` here now: the other hosts wait for them.");
+        return Ok(());
+    }
     Runtime::new()?.block_on(await_members(&config))?;
     println!("All three members run. `picket status` shows the instances.");
     Ok(())

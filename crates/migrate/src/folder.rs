@@ -70,6 +70,24 @@ impl Folder<'_> {
         Ok(())
     }
 
+    /// Refuses an old store that could not be deleted at the end.
+    pub fn check_mounts(&self) -> Result<()> {
+        let Some(store) = unless_missing(fs::canonicalize(self.0.store_dir()))? else {
+            return Ok(());
+        };
+        for mount in procfs::process::Process::myself()?.mountinfo()? {
+            // The kernel writes a space as an escape.
+            let path = PathBuf::from(mount.mount_point.to_string_lossy().replace("\\040", " "));
+            ensure!(
+                !OLD_NAMES.iter().any(|name| path.starts_with(store.join(name))),
+                "{} is a mount, and the migration must delete it; stop this host's services, move \
+                 its files to a plain folder of that name, and start them again",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
     pub fn check_room(&self, copy_bytes: u64) -> Result<()> {
         let space = rustix::fs::statvfs(&self.0.data_dir)?;
         let disk_bytes = space.f_blocks.saturating_mul(space.f_frsize);

@@ -126,6 +126,7 @@ impl Steps<'_> {
     }
 
     fn rehearse(&self) -> Result<Holding> {
+        self.folder.check_mounts()?;
         let mut read = self.folder.read();
         for _ in 1..REHEARSAL_TRIES {
             if read.1.is_none() {

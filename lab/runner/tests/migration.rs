@@ -3,6 +3,8 @@
 //! `make test` builds that release from the repository's history, as `picket-0.3.0`, and runs these.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::thread::{scope, sleep};
@@ -155,6 +157,56 @@ fn nothing_changes_while_a_host_is_not_ready_or_after_the_command_is_interrupted
         cluster.scenario.pay(0, 1, 1_000);
         assert_eq!(workers(), before);
         helpers.into_iter().for_each(|mut helper| _ = helper.kill().and_then(|()| helper.wait()));
+    });
+}
+
+#[test]
+#[ignore = "needs picket-0.3.0 and etcd"]
+fn nothing_changes_while_a_disk_is_mounted_in_the_folder_that_would_be_deleted() {
+    isolated(|| {
+        let cluster = Upgrading::start();
+        let config = Config::load(&cluster.scenario.testbed.config_path(HOSTS[1])).unwrap();
+        let old = config.store_dir().join("etcd");
+        assert!(Command::new("mount").arg("--bind").args([&old, &old]).status().unwrap().success());
+        let helpers = HOSTS.map(|host| cluster.helper(host));
+        let mut command = cluster.on(HOSTS[0], "picket", &["migrate"]);
+        let mut command = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(command.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let problem = said.find(|line| line.contains("etcd")).unwrap();
+        assert!(problem.contains("host-2") && problem.contains("is a mount"), "{problem}");
+        cluster.scenario.pay(0, 1, 1_000);
+        assert!(!config.store_dir().join("moving").exists());
+
+        assert!(Command::new("umount").arg(&old).status().unwrap().success());
+        said.for_each(drop);
+        assert!(command.wait().unwrap().success());
+        helpers.into_iter().for_each(|mut helper| assert!(helper.wait().unwrap().success()));
+    });
+}
+
+#[test]
+#[ignore = "needs picket-0.3.0 and etcd"]
+fn on_a_host_that_lost_its_disk_the_command_ends_so_that_its_services_can_be_started() {
+    isolated(|| {
+        let cluster = Upgrading::start();
+        let testbed = &cluster.scenario.testbed;
+        let config = Config::load(&testbed.config_path(HOSTS[2])).unwrap();
+        let run = |program: &Path| {
+            SERVICES.map(|service| testbed.restart(HOSTS[2], service, Some(program)).unwrap())
+        };
+        let idle = cluster.program.with_extension("idle");
+        fs::write(&idle, "#!/bin/sh\nexec sleep 600\n").unwrap();
+        fs::set_permissions(&idle, fs::Permissions::from_mode(0o755)).unwrap();
+        run(&idle);
+        fs::remove_dir_all(config.store_dir()).unwrap();
+        let helpers = [cluster.helper(HOSTS[0]), cluster.helper(HOSTS[1])];
+        let output = cluster.on(HOSTS[2], "picket", &["migrate"]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        assert!(String::from_utf8(output.stdout).unwrap().contains("Start `picket store`"));
+        helpers.into_iter().for_each(|mut helper| assert!(helper.wait().unwrap().success()));
+        run(&cluster.program);
+        cluster.await_todays_services();
+        cluster.scenario.pay(0, 1, 1_000);
     });
 }
 
