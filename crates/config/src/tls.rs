@@ -1,6 +1,7 @@
 //! A host's TLS identity, in the forms that its servers and clients take.
 
 use std::fs;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -66,7 +67,7 @@ impl Config {
             .context("`files.key` does not hold a PEM private key")?;
         let ip = self.ip(self.host);
         ensure!(
-            verify_server_name(&ParsedCertificate::try_from(&own)?, &ServerName::from(ip)).is_ok(),
+            names(&own, ip)?,
             "`files.certificate` is not for {ip}, the address of {}; is it another host's? \
              (`picket certify` issues one for a new address)",
             self.host
@@ -99,6 +100,23 @@ impl Config {
             mutual_client: Arc::new(client),
         })
     }
+
+    /// Refuses a certificate that the API's clients would reject at the floating address.
+    pub fn check_floating_certificate(&self) -> Result<()> {
+        let Some(ip) = self.cluster.floating_address.map(|at| at.ip) else { return Ok(()) };
+        let (_, own) = read_certificate("files.certificate", &self.files.certificate)?;
+        ensure!(
+            names(&own, ip)?,
+            "`files.certificate` is not for {ip}, the floating address; `picket certify` issues \
+             one that is"
+        );
+        Ok(())
+    }
+}
+
+fn names(certificate: &CertificateDer, ip: IpAddr) -> Result<bool> {
+    let parsed = ParsedCertificate::try_from(certificate)?;
+    Ok(verify_server_name(&parsed, &ServerName::from(ip)).is_ok())
 }
 
 fn read_certificate(key: &str, path: &Path) -> Result<(String, CertificateDer<'static>)> {

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use picket_config::{Config, Service};
 use picket_log::Position;
 use picket_router::Item;
@@ -22,6 +22,15 @@ pub fn prepare(config: &Config) -> Result<(SocketAddr, Option<FloatingAddress>)>
         }
         Some(IpAddr::V6(_)) => bail!("`cluster.floating_address` must be an IPv4 address"),
     }
+}
+
+/// For the parent: refuses a host that could not be reached if it took over.
+pub fn check(config: &Config) -> Result<()> {
+    config.check_floating_certificate()?;
+    let own = config.listen(Service::Peers);
+    let ip = config.cluster.floating_address.map_or(own.ip(), |floating| floating.ip);
+    picket_transport::try_port((ip, own.port()).into())
+        .context("free the port for peers, or change `ports.peers`")
 }
 
 /// For the parent: sees that its `instance` falls silent as it dies.

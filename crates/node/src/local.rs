@@ -15,6 +15,9 @@ use picket_config::{Config, HostId, Service, init};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
+/// Other Lightning programs on this machine take the standard port on every address.
+const PEERS_PORT: u16 = 9745;
+
 /// Run a three-host regtest cluster on this machine until Ctrl-C. It keeps its state for next time
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,22 +64,28 @@ pub fn run(args: Args) -> Result<()> {
 
 fn configure(args: &Args) -> Result<[Config; 3]> {
     let [a, b, c] = HostId::ALL.map(|host| args.dir.join(host.to_string()).join("picket.toml"));
+    let load = || Ok([Config::load(&a)?, Config::load(&b)?, Config::load(&c)?]);
     if a.exists() {
         if args.chain.is_some() {
             println!("The cluster exists, so it keeps the chain that its picket.toml files name.");
         }
-        return Ok([Config::load(&a)?, Config::load(&b)?, Config::load(&c)?]);
+        return load();
     }
     let chain = args
         .chain
         .as_ref()
         .context("a new cluster needs --chain: the URL of a regtest bitcoind")?;
-    // A network of its own lets several clusters share the machine and the standard ports.
+    // A network of its own lets several clusters share the machine and their ports.
     let (x, y) = (rand::random_range(1..255), rand::random());
     let hosts = [1, 2, 3].map(|host| IpAddr::from([127, x, y, host]));
     let configs = init::write(&init::Args::regtest(&args.dir, hosts, chain))?;
-    configs.iter().try_for_each(picket_store::init)?;
-    Ok(configs)
+    for config in &configs {
+        let settings = std::fs::read_to_string(&config.path)?;
+        let ports = format!("[ports]\npeers = {PEERS_PORT}\n");
+        std::fs::write(&config.path, settings.replace("[ports]\n", &ports))?;
+        picket_store::init(config)?;
+    }
+    load()
 }
 
 fn start(config: &Config, service: &str, log: &Path) -> Result<Child> {

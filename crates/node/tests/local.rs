@@ -1,5 +1,6 @@
 //! `picket local`, and the checks at start, through the program itself.
 
+use std::fs;
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use picket_config::{Config, Service, init};
 
 const PICKET: &str = env!("CARGO_BIN_EXE_picket");
 
@@ -36,7 +38,46 @@ fn a_local_cluster_keeps_its_state_and_leaves_nothing_running() {
         assert!(String::from_utf8(ask(&["store", "status"]).stderr).unwrap().contains("0 of 3"));
     }
 
+    assert_ne!(Config::load(&config).unwrap().listen(Service::Peers).port(), 9735);
+
     let cramped = "ulimit -n 512 && exec \"$0\" node --config \"$1\"";
     let refusal = Command::new("sh").args(["-c", cramped, PICKET]).arg(&config).output().unwrap();
     assert!(String::from_utf8(refusal.stderr).unwrap().contains("open-files limit is 512"));
+}
+
+fn run_until(deadline: Instant, arguments: &[&str]) -> Option<String> {
+    let mut child = Command::new(PICKET).args(arguments).stderr(Stdio::piped()).spawn().unwrap();
+    while child.try_wait().unwrap().is_none() {
+        if Instant::now() > deadline {
+            kill(Pid::from_raw(child.id() as i32), Signal::SIGTERM).unwrap();
+            child.wait().unwrap();
+            return None;
+        }
+        sleep(Duration::from_millis(20));
+    }
+    Some(String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap())
+}
+
+/// Why `picket node` does not start on a new host whose file has had this replacement.
+fn refusal(old: &str, new: &str) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    let hosts = [1, 2, 3].map(|host| [127, 255, 1, host].into());
+    let arguments = init::Args::regtest(folder.path(), hosts, "http://127.255.1.9:18443");
+    let [Config { path, .. }, ..] = init::write(&arguments).unwrap();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(old, new)).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(30);
+    run_until(deadline, &["node", "--config", path.to_str().unwrap()]).expect("it is refused")
+}
+
+#[test]
+fn a_host_whose_port_for_peers_is_taken_does_not_start() {
+    let other = TcpListener::bind("127.255.1.1:0").unwrap();
+    let port = other.local_addr().unwrap().port();
+    assert!(refusal("#peers = 9735", &format!("peers = {port}")).contains("`ports.peers`"));
+}
+
+#[test]
+fn a_host_whose_certificate_lacks_the_floating_address_does_not_start() {
+    let said = refusal("address = \"none\"", "address = \"127.255.1.7/24\"");
+    assert!(said.contains("`picket certify`"), "{said}");
 }

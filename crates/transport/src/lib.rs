@@ -34,3 +34,4 @@ pub use event::{ConnId, Event};
 pub use mio::Waker;
 pub use options::{Limits, Options, ShardOf};
 pub use prepared::{Prepared, endpoints};
+pub use socket::try_port;

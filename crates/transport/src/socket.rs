@@ -32,6 +32,17 @@ pub struct Offsets {
 
 /// Every worker listens on the same address, and the kernel spreads callers over them.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = bound(address)?;
+    socket.listen(BACKLOG)?;
+    Ok(TcpListener::from_std(socket.into()))
+}
+
+/// Fails if another program has the port on which a takeover would listen.
+pub fn try_port(address: SocketAddr) -> io::Result<()> {
+    bound(address).map(drop)
+}
+
+fn bound(address: SocketAddr) -> io::Result<Socket> {
     let socket = configured(address)?;
     socket.set_reuse_address(true)?;
     socket.set_reuse_port(true)?;
@@ -40,8 +51,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.bind(&address.into()).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot listen for peers on {address}: {error}"))
     })?;
-    socket.listen(BACKLOG)?;
-    Ok(TcpListener::from_std(socket.into()))
+    Ok(socket)
 }
 
 /// Accepted sockets inherit these options from their listener.
