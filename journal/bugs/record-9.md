@@ -24,5 +24,6 @@ one may be held for 90 s, not 40.
 **Not taken.** Always waiting while the line moves would make every payer wait 90 s on a channel that is always short of slots. Having
 newcomers yield to the oldest was undone in [coins 3](coins-3.md).
 
-**What stays.** Forwards that wait for an absent peer use their incoming channel's room for small HTLCs, so others from that payer can fail
-after 10 s.
+**The first fix was not enough.** Forwards that wait for a late peer keep their incoming channel's room for small HTLCs, so the next ones from
+that payer still failed after 10 s. Shards now tell each other which peers they await
+(`a_forward_waits_for_room_that_others_take_up_while_their_next_peer_is_awaited`, seen to fail).

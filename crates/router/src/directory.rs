@@ -36,6 +36,8 @@ pub struct Directory {
     pub(crate) proposed: Mutex<HashMap<ChannelKey, PublicKey>>,
     /// The size of each shard's state.
     bytes: Mutex<Vec<usize>>,
+    /// Each shard's channels whose peers are away, and waited for.
+    awaited: RwLock<Vec<HashSet<ChannelKey>>>,
 }
 
 #[derive(Debug)]
@@ -94,6 +96,7 @@ impl Directory {
             burdens,
             proposed,
             bytes: Mutex::new(vec![0; shards]),
+            awaited: RwLock::new(vec![HashSet::new(); shards]),
         }
     }
 
@@ -159,6 +162,15 @@ impl Directory {
     /// Takes the size of one shard's state.
     pub(crate) fn report_bytes(&self, shard: ShardId, own: usize) {
         self.bytes.lock()[shard] = own;
+    }
+
+    pub(crate) fn report_awaited(&self, shard: ShardId, own: HashSet<ChannelKey>) {
+        self.awaited.write()[shard] = own;
+    }
+
+    /// Whether forwards to `scid` waited for its peer to connect, at its shard's last tick.
+    pub(crate) fn is_awaited(&self, scid: ShortChannelId) -> bool {
+        self.find(scid).is_some_and(|(shard, key)| self.awaited.read()[shard].contains(&key))
     }
 
     /// About the size of all channels' images.

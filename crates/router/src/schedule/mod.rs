@@ -146,6 +146,11 @@ impl Scheduler {
         self.intake.inherit(offers);
     }
 
+    /// What a channel's line waits behind cannot move for now.
+    pub(crate) fn hold_up(&mut self, line: (ChannelKey, Direction)) {
+        self.paces.entry(line).or_default().resumed_at = self.now;
+    }
+
     /// A channel's line has been tried.
     pub(crate) fn waited(&mut self, line: (ChannelKey, Direction), wait: Wait) {
         self.paces.extend(wait.end().map(|pace| (line, pace)));

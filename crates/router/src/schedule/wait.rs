@@ -31,7 +31,7 @@ pub(super) struct Pace {
     /// When one that had waited last went on.
     moved_at: Duration,
     /// When an outage of the channel's own last ended.
-    resumed_at: Duration,
+    pub(super) resumed_at: Duration,
 }
 
 impl Pace {

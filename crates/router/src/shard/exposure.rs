@@ -182,7 +182,21 @@ impl Shard {
         for key in full.extract_if(.., |key| !self.queues.contains_key(key)) {
             self.directory.burdens.lock().lane(Direction::Outgoing).line_up(key, None);
         }
+        let awaited = self.peers.awaited.keys().flat_map(|peer| self.channels_with(*peer));
+        self.directory.report_awaited(self.id, awaited.collect());
+        for &key in self.exposures.unrouted.keys() {
+            if self.feeds_awaited_peer(key) {
+                self.scheduler.hold_up((key, Direction::Incoming));
+            }
+        }
         self.hand_on_cover(true);
+    }
+
+    /// Whether some of the channel's incoming HTLCs cannot end until their next peer is back.
+    fn feeds_awaited_peer(&self, key: ChannelKey) -> bool {
+        self.channel(key).into_iter().flat_map(Channel::incoming).any(|htlc| {
+            matches!(htlc.route(), Some(Route::Forward { scid, .. }) if self.directory.is_awaited(*scid))
+        })
     }
 
     /// The cover that an HTLC of the channel waits for has come free.

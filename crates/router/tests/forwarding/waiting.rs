@@ -144,6 +144,18 @@ fn a_forward_waits_for_room_on_its_own_channel_while_that_peer_is_awaited() {
 }
 
 #[test]
+fn a_forward_waits_for_room_that_others_take_up_while_their_next_peer_is_awaited() {
+    let mut node = with_default_limits();
+    node.take_over();
+    node.connect(PAYER);
+    (0..5).for_each(|half| node.pay(payment(half, 30_000)));
+    node.wait(60);
+    node.connect(RECEIVER);
+    node.wait(2);
+    assert_eq!(ends(&node), (5, vec![]));
+}
+
+#[test]
 fn dust_that_gathered_during_a_takeover_waits_for_room() {
     let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
     node.take_over();
