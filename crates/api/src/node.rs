@@ -103,7 +103,10 @@ pub trait Node: Send + Sync {
     fn applicants(&self) -> Vec<Applicant>;
     /// Accepts an applicant, or refuses it for a reason. It never blocks.
     fn judge(&self, peer: NodeId, key: ChannelKey, verdict: Result<(), String>);
-    /// Starts closing a channel.
+    /// The channels as memory has them, which a full store does not hold up. It proves nothing, and
+    /// only serves to find the channel for a change.
+    fn glance(&self) -> Snapshot;
+    /// Starts closing a channel, unless it is in doubt.
     fn close(&self, channel: ChannelKey, force: bool) -> Result<(), Failure>;
     /// Takes the operator's word that a channel in doubt has its latest state.
     fn vouch(&self, channel: ChannelKey) -> Result<(), Failure>;
@@ -128,6 +131,17 @@ pub enum Failure {
     /// The node will not or cannot do it, for this reason.
     #[error("{0}")]
     Refused(String),
+}
+
+impl Failure {
+    /// The answer to a close of a channel that is in doubt.
+    pub fn in_doubt() -> Self {
+        Self::Refused(
+            "the channel stays open: our state of it may be old, which would forfeit it; wait for \
+             its peer, or see `picket vouch --help`"
+                .into(),
+        )
+    }
 }
 
 impl From<Failure> for tonic::Status {

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use futures_util::future::select_ok;
-use picket_channel::Msat;
+use picket_channel::{ChannelKey, Msat};
 use picket_config::{HostId, SharedSettings};
 use tonic::{Request, Response, Status};
 
+use crate::Failure;
 use crate::input::*;
 use crate::instance::{Instance, check_ready};
 use crate::lnd::Answer;
-use crate::model::{Bounds, Channel, PolicyChange, Stage};
+use crate::model::{Bounds, Channel, PolicyChange, Stage, View};
 use crate::proto::picket::operator_server::Operator;
 use crate::proto::picket::*;
 use crate::shared::{Choices, Token};
@@ -20,6 +21,17 @@ pub struct Operations(pub Arc<Instance>);
 impl Operations {
     fn epoch(&self) -> u64 {
         self.0.member.status().head.map_or(0, |head| head.epoch.0)
+    }
+
+    /// Finds a channel to act on, also while the store is too full to confirm a read.
+    async fn locate(&self, name: &str) -> Result<(ChannelKey, Stage), Status> {
+        let active = self.0.active()?;
+        let essentials = |channel: &Channel| (channel.key, channel.stage);
+        let glance = active.read(|node| Ok(View::new(node.glance()))).await?;
+        match find(&glance, name) {
+            Ok(channel) => Ok(essentials(channel)),
+            Err(_) => find(&*active.view().await?, name).map(essentials),
+        }
     }
 
     async fn choose(
@@ -91,16 +103,12 @@ impl Operator for Operations {
     async fn close_channel(&self, request: Request<CloseRequest>) -> Answer<Empty> {
         let CloseRequest { channel, force } = request.into_inner();
         let active = self.0.active()?;
-        let view = active.view().await?;
-        let channel = find(&view, &channel)?;
-        let obstacle = match channel.stage {
-            Stage::InDoubt => {
-                "our state of it may be old, which would forfeit it; wait for its peer, or see `picket vouch --help`"
-            }
+        let (key, stage) = self.locate(&channel).await?;
+        let obstacle = match stage {
+            Stage::InDoubt => return Err(Failure::in_doubt().into()),
             Stage::Opening if !force => "it has not confirmed; wait, or force the close",
             Stage::Inactive if !force => "its peer is not connected; wait, or force the close",
             _ => {
-                let key = channel.key;
                 active.change(move |node| node.close(key, force)).await?;
                 return Ok(Response::new(Empty {}));
             }
@@ -110,7 +118,7 @@ impl Operator for Operations {
 
     async fn vouch(&self, request: Request<VouchRequest>) -> Answer<Empty> {
         let active = self.0.active()?;
-        let key = find(&*active.view().await?, &request.get_ref().channel)?.key;
+        let (key, _) = self.locate(&request.get_ref().channel).await?;
         active.change(move |node| node.vouch(key)).await?;
         Ok(Response::new(Empty {}))
     }

@@ -104,6 +104,7 @@ fn main() {
         height: Height(0),
         feerate: Feerate::FLOOR,
         least_feerate: Feerate::FLOOR,
+        peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
         close_script: Script::new(),
     }));

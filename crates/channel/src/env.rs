@@ -20,6 +20,8 @@ pub struct Env<'a> {
     pub feerate: Feerate,
     /// The least that the mempool takes.
     pub least_feerate: Feerate,
+    /// The highest [wanted rate](Env::wanted_feerate) of late. No commitment is lowered past it.
+    pub peak_feerate: Feerate,
     /// The pending HTLCs of a peer's beyond which the node has no room to keep another's onion.
     pub max_onions: usize,
     /// Where a cooperative close pays us: a segwit script of the node's wallet.

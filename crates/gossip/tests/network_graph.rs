@@ -52,6 +52,7 @@ fn open(peer: u8, scid: ShortChannelId) -> [Channel; 2] {
         height: Height(0),
         feerate: Feerate::FLOOR,
         least_feerate: Feerate::FLOOR,
+        peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
         close_script: Script::new(),
     });

@@ -34,7 +34,8 @@ pub use replays::Replays;
 pub use resume::{Share, resume};
 pub use settings::{Backlog, Now, Settings, Store, features};
 pub use shard::{
-    Applicant, HtlcEvent, HtlcStep, Legs, OpenRequest, SCREENING_WITHIN, Shard, Stats, Stock,
+    Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, OpenRequest, SCREENING_WITHIN, Shard, Stats,
+    Stock,
 };
 pub use stale::Stale;
 pub use state::{Link, State};

@@ -80,6 +80,7 @@ impl Settings {
             least_feerate: Feerate(
                 chain.feerates.floor.to_sat_per_kwu().try_into().unwrap_or(u32::MAX),
             ),
+            peak_feerate: Feerate::FLOOR,
             max_onions: usize::MAX,
             close_script: &chain.close_script,
         }

@@ -470,6 +470,10 @@ impl Node for Scripted {
         self.call("bump", |_| txid)
     }
 
+    fn glance(&self) -> Snapshot {
+        self.snapshot().unwrap()
+    }
+
     fn close(&self, _: ChannelKey, _: bool) -> Result<(), Failure> {
         self.call("close", |_| ())
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use bitcoin::{Amount, FeeRate, Transaction};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage};
 use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
-use picket_onchain::{Claim, CloseKind, Enforcer, Finding, Parent, Plan, Progress, Trail};
+use picket_onchain::{Claim, CloseKind, Enforcer, Finding, Plan, Progress, Trail};
 use tracing::{error, info};
 
 use super::Review;
@@ -23,6 +23,8 @@ pub(super) struct Case {
     is_reported_resolved: bool,
     /// The tip at which its closing transaction was last broadcast.
     sent_at: Option<Height>,
+    /// The tip at which this instance began to look for spends of the funding in the mempools.
+    watched_since: Option<Height>,
     is_withheld: bool,
     /// Whether our commitment has been seen in a mempool or a block.
     is_public: bool,
@@ -36,6 +38,7 @@ impl Case {
             claimed: Vec::new(),
             is_reported_resolved: false,
             sent_at: None,
+            watched_since: None,
             is_withheld: false,
             is_public: false,
         }
@@ -107,11 +110,19 @@ impl Case {
             None => {
                 let (displaced, is_slow) =
                     (state.displaced.get(&key), since.plus(COOPERATIVE) <= height);
+                let channel = self.enforcer.channel();
+                // A source that cannot show its mempool gets one block.
+                let has_looked = *self.watched_since.get_or_insert(height) != height
+                    || mempools.know(&channel.terms().funding);
+                review.awaits_mempools |= !has_looked
+                    && channel.closure() == Some(&Closure::Forced)
+                    && channel.may_have_agreed_close()
+                    && state.fundings.contains_key(&key);
                 let (tx, children) = self.closing_transaction(
                     displaced,
                     wallet,
                     mempools,
-                    is_slow,
+                    (is_slow, has_looked),
                     state.market.normal,
                 );
                 let is_funded = state.fundings.contains_key(&key);
@@ -119,7 +130,8 @@ impl Case {
                     let funding = self.enforcer.channel().terms().funding;
                     review.watched.insert(funding);
                     review.has_new_close |= self.sent_at.is_none() && tx.is_some();
-                    let is_new_tip = self.sent_at.replace(height) != Some(height);
+                    let sent_at = tx.as_ref().map(|_| height);
+                    let is_new_tip = std::mem::replace(&mut self.sent_at, sent_at) != sent_at;
                     if is_new_tip || review.vacated.contains(&funding) {
                         review.broadcasts.extend(tx.map(|tx| vec![tx]));
                     }
@@ -192,11 +204,20 @@ impl Case {
         displaced: Option<&Transaction>,
         wallet: &Wallet,
         mempools: &Mempools,
-        is_slow: bool,
+        (is_slow, has_looked): (bool, bool),
         rate: FeeRate,
     ) -> (Option<Transaction>, Vec<Claim>) {
-        let own = match self.enforcer.channel().closure() {
+        // A peer that has the last word broadcasts the close and forgets the channel, which looks
+        // like a loss of data. Nothing is urgent then, and only we can have signed such a spend.
+        let channel = self.enforcer.channel();
+        let (may_be_agreed, terms) = (channel.may_have_agreed_close(), channel.terms());
+        let mut spenders = mempools.spenders(&terms.funding).map(|(_, tx)| tx);
+        let agreed = spenders.find(|tx| terms.commitment_number(tx).is_none());
+        let own = match channel.closure() {
             Some(Closure::Forced) if self.is_withheld => None,
+            Some(Closure::Forced) if may_be_agreed && (agreed.is_some() || !has_looked) => {
+                agreed.cloned()
+            }
             Some(Closure::Forced) => Some(self.enforcer.commitment().clone()),
             Some(Closure::Cooperative(tx)) => Some(tx.clone()),
             // Our commitment goes out only on a shard's decision, which knows if it is safe.
@@ -211,11 +232,9 @@ impl Case {
         // Any one source may be the only one that has the miners' mempool.
         let is_kept_out = rivals.len() >= mempools.count.max(1);
         let child = own.as_ref().filter(|_| !is_kept_out).and_then(|tx| {
-            self.enforcer.raise(tx, rate).or_else(|| {
-                let share = wallet.coin_in(tx).filter(|_| is_slow)?;
-                let parent = Parent::closing(tx.clone(), terms.capacity);
-                Some(Claim::child_of(parent, share.clone(), share.value))
-            })
+            let raised = self.enforcer.raise(tx, rate);
+            let child = || Some(self.enforcer.raise_agreed(tx, wallet.coin_in(tx)?.clone(), rate));
+            raised.or_else(|| child().filter(|child| is_slow || child.deadline.is_some()))
         });
         (own, child.into_iter().chain(BTreeMap::from_iter(rivals).into_values()).collect())
     }

@@ -44,6 +44,8 @@ pub(crate) struct Review {
     pub watched: HashSet<OutPoint>,
     /// The outputs that have lost their unconfirmed spender since the last review.
     pub vacated: HashSet<OutPoint>,
+    /// Whether a close waits to hear from the mempools, so that another review must follow.
+    pub awaits_mempools: bool,
     /// Commitments of ours that must not go out.
     pub withheld: HashSet<Txid>,
     /// How many of their channels are still open on the chain.

@@ -314,6 +314,9 @@ impl Running {
         review.broadcasts.extend(round.raised);
         self.add_live_attempts(&mut review, hash);
         self.follower.watch_mempools(&review.watched);
+        if review.awaits_mempools {
+            self.reviewed = None;
+        }
         self.needs.lock().withheld_closes = review.waiting_closes;
         self.broadcast(review);
         self.book_closes();

@@ -28,6 +28,8 @@ pub(crate) struct Lookout(Mutex<Seen>);
 struct Seen {
     outputs: Vec<OutPoint>,
     looks: usize,
+    /// The outputs that have been asked about since they were first watched.
+    asked: HashSet<OutPoint>,
     spenders: HashMap<OutPoint, Txid>,
     transactions: HashMap<Txid, Arc<Transaction>>,
     news: News,
@@ -49,6 +51,8 @@ pub(crate) struct News {
 pub(crate) struct Mempools {
     /// One for each mempool that holds one.
     spenders: HashMap<OutPoint, Vec<(Txid, Arc<Transaction>)>>,
+    /// In how many mempools each output's spender, or that it has none, is known.
+    known: HashMap<OutPoint, usize>,
     /// How many mempools there are.
     pub count: usize,
 }
@@ -59,6 +63,11 @@ impl Mempools {
         outpoint: &OutPoint,
     ) -> impl Iterator<Item = (Txid, &Transaction)> + use<'_> {
         self.spenders.get(outpoint).into_iter().flatten().map(|(txid, tx)| (*txid, &**tx))
+    }
+
+    /// Whether [`spenders`](Self::spenders) has heard from every mempool about `outpoint`.
+    pub fn know(&self, outpoint: &OutPoint) -> bool {
+        self.known.get(outpoint) == Some(&self.count)
     }
 
     /// Whether every mempool that shows a spend of some input of `package` shows another's.
@@ -91,6 +100,7 @@ impl Lookout {
         seen.outputs = outputs.iter().copied().collect();
         seen.outputs.sort_unstable();
         seen.spenders.retain(|outpoint, _| outputs.contains(outpoint));
+        seen.asked.retain(|outpoint| outputs.contains(outpoint));
         seen.forget_unused();
     }
 
@@ -105,6 +115,11 @@ impl Lookout {
     pub fn add_to(&self, mempools: &mut Mempools) {
         let seen = self.0.lock();
         mempools.count += 1;
+        for outpoint in &seen.asked {
+            let spender = seen.spenders.get(outpoint);
+            let is_read = spender.is_none_or(|txid| seen.transactions.contains_key(txid));
+            *mempools.known.entry(*outpoint).or_default() += usize::from(is_read);
+        }
         for (outpoint, txid) in &seen.spenders {
             let known = seen.transactions.get(txid).map(|tx| (*txid, tx.clone()));
             mempools.spenders.entry(*outpoint).or_default().extend(known);
@@ -159,6 +174,7 @@ impl Seen {
                 self.news.vacated.insert(*outpoint);
             }
         }
+        self.asked.extend(outputs);
         self.spenders.extend(&now);
         self.forget_unused();
         now.into_values().filter(|txid| !self.transactions.contains_key(txid)).collect()

@@ -1,8 +1,8 @@
 //! Getting claims confirmed when blocks are full, and the wallet that pays for it.
 
 use bitcoin::{Amount, ScriptBuf, TxOut};
-use picket_channel::ChannelKey;
-use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, GRACE};
+use picket_channel::{ChannelKey, FailureCode, Outcome};
+use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, FINAL, GRACE};
 use picket_onchain::{CloseKind, ToChain};
 
 use crate::host::KEY;
@@ -44,6 +44,69 @@ fn a_cooperative_close_that_pays_too_little_is_raised_out_of_our_share() {
         // 20 sat/vB for the close and its child.
         world.audit(CloseKind::Cooperative, 0, 6_000);
     });
+}
+
+/// Until it confirms, the peer can mine the commitment that it never revoked, and claim the HTLC.
+#[test]
+fn a_cooperative_close_that_ends_a_failed_htlc_meets_that_htlcs_deadline() {
+    with_and_without_takeovers(|mut world| {
+        let payment = world.lock_in(US, 500_000, 4);
+        world.hosts[PEER].act(|channel, env, effects| channel.shutdown(env, effects));
+        world.exchange();
+        world.hosts[PEER].act(|channel, env, effects| {
+            let failed = Outcome::Failed(FailureCode::TemporaryNodeFailure.into());
+            assert!(channel.settle(payment.id, failed, effects));
+            channel.sign(env, effects);
+        });
+        world.deliver_to(US);
+        world.hosts[US].act(|channel, env, effects| channel.sign(env, effects));
+        world.deliver_to(PEER);
+        world.hosts[PEER].outbox.clear();
+        world.set_fees(1, 30, 1);
+        world.hosts[US].act(|channel, env, effects| channel.propose_close_anyway(env, effects));
+        world.exchange();
+        world.hosts[PEER].crash();
+        world.until_closing();
+
+        let funding = world.funding;
+        while world.spender(funding).is_none_or(|found| found.height.is_none()) {
+            assert!(world.height() < payment.expiry.plus(GRACE + CONFIRM));
+            world.block();
+        }
+        world.mine(FINAL - 2);
+        assert_eq!(world.outcome(&payment), None);
+        world.mine(1);
+        world.until("the failure", |world| world.outcome(&payment).is_some());
+        world.set_fees(1, 1, 1);
+        world.audit(CloseKind::Cooperative, 0, 30_000);
+    });
+}
+
+/// A peer that has broadcast the close forgets the channel, which looks like a loss of data.
+#[test]
+fn a_forced_close_leaves_the_agreed_one_whose_last_signature_was_lost() {
+    for is_broadcast in [true, false] {
+        with_and_without_takeovers(|mut world| {
+            world.hosts[US].act(|channel, env, effects| channel.shutdown(env, effects));
+            world.deliver_to(PEER);
+            world.deliver_to(US);
+            world.hosts[US].act(|channel, env, effects| channel.sign(env, effects));
+            if is_broadcast {
+                world.deliver_to(PEER);
+                world.until("the close", |world| world.spender(world.funding).is_some());
+            }
+            world.hosts[PEER].crash();
+            world.set_fees(1, 20, 20);
+            world.mine(1);
+            world.hosts[US].force_close();
+            world.until_closing();
+            let funding = world.funding;
+            bid_until_confirmed(&mut world, funding);
+            world.set_fees(1, 1, 1);
+            let kind = if is_broadcast { CloseKind::Cooperative } else { CloseKind::LocalForce };
+            world.audit(kind, 0, 16_000);
+        });
+    }
 }
 
 #[test]

@@ -237,6 +237,7 @@ impl Host {
             height: view.height,
             feerate: Feerate::FLOOR,
             least_feerate: Feerate::FLOOR,
+            peak_feerate: Feerate::FLOOR,
             max_onions: usize::MAX,
             close_script: &view.close_script,
         };

@@ -93,6 +93,14 @@ impl Channel {
             && self.session.adds.is_empty()
     }
 
+    /// Whether the peer may hold our signature on a close, and no HTLC waits for the chain.
+    pub fn may_have_agreed_close(&self) -> bool {
+        self.shutdown.is_some()
+            && self.peer_shutdown.is_some()
+            && self.incoming.is_empty()
+            && self.outgoing.iter().all(|htlc| htlc.resolved)
+    }
+
     /// Whether `closing` could be hurried past the commitment that holds a failed HTLC, if one does.
     /// That takes an output of ours for a child to spend.
     fn can_hurry(&self, closing: &Transaction) -> bool {

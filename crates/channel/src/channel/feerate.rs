@@ -20,7 +20,12 @@ impl Env<'_> {
     /// The rate for a commitment that we fund, on which the peer may fill so many `slots` at our
     /// cost. Some peers close a channel whose commitment their mempool would not take.
     pub(crate) fn commitment_feerate(&self, slots: u16) -> Feerate {
-        self.bearable(self.feerate.min(USUAL_CAP).max(self.least_feerate), slots)
+        self.bearable(self.wanted_feerate(), slots)
+    }
+
+    /// What the market asks of a commitment at present.
+    pub fn wanted_feerate(&self) -> Feerate {
+        self.feerate.min(USUAL_CAP).max(self.least_feerate)
     }
 
     /// The rate for the first commitment. Core Lightning refuses a channel that starts under half
@@ -51,13 +56,15 @@ impl Channel {
             && self.next_feerate(env) != self.remote.feerate
     }
 
-    /// As funder, follows the market when it has risen by a tenth or halved, as far as we can pay.
+    /// As funder, follows the market when it has risen by a tenth or stayed under half, as far as we
+    /// can pay. A signed rate cannot be taken back, and a peer's mempool may empty later than ours.
     pub(super) fn next_feerate(&self, env: &Env) -> Feerate {
         if self.terms.funder == Side::Remote {
             return self.local.feerate;
         }
-        let (current, target) =
-            (self.remote.feerate, env.commitment_feerate(self.terms.local.max_accepted_htlcs));
+        let current = self.remote.feerate;
+        let wanted = env.wanted_feerate().max(env.peak_feerate.min(current));
+        let target = env.bearable(wanted, self.terms.local.max_accepted_htlcs);
         let near_enough = (current.0 / 2..=current.0 + current.0 / 10).contains(&target.0)
             && current >= env.least_feerate.min(target);
         if near_enough || self.local.feerate != current || self.is_shutting_down() {

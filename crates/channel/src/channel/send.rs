@@ -18,7 +18,24 @@ use crate::{
     IncomingHtlc, Msat, NewHtlc, Onion, Outcome, Refusal, Route, Side,
 };
 
+/// A funder keeps back the fee of one more HTLC at twice the rate. That pays for eight more outputs,
+/// and one for each that is pending. Two are left for what it settles or pays meanwhile.
+const BUFFERED_OUTPUTS: usize = 6;
+
 impl Channel {
+    /// Whether an HTLC of `amount` should wait for the signature after the next. A peer that is the
+    /// funder may be spending all that it can at this moment, and LND force-closes if it then cannot
+    /// pay for our new outputs.
+    pub fn is_batch_full(&self, amount: Msat) -> bool {
+        let offers = self.session.offers.iter().map(|htlc| htlc.amount);
+        if self.terms.funder == Side::Local || offers.len() < BUFFERED_OUTPUTS {
+            return false;
+        }
+        let pending = self.outgoing.iter().filter(|htlc| htlc.stage <= Out::LockedIn);
+        let pending = pending.filter(|htlc| !self.is_dust(htlc.amount)).count();
+        self.most_outputs(offers.chain([amount])) > BUFFERED_OUTPUTS + pending
+    }
+
     /// Queues an HTLC for [`Channel::sign`], which must follow before anything else is done to
     /// the channel.
     pub fn offer(&mut self, env: &Env, htlc: NewHtlc) -> Result<(), Refusal> {
@@ -87,7 +104,13 @@ impl Channel {
             left >= (terms.local.reserve + funder_cost(spike, outputs + 1)).into()
         } else {
             let funder_floor = terms.remote.reserve + funder_cost(contents.feerate, outputs);
-            left >= terms.local.reserve.into() && contents.remote >= funder_floor.into()
+            // Only a payment can lift a funder that began under its reserve, and dust costs it no fee.
+            let began_under = Msat::from(terms.capacity) - terms.pushed < funder_floor.into();
+            let is_free = outputs == 0
+                && began_under
+                && contents.remote >= funder_cost(contents.feerate, 0).into();
+            left >= terms.local.reserve.into()
+                && (is_free || contents.remote >= funder_floor.into())
         }
     }
 

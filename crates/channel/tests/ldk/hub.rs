@@ -37,6 +37,7 @@ impl Settings {
             height: START,
             feerate: self.feerate,
             least_feerate: self.least_feerate,
+            peak_feerate: Feerate::FLOOR,
             max_onions: usize::MAX,
             close_script: &self.close_script,
         }

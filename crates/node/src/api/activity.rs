@@ -74,7 +74,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
 
 fn add(mut total: Activity, shard: &Shard) -> Activity {
     for link in shard.state().links() {
-        let stage = stage(link);
+        let stage = stage(shard, link);
         total.channels += u64::from(stage != Stage::Closed);
         total.active_channels += u64::from(stage == Stage::Active);
         total.pending_htlcs +=

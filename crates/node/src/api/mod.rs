@@ -24,7 +24,7 @@ use picket_config::HostId;
 use picket_history::{Archive, Forward, History};
 use picket_log::Cause;
 use picket_onchain::Feerates;
-use picket_router::{Applicant, OpenRequest, Shard};
+use picket_router::{Applicant, InDoubt, OpenRequest, Shard};
 
 pub use self::member::Member;
 pub use self::payments::Cashier;
@@ -54,15 +54,24 @@ impl Ties {
         self.0.runtime.block_on(limited).map_err(|_| Failure::Uncommitted)
     }
 
-    fn on_owner(
+    /// Has the channel's shard do `job`, which may not have committed yet.
+    fn on_owner<T: Send + 'static>(
         &self,
         key: ChannelKey,
-        job: impl FnOnce(&mut Shard) + Send + 'static,
-    ) -> Result<(), Failure> {
+        job: impl FnOnce(&mut Shard) -> T + Send + 'static,
+    ) -> Result<T, Failure> {
         let workers = &self.active().workers;
         let owner =
             workers.directory.shard_of_channel(key).ok_or(refused("the channel is gone"))?;
-        self.committed(workers.ask(owner, job))
+        Ok(self.0.runtime.block_on(workers.ask(owner, job)))
+    }
+
+    /// Waits for a change that protects funds, and so may use the room that a full store keeps back.
+    fn insist(&self) -> Result<(), Failure> {
+        let journal = &self.active().journal;
+        journal.log.append(&[]);
+        journal.log.insist();
+        self.in_time(journal.confirm_change(()))
     }
 
     fn ledger<T>(
@@ -168,16 +177,19 @@ impl Node for Ties {
             .tell(workers.directory.shard_of_peer(&peer), move |shard| shard.judge(key, verdict));
     }
 
+    fn glance(&self) -> Snapshot {
+        self.0.runtime.block_on(snapshot::take(self.active()))
+    }
+
     fn close(&self, key: ChannelKey, force: bool) -> Result<(), Failure> {
-        let close = move |shard: &mut Shard| match force {
-            true => shard.force_close(key, "the operator closed the channel"),
-            false => shard.close(key),
-        };
-        self.on_owner(key, close)
+        let close = move |shard: &mut Shard| shard.close_for_operator(key, force);
+        self.on_owner(key, close)?.map_err(|InDoubt| Failure::in_doubt())?;
+        if force { self.insist() } else { self.committed(async {}) }
     }
 
     fn vouch(&self, key: ChannelKey) -> Result<(), Failure> {
-        self.on_owner(key, move |shard| shard.vouch(key))
+        self.on_owner(key, move |shard| shard.vouch(key))?;
+        self.insist()
     }
 
     fn new_address(&self) -> Result<Address, Failure> {

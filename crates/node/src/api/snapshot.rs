@@ -78,7 +78,7 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
         scid: channel.scid(),
         alias: channel.alias(),
         peer_alias: channel.peer_alias(),
-        stage: stage(link),
+        stage: stage(shard, link),
         balances: channel.balances(),
         counters: channel.counters(),
         updates: channel.local_number().0,
@@ -89,13 +89,13 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
     }
 }
 
-pub fn stage(link: &Link) -> Stage {
+pub fn stage(shard: &Shard, link: &Link) -> Stage {
     match &link.channel {
         channel if channel.is_closed() => Stage::Closed,
+        channel if link.is_in_doubt() && channel.scid().is_some() => Stage::InDoubt,
         channel if !channel.is_ready() => Stage::Opening,
-        _ if link.is_in_doubt() => Stage::InDoubt,
         channel if channel.is_shutting_down() => Stage::ShuttingDown,
-        channel if channel.is_live() => Stage::Active,
+        channel if channel.is_live() && !shard.is_stalled(channel) => Stage::Active,
         _ => Stage::Inactive,
     }
 }

@@ -126,6 +126,18 @@ impl Enforcer {
         })
     }
 
+    /// The child that can pay for the cooperative close `tx` out of our `share` of it. An HTLC that
+    /// the close left in a commitment of the peer's gives it the deadline that ours would have.
+    pub fn raise_agreed(&self, tx: &Transaction, share: Input, rate: FeeRate) -> Claim {
+        let (parent, locked) =
+            (Parent::closing(tx.clone(), self.channel.terms().capacity), share.value);
+        let child = Claim::child_of(parent, share, locked);
+        match deadlines::for_commitment(&self.channel, rate) {
+            Some((deadline, stake)) => child.due_by(deadline, stake),
+            None => child,
+        }
+    }
+
     /// What to do, given all that the chain has confirmed up to `height`, and the unconfirmed
     /// transaction that is known to spend an output.
     pub fn plan<'a>(

@@ -7,7 +7,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use lightning::ln::msgs::{AnnouncementSignatures, ChannelAnnouncement, ChannelUpdate};
 use lightning::types::features::NodeFeatures;
-use picket_channel::{Channel, ChannelKey, Closure, NodeId, ShortChannelId};
+use picket_channel::{Channel, ChannelKey, Closure, Env, NodeId, ShortChannelId};
 use picket_gossip::{
     Announcement, Clock, Listing, PeerUpdate, Update, is_announceable, is_out_of_reach,
 };
@@ -80,7 +80,7 @@ impl Shard {
         let links = self.state.links.range((after, Unbounded)).take(REVIEWED_PER_TICK);
         let keys: Vec<ChannelKey> = links.map(|(key, _)| *key).collect();
         self.announcing.reviewed = keys.get(REVIEWED_PER_TICK - 1).copied();
-        let env = self.settings.env(&self.chain);
+        let env = Env { peak_feerate: self.peak.rate(), ..self.settings.env(&self.chain) };
         let owes_feerate = |key: &&ChannelKey| self.state.links[key].channel.owes_feerate(&env);
         self.scheduler.touch(keys.iter().filter(owes_feerate).copied());
         keys.into_iter().for_each(|key| self.announce(key));
@@ -243,7 +243,7 @@ impl Shard {
             return self.send_all(peer, [picket_channel::warning(id, &text)]);
         };
         let Some(proof) = ours.verify(channel, theirs) else {
-            return self.disconnect(peer, id, "`announcement_signatures` is not validly signed");
+            return self.decline(peer, key, "`announcement_signatures` is not validly signed");
         };
         self.decide(key, |channel, _, effects| channel.record_announcement(proof, effects));
         self.send_signatures(key);

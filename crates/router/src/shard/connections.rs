@@ -9,6 +9,7 @@ use picket_gossip::Reader;
 
 use super::Shard;
 use super::stalls::Stalls;
+use super::strays::Strays;
 use crate::{Connection, Peer};
 
 /// A peer that hangs up by itself gets this long, because most such breaks are passing ones. A
@@ -29,6 +30,7 @@ pub(super) struct Peers {
 pub(super) struct Contact {
     pub(super) channels: BTreeMap<ChannelId, ChannelKey>,
     pub(super) session: Option<Session>,
+    pub(super) strays: Strays,
 }
 
 pub(super) struct Session {
@@ -54,10 +56,7 @@ impl Shard {
     ) {
         self.begin_session(peer, connection, address, inbound);
         for key in self.channels_with(peer) {
-            // `channel_reestablish` waits for a write of its own. A superseded instance whose clock
-            // has stopped would otherwise show the peer an old state, and the peer would close.
-            self.turn.record.begin();
-            self.decide(key, |channel, env, effects| channel.connected(env, effects));
+            self.join_connection(key);
         }
         self.ask_for_profile(peer);
     }
@@ -96,6 +95,7 @@ impl Shard {
     pub fn handle_disconnected(&mut self, peer: NodeId, by_us: bool) {
         let Some(contact) = self.peers.contacts.get_mut(&peer) else { return };
         let Some(session) = contact.session.take() else { return };
+        contact.strays.answered.clear();
         self.openings.abandon(peer);
         if contact.channels.is_empty() {
             self.peers.contacts.remove(&peer);

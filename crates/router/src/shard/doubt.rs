@@ -75,6 +75,7 @@ impl Shard {
             self.exposures.changed.insert(key);
         }
         self.close_if_unfunded(key);
+        self.close_if_owed(key);
         if self.deadlines.blocked.remove(&key) {
             self.close_if_overdue(key);
         }

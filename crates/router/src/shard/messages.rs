@@ -1,6 +1,6 @@
 //! Takes each message from a peer to its channel, and answers a bad one as the BOLTs ask.
 
-use picket_channel::{ChannelId, ChannelKey, DecodeError, Message, NodeId, Violation};
+use picket_channel::{Channel, ChannelId, ChannelKey, DecodeError, Message, NodeId, Violation};
 use picket_sabotage::sabotaged;
 
 use super::Shard;
@@ -16,7 +16,10 @@ impl Shard {
         let handled = match picket_channel::decode(bytes) {
             Ok(message) => return self.dispatch(peer, message),
             Err(DecodeError::OtherType(kind)) => self.handle_gossip(peer, kind, &bytes[2..]),
-            Err(error) => Err(error),
+            Err(error) => match self.channel_named_by(peer, bytes) {
+                Some(key) => return self.refuse_malformed(peer, key, &error),
+                None => Err(error),
+            },
         };
         match handled {
             Ok(()) => {}
@@ -25,11 +28,23 @@ impl Shard {
         }
     }
 
+    fn channel_named_by(&self, peer: NodeId, bytes: &[u8]) -> Option<ChannelKey> {
+        self.peers.contacts[&peer].channels.get(&picket_channel::channel_named_by(bytes)?).copied()
+    }
+
+    fn refuse_malformed(&mut self, peer: NodeId, key: ChannelKey, error: &DecodeError) {
+        self.take_in_unread(key);
+        if self.session(peer).is_some() {
+            self.refuse_message(peer, key, &error.to_string());
+        }
+    }
+
     fn dispatch(&mut self, peer: NodeId, message: Message) {
         let id = message.channel_id();
         let key = self.peers.contacts[&peer].channels.get(&id).copied();
         match (message, key) {
-            (Message::Warning(warning), _) => {
+            (Message::Warning(warning), Some(key)) => self.note_warning(peer, key, &warning.data),
+            (Message::Warning(warning), None) => {
                 tracing::debug!(%peer, channel = %id, text = ?warning.data, "a peer warned");
             }
             (error @ Message::Error(_), _) if id == ChannelId::ALL => {
@@ -48,10 +63,10 @@ impl Shard {
     pub(super) fn deliver(&mut self, peer: NodeId, key: ChannelKey, message: Message) {
         let id = message.channel_id();
         let is_reestablish = matches!(message, Message::Reestablish(_));
-        if let Message::Error(error) = &message
-            && self.channel(key).is_some_and(|c| !c.is_closed() && !c.is_failed_by_peer())
-        {
-            tracing::warn!(%peer, channel = %id, text = ?error.data, "a peer sent an error");
+        if let Message::Error(error) = &message {
+            self.note_error(peer, key, &error.data);
+        } else if self.channel(key).is_some_and(Channel::is_unnamed) {
+            self.name_channel(key);
         }
         if sabotaged("broadcast_revoked") && matches!(message, Message::CommitmentSigned(_)) {
             let mut stale = self.state.links[&key].channel.clone();
@@ -74,12 +89,13 @@ impl Shard {
                 self.channel_reestablished(key);
             }
             None | Some(Ok(())) => {}
-            Some(Err(Violation::Decline(reason))) => {
-                self.send_all(peer, [picket_channel::warning(id, &reason)]);
-            }
-            Some(Err(Violation::Warn(reason))) => self.disconnect(peer, id, &reason),
+            Some(Err(Violation::Decline(reason))) => self.decline(peer, key, &reason),
+            Some(Err(Violation::Warn(reason))) => self.refuse_message(peer, key, &reason),
             Some(Err(Violation::Fail(reason))) if self.is_resumed(peer) => {
                 self.disconnect(peer, id, &reason);
+            }
+            Some(Err(Violation::Fail(reason))) if self.state.links[&key].is_in_doubt() => {
+                self.hold_back_close(peer, key, reason);
             }
             Some(Err(Violation::Fail(reason))) => self.force_close(key, &reason),
             Some(Err(Violation::ClaimedBehind(reason))) => {

@@ -9,6 +9,7 @@ mod connections;
 mod doubt;
 mod expiries;
 mod exposure;
+mod feerates;
 mod gossip;
 mod incoming;
 mod messages;
@@ -18,6 +19,7 @@ mod operator;
 mod outgoing;
 mod paying;
 mod proposing;
+mod quarrels;
 mod receiving;
 mod resting;
 mod room;
@@ -25,6 +27,7 @@ mod screening;
 mod sources;
 mod stakes;
 mod stalls;
+mod strays;
 mod turn;
 mod unread;
 
@@ -45,9 +48,11 @@ use self::checkpoint::Checkpoint;
 use self::connections::Peers;
 use self::expiries::Deadlines;
 use self::exposure::Exposures;
+use self::feerates::Peak;
 use self::gossip::Audience;
 pub use self::observing::{HtlcEvent, HtlcStep, Legs};
 use self::opening::Openings;
+pub use self::operator::InDoubt;
 use self::outgoing::Queue;
 use self::paying::Callers;
 pub use self::proposing::OpenRequest;
@@ -79,6 +84,7 @@ pub struct Shard {
     proposals: Proposals,
     deadlines: Deadlines,
     exposures: Exposures,
+    peak: Peak,
     /// Forwards that wait for their outgoing channel.
     queues: BTreeMap<ChannelKey, Queue>,
     /// Peers' signatures that wait to be checked.
@@ -144,6 +150,7 @@ impl Shard {
             proposals: Proposals::new(),
             deadlines: Deadlines::default(),
             exposures: Exposures::default(),
+            peak: Peak::default(),
             queues: BTreeMap::new(),
             unread: BTreeMap::new(),
             scheduler,
@@ -224,6 +231,7 @@ impl Shard {
         if now.online >= self.next_tick {
             self.next_tick = now.online + TICK;
             self.scheduler.tick();
+            self.note_feerate();
             self.hang_up_on_stalls();
             self.give_up_on_peers();
             self.give_up_on_forwards();
@@ -287,7 +295,8 @@ impl Shard {
             max_onions.min(self.spare_onions.saturating_add(link.channel.incoming().len()));
         let mut effects = Effects::default();
         let (htlcs, was_closed) = (link.htlcs(), link.channel.is_closed());
-        let env = Env { max_onions, ..self.settings.env(&self.chain) };
+        let env =
+            Env { max_onions, peak_feerate: self.peak.rate(), ..self.settings.env(&self.chain) };
         let result = decision(&mut link.channel, &env, &mut effects);
         effects.notices.iter().for_each(|notice| link.note(notice));
         if link.channel.is_closed() && !was_closed {

@@ -113,9 +113,7 @@ impl Shard {
         let is_error = matches!(message, Message::Error(_));
         let id = if is_error { self.openings.current_id(peer, id).unwrap_or(id) } else { id };
         let Some(mut opening) = self.openings.take(peer, id) else {
-            // Not an `error`: if our store has gone back in time, the channel may be a real one.
-            let warning = picket_channel::warning(id, "unknown channel");
-            return self.send_all(peer, (!is_error).then_some(warning));
+            return self.answer_stray(peer, id, &message);
         };
         let (key, mut effects) = (opening.key(), Effects::default());
         let checked = match &message {

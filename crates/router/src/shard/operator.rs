@@ -5,9 +5,26 @@ use std::sync::Arc;
 use picket_channel::{ChannelKey, NodeId, PeerAddress};
 
 use super::Shard;
-use crate::{Bounds, Item, Peer, Policy, Settings};
+use crate::{Bounds, Item, Link, Peer, Policy, Settings};
+
+/// A close was refused, because the channel [is in doubt](Link::is_in_doubt).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InDoubt;
 
 impl Shard {
+    /// Starts closing a channel, by force or by agreement.
+    pub fn close_for_operator(&mut self, key: ChannelKey, force: bool) -> Result<(), InDoubt> {
+        if self.state.link(key).is_some_and(Link::is_in_doubt) {
+            return Err(InDoubt);
+        }
+        if force {
+            self.force_close(key, "the operator closed the channel");
+        } else {
+            self.close(key);
+        }
+        Ok(())
+    }
+
     /// Changes the settings. Channels announce a new default policy over the next few ticks.
     pub fn reconfigure(&mut self, change: impl FnOnce(&mut Settings)) {
         change(Arc::make_mut(&mut self.settings));

@@ -71,6 +71,8 @@ impl Shard {
         } else if channel.is_shutting_down() || channel.is_stopped() || channel.is_failed_by_peer()
         {
             Err(FailureCode::ChannelDisabled.into())
+        } else if channel.is_parked() || self.is_stalled(channel) {
+            Err(Grounds(FailureCode::TemporaryChannelFailure, Reason::PeerOffline))
         } else {
             Ok(())
         }
@@ -122,6 +124,11 @@ impl Shard {
         let signing = self.decide(key, |channel, env, effects| {
             while let Some(((since, forward), gauge)) = queue.pop_front().zip(gauge.as_mut()) {
                 let Forward { ref htlc, source_expiry, scid, .. } = forward;
+                if channel.is_batch_full(htlc.amount) {
+                    waiting.push_back((since, forward));
+                    waiting.append(&mut queue);
+                    break;
+                }
                 match gauge.admit(htlc.amount, since) {
                     Admission::Go => {}
                     Admission::Wait => {

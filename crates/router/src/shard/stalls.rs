@@ -1,68 +1,151 @@
-//! Hangs up on a peer that answers pings while a channel with it is stuck.
+//! A peer that answers pings while a channel with it is stuck.
 //!
 //! A new connection restarts the peer's side of the channel. Without one, a stuck peer keeps its
-//! HTLCs until they expire, and the channel is force-closed.
+//! HTLCs until they expire, and the channel is force-closed. Each new one comes twice as late as
+//! the last, because the peer's other channels may be working.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::mem;
 
-use picket_channel::{ChannelKey, CommitmentNumber};
+use picket_channel::{Awaited, Channel, ChannelKey, CommitmentNumber};
 
 use super::Shard;
+use super::quarrels::Quarrels;
 
-const CHECK_EVERY: Duration = Duration::from_secs(10);
-/// A signature has stalled if it is unanswered at so many checks in a row.
-const UNANSWERED_CHECKS: u32 = 12;
-/// A channel that is not reestablished gets a new connection at this check, and then at twice as
-/// many each time, because the peer's other channels may be working.
-const FIRST_DEAD_CHECK: u32 = 4;
-const LONGEST_DEAD_CHECKS: u32 = 512;
+/// After so many ticks with its peer connected, a stalled channel first gets a new connection.
+const UNANSWERED_TICKS: u32 = 120;
+const DEAD_TICKS: u32 = 40;
+/// The wait doubles up to this multiple of the first, which makes about an hour.
+const LONGEST_UNANSWERED: u32 = 32;
+const LONGEST_DEAD: u32 = 128;
+/// A connection that carries nothing ends after 30 s. One that lasts longer shows that the trouble
+/// is the channel's, and not an outage that payments should wait out.
+const SILENT_TICKS: u32 = 35;
+/// A channel that is not reestablished has had its first new connection by then.
+const HOPELESS_TICKS: u32 = DEAD_TICKS + 5;
 
 #[derive(Default)]
 pub(super) struct Stalls {
-    checked: Duration,
-    /// The signatures that connected peers have not answered, and at how many checks.
-    unanswered: BTreeMap<(ChannelKey, CommitmentNumber), u32>,
-    /// At how many checks each channel has been down with its peer connected, since it was last up.
+    unanswered: BTreeMap<ChannelKey, Unanswered>,
+    /// For how many ticks each channel has been down with its peer connected, since it last worked.
     dead: BTreeMap<ChannelKey, u32>,
+    /// What our proposal of a close has waited for, and for how many ticks.
+    closing: BTreeMap<ChannelKey, (Awaited, u32)>,
+    pub(super) quarrels: Quarrels,
+}
+
+/// A signature that the peer has not answered.
+#[derive(Clone, Copy)]
+struct Unanswered {
+    number: CommitmentNumber,
+    /// Counted while the channel is live, over all connections.
+    ticks: u32,
+    /// Counted in a row, while the node keeps up with its input. It stays once it is full.
+    silent_ticks: u32,
+}
+
+/// Whether `ticks` is `first` times a power of two, or a multiple of the `longest` of those.
+fn is_due(ticks: u32, first: u32, longest: u32) -> bool {
+    ticks.is_multiple_of(first)
+        && (ticks / first).is_multiple_of((ticks / first).next_power_of_two().min(longest))
 }
 
 impl Shard {
+    /// Whether the peer has long been connected and done nothing about the channel. LND gives no
+    /// other sign of one that it has force-closed.
+    pub fn is_stalled(&self, channel: &Channel) -> bool {
+        let (key, stalls) = (channel.key(), &self.peers.stalls);
+        let is_silent = |it: &Unanswered| {
+            it.silent_ticks >= SILENT_TICKS && it.number == channel.remote_number()
+        };
+        channel.awaits_revocation() && stalls.unanswered.get(&key).is_some_and(is_silent)
+            || !channel.is_reestablished() && stalls.dead.get(&key) >= Some(&HOPELESS_TICKS)
+    }
+
     pub(super) fn hang_up_on_stalls(&mut self) {
-        if self.now.online < self.peers.stalls.checked + CHECK_EVERY {
-            return;
+        self.end_quarrels();
+        self.propose_overdue_closes();
+        let unanswered = self.count_unanswered().into_iter();
+        let unanswered = unanswered.map(|key| (key, "`commitment_signed` has had no answer"));
+        let dead = self.count_dead().into_iter();
+        let dead = dead.map(|key| (key, "the channel is not reestablished on this connection"));
+        for (key, reason) in unanswered.chain(dead) {
+            let channel = &self.state.links[&key].channel;
+            let (peer, id, is_unnamed) = (channel.peer(), channel.id(), channel.is_unnamed());
+            self.peers.stalls.quarrels.entry(key).and_modify(|it| it.is_retried = true);
+            match self.session(peer) {
+                None => {}
+                // Two nodes that both wait to hear of it would never meet.
+                Some(_) if is_unnamed => self.name_channel(key),
+                Some(_) => self.disconnect(peer, id, reason),
+            }
         }
-        let now = Stalls { checked: self.now.online, ..Stalls::default() };
-        let (before, mut stalled) = (std::mem::replace(&mut self.peers.stalls, now), Vec::new());
+    }
+
+    /// Returns the channels that are due a new connection.
+    fn count_unanswered(&mut self) -> Vec<ChannelKey> {
+        let (before, mut due) = (mem::take(&mut self.peers.stalls.unanswered), Vec::new());
+        let keeps_up = !self.scheduler.has_backlog() && !self.scheduler.store().is_congested;
+        let channels = self.state.links().map(|link| &link.channel);
+        for channel in channels.filter(|it| it.awaits_revocation() && !it.is_closed()) {
+            let (key, number) = (channel.key(), channel.remote_number());
+            let known = before.get(&key).copied().filter(|it| it.number == number);
+            let mut count = known.unwrap_or(Unanswered { number, ticks: 0, silent_ticks: 0 });
+            if count.silent_ticks < SILENT_TICKS {
+                let is_silent = channel.is_live() && keeps_up;
+                count.silent_ticks = if is_silent { count.silent_ticks + 1 } else { 0 };
+            }
+            if channel.is_live() {
+                count.ticks += 1;
+                due.extend(
+                    is_due(count.ticks, UNANSWERED_TICKS, LONGEST_UNANSWERED).then_some(key),
+                );
+            }
+            self.peers.stalls.unanswered.insert(key, count);
+        }
+        due
+    }
+
+    /// Likewise.
+    fn count_dead(&mut self) -> Vec<ChannelKey> {
+        let (before, mut due) = (mem::take(&mut self.peers.stalls.dead), Vec::new());
         for channel in self.state.links().map(|link| &link.channel) {
-            let (key, mut reason) = (channel.key(), None);
-            if channel.is_live() && channel.awaits_revocation() {
-                let signature = (key, channel.remote_number());
-                let checks = before.unanswered.get(&signature).map_or(1, |checks| checks + 1);
-                if checks < UNANSWERED_CHECKS {
-                    self.peers.stalls.unanswered.insert(signature, checks);
-                } else {
-                    reason = Some("`commitment_signed` has had no answer for two minutes");
-                }
+            let key = channel.key();
+            let has_quarrel = self.peers.stalls.quarrels.contains_key(&key);
             // LND reestablishes a channel only once it has confirmed.
-            } else if channel.is_ready()
-                && !(channel.is_reestablished() || channel.is_closed() || channel.is_stopped())
+            let is_expected = channel.is_ready() || has_quarrel && channel.scid().is_some();
+            let is_up = channel.is_reestablished();
+            if !is_expected || is_up && !has_quarrel || channel.is_closed() || channel.is_stopped()
             {
-                let is_connected = self.session(channel.peer()).is_some();
-                let checks = before.dead.get(&key).unwrap_or(&0) + u32::from(is_connected);
-                self.peers.stalls.dead.insert(key, checks);
-                let period =
-                    checks.next_power_of_two().clamp(FIRST_DEAD_CHECK, LONGEST_DEAD_CHECKS);
-                if is_connected && checks.is_multiple_of(period) {
-                    reason = Some("the channel is not reestablished on this connection");
-                }
+                continue;
             }
-            stalled.extend(reason.map(|reason| (channel.peer(), channel.id(), reason)));
+            let is_dead = !is_up && self.session(channel.peer()).is_some();
+            let ticks = before.get(&key).unwrap_or(&0) + u32::from(is_dead);
+            self.peers.stalls.dead.insert(key, ticks);
+            due.extend((is_dead && is_due(ticks, DEAD_TICKS, LONGEST_DEAD)).then_some(key));
         }
-        for (peer, channel, reason) in stalled {
-            if self.session(peer).is_some() {
-                self.disconnect(peer, channel, reason);
-            }
+        due
+    }
+
+    /// A new connection does not bring what these wait for.
+    fn propose_overdue_closes(&mut self) {
+        let (before, mut due) = (mem::take(&mut self.peers.stalls.closing), Vec::new());
+        for channel in self.state.links().map(|link| &link.channel) {
+            let (key, Some(awaited)) = (channel.key(), channel.close_awaits()) else { continue };
+            let known = before.get(&key).filter(|(last, _)| *last == awaited);
+            let ticks = known.map_or(1, |(_, ticks)| ticks + 1);
+            self.peers.stalls.closing.insert(key, (awaited, ticks));
+            let patience = match awaited {
+                Awaited::Revocation => 3,
+                // Many round trips, as LDK force-closes if its signature is still on its way.
+                Awaited::Signature => 10,
+            };
+            due.extend((ticks >= patience).then_some(key));
+        }
+        for key in due {
+            self.take_in_unread(key);
+            self.finish_signings();
+            self.decide(key, |channel, env, effects| channel.propose_close_anyway(env, effects));
         }
     }
 }

@@ -52,6 +52,7 @@ pub fn env<'a>(keys: &'a Keys, limits: &'a Limits, view: &'a View) -> Env<'a> {
         height: TIP,
         feerate: Feerate::FLOOR,
         least_feerate: Feerate::FLOOR,
+        peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
         close_script,
     }

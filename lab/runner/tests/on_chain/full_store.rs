@@ -10,7 +10,7 @@ use crate::stage::{DELTA, output, with_fee, with_peers};
 
 #[test]
 fn a_full_store_stops_no_penalty_no_close_and_no_claim_with_a_preimage() {
-    with_peers(5, |stage| {
+    with_peers(6, |stage| {
         shrink(stage);
         (0..2).for_each(|_| stage.pay(0, 2, 10_000));
         let payment = stage.hold_for(0, 1, 50_000, 60, Answer::Settle);
@@ -20,6 +20,9 @@ fn a_full_store_stops_no_penalty_no_close_and_no_claim_with_a_preimage() {
             sleep(Duration::from_millis(300));
             stage.try_picket(&["status"]).err().filter(|text| text.contains("store is full"))
         });
+
+        stage.try_picket(&["close", "--force", &stage.funding(4).to_string()]).unwrap();
+        stage.await_spend(stage.funding(4));
 
         let channel = ChannelIndex(2);
         let cheat = Cheat { channel, states_back: 1, with_htlcs: false, second_stage: false };
@@ -52,7 +55,7 @@ fn a_full_store_stops_no_penalty_no_close_and_no_claim_with_a_preimage() {
 
         delete_junk(stage);
         stage.wait_for_log("store has room again");
-        stage.pay(3, 4, 10_000);
+        stage.pay(3, 5, 10_000);
     });
 }
 

@@ -88,6 +88,7 @@ fn env<'a>(settings: &'a Settings, chain: &'a View) -> Env<'a> {
         height: chain.height,
         feerate,
         least_feerate: feerate,
+        peak_feerate: feerate,
         max_onions: usize::MAX,
         close_script,
     }

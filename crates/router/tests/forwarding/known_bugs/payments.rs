@@ -6,7 +6,6 @@ use picket_channel::*;
 use picket_history::Reason;
 use picket_router::{HtlcStep, Policy};
 
-use super::with_payer_alone;
 use crate::fixture::*;
 
 /// Why each forward failed.
@@ -24,10 +23,6 @@ fn assert_paid(node: &Fixture, count: usize, reason: Reason, bug: &str) {
     assert!(reasons.iter().all(|it| *it == reason), "{reasons:?}");
     assert_eq!(node.ledger().len() + reasons.len(), count);
     assert_eq!(reasons, [], "{bug}");
-}
-
-fn dust(number: u8) -> Payment {
-    Payment { amount: Msat(300_000), ..Payment::new(number) }
 }
 
 #[test]
@@ -48,23 +43,6 @@ fn an_invoice_outlives_a_wall_clock_that_is_briefly_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "known bug clients 2")]
-fn a_forward_does_not_wait_long_behind_a_signature_that_gets_no_answer() {
-    let mut node = Fixture::new();
-    node.wait(20);
-    node.pay(Payment::new(2));
-    while !node.channel(RECEIVER).awaits_revocation() {
-        assert!(node.step());
-    }
-    node.overlook_messages(RECEIVER);
-    node.pay(Payment::new(4));
-    node.wait(30);
-    assert!(node.channel(RECEIVER).awaits_revocation() && node.peers[RECEIVER].received.is_empty());
-    assert_eq!(node.shards[RECEIVER].waiting_forwards() + reasons(&node).len(), 1);
-    assert_eq!(reasons(&node), [Reason::PeerOffline], "known bug clients 2");
-}
-
-#[test]
 #[should_panic(expected = "known bug peers 8")]
 fn an_old_policy_is_honoured_after_two_changes_in_a_row() {
     let mut node = Fixture::new();
@@ -78,36 +56,4 @@ fn an_old_policy_is_honoured_after_two_changes_in_a_row() {
     node.pay(Payment::new(4));
     node.wait(1);
     assert_paid(&node, 2, Reason::FeeTooLow, "known bug peers 8");
-}
-
-#[test]
-#[should_panic(expected = "known bug peers 14")]
-fn a_funder_that_starts_under_its_reserve_can_be_paid_dust() {
-    let mut node = with_payer_alone();
-    let push = (CAPACITY - CAPACITY / 100).into();
-    node.open_by_peer(RECEIVER, Proposal { push, ..halved() });
-    node.confirm(RECEIVER, scid(RECEIVER));
-    assert_eq!(node.channel(RECEIVER).balances().local, push);
-    node.pay(dust(2));
-    node.settle();
-    assert_paid(&node, 1, Reason::NoBalance, "known bug peers 14");
-}
-
-/// LND, as funder, may at the same moment spend all but the fee of one more HTLC at twice the rate.
-/// That pays for eight of ours, and it force-closes over more.
-#[test]
-#[should_panic(expected = "known bug resume 4")]
-fn a_burst_under_one_signature_stays_within_the_funders_fee_buffer() {
-    let mut node = Fixture::new();
-    node.hang_up(RECEIVER);
-    (0..20).for_each(|half| node.pay(Payment::new(2 * half)));
-    node.settle();
-    node.connect(RECEIVER);
-    while !node.channel(RECEIVER).awaits_revocation() {
-        assert!(node.step());
-    }
-    let burst = node.channel(RECEIVER).outgoing().len();
-    node.wait(5);
-    assert_eq!(node.ledger().len(), 20);
-    assert!(burst <= 8, "known bug resume 4: {burst} HTLCs under one signature");
 }

@@ -1,0 +1,40 @@
+//! How high the market has been of late, which keeps a dip from lowering commitments' fee rates.
+
+use std::time::Duration;
+
+use picket_channel::Feerate;
+
+use super::Shard;
+
+/// A rate is remembered for one to two of these. A full mempool's minimum halves in this time.
+const PERIOD: Duration = Duration::from_secs(12 * 3600);
+
+pub(super) struct Peak {
+    last_period: Feerate,
+    this_period: Feerate,
+    period_ends: Duration,
+}
+
+impl Default for Peak {
+    /// A successor does not know what came before it.
+    fn default() -> Self {
+        Self { last_period: Feerate(u32::MAX), this_period: Feerate::FLOOR, period_ends: PERIOD }
+    }
+}
+
+impl Peak {
+    pub(super) fn rate(&self) -> Feerate {
+        self.last_period.max(self.this_period)
+    }
+}
+
+impl Shard {
+    pub(super) fn note_feerate(&mut self) {
+        let (wanted, peak) = (self.settings.env(&self.chain).wanted_feerate(), &mut self.peak);
+        if self.now.online >= peak.period_ends {
+            let period_ends = self.now.online + PERIOD;
+            *peak = Peak { last_period: peak.this_period, this_period: wanted, period_ends };
+        }
+        peak.this_period = peak.this_period.max(wanted);
+    }
+}

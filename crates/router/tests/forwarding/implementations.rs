@@ -1,0 +1,220 @@
+//! Openings, fee rates and closes, with peers that behave as other implementations do.
+
+use bitcoin::{Amount, FeeRate};
+use lightning::ln::msgs::UpdateFee;
+use picket_channel::*;
+use picket_onchain::Finding;
+
+use crate::fixture::*;
+use crate::take_over_and_reconnect;
+
+const CHANNEL_READY: u16 = 36;
+const CLOSING_SIGNED: u16 = 39;
+const COMMITMENT_SIGNED: u16 = 132;
+const REVOKE_AND_ACK: u16 = 133;
+const UPDATE_FEE: u16 = 134;
+const REESTABLISH: u16 = 136;
+
+/// The payer has its usual channel, and the receiver none.
+fn with_payer_alone() -> Fixture {
+    let mut node = Fixture::without_channels([Limits::uniform(), Limits::uniform()], |_| ());
+    node.open_as_usual(PAYER);
+    node
+}
+
+fn funded_by_node() -> Fixture {
+    let mut node = with_payer_alone();
+    node.open_by_node(RECEIVER);
+    node.settle();
+    node.confirm(RECEIVER, scid(RECEIVER));
+    node
+}
+
+fn estimate(node: &mut Fixture, sat_per_kwu: u64) {
+    let mut view = view(TIP, true);
+    view.feerates.normal = FeeRate::from_sat_per_kwu(sat_per_kwu);
+    node.turn(RECEIVER, |shard| shard.set_chain(view));
+}
+
+/// The rate of each `update_fee` that the receiver has read.
+fn feerates(node: &Fixture) -> Vec<u32> {
+    let rate = |body| read::<UpdateFee>(body).unwrap().feerate_per_kw;
+    node.heard(RECEIVER, UPDATE_FEE).into_iter().map(rate).collect()
+}
+
+fn is_agreed(channel: &Channel) -> bool {
+    matches!(channel.closure(), Some(Closure::Cooperative(_)))
+}
+
+/// The receiver holds an HTLC on a channel that is shutting down, and gives it this `outcome`. Its
+/// last revocation is lost for good: LND starts no link for a channel that it is closing.
+fn lose_last_revocation(node: &mut Fixture, outcome: Outcome) {
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(2));
+    node.settle();
+    node.as_peer(RECEIVER, Channel::shutdown);
+    node.settle();
+    node.as_peer(RECEIVER, |channel, _, effects| {
+        assert!(channel.settle(HtlcId(0), outcome, effects));
+    });
+    assert!(node.settle_losing(RECEIVER, &[REVOKE_AND_ACK, CLOSING_SIGNED]) > 0);
+    take_over_and_reconnect(node);
+    assert_eq!(node.settle_losing(RECEIVER, &[REVOKE_AND_ACK]), 1);
+}
+
+fn failed() -> Outcome {
+    Outcome::Failed(FailureCode::TemporaryNodeFailure.into())
+}
+
+#[test]
+fn a_close_finishes_although_the_peers_last_revocation_is_lost_for_good() {
+    let paid = Outcome::Fulfilled(Payment::new(2).preimage);
+    for start in [Fixture::new, funded_by_node] {
+        for outcome in [failed(), paid.clone()] {
+            let mut node = start();
+            lose_last_revocation(&mut node, outcome.clone());
+            node.wait(3);
+            assert!(is_agreed(node.channel(RECEIVER)) && node.is_connected(RECEIVER));
+            let theirs = node.peers[RECEIVER].channel.as_ref().unwrap();
+            assert_eq!(theirs.closure(), node.channel(RECEIVER).closure());
+
+            // The peer could still mine the commitment that has the HTLC.
+            assert_eq!(node.peers[PAYER].outcomes.len(), usize::from(outcome == paid));
+            let (key, decided) = (node.key(RECEIVER), Finding::HtlcResolved(HtlcId(0), failed()));
+            node.turn(RECEIVER, |shard| shard.handle_finding(key, decided));
+            node.settle();
+            assert_eq!(node.peers[PAYER].outcomes.len(), 1);
+            assert_eq!(node.peers[PAYER].outcomes[0] == paid, outcome == paid);
+        }
+    }
+}
+
+#[test]
+fn a_close_is_not_agreed_while_the_peer_has_yet_to_sign_for_what_it_owes() {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(2));
+    node.settle();
+    node.as_peer(PAYER, Channel::shutdown);
+    node.settle();
+    let mut unpaid = Fixture::new();
+    unpaid.as_peer(PAYER, Channel::shutdown);
+    while unpaid.coming_to(PAYER).is_empty() {
+        assert!(unpaid.step());
+    }
+    assert!(unpaid.step());
+    let proposal = unpaid.take_raw(PAYER);
+    assert!(
+        matches!(decode(&proposal), Ok(Message::ClosingSigned(it)) if node.channel(PAYER).id() == it.channel_id.into())
+    );
+
+    node.peers[RECEIVER].fulfil(0, Payment::new(2).preimage);
+    node.settle_losing(PAYER, &[REVOKE_AND_ACK, COMMITMENT_SIGNED]);
+    node.send_raw(PAYER, proposal);
+    node.settle();
+    assert!(!node.channel(PAYER).is_closed() && !node.is_connected(PAYER));
+}
+
+/// LND reestablishes such a channel only after our `channel_ready`.
+#[test]
+fn channel_ready_is_answered_on_a_new_channel_that_is_not_reestablished() {
+    for is_peer_first in [false, true] {
+        let mut node = with_payer_alone();
+        node.open_by_peer(RECEIVER, halved());
+        take_over_and_reconnect(&mut node);
+        assert_eq!(node.settle_losing(RECEIVER, &[REESTABLISH]), 1);
+        if is_peer_first {
+            node.as_peer(RECEIVER, |it, env, fx| it.funding_confirmed(env, scid(RECEIVER), fx));
+            node.settle();
+        }
+        node.confirm(RECEIVER, scid(RECEIVER));
+        assert!(node.channel(RECEIVER).is_ready() && node.is_connected(RECEIVER));
+        assert_eq!(node.heard(RECEIVER, CHANNEL_READY).len(), 1);
+    }
+}
+
+/// Core Lightning signs nothing once it has sent `shutdown` and no HTLC is left.
+#[test]
+fn a_close_is_proposed_although_our_fee_update_crossed_the_peers_shutdown() {
+    let mut node = funded_by_node();
+    node.hang_up(RECEIVER);
+    estimate(&mut node, 750);
+    node.as_peer(RECEIVER, Channel::shutdown);
+    node.connect(RECEIVER);
+    assert_eq!(node.settle_losing(RECEIVER, &[COMMITMENT_SIGNED]), 1);
+    assert_eq!(feerates(&node), [750]);
+    node.wait(9);
+    assert!(node.heard(RECEIVER, CLOSING_SIGNED).is_empty());
+    node.wait(1);
+    assert!(is_agreed(node.channel(RECEIVER)));
+}
+
+/// Core Lightning hangs up on a rate under its mempool's minimum, and it cannot be taken back.
+#[test]
+fn a_commitments_fee_rate_falls_only_once_the_estimate_has_stayed_low() {
+    let mut node = funded_by_node();
+    estimate(&mut node, 2_500);
+    node.wait(5);
+    estimate(&mut node, 1_000);
+    take_over_and_reconnect(&mut node);
+    estimate(&mut node, 1_000);
+    node.wait(12 * 3600 - 1);
+    assert_eq!(feerates(&node), [2_500]);
+    node.wait(2);
+    assert_eq!(feerates(&node), [2_500, 1_000]);
+
+    for rate in [2_500, 1_000] {
+        estimate(&mut node, rate);
+        node.wait(5);
+    }
+    assert_eq!(feerates(&node), [2_500, 1_000, 2_500]);
+}
+
+/// LDK hangs up every two minutes while its `channel_reestablish` has no answer.
+#[test]
+fn a_peer_that_missed_our_last_closing_signed_gets_it_again() {
+    let mut node = Fixture::new();
+    node.as_peer(RECEIVER, Channel::shutdown);
+    while !node.coming_to(RECEIVER).contains(&CLOSING_SIGNED) {
+        assert!(node.step());
+    }
+    take_over_and_reconnect(&mut node);
+    assert!(is_agreed(node.channel(RECEIVER)) && !node.coming_to(RECEIVER).contains(&REESTABLISH));
+    node.settle();
+    let theirs = node.peers[RECEIVER].channel.as_ref().unwrap();
+    assert_eq!(theirs.closure(), node.channel(RECEIVER).closure());
+}
+
+#[test]
+fn a_funder_that_starts_under_its_reserve_can_be_paid_dust() {
+    let mut node = with_payer_alone();
+    let push = (CAPACITY - CAPACITY / 100).into();
+    node.open_by_peer(RECEIVER, Proposal { push, ..halved() });
+    node.confirm(RECEIVER, scid(RECEIVER));
+    for (number, sat) in [(2, 5_000), (4, 300)] {
+        node.pay(Payment { amount: Amount::from_sat(sat).into(), ..Payment::new(number) });
+        node.settle();
+    }
+    assert_eq!(node.peers[RECEIVER].received, [Payment::new(4).preimage.hash()]);
+    assert_eq!(node.ledger().len(), 1);
+}
+
+/// LND, as funder, may at the same moment spend all but the fee of one more HTLC at twice the rate.
+/// That pays for eight of ours and one for each that it knows of, and it force-closes over more.
+#[test]
+fn a_burst_under_one_signature_stays_within_the_funders_fee_buffer() {
+    for (mut node, batches) in [(Fixture::new(), &[6, 18, 20][..]), (funded_by_node(), &[20])] {
+        node.peers[RECEIVER].holds = true;
+        node.hang_up(RECEIVER);
+        (0..20).for_each(|half| node.pay(Payment::new(2 * half)));
+        node.settle();
+        node.connect(RECEIVER);
+        let mut pending = Vec::new();
+        while node.step() {
+            pending.push(node.channel(RECEIVER).outgoing().len());
+        }
+        pending.retain(|count| *count > 0);
+        pending.dedup();
+        assert_eq!(pending, batches);
+    }
+}
