@@ -9,7 +9,7 @@ not yet offered was forwarded, or failed, as soon as one of its two peers agreed
 
 **Cause.** Routing never looked at doubt.
 
-**Fix.** `is_held_by_doubt`. An HTLC waits while its own channel is in doubt. One that the instance inherited also
+**Fix.** `is_held_by_doubt`. An HTLC waits while its own channel is in doubt. One that is [older than the doubt](surge-2.md) also
 waits while its outgoing channel is, because a later state of that channel may have offered it. That wait ends three
 blocks before the HTLC expires: after that it could not be collected, and would cost the incoming channel too.
 

@@ -1,6 +1,6 @@
 //! The stored form of a log record: a format version, then items that take effect together.
 
-use picket_channel::{ChannelKey, Event, Msat, NodeId, Source};
+use picket_channel::{ChannelKey, Event, HtlcId, Msat, NodeId, Source};
 use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,8 @@ const USUAL_BYTES: usize = 512;
 pub enum Item {
     /// A step of a channel's protocol.
     Channel(ChannelKey, Event),
-    /// The incoming side has logged the outcome that this outgoing channel kept for it.
+    /// The incoming side has logged the outcome that this outgoing channel kept for it. With
+    /// [`Source::OWN`] for a channel, see [`Item::older_than_doubt`].
     Acknowledged(ChannelKey, Source),
     /// A new channel, or a checkpoint of one.
     Link(Box<Link>),
@@ -56,6 +57,14 @@ pub enum Item {
     Bounds(ChannelKey, Bounds),
     /// For the node's own invoices and payments.
     Own(crate::own::Change),
+}
+
+impl Item {
+    /// Says that the channel's incoming HTLCs `below` this id came before the last doubt. 0.5.0 stops
+    /// at a new variant, and passes over this one, which names no real outgoing channel.
+    pub(crate) fn older_than_doubt(channel: ChannelKey, below: u64) -> Self {
+        Self::Acknowledged(Source::OWN, Source { channel, htlc: HtlcId(below) })
+    }
 }
 
 /// Why a committed record cannot be read.

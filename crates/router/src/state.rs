@@ -30,6 +30,10 @@ pub struct Link {
     /// Likewise from [`Item::Bounds`].
     #[serde(skip)]
     pub(crate) bounds: Bounds,
+    /// The incoming HTLCs below this were in the log at the last [`Item::Doubt`], so a lost state
+    /// may have forwarded them. [`Item::older_than_doubt`] follows an image that has any.
+    #[serde(skip)]
+    pub(crate) doubted_below: u64,
 }
 
 impl Link {
@@ -44,6 +48,7 @@ impl Link {
             in_doubt: false,
             burn: Msat::ZERO,
             bounds: Bounds::default(),
+            doubted_below: 0,
         }
     }
 
@@ -134,6 +139,9 @@ impl State {
             Item::Bounds(key, bounds) => self.change(key, |link| link.bounds = bounds),
             Item::Own(change) => self.own.apply(change),
             Item::Replays(image) => self.replays.merge(image),
+            Item::Acknowledged(Source::OWN, Source { channel, htlc }) => {
+                self.change(channel, |link| link.doubted_below = htlc.0);
+            }
             Item::Acknowledged(key, source) => {
                 self.change(key, |link| drop(link.outcomes.remove(&source)));
             }
@@ -146,7 +154,10 @@ impl State {
                 self.change(key, |link| link.peer_update = Some(update))
             }
             Item::Swept(key) => self.change(key, |link| link.swept = true),
-            Item::Doubt => self.links.values_mut().for_each(|link| link.in_doubt = true),
+            Item::Doubt => self.links.values_mut().for_each(|link| {
+                link.in_doubt = true;
+                link.doubted_below = link.channel.counters().incoming_htlcs;
+            }),
             Item::Vouched(key) => self.change(key, |link| link.in_doubt = false),
             Item::Removed(key) => drop(self.links.remove(&key)),
             Item::Peer(id, None) => drop(self.peers.remove(&id)),

@@ -45,6 +45,9 @@ impl Shard {
                 if link.bounds != Bounds::default() {
                     self.turn.record.push(&Item::Bounds(key, link.bounds));
                 }
+                if link.channel.incoming().any(|htlc| htlc.id.0 < link.doubted_below) {
+                    self.turn.record.push(&Item::older_than_doubt(key, link.doubted_below));
+                }
                 if link.burn > Msat::ZERO {
                     self.turn.record.push(&Item::Burn(key, link.burn));
                 }

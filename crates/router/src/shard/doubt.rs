@@ -33,14 +33,14 @@ impl Shard {
 
     /// Whether an incoming HTLC that has not been handed over must wait until a doubt is lifted.
     ///
-    /// One that this instance inherited also waits for its outgoing channel. A later state of that
+    /// One that is older than the doubt also waits for its outgoing channel. A later state of that
     /// channel may have offered it already, and failing it would then lose its amount.
     pub(super) fn is_held_by_doubt(&self, key: ChannelKey, id: HtlcId) -> bool {
         let Some(link) = self.state.link(key) else { return false };
         let Some(htlc) = link.channel.incoming_htlc(id) else { return false };
         let may_have_left = || {
             let Some(Route::Forward { scid, .. }) = htlc.route() else { return false };
-            self.deadlines.inherited_below.get(&key).is_some_and(|next| id < *next)
+            id.0 < link.doubted_below
                 && !is_expiring(htlc, self.chain.height)
                 && self.directory.find(*scid).is_some_and(|(_, key)| self.directory.is_doubted(key))
         };

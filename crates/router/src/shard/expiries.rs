@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use picket_channel::{
-    Channel, ChannelKey, FailureCode, Height, HtlcId, IncomingHtlc, Outcome, Route, Source,
+    Channel, ChannelKey, FailureCode, Height, IncomingHtlc, Outcome, Route, Source,
 };
 use picket_history::Reason;
 
@@ -25,8 +25,6 @@ pub(super) struct Deadlines {
     pub(super) busy: BTreeSet<ChannelKey>,
     /// Channels that must close for an HTLC's sake, and whose commitment may not be broadcast.
     pub(super) blocked: BTreeSet<ChannelKey>,
-    /// The id after each channel's last HTLC that an earlier instance accepted and did not offer.
-    pub(super) inherited_below: BTreeMap<ChannelKey, HtlcId>,
     /// HTLCs that are about to be failed, and since when.
     expiring: BTreeMap<Source, Duration>,
 }

@@ -26,7 +26,6 @@ impl Shard {
         }
         for source in accepted {
             if !forwarded.contains(&source) || sabotaged("forward_twice") {
-                self.deadlines.inherited_below.insert(source.channel, HtlcId(source.htlc.0 + 1));
                 self.route_when_safe(source.channel, source.htlc);
             }
         }

@@ -69,6 +69,44 @@ fn a_new_forward_towards_a_channel_in_doubt_has_the_usual_wait() {
 }
 
 #[test]
+fn a_forward_that_came_after_the_doubt_has_the_usual_wait_under_a_later_successor_too() {
+    for is_trimmed in [false, true] {
+        let mut node = with_a_forward_in_doubt();
+        node.connect(PAYER);
+        node.pay(Payment::new(4));
+        node.settle();
+        if is_trimmed {
+            crate::exposure::checkpoint(&mut node);
+        }
+        node.take_over();
+        node.connect(PAYER);
+        node.wait(200);
+        assert!(matches!(node.peers[PAYER].outcomes[..], [Outcome::Failed(_)]));
+        node.connect(RECEIVER);
+        node.wait(2);
+        assert_eq!(node.peers[PAYER].outcomes[1..], paid(), "the older one was held");
+    }
+}
+
+/// The node sends the payer nothing between its signature and the offer, so the payer agrees.
+#[test]
+fn a_forward_whose_last_revocation_the_disks_lack_may_have_been_offered_too() {
+    let mut node = Fixture::new();
+    node.pay(Payment::new(2));
+    while !node.channel(PAYER).awaits_revocation() {
+        assert!(node.step());
+    }
+    assert!(!node.channel(PAYER).incoming().next().unwrap().is_locked_in());
+    restart_in_doubt(&mut node);
+    node.connect(PAYER);
+    node.wait(200);
+    assert_eq!(node.peers[PAYER].outcomes, []);
+    node.connect(RECEIVER);
+    node.wait(2);
+    assert_eq!(node.peers[PAYER].outcomes, paid());
+}
+
+#[test]
 fn a_part_on_a_channel_in_doubt_counts_only_once_its_peer_agrees() {
     let (mut node, total) = (Fixture::new(), Msat(6_000_000));
     let invoice = node.invoice(Some(total));
