@@ -4,7 +4,7 @@ SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
 .PHONY: build deb demo test check interop protocol-tests simulate bench lint tools test-tools
-.PHONY: build-test-node build-test-lab build-test-sim build-ldk-peer
+.PHONY: build-test-node build-test-lab build-test-sim build-test-releases build-ldk-peer
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
@@ -29,13 +29,13 @@ deb: tools
 demo: build
 	$(BIN)/picket-lab demo --report $(TARGET)/reports/demo.json
 
-test: test-tools build-test-node build-test-lab build-test-sim
+test: test-tools build-test-node build-test-lab build-test-sim build-test-releases
 	python3 -m unittest discover lab/check
 	cargo nextest run $(NODE) --no-tests=pass
 	cargo nextest run $(LAB)
 	if [[ -x $(BIN)/picket-0.3.0 ]]; then \
-		cargo nextest run $(LAB) --run-ignored only -E 'binary(migration)'; \
-	else echo "NOT RUN: the migration of a running 0.3.0, which needs this repository's history"; fi
+		cargo nextest run $(LAB) --run-ignored only -E 'binary(migration) | test(/^rolling::/)'; \
+	else echo "NOT RUN: the upgrades of a running 0.3.0 and 0.5.0, which need this repository's history"; fi
 	$(if $(VECTORS),cargo nextest run $(LAB) --run-ignored only -E 'test(/^vectors::/) | binary(bolt8_vectors)')
 	cargo nextest run $(SIM) -E 'binary(sabotage) | test(/^sabotage::/)'
 	$(BIN)/picket-lab scale
@@ -48,7 +48,10 @@ build-test-node: tools
 	cargo test $(NODE) --no-run
 	cargo build $(NODE)
 	install -D $(TARGET)/node/release/picket $(BIN)/picket
-	scripts/build-0.3.0 $(TARGET)/node $(BIN)/picket-0.3.0
+
+build-test-releases: tools
+	scripts/build-release 8553eed $(TARGET)/releases $(BIN)/picket-0.3.0
+	scripts/build-release 6711597 $(TARGET)/releases $(BIN)/picket-0.5.0
 
 build-test-lab: tools
 	cargo test $(LAB) --no-run

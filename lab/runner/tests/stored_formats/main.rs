@@ -7,9 +7,11 @@ mod age;
 #[allow(dead_code, reason = "the tests of payments use the rest")]
 #[path = "../payments/client.rs"]
 mod client;
+mod life;
 mod make;
 mod migration;
 mod open;
+mod rolling;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
