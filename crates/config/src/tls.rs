@@ -14,8 +14,9 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+use crate::callers::PresentHosts;
 use crate::secrets::read_private;
-use crate::{Config, Secret};
+use crate::{Config, HostId, Secret};
 
 /// The cluster's authority, and this host's certificate and key.
 ///
@@ -28,7 +29,7 @@ pub struct Tls {
     pub certificate_pem: String,
     /// This host's private key.
     pub key_pem: Secret<String>,
-    /// Serves only the holders of a certificate from the authority.
+    /// Serves only those whom the authority has certified for an address in `cluster.hosts`.
     pub mutual_server: Arc<ServerConfig>,
     /// Trusts only the authority, and presents this host's certificate.
     pub mutual_client: Arc<ClientConfig>,
@@ -83,9 +84,10 @@ impl Config {
         clients
             .verify_client_cert(&own, &[], Calendar::now())
             .context("`files.certificate` was not issued by `files.ca_certificate`")?;
+        let addresses = HostId::ALL.map(|host| self.ip(host));
         let server = ServerConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
             .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(clients)
+            .with_client_cert_verifier(Arc::new(PresentHosts { certified: clients, addresses }))
             .with_single_cert(vec![own.clone()], key.clone_key())
             .context("`files.key` is not the key of `files.certificate`")?;
         let client = ClientConfig::builder_with_details(provider, Arc::new(Calendar))

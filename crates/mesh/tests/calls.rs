@@ -71,6 +71,16 @@ async fn each_side_turns_away_another_clusters_certificate() {
 }
 
 #[tokio::test]
+async fn a_machine_that_was_replaced_at_another_address_is_turned_away() {
+    let (_folder, [mut server, kept, retired]) = cluster(hosts());
+    server.cluster.hosts[2] = [192, 0, 2, 4].into();
+    let to = serve(&server);
+    let [kept, retired] = [kept, retired].map(|host| Client::new(&host.tls().unwrap()));
+    kept.post(to, "/echo", "", PATIENCE).await.unwrap();
+    assert!(matches!(retired.post(to, "/echo", "", PATIENCE).await, Err(Error::Unreachable(..))));
+}
+
+#[tokio::test]
 async fn silent_strangers_hold_few_descriptors_and_keep_no_host_out() {
     let (_folder, [server, known, newcomer]) = cluster(hosts());
     let to = serve(&server);

@@ -1,0 +1,18 @@
+# units 4: a machine that was replaced takes the lease when it boots
+
+Rank 2. Fixed.
+
+**Found** by an independent tester, a model.
+
+**Showed.** The old host 3 followed the log unseen, and won a takeover. No command then found an active.
+
+**Cause.** The store's client port and the two mesh ports served any certificate of the authority, and those never expire.
+
+**Fix.** The one TLS configuration of all four ports also requires the certificate to name an address in `cluster.hosts`. The
+runbook says to wipe the old machine.
+
+**Test.** `a_machine_that_was_replaced_at_another_address_is_turned_away`.
+
+**Cost.** A host at a new address becomes a standby only once another host's file has that address.
+
+**Left.** A machine that was replaced at the same address cannot be told from its successor.
