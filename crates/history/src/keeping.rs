@@ -48,8 +48,8 @@ impl Holding {
 /// What this process has found out about its disk.
 #[derive(Default)]
 pub(crate) struct Kept {
-    /// The hash of each segment that it has written or checked, by number.
-    sound: BTreeMap<u64, [u8; 32]>,
+    /// The hash and the size of each segment that it has written or checked, by number.
+    sound: BTreeMap<u64, ([u8; 32], usize)>,
     /// Those of the log's segments that it has written and synced itself.
     written: Vec<Tip>,
     held: Tip,
@@ -138,15 +138,18 @@ impl Archive {
         reads_all: bool,
     ) -> Result<(), Error> {
         let Tip { number, hash } = summary.tip;
-        let was_sound = self.kept.lock().sound.get(&number) == Some(&hash);
+        let was_sound = self.kept.lock().sound.get(&number) == Some(&(hash, summary.bytes));
         if number > history.saved_segments()
             || was_sound && !reads_all && self.disk.has(number, summary.bytes)
         {
             return Ok(());
         }
+        if was_sound && !self.disk.has(number, summary.bytes) {
+            self.forget_all_that_are_gone();
+        }
         let found = found.map_or_else(|| self.find(number, Some(summary.tip), history), Ok);
         if found.as_ref().is_ok_and(|found| found.is_on_disk) {
-            self.kept.lock().sound.insert(number, hash);
+            self.kept.lock().sound.insert(number, (hash, summary.bytes));
             return Ok(());
         }
         self.kept.lock().sound.remove(&number);
@@ -157,10 +160,23 @@ impl Archive {
         Ok(())
     }
 
+    /// One file seldom goes alone, and none may count as held while the others are being fetched.
+    fn forget_all_that_are_gone(&self) {
+        let sound = self.kept.lock().sound.clone();
+        for (number, (_, bytes)) in sound {
+            if !self.disk.has(number, bytes) {
+                self.kept.lock().sound.remove(&number);
+            }
+        }
+    }
+
     fn write(&self, segment: &Segment) -> Result<(), Error> {
         let failed = |source| Error::Disk { path: self.disk.folder.clone(), source };
         self.disk.write(segment).map_err(failed)?;
-        self.kept.lock().sound.insert(segment.tip().number, segment.tip().hash);
+        self.kept
+            .lock()
+            .sound
+            .insert(segment.tip().number, (segment.tip().hash, segment.bytes().len()));
         Ok(())
     }
 }

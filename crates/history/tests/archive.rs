@@ -326,6 +326,17 @@ fn a_host_is_complete_only_while_its_own_disk_has_every_segment() {
 }
 
 #[test]
+fn every_segment_that_is_gone_counts_as_missing_before_any_is_fetched() {
+    let root = TempDir::new().unwrap();
+    let (history, archive) = (saved(&root), archive(&root, 0));
+    archive.mend(&history).unwrap();
+    (0..3).for_each(|host| fs::remove_dir_all(folder(&root, host)).unwrap());
+    fs::write(folder(&root, 2), b"not a folder").unwrap();
+    assert!(matches!(archive.mend(&history), Err(Error::Unavailable(3))));
+    assert_eq!(archive.holding(&history).missing, 3);
+}
+
+#[test]
 fn a_lost_segment_costs_only_what_needs_it() {
     let root = TempDir::new().unwrap();
     let history = grown(saved(&root), 60_000..120_000);

@@ -2,9 +2,7 @@
 
 use std::{fs, io};
 
-use picket_history::{
-    Archive, Booking, Change, Entry, Error, Forward, History, Kind, Line, OtherHosts,
-};
+use picket_history::{Archive, Booking, Change, Entry, Forward, History, Kind, Line, OtherHosts};
 use tempfile::TempDir;
 
 /// Two hosts that answer every request with this error.
@@ -39,17 +37,6 @@ fn saved(archive: &Archive) -> History {
     archive.save(&history).unwrap();
     assert_eq!(archive.held().number, 3);
     changed(history, [Change::Saved(3)])
-}
-
-#[test]
-#[should_panic(expected = "known bug disks 3")]
-fn every_segment_that_is_gone_counts_as_missing_before_any_is_fetched() {
-    let (folder, archive) = archive(io::ErrorKind::TimedOut);
-    let history = saved(&archive);
-    archive.mend(&history).unwrap();
-    fs::remove_dir_all(folder.path()).unwrap();
-    assert!(matches!(archive.mend(&history), Err(Error::Unavailable(_))));
-    assert_eq!(archive.holding(&history).missing, 3, "known bug disks 3");
 }
 
 #[test]
