@@ -10,6 +10,7 @@ Rank 2. Fixed.
 
 **Fix.** The command makes the same check before it gives the order.
 
-**Test.** The tester's script, which needs 0.5.0, is right. The project has no test of its own for this.
+**Test.** The tester's script, which needs 0.5.0, is right. `the_command_looks_for_the_missing_host_on_behalf_of_a_member_of_0_5_0`
+uses a scripted member that obeys every order.
 
 **Cost.** An order takes 0.5 s more.

@@ -11,6 +11,7 @@ Rank 3. Fixed.
 **Fix.** The command asks the member for its report, and says "empty" only if it has loaded and holds nothing. The log's files are
 now opened by the store's own code, which keeps the error.
 
-**Test.** The script for `head` is right. There is no test in the project, and the lack of inodes was not run.
+**Test.** The script for `head` is right. The tests are `head_does_not_call_a_disk_empty_that_is_still_being_read` and
+`a_lack_of_inodes_is_named`.
 
 **Cost.** None.

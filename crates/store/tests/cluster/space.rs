@@ -56,6 +56,20 @@ async fn a_disk_that_is_too_small_for_the_store_is_named_and_the_others_go_on() 
     cluster.write(ALL[1], "new").await;
 }
 
+#[tokio::test]
+async fn a_lack_of_inodes_is_named() {
+    let mut cluster = Cluster::new();
+    let script = r#"mount -t tmpfs -o size=400m,nr_inodes=64 none "$1" && "$0" store init &&
+        mkdir -p "$1/store/raft/log" && ! seq -f "$1/%g" 64 | xargs touch && exec "$0" store"#;
+    let data = cluster.config(ALL[0]).data_dir.clone();
+    fs::create_dir_all(&data).unwrap();
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).args([&picket(), &data]);
+    cluster.start_by(ALL[0], &mut command);
+    let report = cluster.until(ALL[0], "the failure", |it| it.problem.is_some()).await.to_string();
+    assert!(report.contains("No space left") || report.contains("disk is full"), "{report}");
+}
+
 /// All three fill at once, as equal disks with equal contents do.
 #[tokio::test]
 async fn full_disks_are_named_and_lose_nothing() {

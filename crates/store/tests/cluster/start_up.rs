@@ -120,3 +120,29 @@ async fn a_host_moves_to_a_new_address() {
     cluster.start(moved);
     cluster.all_hold("new").await;
 }
+
+/// The member is scripted, because a real one reads a test's disk in no time.
+#[tokio::test(flavor = "multi_thread")]
+async fn head_does_not_call_a_disk_empty_that_is_still_being_read() {
+    use picket_config::Service;
+    use picket_kv::{Ask, CLIENT_PROTOCOL, Reply, Response, link};
+
+    let cluster = Cluster::new();
+    let config = cluster.config(ALL[0]);
+    let tls = config.tls().unwrap();
+    let loading = picket_store::Report { is_loading: true, ..Default::default() };
+    let report = axum::routing::get(async move || axum::Json(loading));
+    let routes = axum::Router::new().route("/v2/report", report);
+    tokio::spawn(picket_mesh::serve(config.listen(Service::StoreMesh), &tls, routes).unwrap());
+    let port = tokio::net::TcpListener::bind(config.listen(Service::StoreClient)).await.unwrap();
+    tokio::spawn(async move {
+        let (tcp, _) = port.accept().await.unwrap();
+        let (mut reader, mut writer) =
+            link::accept(tcp, tls.mutual_server, CLIENT_PROTOCOL).await.unwrap();
+        while let Ok(Ask { id, .. }) = reader.receive().await {
+            writer.send(&Reply { id, response: Response::Failed }).await.unwrap();
+        }
+    });
+    let (Ok(text) | Err(text)) = cluster.command(ALL[0], "head");
+    assert!(text.contains("still reading its disk") && !text.contains("empty"), "{text}");
+}
