@@ -1,10 +1,13 @@
 //! A planned handover finishes the calls in progress, and later ones go to the successor.
 
+use std::net::TcpStream;
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use picket_api::model::Stage;
-use picket_config::HostId;
+use picket_api::proto::picket::HandoverRequest;
+use picket_api::proto::picket::operator_client::OperatorClient;
+use picket_config::{HostId, Service};
 use picket_log::Cause;
 
 use crate::fixture::*;
@@ -26,12 +29,19 @@ fn withdrawal(cluster: &Cluster, host: u8) -> String {
 
 /// Runs `line`, whose first call takes host 1 so long, across a handover after which host 1 exits.
 fn across_a_handover(cluster: &Cluster, line: &str, takes: Duration) -> Result<String, String> {
+    let mut operator = OperatorClient::new(cluster.connect(2, cluster.admin_token()));
     cluster.world.lock().stuck = Some(OLD);
     scope(|scope| {
         let calling = scope.spawn(|| cluster.picket(line));
         wait_until(cluster, |world| !world.calls.is_empty());
-        scope.spawn(|| cluster.picket("handover --to 3 --host 3").unwrap());
         let started = Instant::now();
+        let request = HandoverRequest { epoch: 1, to: Some("host-3".into()) };
+        cluster.wait(operator.handover(request)).unwrap();
+        // The call must still be in progress when the port closes.
+        while TcpStream::connect(cluster.configs[0].listen(Service::Api)).is_ok() {
+            assert!(started.elapsed() < Duration::from_secs(10), "the port stays open");
+            sleep(Duration::from_millis(1));
+        }
         wait_until(cluster, |world| world.takeovers.len() > 1 || started.elapsed() >= takes);
         if cluster.world.lock().takeovers.len() == 1 {
             cluster.world.lock().stuck = None;
