@@ -8,11 +8,11 @@ Rank 2. Partly fixed.
 
 **Cause.** The migration asked for 64 MB, and the node for the quota or a twentieth of the disk.
 
-**Fix.** The migration uses the node's own threshold. A rolling upgrade from 0.4.0 still checks nothing: the operator
-restarts each host, and refusing to start there would take hosts away. Payments resume once space is freed.
+**Fix.** The migration uses the node's own threshold. In a rolling upgrade, `/health/standby` stays shut on a host whose disk is
+short, and `picket status` says so, which stops the upgrade at its first host. Refusing to start would take hosts away.
 
 **Test.** `a_migration_needs_the_room_without_which_the_node_would_not_forward` checks the sum only, and was not run
-without the fix. The tester's case of the migration is now right. The case `--from-0.4.0` is still wrong, and has no
-test in the project.
+without the fix. The tester's case of the migration is now right. The gate's test is
+`the_gate_for_the_next_host_needs_a_whole_member_and_room_on_the_disk`.
 
 **Cost.** A migration needs more free space.

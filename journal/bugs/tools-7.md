@@ -1,11 +1,16 @@
 # tools 7: an edit to `[fees]` or `[channels]` is not named until a restart
 
-Rank 3. Open.
+Rank 3. Fixed.
 
 **Found** by an independent tester, a model.
 
 **Showed.** `picket status` said nothing of the edit, though the manual says that it does.
 
-**Cause.** `duties/shared.rs` compares with the configuration that was loaded at the start.
+**Cause.** It is one of the four of books 12: the comparison used the file as loaded at the start. After that fix, an edit that
+made the file unloadable was still passed over.
 
-**No fix has been tried.** It could load the file again.
+**Fix.** The file is loaded each second, and one that no longer loads is a warning.
+
+**Test.** `an_edit_is_named_with_no_restart_and_a_host_on_another_network_is_refused`.
+
+**Cost.** None.

@@ -80,13 +80,14 @@ impl Instance {
         let verdict = self.verdict();
         let (reason, (activity, remark)) = (verdict.reason(), self.activity(&verdict).await);
         let Verdict { status, health, .. } = verdict;
+        let remarks = health.history.remarks().chain(health.disk.clone());
         Host {
             role: role_name(status.role).to_owned(),
             epoch: status.head.as_ref().map_or(0, |head| head.epoch.0),
             lag_batches: status.lag_batches,
             quorum: status.quorum,
             reason: reason.unwrap_or_default() + &own_mark(&status, self.config.host),
-            warnings: health.history.remarks().chain(health.warnings).chain(remark).collect(),
+            warnings: remarks.chain(health.warnings).chain(remark).collect(),
             eligible: status.eligible,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             activity,

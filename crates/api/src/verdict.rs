@@ -2,6 +2,7 @@
 //! page each show it, and none judges for itself.
 
 use picket_log::{Role, Status};
+use picket_store::Report;
 
 use crate::Health;
 
@@ -31,6 +32,15 @@ impl Verdict {
         (self.may_send() || self.is_standing_by())
             && self.reason().is_none()
             && self.health.history.is_complete()
+    }
+
+    /// Why this host could not make up for the loss of another, whatever its instance can do.
+    pub fn shortfall(&self, member: Option<&Report>) -> Option<String> {
+        match member {
+            None => Some("its store member does not answer".into()),
+            Some(member) if !member.is_healthy() => Some(format!("its store member is {member}")),
+            Some(_) => self.health.disk.clone(),
+        }
     }
 
     /// Whether its counts and alerts are the node's. A short wait for the store changes nothing.

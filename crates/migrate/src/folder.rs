@@ -89,15 +89,14 @@ impl Folder<'_> {
     }
 
     pub fn check_room(&self, copy_bytes: u64) -> Result<()> {
-        let space = rustix::fs::statvfs(&self.0.data_dir)?;
-        let disk_bytes = space.f_blocks.saturating_mul(space.f_frsize);
-        let needed = needed_bytes(copy_bytes, disk_bytes, self.0.store.quota_mb << 20);
+        let space = picket_store::DiskSpace::under(&self.0.store_dir())?;
+        let needed = needed_bytes(copy_bytes, space.total_bytes, self.0.store.quota_mb << 20);
         // A file system that does not count its space reports none at all.
         ensure!(
-            space.f_blocks == 0 || space.f_bavail.saturating_mul(space.f_frsize) >= needed,
+            space.total_bytes == 0 || space.free_bytes >= needed,
             "the new store needs {} MB free in {}",
             needed >> 20,
-            self.0.data_dir.display()
+            self.0.store_dir().display()
         );
         Ok(())
     }

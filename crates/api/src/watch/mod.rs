@@ -23,7 +23,10 @@ type Shared = State<Arc<Instance>>;
 pub fn routes(instance: Arc<Instance>) -> Router {
     let file = |kind, text: &'static str| get(async move || typed(kind, text));
     let check = |passes: fn(&Verdict) -> bool| {
-        get(async move |State(instance): Shared| health(&instance.verdict(), passes))
+        get(async move |State(instance): Shared| {
+            let verdict = instance.verdict();
+            health(&verdict, passes(&verdict), None)
+        })
     };
     Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("page.html")))
@@ -37,13 +40,22 @@ pub fn routes(instance: Arc<Instance>) -> Router {
         .route("/health/live", check(|_| true))
         .route("/health/ready", check(Verdict::is_ready))
         .route("/health/active", check(Verdict::may_send))
-        .route("/health/standby", check(|it| it.is_standing_by() && it.is_ready()))
+        .route("/health/standby", get(standby))
         .with_state(instance)
 }
 
-fn health(verdict: &Verdict, passes: fn(&Verdict) -> bool) -> Response {
-    let code = if passes(verdict) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    let reason = verdict.reason().or_else(|| verdict.health.history.remarks().next());
+/// The runbooks wait for this before they take another host away.
+async fn standby(State(instance): Shared) -> Response {
+    let member = instance.own_store().await;
+    let verdict = instance.verdict();
+    let shortfall = verdict.shortfall(member.as_ref());
+    let passes = verdict.is_standing_by() && verdict.is_ready() && shortfall.is_none();
+    health(&verdict, passes, shortfall)
+}
+
+fn health(verdict: &Verdict, passes: bool, remark: Option<String>) -> Response {
+    let code = if passes { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    let reason = verdict.reason().or_else(|| verdict.health.history.remarks().next()).or(remark);
     (code, Json(serde_json::json!({ "role": role_name(verdict.status.role), "reason": reason })))
         .into_response()
 }

@@ -163,6 +163,20 @@ impl Cluster {
         }
     }
 
+    /// Gives a host an instance that reaches neither of the others. Commands still reach all three.
+    pub fn cut_off(&self, host: usize) {
+        self.stop_api(host);
+        let mut config = self.configs[host].clone();
+        for other in config.host.others() {
+            let IpAddr::V4(ip) = config.ip(other) else { unreachable!("the hosts have IPv4") };
+            config.cluster.hosts[other.index()] =
+                std::net::Ipv4Addr::from(u32::from(ip) + 10).into();
+        }
+        let (scripted, tls) = (Scripted(config.host, self.world.clone()), config.tls().unwrap());
+        self.apis.lock()[host] =
+            Api::start(&config, scripted, picket_mesh::Client::new(&tls)).unwrap().into();
+    }
+
     pub fn stop_api(&self, host: usize) {
         self.apis.lock()[host] = None;
     }

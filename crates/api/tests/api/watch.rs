@@ -1,12 +1,15 @@
 //! Health, metrics, alert rules and the page.
 
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use picket_api::model::Stage;
 use picket_api::shared::Outage;
-use picket_config::HostId;
+use picket_config::{HostId, Service};
 use picket_log::{Cause, Offline};
+use picket_store::Report;
 use picket_testbed::isolated;
 
 use crate::fixture::*;
@@ -32,9 +35,46 @@ fn browse(url: &str, expected: &str) -> String {
     panic!("the page never showed {expected:?}: {page}");
 }
 
+/// Starts a store member on host 2 that gives this report, at first that of a whole one.
+fn start_member(cluster: &Cluster) -> Arc<Mutex<Report>> {
+    let whole = serde_json::json!({ "status": {
+        "id": 2, "version": "", "phase": "whole", "term": 1, "leader": 1, "revision": 1,
+        "is_lagging": false, "size_bytes": 0, "quota_bytes": 1, "is_full": false, "sync_ms": 0,
+        "hears": [1, 3], "vouches_for": [], "differs_from": [],
+    }});
+    let report = Arc::new(Mutex::new(serde_json::from_value::<Report>(whole).unwrap()));
+    let (given, config) = (report.clone(), &cluster.configs[1]);
+    let give = axum::routing::get(async move || axum::Json(given.lock().clone()));
+    let (routes, tls) = (axum::Router::new().route("/v2/report", give), config.tls().unwrap());
+    let _entered = cluster.runtime.enter();
+    tokio::spawn(picket_mesh::serve(config.listen(Service::StoreMesh), &tls, routes).unwrap());
+    report
+}
+
+/// On a busy machine the member may miss its deadline.
+fn await_standby_check(cluster: &Cluster, code: u16, text: &str) {
+    let is_it = |answer: (u16, String)| answer.0 == code && answer.1.contains(text);
+    assert!((0..30).any(|_| is_it(cluster.get(1, "/health/standby"))), "never {code} {text}");
+}
+
+#[test]
+fn the_gate_for_the_next_host_needs_a_whole_member_and_room_on_the_disk() {
+    let cluster = Cluster::start(&[]);
+    await_standby_check(&cluster, 503, "its store member does not answer");
+    let report = start_member(&cluster);
+    await_standby_check(&cluster, 200, "standby");
+    cluster.world.lock().health.disk = Some("it is short of disk space".into());
+    await_standby_check(&cluster, 503, "short of disk space");
+    cluster.world.lock().health.disk = None;
+    report.lock().status.as_mut().unwrap().is_lagging = true;
+    await_standby_check(&cluster, 503, "its store member is voting, behind");
+}
+
 #[test]
 fn health_is_told_by_status_code() {
     let cluster = Cluster::start(&[]);
+    start_member(&cluster);
+    await_standby_check(&cluster, 200, "standby");
     let codes = |host| {
         ["live", "ready", "active", "standby"]
             .map(|name| cluster.get(host, &format!("/health/{name}")).0)
@@ -82,6 +122,26 @@ fn a_node_that_has_never_answered_is_not_said_to_have_no_alerts() {
 }
 
 #[test]
+fn status_on_a_cut_off_host_finds_the_active_behind_other_callers() {
+    let cluster = Cluster::start(&[]);
+    cluster.cut_off(1);
+    // A store member that never answers makes each survey take as long as one may.
+    let _silent =
+        std::net::TcpListener::bind(cluster.configs[0].listen(Service::StoreMesh)).unwrap();
+    let finds_active = |_| {
+        std::thread::scope(|scope| {
+            for line in ["status --host 1", "status --host 3"] {
+                scope.spawn(|| cluster.picket(line));
+            }
+            std::thread::sleep(Duration::from_millis(100));
+            cluster.picket("status").is_ok()
+        })
+    };
+    // On a busy machine a host may miss its own deadline.
+    assert!((0..5).any(finds_active));
+}
+
+#[test]
 fn no_epoch_is_exported_before_one_is_known() {
     let cluster = Cluster::start(&[]);
     assert!(cluster.get(1, "/metrics").1.contains("picket_epoch 1"));
@@ -92,6 +152,7 @@ fn no_epoch_is_exported_before_one_is_known() {
 #[test]
 fn a_host_that_lacks_history_shuts_the_gates_and_says_so() {
     let cluster = Cluster::start(&[]);
+    start_member(&cluster);
     cluster.world.lock().health.history.missing = 7;
     for path in ["/health/ready", "/health/standby"] {
         let (code, text) = cluster.get(1, path);

@@ -42,6 +42,7 @@ impl picket_api::Member for Member {
         picket_api::Health {
             trouble: stalled.or_else(|| self.health.trouble()),
             warnings: unsaved.chain(self.shared.warnings()).collect(),
+            disk: self.health.disks.own_remark(),
             history: self.history.holding(),
             lost_log_lines: crate::logging::lost_lines(),
         }

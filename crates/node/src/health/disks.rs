@@ -93,6 +93,15 @@ impl Disks {
         all[1].space
     }
 
+    /// What is wrong with this host's own, or not yet known to be right.
+    pub fn own_remark(&self) -> Option<String> {
+        match self.0.lock()[Self::OWN] {
+            Disk { heard: None, .. } => Some("it has yet to measure its disk".into()),
+            Disk { space: Space::Ample, .. } => None,
+            _ => Some("it is short of disk space: see \"A full store\" in the runbooks".into()),
+        }
+    }
+
     pub fn short_hosts(&self) -> usize {
         self.0.lock().iter().filter(|disk| disk.space != Space::Ample).count()
     }
@@ -112,6 +121,16 @@ mod tests {
         (0..2).for_each(|other| disks.note(other, Some(Space::Scarce)));
         disks.note(1, None);
         assert_eq!(disks.of_quorum(), Space::Scarce);
+    }
+
+    #[test]
+    fn a_host_knows_its_disk_to_be_ample_only_once_it_has_measured_it() {
+        let disks = Disks::default();
+        let has_remark = [None, Some(Space::Ample), Some(Space::Scarce)].map(|space| {
+            disks.note(Disks::OWN, space);
+            disks.own_remark().is_some()
+        });
+        assert_eq!(has_remark, [true, false, true]);
     }
 
     #[test]

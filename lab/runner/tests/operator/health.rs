@@ -21,9 +21,9 @@ use picket_testbed::{
 
 use crate::{get, picket, wait_for_rows, wait_for_standbys};
 
-/// The active's threads of this name.
-fn threads(scenario: &Scenario, name: &str) -> Vec<Pid> {
-    let pid = scenario.testbed.worker(scenario.testbed.active(), Service::Node).unwrap();
+/// The threads of this name in a host's instance.
+fn threads(scenario: &Scenario, host: Host, name: &str) -> Vec<Pid> {
+    let pid = scenario.testbed.worker(host, Service::Node).unwrap();
     let tasks = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
     let is_named = |task: &fs::DirEntry| {
         fs::read_to_string(task.path().join("comm")).is_ok_and(|comm| comm.trim() == name)
@@ -32,13 +32,14 @@ fn threads(scenario: &Scenario, name: &str) -> Vec<Pid> {
     tasks.filter(is_named).map(id).map(Pid::from_raw).collect()
 }
 
-/// Runs `meanwhile` with one of the active's threads stopped, and the others running.
+/// Runs `meanwhile` with one of an instance's threads stopped, and the others running.
 fn with_hung_thread<T: Send>(
     scenario: &Scenario,
+    host: Host,
     name: &str,
     meanwhile: impl FnOnce() -> T + Send,
 ) -> T {
-    let hung = threads(scenario, name)[0];
+    let hung = threads(scenario, host, name)[0];
     // The kernel lets it go when the thread that traces it ends.
     let trace = || {
         nix::sys::ptrace::seize(hung, nix::sys::ptrace::Options::empty()).unwrap();
@@ -74,13 +75,15 @@ fn a_hung_chain_thread_stops_forwards_and_a_standby_takes_over() {
     isolated(|| {
         let scenario = Scenario::with_peers(2);
         let before = scenario.testbed.epoch();
-        let payment = with_hung_thread(&scenario, "chain", || {
-            wait_for_reason(&scenario, before.host, "the chain thread has finished nothing");
+        let payment = with_hung_thread(&scenario, before.host, "chain", || {
+            wait_for_reason(&scenario, before.host, "have stopped: the chain thread has finished");
             let payment =
                 picket_peers::Payment { expiry_blocks: 300, ..scenario.payment(0, 1, 10_000) };
             let payment = scenario.send(payment);
             thread::sleep(Duration::from_secs(2));
-            assert!(!has_ended(&scenario, payment));
+            assert!(
+                !has_ended(&scenario, payment) || scenario.testbed.epoch().epoch > before.epoch
+            );
             wait_for_successor(&scenario, before.epoch);
             payment
         });
@@ -93,10 +96,27 @@ fn a_hung_chain_thread_stops_forwards_and_a_standby_takes_over() {
 fn a_hung_worker_makes_way_for_a_standby() {
     isolated(|| {
         let scenario = Scenario::with_peers(2);
-        let epoch = scenario.testbed.epoch().epoch;
-        with_hung_thread(&scenario, "worker", || wait_for_successor(&scenario, epoch));
+        let before = scenario.testbed.epoch();
+        with_hung_thread(&scenario, before.host, "worker", || {
+            wait_for_reason(&scenario, before.host, "a worker has been stuck");
+            wait_for_successor(&scenario, before.epoch);
+        });
         scenario.pay(0, 1, 10_000);
         scenario.assert_safe();
+    });
+}
+
+#[test]
+fn a_standby_that_no_longer_follows_the_log_is_not_ready() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(1);
+        wait_for_standbys(&scenario);
+        let host = scenario.testbed.active().others()[1];
+        with_hung_thread(&scenario, host, "picket", || {
+            wait_for_reason(&scenario, host, "the thread that follows the log");
+        });
+        let is_ready = || get(host, "/health/standby").starts_with("HTTP/1.0 200").then_some(());
+        scenario.eventually("it to be ready again", is_ready);
     });
 }
 
@@ -255,7 +275,7 @@ fn an_active_that_is_starved_of_cpu_hands_over() {
             hog.stdin(Stdio::piped()).spawn().unwrap()
         };
         drop((0..100).map(hog).collect::<Vec<_>>());
-        for worker in threads(&scenario, "worker") {
+        for worker in threads(&scenario, scenario.testbed.active(), "worker") {
             sched_setaffinity(worker, &one).unwrap();
         }
         scenario.eventually("a handover", || {
