@@ -26,6 +26,7 @@
 //! | The holder's deadline, and a standby's wait | `protocol/lease.rs`, `protocol/silence.rs` |
 //! | A stall is not a takeover | `protocol/probes.rs` |
 //! | The timings follow from the lease | `timings.rs` |
+//! | A starved thread does not cost the lease | `priority.rs` |
 //! | A store that forgot is refused | `protocol/marks.rs` |
 //! | Nothing leaves before its commit | `gate/held.rs` |
 //! | A superseded instance is silent | `gate/keeper.rs`, `gate/kernel.rs`, `gate/sockets.rs` |
@@ -36,6 +37,7 @@ mod gate;
 mod ids;
 mod log;
 mod options;
+pub mod priority;
 pub mod protocol;
 mod runtime;
 mod status;

@@ -4,9 +4,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
-
 use crate::format::head::is_host_name;
+use crate::priority::Mutex;
 use crate::protocol::queue::{Leave, Queue};
 use crate::{Callback, Cause, Ended, Epoch, Gate, Position, Release, Takeover};
 
@@ -29,7 +28,7 @@ struct Shared {
     ended: OnceLock<Ended>,
 }
 
-/// What workers ask at every turn. One that is preempted with the queue's lock holds up the lease.
+/// What workers ask at every turn. They need not take the queue's lock for it.
 #[derive(Default)]
 struct Gauges {
     congested: AtomicBool,

@@ -182,3 +182,54 @@ fn with_no_timer_that_process_sends_after_its_lease() {
     drop(peer);
     assert!(child.wait().unwrap().success());
 }
+
+/// Keeps `held` while a thread like the lease's runs `waiter`, and until it has that priority itself.
+fn assert_lends_priority<T>(held: T, waiter: impl FnOnce() + Send) {
+    if !thread::spawn(|| priority::raise().is_ok()).join().unwrap() {
+        return eprintln!("NOT RUN: real-time priority is refused");
+    }
+    let is_real_time = || {
+        let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        stat.rsplit(')').next().unwrap().split_whitespace().nth(15).unwrap().starts_with('-')
+    };
+    thread::scope(|scope| {
+        let _held = held;
+        assert!(!is_real_time());
+        scope.spawn(|| priority::raise().map(|()| waiter()).unwrap());
+        let mut looks = (0..30_000).inspect(|_| thread::sleep(Duration::from_millis(1)));
+        assert!(looks.any(|_| is_real_time()), "it is waited for at its own priority");
+    });
+    assert!(!is_real_time());
+}
+
+#[test]
+fn a_sender_that_parking_waits_for_runs_ahead_of_other_work() {
+    let (gate, mut keeper) = Gate::detached();
+    assert_lends_priority(gate.enter().unwrap(), || keeper.park());
+}
+
+#[test]
+fn the_owner_of_a_lock_that_the_lease_needs_runs_ahead_of_other_work() {
+    let lock = priority::Mutex::new(());
+    assert_lends_priority(lock.lock(), || drop(lock.lock()));
+}
+
+#[test]
+fn that_lock_admits_one_thread_at_a_time_whatever_their_priorities() {
+    let count = priority::Mutex::new(0);
+    thread::scope(|scope| {
+        for index in 0..6 {
+            let count = &count;
+            scope.spawn(move || {
+                _ = (index == 0).then(priority::raise);
+                for _ in 0..100 {
+                    let mut count = count.try_lock().unwrap_or_else(|| count.lock());
+                    let before = *count;
+                    thread::sleep(Duration::from_micros(20));
+                    *count = before + 1;
+                }
+            });
+        }
+    });
+    assert_eq!(*count.lock(), 600);
+}

@@ -20,6 +20,10 @@ const LARGE_ANSWER: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Hosts {
     others: [Host; 2],
+    /// With connections of their own: a call that times out takes its connection with it.
+    patient: [Host; 2],
+    /// Likewise, so that the lease's thread shares no lock with other callers, and carries no call of theirs.
+    for_log: [Host; 2],
     runtime: Handle,
 }
 
@@ -30,14 +34,28 @@ struct Host {
 }
 
 impl Hosts {
-    pub fn new(config: &Config, client: &Client, runtime: Handle) -> Self {
-        let host =
-            |id| Host { client: client.clone(), address: config.address(id, Service::NodeMesh) };
-        Self { others: config.host.others().map(host), runtime }
+    pub fn new(config: &Config, client: &Client, runtime: Handle) -> anyhow::Result<Self> {
+        let hosts = |client: &Client| {
+            let address = |id| config.address(id, Service::NodeMesh);
+            config.host.others().map(|id| Host { client: client.clone(), address: address(id) })
+        };
+        let tls = config.tls()?;
+        let [patient, for_log] = [(); 2].map(|()| hosts(&Client::new(&tls)));
+        Ok(Self { others: hosts(client), patient, for_log, runtime })
     }
 
     pub fn for_log(&self) -> Vec<Arc<dyn picket_log::OtherHost>> {
-        self.others.iter().map(|host| Arc::new(host.clone()) as _).collect()
+        self.for_log.iter().map(|host| Arc::new(host.clone()) as _).collect()
+    }
+
+    /// As [`ask`](Self::ask), but it is answered over a slow link too.
+    pub async fn ask_patiently<T: DeserializeOwned>(
+        &self,
+        other: usize,
+        path: &str,
+    ) -> Result<T, Error> {
+        let Host { client, address } = &self.patient[other];
+        client.get_json(*address, path, LARGE_ANSWER).await
     }
 
     /// What the first or the second of them answers, if it does.

@@ -59,7 +59,7 @@ fn live(args: Args) -> Result<()> {
     let channel_list = picket_recovery::Keeper::start(&folder, &config.cluster.id)?;
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let mesh = picket_mesh::Client::new(&config.tls()?);
-    let hosts = Hosts::new(&config, &mesh, runtime.handle().clone());
+    let hosts = Hosts::new(&config, &mesh, runtime.handle().clone())?;
     let standing = Standing::prepare(&config)?;
     let (health, shared) = (Arc::<Health>::default(), Arc::new(shared::Keeper::new(&config)?));
     runtime.spawn_blocking(picket_channel::curve::prepare);

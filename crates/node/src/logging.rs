@@ -10,6 +10,7 @@ use std::time::Duration;
 use std::{env, panic, thread};
 
 use crossbeam_channel::{Receiver, Sender, bounded};
+use picket_log::priority::Mutex;
 use signal_hook::consts::SIGXFSZ;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
@@ -80,6 +81,9 @@ pub fn lost_lines() -> u64 {
 }
 
 fn enqueue(line: Vec<u8>) {
+    // The channel wakes the writer under a lock of its own, and the lease's thread logs too.
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
     if QUEUE.get().is_none_or(|queue| queue.try_send(Entry::Line(line)).is_err()) {
         LOST_LINES.fetch_add(1, Relaxed);
     }

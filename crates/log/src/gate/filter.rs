@@ -14,10 +14,10 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use socket2::SockRef;
 
 use crate::Time;
+use crate::priority::Mutex;
 
 const FIRST_TAG: u32 = 0x7000_0000;
 /// The bits in which tags differ. The lowest four choose a queue, and stay those of ordinary traffic.

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use super::{Gate, Kernel, Shared};
+use super::{Gate, Kernel, Passes, Shared};
 use crate::{Position, Time};
 
 /// How long a parked process may go without running before the kernel kills it.
@@ -23,7 +23,7 @@ impl Gatekeeper {
             committed: Default::default(),
             deadline_ns: Default::default(),
             offline: Default::default(),
-            passes: Default::default(),
+            passes: Passes::new(),
             sockets: Default::default(),
             subscribers: Default::default(),
             park_hooks: Default::default(),
@@ -62,10 +62,7 @@ impl Gatekeeper {
         let was_open = shared.deadline_ns.swap(0, SeqCst) != 0;
         if was_open {
             let began = shared.kernel.now();
-            while shared.passes.load(SeqCst) != 0 {
-                // A sender that was preempted needs this core more than a spinning loop does.
-                std::thread::sleep(Duration::from_micros(50));
-            }
+            shared.passes.wait_for_all();
             self.gate.reset_unsettled_sockets();
             let hooks: Vec<_> = shared.park_hooks.lock().iter().filter_map(Weak::upgrade).collect();
             hooks.iter().for_each(|hook| hook());

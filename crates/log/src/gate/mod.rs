@@ -4,15 +4,15 @@ mod filter;
 mod held;
 mod keeper;
 mod kernel;
+mod passes;
 mod sockets;
 mod wake;
 
 use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
-use parking_lot::Mutex;
 use picket_sabotage::sabotaged;
 use slab::Slab;
 
@@ -20,8 +20,11 @@ pub use self::filter::Filter;
 pub use self::held::{Held, Released};
 pub use self::keeper::Gatekeeper;
 pub use self::kernel::{Kernel, KernelTimer};
+pub use self::passes::Pass;
+use self::passes::Passes;
 pub use self::sockets::Registration;
 pub use self::wake::Subscription;
+use crate::priority::Mutex;
 use crate::{Position, Time};
 
 /// A callback that any thread may run. It must not block.
@@ -48,7 +51,7 @@ struct Shared {
     /// Zero while the gate is shut.
     deadline_ns: AtomicU64,
     offline: AtomicBool,
-    passes: AtomicUsize,
+    passes: Passes,
     sockets: Mutex<Slab<RawFd>>,
     subscribers: Mutex<Vec<Weak<wake::Subscriber>>>,
     park_hooks: Mutex<Vec<Weak<dyn Fn() + Send + Sync>>>,
@@ -70,8 +73,7 @@ impl Gate {
         if !self.is_before_deadline() {
             return None;
         }
-        self.0.passes.fetch_add(1, SeqCst);
-        let pass = Pass(self);
+        let pass = self.0.passes.issue();
         self.is_before_deadline().then_some(pass)
     }
 
@@ -101,15 +103,5 @@ impl Gate {
     /// few milliseconds.
     pub fn on_park(&self, hook: &Callback) {
         self.0.park_hooks.lock().push(Arc::downgrade(hook));
-    }
-}
-
-/// Permission for one non-blocking `send` or `connect`.
-#[must_use = "the pass must be held across the send"]
-pub struct Pass<'a>(&'a Gate);
-
-impl Drop for Pass<'_> {
-    fn drop(&mut self) {
-        self.0.0.passes.fetch_sub(1, SeqCst);
     }
 }

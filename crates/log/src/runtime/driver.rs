@@ -1,13 +1,15 @@
 //! Carrying the protocol's calls out, and their answers back.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use picket_kv::Client;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 
+use super::bell::Bell;
 use crate::OtherHost;
 use crate::protocol::{Answer, Call, CallId, Request, TICK};
 
@@ -19,7 +21,7 @@ const QUEUED_ANSWERS: usize = 64;
 
 pub(super) struct Driver {
     /// Ends a wait for answers early.
-    pub wake: Arc<Notify>,
+    pub wake: Arc<Bell>,
     clients: Vec<Client>,
     others: Vec<Arc<dyn OtherHost>>,
     answers: mpsc::Receiver<(CallId, Answer)>,
@@ -29,11 +31,12 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub fn new(clients: Vec<Client>, others: Vec<Arc<dyn OtherHost>>) -> Self {
+    pub fn new(clients: Vec<Client>, others: Vec<Arc<dyn OtherHost>>) -> io::Result<Self> {
         let (answer_sender, answers) = mpsc::channel(QUEUED_ANSWERS);
         let mut tick = interval(TICK);
         tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { wake: Arc::default(), clients, others, answers, answer_sender, watch: None, tick }
+        let wake = Arc::new(Bell::new()?);
+        Ok(Self { wake, clients, others, answers, answer_sender, watch: None, tick })
     }
 
     /// Waits for an answer, a wake-up or the next tick.
@@ -41,7 +44,7 @@ impl Driver {
         tokio::select! {
             biased;
             answer = self.answers.recv() => answer,
-            () = self.wake.notified() => None,
+            () = self.wake.rung() => None,
             _ = self.tick.tick() => None,
         }
     }

@@ -19,7 +19,7 @@ use crate::format::head::is_host_name;
 use crate::protocol::{BATCH_BYTES, Config, Holder, Remembered, Room, Standby};
 use crate::{
     BoxError, Ended, Error, Filter, Gatekeeper, KernelTimer, Log, Observed, Options, Report, Role,
-    Status, Takeover, Takeovers, Time,
+    Status, Takeover, Takeovers, Time, priority,
 };
 
 const SAVE_MARK_EVERY: Duration = Duration::from_millis(250);
@@ -38,6 +38,9 @@ pub trait Replica {
 
     /// The records that follow were completed by a later batch than those before.
     fn begin_batch(&mut self) {}
+
+    /// Called at every tick once the log is loaded, between records.
+    fn tick(&mut self) {}
 
     /// Whether the state lacks what was given to [`Log::halt_if_current`] on this host.
     fn lacks(&self, _evidence: &[u8]) -> bool {
@@ -60,7 +63,7 @@ pub struct Member {
 pub struct Handle(Arc<Shared>);
 
 struct Shared {
-    view: Mutex<View>,
+    view: priority::Mutex<View>,
     eligible: AtomicBool,
     mark_file: Mutex<MarkFile>,
     /// Apart from the file, whose lock a hung disk may hold.
@@ -100,12 +103,12 @@ impl Member {
         };
         let standby = Standby::new(config, mark_file.saved().clone());
         let handle = Handle(Arc::new(Shared {
-            view: Mutex::new(View::of_standby(&standby)),
+            view: priority::Mutex::new(View::of_standby(&standby)),
             eligible: AtomicBool::new(true),
             mark_file: Mutex::new(mark_file),
             mark_fault: Mutex::default(),
         }));
-        let driver = runtime.block_on(async { Driver::new(clients.clone(), options.others) });
+        let driver = runtime.block_on(async { Driver::new(clients.clone(), options.others) })?;
         runtime.spawn(keep_mark_saved(handle.clone()));
         Ok(Self { filter: None, standby, driver, clients, handle, runtime })
     }
@@ -131,11 +134,11 @@ impl Member {
 
         let wake = driver.wake.clone();
         let (mut holder, log) =
-            standby.into_holder(Time::now(), keeper, Arc::new(move || wake.notify_one()));
+            standby.into_holder(Time::now(), keeper, Arc::new(move || wake.ring()));
         handle.publish(View::of_holder(&holder));
         let thread_log = log.clone();
         thread::Builder::new().name("log".into()).spawn(move || {
-            if let Err(error) = super::priority::raise() {
+            if let Err(error) = priority::raise() {
                 tracing::info!(%error, "the lease is renewed at ordinary priority; see `ulimit -r`");
                 holder.expect_pauses();
             }
@@ -174,7 +177,11 @@ async fn stand_by(
         while let Some(call) = standby.poll_call() {
             driver.make(call);
         }
-        handle.publish(View::of_standby(standby));
+        let view = View::of_standby(standby);
+        if view.status.role == Role::Standby {
+            replica.tick();
+        }
+        handle.publish(view);
         if let Some((call, answer)) = driver.next().await {
             standby.handle_answer(Time::now(), call, answer)?;
         }
@@ -286,8 +293,7 @@ impl Handle {
     }
 
     /// Says whether this host could serve, which is assumed at first. An ineligible standby lets
-    /// an eligible one go first, and an ineligible holder hands over to one. When no host is
-    /// eligible, leadership stays put.
+    /// an eligible one go first.
     pub fn set_eligible(&self, eligible: bool) {
         self.0.eligible.store(eligible, SeqCst);
     }

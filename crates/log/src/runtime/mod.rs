@@ -1,11 +1,11 @@
 //! Running the protocol against the store, with real time and a real disk.
 
+mod bell;
 mod client;
 mod driver;
 mod mark_file;
 mod member;
 mod observer;
-mod priority;
 mod release;
 mod store_state;
 

@@ -70,7 +70,7 @@ async fn observe(
     takeovers: Arc<Mutex<Takeovers>>,
     mut sink: impl FnMut(Instant, Observed),
 ) -> Result<std::convert::Infallible, Error> {
-    let (mut driver, mut outbox) = (Driver::new(clients, Vec::new()), Outbox::default());
+    let (mut driver, mut outbox) = (Driver::new(clients, Vec::new())?, Outbox::default());
     loop {
         tail.advance(Time::now(), &mut outbox);
         while let Some(call) = outbox.pop() {
