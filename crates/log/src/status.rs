@@ -97,6 +97,13 @@ pub struct Status {
     pub counters: Counters,
 }
 
+impl Status {
+    /// Whether this is a standby that could take over now.
+    pub fn is_hot(&self) -> bool {
+        self.role == Role::Standby && self.quorum && self.offline.is_none()
+    }
+}
+
 /// Totals since this process won its epoch.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counters {

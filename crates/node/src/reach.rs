@@ -1,6 +1,7 @@
-//! Which peers a host tests its reach on, and what its latest tests say.
+//! Which peers a host tests its reach on, and what it knows from its tests and the other hosts'.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,84 +9,126 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use picket_chain::Landmark;
 use picket_channel::NodeId;
+use picket_log::Time;
 use picket_router::State;
+use picket_succession::{Other, Seen};
 
 /// Tests overlap, so that an uplink which comes and goes is seen in its first few seconds.
 pub const LANES: u32 = 2;
-/// Tests in a row that make an active unfit, or a standby fit again.
-const CONVINCING_TESTS: u32 = 3 * LANES;
-/// So many failures among so many tests, and not all in a row, are an uplink that flaps.
-const FLAPPING: (usize, usize) = (4, 10);
 /// After so many tests in a row that no peer answered, connections are deep in TCP's backoff.
 const OUTAGE_TESTS: u32 = 2 * LANES;
 /// Every host tries the same peers, so that their verdicts differ only if their networks do.
 const TARGET_PEERS: usize = 16;
 
-type Sample = Vec<(NodeId, SocketAddr)>;
+/// A peer that has an IP address. The largest sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Candidate {
+    /// Of its confirmed channels. Unlike a node id, that cannot be had for nothing.
+    capacity_sat: Reverse<u64>,
+    id: NodeId,
+    address: SocketAddr,
+    has_worked: bool,
+    is_present: bool,
+}
+
+/// The chosen peers, and when they were chosen.
+type Choice = (Vec<Candidate>, Instant);
 
 /// The peers to try. A standby's replica keeps them up to date, and the active asks its workers.
 #[derive(Clone, Default)]
 pub struct Targets {
-    peers: Arc<Mutex<Sample>>,
+    /// `None` until the state is loaded.
+    peers: Arc<Mutex<Option<Choice>>>,
     /// What a standby tests its chain sources against.
     pub landmark: Landmark,
 }
 
 impl Targets {
-    /// Call it after a change to `peer`.
-    pub fn update(&self, state: &State, peer: NodeId) {
-        let mut targets = self.peers.lock();
-        if targets.get(TARGET_PEERS - 1).is_none_or(|(last, _)| peer <= *last) {
-            *targets = sample(state);
+    pub fn are_due(&self) -> bool {
+        self.peers.lock().as_ref().is_none_or(|(_, at)| at.elapsed() >= Duration::from_secs(1))
+    }
+
+    /// Takes in a [`sample`] of each shard. Half are the largest peers at which a dial has worked,
+    /// even if they count as away: a cut-off active comes to think that of all that it has lost.
+    pub fn replace(&self, samples: &[Vec<Candidate>]) {
+        let mut rest = samples.concat();
+        rest.sort();
+        let mut chosen: Vec<_> =
+            rest.extract_if(.., |it| it.has_worked).take(TARGET_PEERS / 2).collect();
+        rest.sort_by_key(|it| !it.is_present);
+        chosen.extend(rest.into_iter().take(TARGET_PEERS - chosen.len()));
+        *self.peers.lock() = Some((chosen, Instant::now()));
+    }
+
+    /// Each with its share of their capacity. The largest weighs no more than the next.
+    pub fn weighted(&self) -> Option<Vec<(SocketAddr, f32)>> {
+        let mut peers = self.peers.lock().as_ref()?.0.clone();
+        peers.sort();
+        let most_sat = peers.get(1).map_or(0, |second| second.capacity_sat.0);
+        let weight = |peer: &Candidate| peer.capacity_sat.0.min(most_sat).max(1) as f32;
+        let total: f32 = peers.iter().map(weight).sum();
+        Some(peers.iter().map(|peer| (peer.address, weight(peer) / total)).collect())
+    }
+}
+
+/// The peers of `state` that [`Targets`] may choose.
+pub fn sample(state: &State) -> Vec<Candidate> {
+    let mut capacities = HashMap::<NodeId, u64>::new();
+    for channel in state.links().map(|link| &link.channel) {
+        if channel.scid().is_some() && !channel.is_closed() {
+            *capacities.entry(channel.peer()).or_default() += channel.terms().capacity.to_sat();
         }
     }
-
-    /// Takes in a [`sample`] of each shard.
-    pub fn replace(&self, samples: &[Sample]) {
-        let mut peers = samples.concat();
-        peers.sort();
-        peers.truncate(TARGET_PEERS);
-        *self.peers.lock() = peers;
-    }
-
-    pub fn addresses(&self) -> Vec<SocketAddr> {
-        self.peers.lock().iter().map(|(_, address)| *address).collect()
-    }
+    let peers = state.peers().iter().filter_map(|(id, peer)| {
+        let (address, has_worked) = peer.first_ip_address()?;
+        Some(Candidate {
+            capacity_sat: Reverse(capacities.get(id).copied().unwrap_or(0)),
+            id: *id,
+            address,
+            has_worked,
+            is_present: !peer.absent,
+        })
+    });
+    peers.collect()
 }
 
-/// The first peers by node id that can be dialled and were not last seen to be away.
-pub fn sample(state: &State) -> Sample {
-    let present = state.peers().iter().filter(|(_, peer)| !peer.absent);
-    let dialable = present.filter_map(|(id, peer)| Some((*id, *peer.ip_addresses().first()?)));
-    dialable.take(TARGET_PEERS).collect()
-}
-
-/// The latest tests.
-#[derive(Default)]
+/// This host's latest tests, and the other two hosts' latest answers.
 pub struct Record {
-    /// When each began and whether it passed, in that order.
-    tests: VecDeque<(Instant, bool)>,
-    /// When the present run of good tests began.
-    good_since: Option<Instant>,
-    is_unfit: bool,
-    contrary_tests: u32,
+    pub tests: picket_succession::Record,
+    /// Each with the time at which it came.
+    others: [(Other, Time); 2],
     tests_without_peers: u32,
     peer_answered: Option<Instant>,
 }
 
+impl Default for Record {
+    fn default() -> Self {
+        let others = [(); 2].map(|()| (Other::default(), Time::now()));
+        Self { tests: Default::default(), others, tests_without_peers: 0, peer_answered: None }
+    }
+}
+
 impl Record {
-    /// How long ago the first and the last began of the present run of good tests.
-    pub fn good_run(&self) -> Option<(Duration, Duration)> {
-        Some((self.good_since?.elapsed(), self.tests.back()?.0.elapsed()))
+    pub fn own(&self) -> Seen {
+        self.tests.seen(Time::now(), false)
     }
 
-    /// When the first and the last of the failures began, if the uplink flaps.
-    pub fn flapping(&self) -> Option<(Instant, Instant)> {
-        let failed: Vec<_> = (0..self.tests.len()).filter(|&index| !self.tests[index].1).collect();
-        let (first, last) = (*failed.first()?, *failed.last()?);
-        let is_broken_up = last - first >= failed.len();
-        (failed.len() >= FLAPPING.0 && is_broken_up)
-            .then(|| (self.tests[first].0, self.tests[last].0))
+    /// How long ago the first and the last began of the present run of good tests.
+    pub fn good_run(&self) -> Option<(Duration, Duration)> {
+        self.own().good_run()
+    }
+
+    pub fn others(&self) -> [Other; 2] {
+        self.others.clone().map(|(other, at)| Other { silent_for: Time::now().since(at), ..other })
+    }
+
+    /// Takes in the answer, if there was one, to a question that was `asked` then.
+    pub fn note_other(&mut self, other: usize, asked: Time, seen: Option<Seen>) {
+        let (other, at) = &mut self.others[other];
+        if seen.is_some() {
+            (*at, other.round_trip) = (Time::now(), Time::now().since(asked));
+        }
+        other.seen = seen;
     }
 
     /// Whether a peer answered within so short a time.
@@ -93,36 +136,11 @@ impl Record {
         self.peer_answered.is_some_and(|at| at.elapsed() <= time)
     }
 
-    pub fn is_in_outage(&self) -> bool {
-        self.tests_without_peers >= OUTAGE_TESTS
-    }
-
-    /// A test could not be made, so the run of contrary ones starts again.
-    pub fn skip(&mut self) {
-        self.contrary_tests = 0;
-    }
-
-    /// Returns whether the host is fit, if this test changes that.
-    pub fn add(&mut self, began: Instant, passed: bool, is_active: bool) -> Option<bool> {
-        // A test that passes ends sooner than one that fails.
-        let place = self.tests.partition_point(|(other, _)| *other < began);
-        self.tests.insert(place, (began, passed));
-        self.tests.drain(..self.tests.len().saturating_sub(FLAPPING.1));
-        self.good_since = passed.then(|| self.good_since.unwrap_or(began));
-
-        self.contrary_tests = if passed == self.is_unfit { self.contrary_tests + 1 } else { 0 };
-        let needed = if is_active != self.is_unfit { CONVINCING_TESTS } else { 1 };
-        (self.contrary_tests >= needed).then(|| {
-            (self.is_unfit, self.contrary_tests) = (!passed, 0);
-            passed
-        })
-    }
-
-    /// Returns whether this ends an outage. `None` is a test with no peer to try.
-    pub fn note_peers(&mut self, answered: Option<bool>) -> bool {
-        self.peer_answered = (answered == Some(true)).then(Instant::now).or(self.peer_answered);
-        self.tests_without_peers += u32::from(answered == Some(false));
-        answered == Some(true) && std::mem::take(&mut self.tests_without_peers) >= OUTAGE_TESTS
+    /// Returns whether this ends an outage.
+    pub fn note_peers(&mut self, has_answered: bool) -> bool {
+        self.peer_answered = has_answered.then(Instant::now).or(self.peer_answered);
+        self.tests_without_peers += u32::from(!has_answered);
+        has_answered && std::mem::take(&mut self.tests_without_peers) >= OUTAGE_TESTS
     }
 }
 
@@ -133,22 +151,6 @@ mod tests {
     use serde_json::{from_value, json};
 
     use super::*;
-
-    fn flaps(tests: &str) -> bool {
-        let (mut record, origin) = (Record::default(), Instant::now());
-        for (index, test) in (0..).zip(tests.chars()) {
-            record.add(origin + Duration::from_secs(index), test == '.', true);
-        }
-        record.flapping().is_some()
-    }
-
-    #[test]
-    fn only_failures_that_keep_coming_back_are_flapping() {
-        assert!(flaps("....xx..xx"));
-        assert!(!flaps("..xxxxx..."));
-        assert!(!flaps("..x....x.."));
-        assert!(!flaps("xx..xx......"));
-    }
 
     fn address(number: u8) -> SocketAddr {
         ([192, 0, 2, number], 9735).into()
@@ -164,24 +166,39 @@ mod tests {
         state.apply(Item::ReachedPeer(Point([number; 33]), from_value(peer).unwrap(), reach));
     }
 
-    #[test]
-    #[should_panic(expected = "known bug fence 3")]
-    fn peers_are_still_tried_when_all_count_as_away() {
-        let mut state = State::default();
-        add_peer(&mut state, 1, false, true);
-        assert_eq!(sample(&state).len(), 1);
-        add_peer(&mut state, 1, true, true);
-        assert_eq!(sample(&state).len(), 1, "known bug fence 3");
+    fn weight_of(number: u8, sample: Vec<Candidate>) -> Option<f32> {
+        let targets = Targets::default();
+        targets.replace(&[sample]);
+        targets.weighted()?.iter().find(|(at, _)| *at == address(number)).map(|(_, weight)| *weight)
     }
 
     #[test]
-    #[should_panic(expected = "known bug fence 7")]
+    fn peers_are_still_tried_when_they_count_as_away() {
+        let mut state = State::default();
+        add_peer(&mut state, 99, true, false);
+        assert_eq!(weight_of(99, sample(&state)), Some(1.0));
+        add_peer(&mut state, 99, true, true);
+        (100..120).for_each(|number| add_peer(&mut state, number, false, true));
+        assert!(weight_of(99, sample(&state)).is_some());
+    }
+
+    #[test]
     fn low_ids_whose_addresses_never_worked_do_not_crowd_out_one_that_has() {
         let mut state = State::default();
-        let is_tried = |state: &State| sample(state).iter().any(|(_, at)| *at == address(99));
         add_peer(&mut state, 99, false, true);
-        assert!(is_tried(&state));
         (0..TARGET_PEERS as u8).for_each(|number| add_peer(&mut state, number, false, false));
-        assert!(is_tried(&state), "known bug fence 7");
+        assert!(weight_of(99, sample(&state)).is_some());
+    }
+
+    #[test]
+    fn neither_many_small_peers_nor_one_huge_one_outweigh_the_rest() {
+        let mut state = State::default();
+        (0..40).for_each(|number| add_peer(&mut state, number, false, true));
+        let mut peers = sample(&state);
+        let capacities = [10_000; 37].into_iter().chain([5_000_000, 5_000_000, 9_000_000_000]);
+        peers.iter_mut().zip(capacities).for_each(|(peer, sat)| peer.capacity_sat = Reverse(sat));
+        let percents =
+            [37, 38, 39].map(|it| weight_of(it, peers.clone()).map(|it| (100.0 * it) as u8));
+        assert_eq!(percents, [Some(33); 3]);
     }
 }

@@ -7,7 +7,7 @@ use picket_recovery::Keeper;
 use picket_router::{Item, Record};
 
 use crate::history::Historian;
-use crate::reach::Targets;
+use crate::reach::{Targets, sample};
 use crate::shared;
 
 pub struct Replica {
@@ -48,6 +48,12 @@ impl picket_log::Replica for Replica {
         self.router.begin_batch();
     }
 
+    fn tick(&mut self) {
+        if self.targets.are_due() {
+            self.targets.replace(&[sample(&self.router)]);
+        }
+    }
+
     fn lacks(&self, evidence: &[u8]) -> bool {
         self.router.lacks(evidence)
     }
@@ -66,9 +72,7 @@ impl picket_log::Replica for Replica {
                 Item::Shared(image) => self.shared.apply(&image)?,
                 item => {
                     self.channel_list.note(&item, || self.chain.tip().map(|(height, _)| height));
-                    let peer = item.peer_id();
                     self.router.apply(item);
-                    peer.inspect(|peer| self.targets.update(&self.router, *peer));
                 }
             }
         }

@@ -59,6 +59,9 @@ impl Worker {
                 is_short_of_room: log.is_short_of_room() || space >= Space::Scarce,
                 spare_bytes: log.spare_state_bytes(),
             });
+            if events.iter().any(|event| matches!(event, Event::Message { .. })) {
+                self.active.workers.note_heard();
+            }
             events.drain(..).for_each(|event| self.handle_event(event));
             while let Ok(task) = self.inbox.try_recv() {
                 match task {

@@ -1,11 +1,12 @@
 //! How other threads reach the shards.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use picket_channel::PaymentHash;
+use picket_log::Time;
 use picket_router::{Directory, Mail, Shard, ShardId};
 use picket_transport::Waker;
 use tokio::sync::{broadcast, oneshot};
@@ -36,6 +37,8 @@ pub struct Workers {
     pub payments: broadcast::Sender<PaymentHash>,
     inboxes: Arc<[(Sender<Task>, Arc<Waker>)]>,
     undelivered: Arc<AtomicUsize>,
+    /// When a worker last read a message from a peer.
+    heard_ns: Arc<AtomicU64>,
 }
 
 impl Workers {
@@ -51,7 +54,13 @@ impl Workers {
         let (inboxes, receivers): (Vec<_>, _) = wakers.map(open).unzip();
         let payments = broadcast::Sender::new(UNREAD_CHANGES);
         (
-            Self { directory, payments, inboxes: inboxes.into(), undelivered: Arc::default() },
+            Self {
+                directory,
+                payments,
+                inboxes: inboxes.into(),
+                undelivered: Arc::default(),
+                heard_ns: Arc::default(),
+            },
             receivers,
         )
     }
@@ -102,6 +111,14 @@ impl Workers {
 
     pub fn announce_uplink(&self) {
         self.shards().for_each(|shard| self.send(shard, Task::UplinkReturned));
+    }
+
+    pub fn note_heard(&self) {
+        self.heard_ns.store(Time::now().ns, Relaxed);
+    }
+
+    pub fn last_heard(&self) -> Time {
+        Time { ns: self.heard_ns.load(Relaxed) }
     }
 
     pub fn shards(&self) -> std::ops::Range<ShardId> {

@@ -43,9 +43,10 @@ impl Peer {
             .collect()
     }
 
-    /// Those of them that are IP addresses.
-    pub fn ip_addresses(&self) -> Vec<SocketAddr> {
-        self.addresses().iter().filter_map(PeerAddress::ip).collect()
+    /// The first of them that is an IP address, and whether it is where a dial last succeeded.
+    pub fn first_ip_address(&self) -> Option<(SocketAddr, bool)> {
+        let worked = self.reach.worked.as_ref().and_then(PeerAddress::ip);
+        Some((worked.or(self.ip_addresses.first().copied())?, worked.is_some()))
     }
 
     pub(crate) fn set_announced(&mut self, addresses: &[PeerAddress]) {
@@ -70,14 +71,6 @@ impl Peer {
 }
 
 impl Item {
-    /// The peer that this item describes or forgets, if any.
-    pub fn peer_id(&self) -> Option<NodeId> {
-        match self {
-            Self::Peer(id, _) | Self::ReachedPeer(id, ..) => Some(*id),
-            _ => None,
-        }
-    }
-
     /// The peer that this item describes, if any.
     pub fn peer(&self) -> Option<(NodeId, Peer)> {
         match self {

@@ -1,47 +1,76 @@
 //! Whether this host reaches others, tested with TCP handshakes that it never finishes.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
-use picket_log::Gate;
+use picket_log::{Gate, Gatekeeper};
 
 use crate::socket::GatedSocket;
 
 /// While the first target answers this quickly, the others are left in peace.
-const HEAD_START: Duration = Duration::from_millis(250);
+pub const HEAD_START: Duration = Duration::from_millis(250);
 
-/// Whether any of `targets` answers a connection `within` that time. An instance with an epoch
-/// passes its gate; one without has none to pass.
+/// Handshakes under way. An instance with an epoch passes its gate; one without has none to pass.
+pub struct Knocks {
+    gate: Gate,
+    _keeper: Gatekeeper,
+    poll: Poll,
+    events: Events,
+    /// Those that are unanswered, by the order in which they were sent.
+    sockets: BTreeMap<usize, GatedSocket>,
+    sent: usize,
+}
+
+impl Knocks {
+    /// None yet.
+    pub fn new(gate: Option<&Gate>) -> io::Result<Self> {
+        let (always_open, _keeper) = Gate::detached();
+        let (gate, events) = (gate.cloned().unwrap_or(always_open), Events::with_capacity(64));
+        Ok(Self { gate, _keeper, poll: Poll::new()?, events, sockets: BTreeMap::new(), sent: 0 })
+    }
+
+    /// Begins a handshake. One that cannot be begun is never answered.
+    pub fn send(&mut self, target: SocketAddr) {
+        if let Ok(mut socket) = GatedSocket::knock(target, &self.gate)
+            && socket.watch(self.poll.registry(), Token(self.sent)).is_ok()
+        {
+            self.sockets.insert(self.sent, socket);
+        }
+        self.sent += 1;
+    }
+
+    /// Which is answered next, counted in the order of sending. It looks once more when the time is
+    /// up, so a thread that was held up misses no answer.
+    pub fn next_answer(&mut self, until: Instant) -> Option<usize> {
+        loop {
+            let left = until.checked_duration_since(Instant::now());
+            let answered = self.sockets.iter().find(|(_, socket)| socket.is_connected());
+            if let Some(index) = answered.map(|(index, _)| *index) {
+                return self.sockets.remove(&index).map(|_| index);
+            }
+            let left = left.filter(|_| !self.sockets.is_empty())?;
+            // An interrupted wait only looks again sooner.
+            _ = self.poll.poll(&mut self.events, Some(left));
+        }
+    }
+}
+
+/// Whether any of `targets` answers a connection `within` that time.
 pub fn any_answers(
     targets: &[SocketAddr],
     gate: Option<&Gate>,
     within: Duration,
 ) -> io::Result<bool> {
-    let (always_open, _keeper) = Gate::detached();
-    let gate = gate.unwrap_or(&always_open);
-    let (started, mut poll, mut events) = (Instant::now(), Poll::new()?, Events::with_capacity(64));
-    let mut sockets = Vec::new();
+    let mut knocks = Knocks::new(gate)?;
     let (first, others) = targets.split_at(targets.len().min(1));
-    for (wave, until) in [(first, HEAD_START.min(within)), (others, within)] {
-        for &target in wave {
-            if let Ok(mut socket) = GatedSocket::knock(target, gate) {
-                socket.watch(poll.registry(), Token(sockets.len()))?;
-                sockets.push(socket);
-            }
-        }
-        while let Some(remaining) = until.checked_sub(started.elapsed()) {
-            match poll.poll(&mut events, Some(remaining)) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
-                _ if events.iter().any(|ready| sockets[ready.token().0].is_connected()) => {
-                    return Ok(true);
-                }
-                _ => {}
-            }
-        }
-    }
-    Ok(false)
+    let waves = [(first, HEAD_START.min(within)), (others, within.saturating_sub(HEAD_START))];
+    Ok(waves.into_iter().any(|(wave, wait)| {
+        wave.iter().for_each(|&target| knocks.send(target));
+        knocks.next_answer(Instant::now() + wait).is_some()
+    }))
 }
 
 #[cfg(test)]
@@ -49,6 +78,18 @@ mod tests {
     use std::net::TcpListener;
 
     use super::*;
+
+    #[test]
+    fn each_target_that_answers_is_named_once() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (open, closed) = (listener.local_addr().unwrap(), "127.0.0.1:1".parse().unwrap());
+        let mut knocks = Knocks::new(None).unwrap();
+        [open, closed, open].into_iter().for_each(|target| knocks.send(target));
+        let mut next = |ms| knocks.next_answer(Instant::now() + Duration::from_millis(ms));
+        let mut answers = [next(30_000), next(30_000), next(20)];
+        answers.sort();
+        assert_eq!(answers, [None, Some(0), Some(2)]);
+    }
 
     /// LND logs an error for each connection that ends before BOLT 8's handshake.
     #[test]

@@ -75,7 +75,7 @@ impl<A: App> World<A> {
             (4, _) => host.mute_until = until,
             (5, _) => host.deaf_until = until,
             (6, _) => (host.mute_until, host.deaf_until) = (until, until),
-            (7, _) => host.ineligible_until = until,
+            (7, _) => host.cut_off_until = until,
             (8, Some(log)) => {
                 let to = format!("host-{}", self.schedule.rng.random_range(0..=HOSTS));
                 log.hand_over(Cause::Handover, self.schedule.one_in(2).then_some(&to));

@@ -1,6 +1,6 @@
 //! A deterministic simulation of the cluster. A seed replays a run exactly.
 //!
-//! The log, the lease and the gate are the production code, and with [`Workload::Payments`] so are
+//! The log, the lease, the gate and the decision to yield are the production code, and with [`Workload::Payments`] so are
 //! the router and the channels. The clocks, the kernel and the network are fakes, and so is the store
 //! unless the workload says otherwise. Each run injects faults, heals them, and then demands that all work finishes.
 
@@ -14,6 +14,7 @@ mod process;
 mod schedule;
 mod store;
 mod world;
+mod yielding;
 
 use std::collections::BTreeMap;
 use std::fmt;

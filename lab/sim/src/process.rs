@@ -15,6 +15,7 @@ use crate::audit::Audit;
 use crate::kernel::FakeKernel;
 use crate::links::{LinkId, Links};
 use crate::schedule::{ProcessId, Schedule, Stimulus};
+use crate::yielding::Tests;
 
 pub struct Process<A: App> {
     pub id: ProcessId,
@@ -26,6 +27,7 @@ pub struct Process<A: App> {
     /// What has arrived and is not yet handled.
     pub backlog: VecDeque<Stimulus>,
     pub role: Role<A>,
+    pub tests: Tests,
 }
 
 pub enum Role<A: App> {
@@ -101,6 +103,7 @@ impl<A: App> Process<A> {
             frozen_until: Duration::ZERO,
             in_hand: None,
             backlog: VecDeque::new(),
+            tests: Tests::default(),
             role: Role::Standby(Box::new(Standby::new(config, disk)), A::State::default()),
         }
     }
@@ -117,6 +120,12 @@ impl<A: App> Process<A> {
             Role::Standby(standby, _) => standby.report(&standby.status(self.kernel.now())),
             Role::Active(active) => active.holder.report(),
         }
+    }
+
+    /// Whether it is a standby that could take over now.
+    pub fn is_hot(&self) -> bool {
+        let Role::Standby(standby, _) = &self.role else { return false };
+        standby.status(self.kernel.now()).is_hot()
     }
 
     pub fn remembered(&self) -> Remembered {
@@ -176,17 +185,16 @@ impl<A: App> Process<A> {
         Ok(Self { role, ..self })
     }
 
-    pub fn advance(&mut self, eligible: bool) -> Vec<Call> {
+    pub fn advance(&mut self) -> Vec<Call> {
         let now = self.kernel.now();
         match &mut self.role {
             Role::Standby(standby, state) => {
                 standby.judge_proof(|evidence| A::lacks(state, evidence));
-                standby.set_eligible(eligible);
+                standby.set_eligible(!self.tests.is_unfit);
                 standby.advance(now);
                 std::iter::from_fn(|| standby.poll_call()).collect()
             }
             Role::Active(active) => {
-                active.holder.set_eligible(eligible);
                 active.holder.advance(now);
                 std::iter::from_fn(|| active.holder.poll_call()).collect()
             }

@@ -54,7 +54,7 @@ pub struct Host<A: App> {
     /// Until these times it cannot send to the cluster, hear from it, or serve peers.
     pub mute_until: Duration,
     pub deaf_until: Duration,
-    pub ineligible_until: Duration,
+    pub cut_off_until: Duration,
 }
 
 impl<A: App> World<A> {
@@ -68,7 +68,7 @@ impl<A: App> World<A> {
             starts: 0,
             mute_until: Duration::ZERO,
             deaf_until: Duration::ZERO,
-            ineligible_until: Duration::ZERO,
+            cut_off_until: Duration::ZERO,
         });
         (0..HOSTS).for_each(|host| schedule.within(0..=50, Event::Start { host }));
         schedule.at(FAULTS_FROM, Event::Fault);
@@ -414,10 +414,11 @@ impl<A: App> World<A> {
 
     /// Advances the protocol, and makes its calls.
     fn drive(&mut self, index: usize) -> Result<(), Violation> {
+        self.test_reach(index)?;
         let host = &mut self.hosts[index];
         let process = host.process.as_mut().expect("it is alive");
         let (id, leaves) = (process.id, host.mute_until.max(self.schedule.now));
-        for call in process.advance(self.schedule.now >= host.ineligible_until) {
+        for call in process.advance() {
             let arrives = leaves + (self.schedule.soon(0..=2) - self.schedule.now);
             let event = match call {
                 Call { id: call, request: Request::Report } => {

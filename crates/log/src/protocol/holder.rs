@@ -22,8 +22,6 @@ use crate::{
 const LINGER: Duration = Duration::from_millis(15);
 /// How long a holder that is leaving tries to say so. Its lease runs out anyway.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a holder is ineligible, while a standby is or may be ready, before it hands over.
-const INELIGIBLE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How often a batch is offered again to a store that had no room for it.
 const FULL_RETRY: Duration = Duration::from_millis(500);
@@ -62,8 +60,6 @@ pub struct Holder {
     turned_down: Option<(Sealed, Time)>,
     was_short_of_room: bool,
     eligible: bool,
-    /// Since when this host is ineligible and another is or may be ready.
-    outdone_since: Option<Time>,
     leaving: Option<(Leave, Time)>,
     doubt: Option<Doubt>,
     has_committed_halt: bool,
@@ -128,7 +124,6 @@ impl Holder {
             turned_down: None,
             was_short_of_room: false,
             eligible: true,
-            outdone_since: None,
             leaving: None,
             doubt: None,
             has_committed_halt: false,
@@ -148,7 +143,7 @@ impl Holder {
         self.ended.as_ref()
     }
 
-    /// Says whether this host can serve.
+    /// Says whether this host can serve, which only its status shows.
     pub fn set_eligible(&mut self, eligible: bool) {
         self.eligible = eligible;
     }
@@ -310,11 +305,6 @@ impl Holder {
         self.others.advance(now, fresh_from, &mut self.outbox);
         if let Some(halt) = self.others.halts().find(|halt| !self.committed.is_cleared(halt.by)) {
             self.log.halt(&halt.reason);
-        }
-        if self.eligible || !self.others.one_may_be_ready() {
-            self.outdone_since = None;
-        } else if now.since(*self.outdone_since.get_or_insert(now)) > INELIGIBLE_PATIENCE {
-            self.log.hand_over(Cause::Unreachable, self.others.ready().next());
         }
     }
 

@@ -143,16 +143,11 @@ impl Others {
         self.reachable().any(|report| report.witness)
     }
 
-    /// The names of the hot, eligible standbys.
-    pub fn ready(&self) -> impl Iterator<Item = &str> {
-        self.reachable().filter(|report| report.ready).map(|report| report.host.as_str())
-    }
-
     /// Whether another host is ready, or none answers. This one may then be cut off from all but
     /// its own store member, and could not learn that another is.
     pub fn one_may_be_ready(&self) -> bool {
         let all_silent = self.hosts.iter().all(|host| host.reachable == Some(false));
-        self.ready().next().is_some() || all_silent && !self.hosts.is_empty()
+        self.reachable().any(|report| report.ready) || all_silent && !self.hosts.is_empty()
     }
 
     fn reachable(&self) -> impl Iterator<Item = &Report> {

@@ -12,7 +12,7 @@ use picket_config::Service;
 use picket_mesh::StatusCode;
 use tokio_util::io::ReaderStream;
 
-use super::{conditions, graph};
+use super::{conditions, graph, succession};
 use crate::instance::Instance;
 use crate::{health, verifiers};
 
@@ -20,7 +20,8 @@ use crate::{health, verifiers};
 pub fn serve(instance: &Arc<Instance>) -> Result<()> {
     type Shared = State<Arc<Instance>>;
     let routes = Router::new()
-        .route("/report", get(async |State(node): Shared| Json(node.member.report())))
+        .route("/report", get(async |State(node): Shared| Json(succession::report(&node))))
+        .route("/seen", get(async |State(node): Shared| Json(succession::seen(&node))))
         .route("/condition", get(async |State(node): Shared| Json(conditions::own(&node))))
         .route(
             "/cpu-trial",

@@ -16,10 +16,11 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Condition {
+    /// This and the next are for an active of 0.5.0. Later ones ask for `/seen`.
     pub is_ready: bool,
     /// How long ago the first and the last began of its present run of good tests of reach.
     pub good_run: Option<(Duration, Duration)>,
-    source_height: Option<Height>,
+    pub source_height: Option<Height>,
     /// Only from the active.
     fresh_for: Option<Duration>,
     /// `None` also stands for no answer.

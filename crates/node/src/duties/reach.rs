@@ -1,9 +1,4 @@
-//! An active that cannot reach peers or the chain, while a standby can, hands over. When no host
-//! can, leadership stays put.
-//!
-//! Each instance tests its own reach and tells the log, which compares the hosts. A standby gives
-//! up its claim at the first failure and renews it slowly, and the active does the opposite. So an
-//! outage that all hosts share never shows a ready standby beside an unfit active.
+//! Each instance tests twice a second what it reaches: the peers, the chain and the other hosts.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,9 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use picket_chain::Landmark;
-use picket_log::{Gate, GateState};
-use picket_transport::reach::any_answers;
+use picket_channel::Height;
+use picket_log::{Counters, Gate, GateState, Time};
+use picket_succession::{Other, Seen, Test};
+use picket_transport::reach::{HEAD_START, Knocks, any_answers};
 
+use super::succession;
 use crate::instance::Instance;
 use crate::reach::{LANES, Targets, sample};
 
@@ -22,6 +20,8 @@ use crate::reach::{LANES, Targets, sample};
 const ROUND: Duration = Duration::from_secs(1);
 /// It ends before TCP would send its first packet again, and before the next round.
 const ANSWER_WITHIN: Duration = Duration::from_millis(950);
+/// While more than this share answered the last time, one peer stands for all.
+const MOST_PEERS: f32 = 0.5;
 
 pub fn start(instance: &Arc<Instance>, targets: Targets) {
     let origin = Instant::now();
@@ -29,100 +29,132 @@ pub fn start(instance: &Arc<Instance>, targets: Targets) {
         let (targets, origin) = (targets.clone(), origin + ROUND * lane / LANES);
         instance.spawn("reach", move |instance| keep(instance, &targets, lane, origin));
     }
+    succession::listen(instance);
 }
 
 fn keep(instance: &Instance, targets: &Targets, lane: u32, origin: Instant) {
-    let mut peers = Vec::new();
+    let (mut counted, mut commit_ms) = (Counters::default(), 0);
     for round in 0.. {
         let due = origin + ROUND * round;
         if due.elapsed() > ROUND / LANES / 2 {
             continue;
         }
         thread::sleep(due.saturating_duration_since(Instant::now()));
-        let (began, active) = (Instant::now(), instance.active.get());
+        let (began, active) = (Time::now(), instance.active.get());
         let parkings = instance.member.status().counters.parkings;
         let gate = active.map(|active| active.journal.log.gate());
-        let present = present_peers(instance, targets);
-        // In a long outage every peer comes to count as away. Those last tried still show its end.
-        let expects_peers = !present.is_empty();
-        if expects_peers || !instance.health.reach.lock().is_in_outage() {
-            peers = present;
-        }
+        let is_open = || gate.as_ref().is_none_or(|gate| gate.state() == GateState::Open);
+        let was_open = is_open();
+        let peers = peers(instance, targets);
+        let tried = peers.as_deref().unwrap_or_default();
         let turn = (round * LANES + lane) as usize;
-        let (answered, chain) = test(instance, &peers, &targets.landmark, gate.as_ref(), turn);
+        let (share, (has_source, height)) = thread::scope(|scope| {
+            let chain = scope.spawn(|| test_chain(instance, &targets.landmark, gate.as_ref()));
+            let share =
+                (!tried.is_empty()).then(|| test_peers(instance, tried, gate.as_ref(), turn));
+            (share, chain.join().expect("a panic ends the process"))
+        });
 
-        // Parking resets the test's own sockets.
-        let was_open = gate.as_ref().is_none_or(|gate| gate.state() == GateState::Open)
-            && instance.member.status().counters.parkings == parkings;
+        let counters = instance.member.status().counters;
+        let took_us = counters.commit_time_us - counted.commit_time_us;
+        let commit_us = took_us.checked_div(counters.commits - counted.commits);
+        (counted, commit_ms) = (counters, commit_us.map_or(commit_ms, |us| (us / 1_000) as u32));
+        // Parking resets the test's own sockets. And a host that has not loaded its peers has not
+        // shown that it reaches them.
+        let is_void = !was_open || !is_open() || counters.parkings != parkings;
+        if is_void || peers.is_none() && has_source {
+            continue;
+        }
         let mut record = instance.health.reach.lock();
-        let peers = answered == Some(true) || !expects_peers;
-        if !was_open {
-            record.skip();
-        } else if let Some(is_fit) = record.add(began, peers && chain, active.is_some()) {
-            tracing::warn!(peers, chain, "what this host reaches has changed");
+        let others = record.others();
+        let test = Test {
+            peers: share,
+            heaviest_peer: tried.iter().map(|(_, weight)| *weight).fold(0.0, f32::max),
+            has_heard: active.is_some_and(|active| active.workers.last_heard() >= began),
+            has_source,
+            height: height.map(|height| height.0),
+            round_trip_ms: others.iter().filter_map(Other::round_trip_ms).min(),
+            commit_ms,
+        };
+        let is_blind = others.iter().filter_map(Other::answer).any(Seen::shows_peers_closed);
+        if let Some(is_fit) = record.tests.add(began, test, active.is_some(), is_blind) {
+            tracing::warn!(peers = share, chain = has_source, "what this host reaches has changed");
             instance.member.set_eligible(is_fit);
         }
     }
 }
 
-fn present_peers(instance: &Instance, targets: &Targets) -> Vec<SocketAddr> {
-    if let Some(active) = instance.active.get() {
-        let samples = active.workers.ask_each(|shard| sample(shard.state()));
+fn peers(instance: &Instance, targets: &Targets) -> Option<Vec<(SocketAddr, f32)>> {
+    if let Some(active) = instance.active.get().filter(|_| targets.are_due()) {
+        let (targets, workers) = (targets.clone(), active.workers.clone());
         // A worker that is slow or stuck must not hold up the test.
-        let in_time = async { tokio::time::timeout(ROUND / 20, samples).await };
-        if let Ok(samples) = instance.runtime.block_on(in_time) {
-            targets.replace(&samples);
-        }
+        let samples = async move { workers.ask_each(|shard| sample(shard.state())).await };
+        instance.runtime.spawn(async move {
+            if let Ok(samples) = tokio::time::timeout(ROUND, samples).await {
+                targets.replace(&samples);
+            }
+        });
     }
-    targets.addresses()
+    targets.weighted()
 }
 
-/// Whether one of `peers` answers, if there are any, and whether the chain does.
-fn test(
+/// The share of `peers` that answers. Usually only one is tried, so they take turns.
+fn test_peers(
     instance: &Instance,
-    peers: &[SocketAddr],
-    landmark: &Landmark,
+    peers: &[(SocketAddr, f32)],
     gate: Option<&Gate>,
     turn: usize,
-) -> (Option<bool>, bool) {
-    // Usually only the first is tried, so the peers take turns.
-    let mut peers = peers.to_vec();
-    let first = turn.checked_rem(peers.len()).unwrap_or(0);
-    peers.rotate_left(first);
-
-    let answers =
-        |addresses: &[SocketAddr]| any_answers(addresses, gate, ANSWER_WITHIN).unwrap_or(false);
-    thread::scope(|scope| {
-        let chain = scope.spawn(|| {
-            let resolved =
-                instance.config.chain.iter().map(|chain| chain.url.socket_addrs(|| None));
-            let accepts = answers(&resolved.flatten().flatten().collect::<Vec<_>>());
-            if !accepts && gate.is_none() {
-                instance.health.note_probe(&Err(anyhow!("no `[[chain]]` accepts a connection")));
-            }
-            accepts && has_good_source(instance, landmark)
-        });
-        let answered = (!peers.is_empty()).then(|| answers(&peers));
-        let has_returned = instance.health.reach.lock().note_peers(answered);
+) -> f32 {
+    let note = |has_answered| {
+        let has_returned = instance.health.reach.lock().note_peers(has_answered);
         if let Some(active) = instance.active.get().filter(|_| has_returned) {
             tracing::info!("peers answer again; reviving their connections");
             active.workers.announce_uplink();
         }
-        (answered, chain.join().expect("a panic ends the process"))
-    })
+    };
+    let Ok(mut knocks) = Knocks::new(gate) else { return 0.0 };
+    let mut peers = peers.to_vec();
+    let first = turn % peers.len();
+    peers.rotate_left(first);
+    let mut answers = |wave: &[(SocketAddr, f32)], wait: Duration| {
+        wave.iter().for_each(|(address, _)| knocks.send(*address));
+        let until = Instant::now() + wait;
+        let answers = std::iter::from_fn(|| knocks.next_answer(until)).inspect(|_| note(true));
+        answers.fold(0.0, |share, index| share + peers[index].1)
+    };
+    let mut share = answers(&peers[..1], HEAD_START);
+    let last = instance.health.reach.lock().tests.latest().and_then(|test| test.peers);
+    if let Some(last) = last.filter(|last| share > 0.0 && *last > MOST_PEERS) {
+        return last;
+    }
+    share += answers(&peers[1..], ANSWER_WITHIN - HEAD_START);
+    if share == 0.0 {
+        note(false);
+    }
+    share
 }
 
-/// Whether this host's bitcoind is of use, which a connection alone does not show. A standby
-/// knows at the first failure, and the active allows it some seconds.
-fn has_good_source(instance: &Instance, landmark: &Landmark) -> bool {
-    if let Some(active) = instance.active.get() {
-        return active.chain.has_good_source();
-    }
+/// Whether this host's bitcoind is of use, which a connection alone does not show, and the height.
+/// A standby knows at the first failure, and the active allows it some seconds.
+fn test_chain(
+    instance: &Instance,
+    landmark: &Landmark,
+    gate: Option<&Gate>,
+) -> (bool, Option<Height>) {
     let config = &instance.config;
+    let resolved = config.chain.iter().map(|chain| chain.url.socket_addrs(|| None));
+    let addresses: Vec<_> = resolved.flatten().flatten().collect();
+    let accepts = any_answers(&addresses, gate, ANSWER_WITHIN).unwrap_or(false);
+    if let Some(active) = instance.active.get() {
+        return (accepts && active.chain.has_good_source(), active.chain.pulse().tip);
+    }
     let network = config.network.name().parse().expect("the names agree");
-    let outcome = picket_chain::probe(&config.chain, network, landmark);
+    let outcome = match accepts {
+        true => picket_chain::probe(&config.chain, network, landmark),
+        false => Err(anyhow!("no `[[chain]]` accepts a connection")),
+    };
     if instance.active.get().is_none() {
         instance.health.note_probe(&outcome);
     }
-    outcome.is_ok()
+    (outcome.is_ok(), outcome.ok())
 }

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use picket_api::shared::Outage;
 use picket_log::{GateState, Offline};
+use picket_succession::Complaints;
 
-use super::succession::{self, Complaint};
+use super::succession;
 use crate::health::{Following, Screen, Space, Stillness, Watch};
 use crate::instance::Instance;
 
@@ -27,8 +28,8 @@ struct Stop {
 
 pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
     let (active, health) = (instance.active.wait(), &instance.health);
-    let complaint = Arc::new(Mutex::new(None));
-    let heard = complaint.clone();
+    let complaints = Arc::new(Mutex::new(Complaints::default()));
+    let heard = complaints.clone();
     instance.spawn("succession", move |instance| succession::keep(instance, &heard));
 
     let began = Instant::now();
@@ -52,18 +53,16 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         if !is_open || is_full {
             following.excuse();
             health.excuse();
-            *complaint.lock() = None;
+            *complaints.lock() = Complaints::default();
             continue;
         }
 
         let (stuck, starved) = (watch.stuck_for(), watch.starved_share());
-        let flapping = health.reach.lock().flapping();
-        let worst = (verdict.should_yield || watch.is_hung())
-            .then_some(Complaint::Stalled)
-            .or(flapping.map(|(first, last)| Complaint::Flapping(first, last)))
-            .or(starved.map(Complaint::Starved));
+        let flaps = health.reach.lock().own().flaps();
+        let (is_behind, is_stuck) = (verdict.should_yield, watch.is_hung());
+        let found = Complaints { is_behind, is_stuck, cpu_share: starved };
         let stuck = stuck.map(|wait| format!("a worker has been stuck for {} s", wait.as_secs()));
-        let flapping = flapping.map(|_| "it keeps losing its peers or its chain source".into());
+        let flapping = flaps.then(|| "it keeps losing its peers or its chain source".into());
         let starved = starved.map(|share| {
             format!("it is starved of CPU: its workers get {:.0}% of a core each", share * 100.0)
         });
@@ -71,7 +70,7 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         let cramped = cramped.then(|| "the store is nearly full, so new forwards fail".into());
         let cramped = space.trouble().or(cramped);
         health.set_trouble(verdict.trouble.or(cramped).or(stuck).or(flapping).or(starved));
-        *complaint.lock() = worst;
+        *complaints.lock() = found;
 
         let trouble = health.trouble().filter(|_| began.elapsed() >= QUIET_START);
         match (&trouble, std::mem::replace(&mut was_troubled, trouble.is_some())) {

@@ -66,8 +66,11 @@ pub struct Following {
     inherited: Option<Instant>,
     /// A height that a standby's source had, and when, which this host has yet to come near.
     target: Option<(Height, Instant)>,
-    /// The tip while forwards are stopped, and since when it has been that.
-    stalled: Option<(Option<Height>, Instant)>,
+    /// The tip while forwards are stopped, and for how long it has been that.
+    stalled: Option<(Option<Height>, Duration)>,
+    /// When the latest verdict was given, and how long after the one before.
+    judged: Instant,
+    step: Duration,
     /// For how long the chain thread has not run at all.
     pub stillness: Duration,
 }
@@ -83,12 +86,20 @@ pub struct Verdict {
 
 impl Following {
     pub fn new(began: Instant, inherited: Option<Instant>) -> Self {
-        Self { began, inherited, target: None, stalled: None, stillness: Duration::ZERO }
+        Self {
+            began,
+            inherited,
+            target: None,
+            stalled: None,
+            judged: began,
+            step: Duration::ZERO,
+            stillness: Duration::ZERO,
+        }
     }
 
-    /// A parked instance may not ask its sources, so the wait says nothing about this host.
+    /// A parked instance may not ask its sources, so the time up to the latest verdict does not count.
     pub fn excuse(&mut self) {
-        self.stalled = None;
+        self.stalled.iter_mut().for_each(|(_, waited)| *waited = waited.saturating_sub(self.step));
     }
 
     /// `elsewhere` is the best height of the standbys' sources.
@@ -112,10 +123,12 @@ impl Following {
         };
 
         let same_tip = self.stalled.filter(|(stalled_at, _)| *stalled_at == pulse.tip);
-        self.stalled = left.is_none().then(|| same_tip.unwrap_or((pulse.tip, now)));
+        self.step = now - std::mem::replace(&mut self.judged, now);
+        let waited = same_tip.map_or(Duration::ZERO, |(_, waited)| waited + self.step);
+        self.stalled = left.is_none().then_some((pulse.tip, waited));
         let is_at_work = is_in_long_turn && self.stillness < HUNG_AFTER;
         let patience = if is_at_work { YIELD_IN_TURN_AFTER } else { YIELD_AFTER };
-        let should_yield = self.stalled.is_some_and(|(_, since)| now - since >= patience);
+        let should_yield = self.stalled.is_some_and(|(_, waited)| waited >= patience);
 
         let cause = match (&pulse.obstacle, elsewhere) {
             (Some(obstacle), _) => Some(obstacle.clone()),
@@ -180,6 +193,19 @@ mod tests {
             verdicts,
             [(false, false), (true, false), (true, false), (true, false), (true, true)]
         );
+    }
+
+    #[test]
+    fn parking_pauses_the_wait_for_the_chain_and_does_not_restart_it() {
+        let clock = Clock(Instant::now());
+        let mut following = Following::new(clock.at(0), None);
+        let yields_at = (0..60).find(|&second| {
+            let pulse = Pulse { fresh_until: None, ..clock.healthy(second, 100) };
+            let verdict = following.judge(clock.at(second), &pulse, None);
+            let is_parked = second < 20 || second % 3 == 0;
+            is_parked.then(|| following.excuse()).is_none() && verdict.should_yield
+        });
+        assert_eq!(yields_at, Some(26));
     }
 
     #[test]

@@ -113,24 +113,6 @@ fn a_handover_goes_to_the_named_host() {
 }
 
 #[test]
-fn an_ineligible_holder_stays_until_a_standby_is_eligible() {
-    let cluster = Cluster::start();
-    let old = cluster.instance(0);
-    let log = old.lead();
-    let standby = cluster.instance(1);
-    standby.handle.set_eligible(false);
-    let standby = standby.wait_hot();
-    old.handle.set_eligible(false);
-    std::thread::sleep(Duration::from_secs(3));
-    commit(&log, b"still here");
-    assert_eq!(causes(&standby.handle), [Cause::FirstStart]);
-
-    standby.handle.set_eligible(true);
-    standby.lead();
-    assert_eq!(causes(&standby.handle), [Cause::FirstStart, Cause::Unreachable]);
-}
-
-#[test]
 fn two_instances_with_one_name_make_one_holder() {
     let cluster = Cluster::start();
     let twins =

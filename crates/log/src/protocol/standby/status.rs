@@ -53,10 +53,7 @@ impl Standby {
             mark: self.remembered.mark,
             unchecked_mark: self.remembered.unchecked_mark,
             halt: self.remembered.halt.clone(),
-            ready: self.eligible
-                && status.role == Role::Standby
-                && status.quorum
-                && status.offline.is_none(),
+            ready: self.eligible && status.is_hot(),
             witness: self.is_witness(),
         }
     }

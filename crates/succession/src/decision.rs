@@ -1,0 +1,181 @@
+//! The active yields only to a host that is better on the count at fault, and no worse on the others.
+
+use std::time::Duration;
+
+use crate::seen::Run;
+use crate::{Other, Seen, Test};
+
+/// For so long the active's tests must have been bad, and a standby's good. An outage that all hosts
+/// share never shows that. With the last test's own wait it makes 3 s.
+const CONVINCING: Duration = Duration::from_millis(2_400);
+/// Tests may be left out, so the active's must also be this many.
+const CONVINCING_TESTS: usize = 4;
+/// A fault that has no dates, or that comes and goes, needs a standby that was well for this long.
+const WELL_FOR: Duration = Duration::from_secs(5);
+/// A better host reaches more than so many times the share of the peers.
+const PEERS_ADVANTAGE: f32 = 2.0;
+/// Sources hear of a block at different moments, so this many behind another's means nothing.
+const NEAR_BLOCKS: u32 = 2;
+/// A payment takes about ten commits in turn.
+const SLOW_MS: u32 = 300;
+/// A better host is so many times nearer to another.
+const LINK_ADVANTAGE: u32 = 4;
+/// A standby's threads must get this many times the CPU that the active's do,
+const CPU_ADVANTAGE: f64 = 5.0;
+/// and at least this share of a core each.
+const LEAST_CPU_SHARE: f64 = 0.1;
+
+/// A count on which the active can be at fault, the worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Count {
+    /// It reaches few of the peers, or none.
+    Peers,
+    /// It has no chain source.
+    Source,
+    /// It does not follow the chain.
+    Chain,
+    /// One of its threads gets nothing done.
+    Progress,
+    /// It keeps losing the peers or the chain source.
+    Flapping,
+    /// Its links to both other hosts are slow, and so are its commits.
+    Links,
+    /// Its workers get little CPU time.
+    Cpu,
+}
+
+/// What the active's watch over its own threads has found.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Complaints {
+    /// Forwards have stopped for want of the chain.
+    pub is_behind: bool,
+    /// A thread gets nothing done.
+    pub is_stuck: bool,
+    /// The workers are starved, and get this share of a core.
+    pub cpu_share: Option<f64>,
+}
+
+/// All that the decision rests on.
+#[derive(Clone, Debug, Default)]
+pub struct Situation {
+    /// The active's own tests.
+    pub own: Seen,
+    /// What only the active can find.
+    pub complaints: Complaints,
+    /// The other two hosts.
+    pub others: [Other; 2],
+    /// Whether packets get out at this very moment.
+    pub is_uplink_up: bool,
+    /// How long this host has held the lease.
+    pub held_for: Duration,
+    /// How long it must: see [`hold`](crate::hold).
+    pub hold: Duration,
+}
+
+/// The decision to give up the lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Yield {
+    /// The count at fault.
+    pub count: Count,
+    /// Which of the other hosts goes first, unless neither answers.
+    pub to: Option<usize>,
+}
+
+/// Whether the active should give up the lease now. Ask only while its gate is open.
+pub fn decide(now: &Situation) -> Option<Yield> {
+    use Count::*;
+    if now.held_for < now.hold {
+        return None;
+    }
+    let to_better =
+        [Peers, Source, Chain, Progress, Flapping, Links, Cpu].into_iter().find_map(|count| {
+            let is_fit = |index: &usize| {
+                let other = &now.others[*index];
+                is_better(now, other, count) == Some(true)
+                    && is_no_worse(&now.own, other) == Some(true)
+            };
+            let best = (0..2).filter(is_fit).min_by_key(|&index| shortcomings(now, index))?;
+            Some(Yield { count, to: Some(best) })
+        });
+    to_better.or_else(|| alone(now))
+}
+
+/// `None` if the active is not at fault, or too little is known.
+fn is_better(now: &Situation, other: &Other, count: Count) -> Option<bool> {
+    let Situation { own, complaints, .. } = now;
+    let outdoes = |bad: &dyn Fn(&Test) -> bool, good: &dyn Fn(&Test) -> bool| {
+        Some(lasting(own, bad)?.overlap(other.run(good)?) >= CONVINCING)
+    };
+    let was_well = |well: fn(&Test) -> bool| Some(other.run(well)?.first >= WELL_FOR);
+    match count {
+        Count::Peers => {
+            let ours = own.latest(CONVINCING).filter_map(Test::reach).reduce(f32::max)?;
+            let is_bad = |test: &Test| test.reach().is_some_and(|share| share <= ours);
+            outdoes(&is_bad, &|test| test.peers > Some(PEERS_ADVANTAGE * ours))
+        }
+        Count::Source => outdoes(&|test| !test.has_source, &|test| test.has_source),
+        Count::Chain => {
+            // Whichever host is ahead shows that the others' sources are stale.
+            let ahead = own.tests.first()?.1.height.unwrap_or(0).saturating_add(NEAR_BLOCKS);
+            let is_ahead = |other: &Other| other.latest().is_some_and(|it| it.height > Some(ahead));
+            let is_current = is_ahead(other) || !now.others.iter().any(is_ahead);
+            Some(complaints.is_behind && is_current && was_well(|test| test.has_source)?)
+        }
+        Count::Progress => Some(complaints.is_stuck && was_well(|_| true)?),
+        Count::Flapping => {
+            let (bad, good) = (own.flapping()?, other.run(Test::connects)?);
+            // Our resets free the peers at once, but only if they get out.
+            Some(now.is_uplink_up && good.first >= bad.first + WELL_FOR && good.last <= bad.last)
+        }
+        Count::Links => {
+            let ours = own.latest(CONVINCING).filter_map(|test| test.round_trip_ms).min()?;
+            let is_slow = |it: &Test| it.commit_ms >= SLOW_MS && it.round_trip_ms >= Some(SLOW_MS);
+            let is_near =
+                |it: &Test| it.round_trip_ms.is_some_and(|ms| ms <= ours / LINK_ADVANTAGE);
+            Some(lasting(own, &is_slow)?.overlap(other.run(is_near)?) >= WELL_FOR)
+        }
+        Count::Cpu => {
+            let least = LEAST_CPU_SHARE.max(complaints.cpu_share? * CPU_ADVANTAGE);
+            Some(other.cpu_share? >= least && was_well(|_| true)?)
+        }
+    }
+}
+
+/// Whether `other` could take over, and has lately reached what the active has.
+fn is_no_worse(own: &Seen, other: &Other) -> Option<bool> {
+    let (theirs, latest) = (other.answer()?, other.latest()?);
+    let ours = || own.latest(WELL_FOR);
+    let needs_source = ours().any(|test| test.has_source);
+    // One peer that answers only the active must not be able to keep it in place.
+    let peers = ours().filter_map(|test| Some(test.peers? - test.heaviest_peer));
+    let peers = peers.reduce(f32::min).unwrap_or(0.0);
+    let keeps_up = |test: &Test| {
+        let has_fewer = test.peers.is_some_and(|share| PEERS_ADVANTAGE * share < peers);
+        (test.has_source || !needs_source) && !(has_fewer && theirs.counts_peers)
+    };
+    let lowest = ours().filter_map(|test| test.height).min().unwrap_or(0);
+    let is_stale = latest.height.is_some_and(|height| height.saturating_add(NEAR_BLOCKS) < lowest);
+    Some(theirs.is_hot && !is_stale && theirs.latest(CONVINCING).all(keeps_up))
+}
+
+/// In what the other standby is better than this one, the gravest first.
+fn shortcomings(now: &Situation, index: usize) -> (bool, bool) {
+    let [this, that] = [index, 1 - index].map(|it| now.others[it].latest().copied());
+    let (this, that) = (this.unwrap_or_default(), that.unwrap_or_default());
+    let is_behind = that.height > this.height.map(|height| height.saturating_add(NEAR_BLOCKS));
+    (is_behind, that.peers > this.peers.map(|share| PEERS_ADVANTAGE * share))
+}
+
+/// An active that serves nobody and hears no host may be cut off from all but its own store member.
+/// It could never learn that another is better, and has nothing to lose.
+fn alone(now: &Situation) -> Option<Yield> {
+    let count = if now.own.tests.first()?.1.has_source { Count::Peers } else { Count::Source };
+    let is_useless = lasting(&now.own, &|test| !test.passes()).is_some();
+    (is_useless && now.others.iter().all(Other::is_silent)).then_some(Yield { count, to: None })
+}
+
+/// The active's present run of `bad` tests, if it is too long to be chance.
+fn lasting(own: &Seen, bad: &dyn Fn(&Test) -> bool) -> Option<Run> {
+    let count = own.tests.iter().take_while(|(_, test)| bad(test)).count();
+    own.run(bad).filter(|run| count >= CONVINCING_TESTS && run.overlap(*run) >= CONVINCING)
+}

@@ -1,0 +1,126 @@
+//! Three hosts in virtual time. Host 0 holds the lease at first.
+
+use std::time::Duration;
+
+use picket_log::{Cause, Epoch, HolderId, Takeover, Time};
+use picket_succession::{Complaints, Other, Record, Seen, Situation, Test, decide, hold};
+
+const STEP_MS: u64 = 50;
+/// All is well for so long before time zero.
+const CALM_MS: u64 = 20_000;
+
+/// How one host fares at one moment.
+#[derive(Clone, Copy)]
+pub struct Fate {
+    pub test: Test,
+    pub complaints: Complaints,
+    pub cpu_share: f64,
+    pub is_running: bool,
+    /// Whether the store stalls, so that an active's tests are void.
+    pub is_parked: bool,
+    pub is_0_5_0: bool,
+    pub clock_error_ms: u64,
+}
+
+pub const WELL: Fate = Fate {
+    test: Test {
+        peers: Some(1.0),
+        heaviest_peer: 1.0 / 16.0,
+        has_heard: false,
+        has_source: true,
+        height: Some(100),
+        round_trip_ms: Some(1),
+        commit_ms: 2,
+    },
+    complaints: Complaints { is_behind: false, is_stuck: false, cpu_share: None },
+    cpu_share: 1.0,
+    is_running: true,
+    is_parked: false,
+    is_0_5_0: false,
+    clock_error_ms: 0,
+};
+
+/// The moment that a [`Fate`] is for.
+#[derive(Clone, Copy)]
+pub struct At {
+    pub ms: u64,
+    pub host: usize,
+    pub is_active: bool,
+}
+
+#[derive(Default)]
+struct Host {
+    record: Record,
+    /// When each ends, when it began, and what it found.
+    under_way: Vec<(u64, u64, Test)>,
+    starts_at_ms: u64,
+    /// As the active last heard it, and when.
+    told: (Option<Seen>, u64),
+}
+
+/// The time and the new holder of each yield within `seconds`.
+pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
+    let time = |ms| Time::default() + Duration::from_millis(ms);
+    let (mut hosts, mut active, mut since_ms) = (<[Host; 3]>::default(), 0, 0);
+    let (mut takeovers, mut yields) = (Vec::new(), Vec::new());
+    for now_ms in (0..CALM_MS + 1_000 * seconds).step_by(STEP_MS as usize) {
+        let fates = [0, 1, 2].map(|host| match now_ms.checked_sub(CALM_MS) {
+            Some(ms) => fate(At { ms, host, is_active: host == active }),
+            None => WELL,
+        });
+        for (index, (host, fate)) in hosts.iter_mut().zip(fates).enumerate() {
+            if !fate.is_running || now_ms < host.starts_at_ms {
+                (host.record, host.under_way, host.told.0) = Default::default();
+                continue;
+            }
+            let own_ms = now_ms + 150 * index as u64;
+            if own_ms.is_multiple_of(500) {
+                let is_quick = fate.test.has_source && fate.test.peers.is_none_or(|it| it == 1.0);
+                host.under_way.push((now_ms + if is_quick { 0 } else { 950 }, now_ms, fate.test));
+            }
+            host.under_way.retain(|_| !(fate.is_parked && index == active));
+            for (_, began, test) in host.under_way.extract_if(.., |it| it.0 <= now_ms) {
+                host.record.add(time(began), test, index == active, false);
+            }
+            if own_ms.is_multiple_of(400) {
+                let seen = host.record.seen(time(now_ms), index != active);
+                let old = Seen::of_0_5_0(seen.is_hot, seen.good_run(), fate.test.height);
+                host.told = (Some(if fate.is_0_5_0 { old } else { seen }), now_ms);
+            }
+        }
+        let (own, ids) = (fates[active], [1, 2].map(|step| (active + step) % 3));
+        let situation = Situation {
+            own: hosts[active].record.seen(time(now_ms), false),
+            complaints: own.complaints,
+            others: ids.map(|id| Other {
+                seen: hosts[id].told.0.clone(),
+                silent_for: Duration::from_millis(now_ms - hosts[id].told.1),
+                round_trip: Duration::from_millis(own.test.round_trip_ms.unwrap_or(0).into()),
+                cpu_share: Some(fates[id].cpu_share),
+            }),
+            is_uplink_up: own.test.peers != Some(0.0),
+            held_for: Duration::from_millis(now_ms - since_ms),
+            hold: hold(&takeovers),
+        };
+        if let Some(decision) = decide(&situation).filter(|_| !own.is_parked) {
+            hosts[active].starts_at_ms = now_ms + 500;
+            (active, since_ms) = (decision.to.map_or(active, |to| ids[to]), now_ms);
+            takeovers.push(takeover(Cause::Unreachable, now_ms + fates[active].clock_error_ms));
+            yields.push((now_ms - CALM_MS, active));
+        }
+    }
+    yields
+}
+
+pub fn takeover(cause: Cause, at_unix_ms: u64) -> Takeover {
+    Takeover {
+        epoch: Epoch(1),
+        host: String::new(),
+        holder: HolderId([0; 8]),
+        after: Default::default(),
+        cause,
+        at_unix_ms,
+        outage_ms: None,
+        memory_survived: true,
+    }
+}

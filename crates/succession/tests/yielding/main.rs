@@ -1,0 +1,226 @@
+//! Who holds the lease, under each kind of fault.
+
+mod cluster;
+
+use picket_log::{Cause, Time};
+use picket_succession::{Complaints, Record, Test, hold};
+
+use crate::cluster::{At, Fate, WELL, takeover, yields};
+
+const GONE: Fate = Fate { is_running: false, ..WELL };
+const CUT_OFF: Fate = reaching(0.0);
+const NO_SOURCE: Fate = testing(Test { has_source: false, height: None, ..WELL.test });
+const STUCK: Fate = Fate { complaints: Complaints { is_stuck: true, ..WELL.complaints }, ..WELL };
+const BEHIND: Fate = Fate { complaints: Complaints { is_behind: true, ..WELL.complaints }, ..WELL };
+const STARVED: Fate = Fate {
+    complaints: Complaints { cpu_share: Some(0.05), ..WELL.complaints },
+    cpu_share: 0.05,
+    ..WELL
+};
+const FAR: Fate = testing(Test { round_trip_ms: Some(1_300), commit_ms: 1_300, ..WELL.test });
+
+const fn testing(test: Test) -> Fate {
+    Fate { test, ..WELL }
+}
+
+const fn reaching(share: f32) -> Fate {
+    testing(Test { peers: Some(share), ..WELL.test })
+}
+
+fn flapping(at: At) -> Fate {
+    if at.ms % 2_000 < 1_400 { CUT_OFF } else { WELL }
+}
+
+#[track_caller]
+fn assert_one(yields: Vec<(u64, usize)>, to: usize, ms: std::ops::Range<u64>) {
+    assert!(matches!(yields[..], [(at, host)] if host == to && ms.contains(&at)), "{yields:?}");
+}
+
+#[test]
+fn each_fault_moves_the_lease_once_to_the_one_host_that_is_free_of_it() {
+    for fault in [CUT_OFF, reaching(1.0 / 12.0), NO_SOURCE, STARVED] {
+        for well in [1, 2] {
+            assert_one(yields(60, |at| if at.host == well { WELL } else { fault }), well, 0..5_000);
+        }
+    }
+    assert_one(yields(60, |at| if at.host == 2 { WELL } else { flapping(at) }), 2, 0..5_000);
+}
+
+#[test]
+fn a_fault_that_all_hosts_share_moves_nothing_as_it_comes_and_goes() {
+    let slow_disks = testing(Test { commit_ms: 2_000, ..WELL.test });
+    for fault in [CUT_OFF, reaching(0.2), NO_SOURCE, STARVED, FAR, slow_disks] {
+        // The active meets it a second before the others, and is rid of it a second later.
+        let lasts = |at: At| if at.is_active { 0..102_000 } else { 1_000..101_000 };
+        let cpu_share = fault.cpu_share;
+        let fate =
+            |at: At| if lasts(at).contains(&at.ms) { fault } else { Fate { cpu_share, ..WELL } };
+        assert_eq!(yields(120, fate), []);
+    }
+    assert_eq!(yields(120, flapping), []);
+}
+
+#[test]
+fn neither_a_short_cut_nor_a_busy_host_moves_the_lease() {
+    assert_eq!(
+        yields(60, |at| if at.is_active && at.ms % 10_000 < 1_500 { CUT_OFF } else { WELL }),
+        []
+    );
+    for (round_trip_ms, commit_ms) in [(Some(900), 20), (Some(100), 900), (None, 900)] {
+        let busy = testing(Test { round_trip_ms, commit_ms, ..WELL.test });
+        assert_eq!(yields(60, |at| if at.is_active { busy } else { WELL }), []);
+    }
+    assert_eq!(yields(60, |at| if at.is_active && at.ms % 5_000 < 4_000 { FAR } else { WELL }), []);
+}
+
+#[test]
+fn an_active_yields_when_a_long_outage_ends_only_for_the_others() {
+    let fate = |at: At| if at.host == 0 || at.ms < 85_000 { CUT_OFF } else { WELL };
+    assert_one(yields(120, fate), 1, 87_000..90_000);
+}
+
+#[test]
+fn a_host_that_restarts_in_an_outage_is_no_better_for_it() {
+    assert_eq!(
+        yields(60, |at| if at.host == 1 && at.ms % 7_000 < 1_000 { GONE } else { CUT_OFF }),
+        []
+    );
+}
+
+#[test]
+fn stalls_of_the_store_do_not_hide_a_cut() {
+    let fate = |at: At| Fate {
+        is_parked: at.ms % 2_500 < 500,
+        ..if at.host == 0 { CUT_OFF } else { WELL }
+    };
+    assert_one(yields(60, fate), 1, 3_000..8_000);
+}
+
+#[test]
+fn a_stale_source_yields_only_to_a_host_that_is_ahead() {
+    let ahead = testing(Test { height: Some(110), ..WELL.test });
+    let fate = |third| {
+        let stale = |at: At| if at.ms < 15_000 { WELL } else { BEHIND };
+        move |at: At| if at.host == 2 { third } else { stale(at) }
+    };
+    assert_one(yields(200, fate(ahead)), 2, 15_000..16_000);
+    assert_eq!(yields(200, fate(testing(Test { peers: Some(0.0), ..ahead.test }))), []);
+}
+
+#[test]
+fn a_host_that_is_worse_on_another_count_is_passed_over() {
+    let stale = testing(Test { height: Some(90), ..WELL.test });
+    for worse in [CUT_OFF, NO_SOURCE, stale, GONE] {
+        let fate =
+            |third| move |at: At| [if at.ms < 5_000 { WELL } else { STUCK }, worse, third][at.host];
+        assert_one(yields(60, fate(WELL)), 2, 5_000..6_000);
+        assert_eq!(yields(60, fate(worse)), []);
+    }
+}
+
+#[test]
+fn slow_links_of_the_active_alone_move_the_lease() {
+    assert_one(yields(60, |at| if at.host == 0 { FAR } else { WELL }), 1, 5_000..10_000);
+    assert_eq!(yields(60, |at| [FAR, FAR, GONE][at.host]), []);
+}
+
+#[test]
+fn peers_that_take_no_new_connections_neither_forbid_a_handover_nor_cause_one() {
+    let closed = |at: At| Test { peers: Some(0.0), has_heard: at.is_active, ..WELL.test };
+    let dead_source = |at: At| testing(Test { has_source: at.host == 1, ..closed(at) });
+    assert_one(yields(60, dead_source), 1, 0..6_000);
+    assert_eq!(yields(60, |at| if at.is_active { testing(closed(at)) } else { GONE }), []);
+
+    let (mut active, mut standby) = (Record::default(), Record::default());
+    let time = |index: u64| Time { ns: index * 500_000_000 };
+    let changes = (0..20).filter_map(|index| {
+        let test = |is_active| closed(At { ms: 0, host: 0, is_active });
+        assert_eq!(active.add(time(index), test(true), true, false), None);
+        let is_blind = active.seen(time(index), false).shows_peers_closed();
+        standby.add(time(index), test(false), false, is_blind)
+    });
+    assert_eq!(changes.collect::<Vec<_>>(), [false, true]);
+}
+
+#[test]
+fn one_peer_can_neither_move_the_lease_nor_keep_it_in_place() {
+    let sole = |answers: bool, at: At| {
+        let peers = Some(if answers { 1.0 } else { 0.0 });
+        Test { peers, heaviest_peer: 1.0, has_heard: at.is_active, ..WELL.test }
+    };
+    assert_eq!(yields(60, |at| testing(sole(!at.is_active, at))), []);
+    let fate = |at: At| Fate {
+        test: sole(at.host == 0, at),
+        ..if at.host == 0 && at.ms > 9_000 { STUCK } else { WELL }
+    };
+    assert_one(yields(60, fate), 1, 9_000..10_000);
+}
+
+#[test]
+fn an_active_that_serves_nobody_and_hears_no_host_lets_go_ever_less_often() {
+    let times: Vec<_> = yields(200, |at| if at.host == 0 { CUT_OFF } else { GONE });
+    assert_eq!(times.iter().map(|(ms, _)| ms / 10_000).collect::<Vec<_>>(), [0, 0, 6, 18]);
+}
+
+#[test]
+fn any_fault_that_follows_the_lease_slows_to_one_yield_in_16_minutes_whatever_the_clocks() {
+    for (fault, error_ms) in [(NO_SOURCE, 0), (CUT_OFF, 86_400_000), (STUCK, 0), (FAR, 0)] {
+        let fate = |at: At| Fate {
+            clock_error_ms: error_ms * at.host as u64,
+            ..if at.is_active { fault } else { WELL }
+        };
+        let times = yields(7_200, fate);
+        let gaps_s: Vec<_> = times.windows(2).map(|pair| (pair[1].0 - pair[0].0) / 1_000).collect();
+        assert!(gaps_s.len() <= 12 && gaps_s.ends_with(&[960; 5]), "{gaps_s:?}");
+    }
+}
+
+#[test]
+fn the_lease_is_held_longer_each_time_once_every_host_has_tried() {
+    let mut takeovers = vec![takeover(Cause::Unreachable, 0); 9];
+    let holds_s = [0, 1, 2, 3, 9].map(|count| hold(&takeovers[..count]).as_secs());
+    assert_eq!(holds_s, [0, 0, 60, 120, 960]);
+    for next in [takeover(Cause::Unreachable, 3_600_000), takeover(Cause::Handover, 0)] {
+        takeovers.push(next);
+        assert_eq!(hold(&takeovers).as_secs(), 0);
+    }
+}
+
+#[test]
+fn a_standby_of_0_5_0_is_better_only_in_what_it_can_show() {
+    let beside_old = |fault: Fate, theirs: Fate| {
+        yields(60, |at| if at.host == 0 { fault } else { Fate { is_0_5_0: true, ..theirs } })
+    };
+    for fault in [CUT_OFF, NO_SOURCE, STUCK, BEHIND, STARVED] {
+        assert_one(beside_old(fault, WELL), 1, 0..5_000);
+    }
+    assert_eq!(beside_old(CUT_OFF, CUT_OFF), []);
+    let old = |at: At| Fate { is_0_5_0: at.host != 0, ..reaching(0.1) };
+    assert_eq!(yields(60, old), []);
+}
+
+#[test]
+fn only_failures_that_keep_coming_back_are_flapping() {
+    let flaps = |tests: &str| {
+        let mut record = Record::default();
+        for (index, test) in (0..).zip(tests.chars()) {
+            let fate = if test == '.' { WELL } else { CUT_OFF };
+            record.add(Time { ns: index * 500_000_000 }, fate.test, true, false);
+        }
+        record.seen(Time { ns: 6_000_000_000 }, false).flaps()
+    };
+    assert!(flaps("....xx..xx"));
+    assert!(!flaps("..xxxxx..."));
+    assert!(!flaps("..x....x.."));
+    assert!(!flaps("xx..xx......"));
+}
+
+#[test]
+#[should_panic(expected = "known bug fence 3")]
+fn a_cut_from_peers_that_cannot_be_dialled_moves_the_lease() {
+    let fate = |at: At| {
+        let has_heard = at.is_active && (at.host != 0 || at.ms < 10_000);
+        testing(Test { peers: None, has_heard, ..WELL.test })
+    };
+    assert_eq!(yields(60, fate).len(), 1, "known bug fence 3");
+}

@@ -1,0 +1,16 @@
+# fence 3: an active that is cut off from all peers calls itself fit after 75 s
+
+Rank 2. Fixed, unless no peer has an IP address.
+
+**Found** by an independent tester, a model.
+
+**Showed.** All hosts lost the peers for 85 s, and only the standbys got them back. Nothing was forwarded again, and every check was green.
+
+**Cause.** Peers that counted as away were not tested, and a test with nobody to try passed. Only the cut-off active could have marked them present.
+
+**Fix.** Peers that count as away are still tested. See [fence 12](fence-12.md) for the comparison.
+
+**Test.** `peers_are_still_tried_when_they_count_as_away`, `an_active_yields_when_a_long_outage_ends_only_for_the_others`.
+
+**Cost.** A node whose peers are all really away shows `reach` as no. If no peer has an IP address there is still nothing to compare, so a cut from the peers
+alone moves nothing: `a_cut_from_peers_that_cannot_be_dialled_moves_the_lease` is expected to fail.
