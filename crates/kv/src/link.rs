@@ -143,6 +143,15 @@ impl Reader {
     /// The next frame. It is safe to cancel. After an error, drop the connection.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {
+            if let Some(frame) = self.receive_some().await? {
+                return Ok(frame);
+            }
+        }
+    }
+
+    /// As [`receive`](Self::receive), or `None` once more bytes have come and the frame is still not whole.
+    pub async fn receive_some<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        for is_first in [true, false] {
             let mut wanted = LENGTH_BYTES;
             if let Some((length, rest)) = self.buffer[self.taken..].split_first_chunk() {
                 let length = u32::from_be_bytes(*length) as usize;
@@ -150,8 +159,11 @@ impl Reader {
                 wanted += length;
                 if let Some(frame) = rest.get(..length) {
                     self.taken += wanted;
-                    return postcard::from_bytes(frame).map_err(invalid);
+                    return postcard::from_bytes(frame).map(Some).map_err(invalid);
                 }
+            }
+            if !is_first {
+                break;
             }
             self.buffer.drain(..std::mem::take(&mut self.taken));
             self.buffer.shrink_to(wanted.max(KEPT_BUFFER_BYTES));
@@ -160,6 +172,7 @@ impl Reader {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
         }
+        Ok(None)
     }
 }
 

@@ -10,6 +10,7 @@ use crate::host::ProcessId;
 use crate::{Event, Quorum, ms};
 
 const DIAL_EVERY: Duration = ms(30);
+const PROGRESS_EVERY: Duration = ms(20);
 const SILENCE: Duration = ms(1_000);
 
 pub(crate) struct Packet {
@@ -20,6 +21,8 @@ pub(crate) struct Packet {
 enum Content {
     Open,
     Frame(Box<Frame>),
+    /// Some more of a frame that is slow to pass.
+    Progress,
     Close,
 }
 
@@ -77,6 +80,10 @@ impl Quorum {
             Content::Frame(frame) => {
                 link.heard = if is_current { now } else { link.heard };
                 member.handle_frame(peer, session, *frame);
+            }
+            Content::Progress => {
+                link.heard = if is_current { now } else { link.heard };
+                member.handle_progress(peer, session);
             }
             Content::Close if is_current => self.hang_up(at, peer),
             Content::Close => {}
@@ -142,6 +149,10 @@ impl Quorum {
         let stall = self.network.stalled_until[from.member.index()][to.member.index()];
         arrivals[end] = arrivals[end].max(sent).max(stall) + passing;
         let arrival = arrivals[end];
+        for step in (1..).map(|count| PROGRESS_EVERY * count).take_while(|step| *step < passing) {
+            let packet = Packet { connection, content: Content::Progress };
+            self.at(arrival - passing + step, Event::Packet(to, packet));
+        }
         self.at(arrival, Event::Packet(to, Packet { connection, content }));
     }
 }

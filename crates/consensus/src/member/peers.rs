@@ -3,6 +3,8 @@
 use picket_kv::{MemberId, Phase};
 use picket_sabotage::sabotaged;
 use raft::Progress;
+use raft::prelude::Message;
+use raft::prelude::MessageType::MsgHeartbeat;
 
 use super::Member;
 use crate::comparison::Sample;
@@ -45,6 +47,16 @@ impl Member {
             if member_id(self.node.raft.leader_id) == Some(peer) {
                 self.election.lose_leader();
             }
+        }
+    }
+
+    /// More of a long frame has come. A leader's heartbeats wait behind it, so this stands for one.
+    pub fn handle_progress(&mut self, peer: MemberId, session: SessionId) {
+        let is_heard = self.sessions.is_greeted(peer) && self.sessions.hear(peer, session);
+        let raft = &self.node.raft;
+        if is_heard && raft.leader_id == raft_id(peer) && self.works_with(peer) {
+            let (msg_type, from, to, term) = (MsgHeartbeat, raft.leader_id, raft.id, raft.term);
+            self.step(peer, Message { msg_type, from, to, term, ..Message::default() });
         }
     }
 

@@ -1,5 +1,6 @@
 //! Keeps the log short: logs an image of everything, a little at a time, then lets the log trim.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -19,6 +20,10 @@ const MAX_STEP_BYTES: usize = 512 << 10;
 /// While the log is behind, images take a byte for so many of the others. At their usual pace they
 /// could fill a narrow log by themselves, and the node would stop reading from its peers.
 const OTHER_BYTES_PER_IMAGE_BYTE: usize = 3;
+/// So many bytes of images may always wait for their commit.
+const LEAST_WINDOW_BYTES: usize = 32 << 10;
+/// Images that take this much longer to commit than they need are too many for the links.
+const LONGEST_DELAY: Duration = Duration::from_millis(30);
 
 pub fn keep(instance: &Arc<Instance>) {
     let active = instance.active.wait();
@@ -52,6 +57,7 @@ fn is_quiet(instance: &Instance, active: &Active) -> bool {
 fn checkpoint_shards(instance: &Instance, active: &Active) -> usize {
     let (log, mut total) = (&active.journal.log, 0);
     let mut pace = Pace { earned_from: log.tail() };
+    let (mut window, mut last_bytes) = (Window::default(), 0);
     for shard in active.workers.shards() {
         active.workers.tell(shard, Shard::begin_checkpoint);
         let mut last_step = Instant::now();
@@ -62,13 +68,16 @@ fn checkpoint_shards(instance: &Instance, active: &Active) -> usize {
             }
             let waited = std::mem::replace(&mut last_step, Instant::now()).elapsed();
             let tail = log.tail();
+            window.add(last_step, tail, std::mem::take(&mut last_bytes));
+            let free_bytes = window.free_bytes(last_step, log.gate().committed());
             let budget = match log.image_ration_bytes() {
                 Some(0) => {
                     log.hurry();
                     None
                 }
                 Some(ration) => Some(ration),
-                None => pace.budget_bytes(waited, tail, log.is_behind()),
+                None if free_bytes == 0 || log.is_behind() => pace.budget_bytes(waited, tail, true),
+                None => pace.budget_bytes(waited, tail, false).map(|it| it.min(free_bytes)),
             };
             let Some(budget) = budget else { continue };
             let step = active.workers.ask(shard, move |shard| shard.continue_checkpoint(budget));
@@ -77,10 +86,48 @@ fn checkpoint_shards(instance: &Instance, active: &Active) -> usize {
                 break;
             }
             pace.took(bytes, budget, tail);
-            total += bytes;
+            (total, last_bytes) = (total + bytes, bytes);
         }
     }
     total
+}
+
+/// Bounds the images that wait for their commit, so that they do not swamp a slow link. A slow disk
+/// takes as long over many bytes as over few, and so gets many.
+#[derive(Default)]
+struct Window {
+    spare_bytes: usize,
+    /// When each step was added, where it ends, and its size.
+    steps: VecDeque<(Instant, Position, usize)>,
+    quickest: Option<Duration>,
+    /// What was added before this does not shrink the window again.
+    shrunk: Option<Instant>,
+}
+
+impl Window {
+    fn add(&mut self, now: Instant, end: Position, bytes: usize) {
+        self.steps.extend((bytes > 0).then_some((now, end, bytes)));
+    }
+
+    fn free_bytes(&mut self, now: Instant, committed: Position) -> usize {
+        while let Some((added, _, bytes)) = self.steps.pop_front_if(|step| step.1 <= committed) {
+            let took = now - added;
+            let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
+            // A step may have to wait for the write before its own.
+            if took <= 2 * quickest + LONGEST_DELAY {
+                self.spare_bytes += bytes / 2;
+            } else if self.shrunk.is_none_or(|shrunk| added > shrunk) {
+                let waiting_bytes = bytes + self.waiting_bytes();
+                (self.spare_bytes, self.shrunk) =
+                    (self.spare_bytes.min(waiting_bytes) / 2, Some(now));
+            }
+        }
+        (LEAST_WINDOW_BYTES + self.spare_bytes).saturating_sub(self.waiting_bytes())
+    }
+
+    fn waiting_bytes(&self) -> usize {
+        self.steps.iter().map(|(.., bytes)| bytes).sum()
+    }
 }
 
 /// How many bytes of images each step may add.
@@ -129,6 +176,38 @@ mod tests {
         assert_eq!(images(1_000, 9_000, true), 3_000_000);
         assert_eq!(images(300_000, 9_000, true), 3_000_000);
         assert_eq!(images(1_000, 0, true), 0);
+    }
+
+    /// How long 8 MB of images take, and the longest commit, with one write in flight.
+    fn checkpoint(sync_ms: u64, bytes_per_ms: u64) -> (u64, u64) {
+        let (began, mut window) = (Instant::now(), Window::default());
+        let (mut tail, mut committed, mut write, mut longest_ms) = (0, 0, (0, 0), 0);
+        for ms in (0..).step_by(2) {
+            let now = began + Duration::from_millis(ms);
+            if ms >= write.0 {
+                committed = write.1;
+                let took_ms = sync_ms + (tail - committed) / bytes_per_ms;
+                (write, longest_ms) = ((ms + took_ms, tail), longest_ms.max(took_ms));
+            }
+            if committed >= 8 << 20 {
+                return (ms, longest_ms);
+            }
+            let bytes = window.free_bytes(now, Position(committed)).min(2 * IMAGE_BYTES_PER_MS);
+            tail += bytes as u64;
+            window.add(now, Position(tail), bytes);
+        }
+        unreachable!("time has no end")
+    }
+
+    #[test]
+    fn images_keep_commits_quick_on_a_slow_link_and_lose_little_time_elsewhere() {
+        // Two followers share 40 Mbit/s.
+        let (took_ms, longest_ms) = checkpoint(2, 2_500);
+        assert!(took_ms < 6_000 && longest_ms < 80, "{took_ms} ms, with a commit of {longest_ms}");
+        for (sync_ms, most_ms) in [(2, 1_100), (30, 1_600), (400, 12_000)] {
+            let (took_ms, _) = checkpoint(sync_ms, 100_000);
+            assert!(took_ms < most_ms, "{took_ms} ms with syncs of {sync_ms}");
+        }
     }
 
     #[test]

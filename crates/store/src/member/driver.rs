@@ -90,6 +90,7 @@ impl<'a> Driver<'a> {
                 self.member.set_quota(self.quotas.into_iter().fold(0, u64::max));
             }
             Event::Frame(peer, session, frame) => self.member.handle_frame(peer, session, *frame),
+            Event::Progress(peer, session) => self.member.handle_progress(peer, session),
             Event::Disconnected(peer, session) => self.end_session(peer, session),
             Event::ClientCame(client, outbox) => _ = self.clients.insert(client, outbox),
             Event::Request(call, request) => self.member.handle_request(call, request),

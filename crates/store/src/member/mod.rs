@@ -45,6 +45,7 @@ pub enum Event {
     Connected(MemberId, SessionId, Outbox<Frame>),
     Quota(MemberId, u64),
     Frame(MemberId, SessionId, Box<Frame>),
+    Progress(MemberId, SessionId),
     Disconnected(MemberId, SessionId),
     ClientCame(ClientId, Outbox<Reply>),
     Request(Call, Request),

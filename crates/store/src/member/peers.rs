@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use picket_config::{Config, HostId, Service, Tls};
@@ -24,8 +24,10 @@ const PROTOCOL: Protocol =
 const MOST_QUEUED_BYTES: usize = 320 << 20;
 const REDIAL_AFTER: Duration = Duration::from_millis(20);
 /// A host that is cut off fails its link sooner. This is for a frozen process, whose kernel goes on
-/// acknowledging, and it leaves time for the largest frame on a slow network.
+/// acknowledging.
 const SILENCE: Duration = Duration::from_secs(3);
+/// As often as the heartbeats that wait behind a long frame.
+const PROGRESS_EVERY: Duration = Duration::from_millis(20);
 
 /// Each side's first frame.
 #[derive(Serialize, Deserialize)]
@@ -116,9 +118,15 @@ impl Peers {
         session: SessionId,
         mut reader: Reader,
     ) -> io::Result<Infallible> {
+        let mut told = Instant::now();
         loop {
-            let frame = timeout(SILENCE, reader.receive()).await??;
-            _ = self.events.send(Event::Frame(peer, session, frame)).await;
+            let event = match timeout(SILENCE, reader.receive_some()).await?? {
+                Some(frame) => Event::Frame(peer, session, frame),
+                None if told.elapsed() >= PROGRESS_EVERY => Event::Progress(peer, session),
+                None => continue,
+            };
+            _ = self.events.send(event).await;
+            told = Instant::now();
         }
     }
 }

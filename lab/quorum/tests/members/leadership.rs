@@ -99,6 +99,19 @@ fn an_image_passes_a_slow_link_while_a_host_is_gone() {
 }
 
 #[test]
+fn a_write_that_takes_long_to_pass_a_slow_link_causes_no_election() {
+    in_every_order(|store, _| {
+        let leader = store.leader();
+        let term = store.quorum.status(leader).unwrap().term;
+        store.quorum.limit_links(2_500_000);
+        let batch = put("batch", &"x".repeat(1_500_000));
+        assert_eq!(store.write(leader, batch), Response::Committed);
+        store.wait(ms(500));
+        assert_eq!(store.quorum.status(leader).unwrap().term, term);
+    });
+}
+
+#[test]
 fn a_member_whose_disk_takes_long_over_an_image_is_sent_no_other() {
     let [slow, other, _] = MemberId::ALL;
     let mut store = Store::new(0, |settings| settings.kept_log_bytes = 2_000);
