@@ -3,6 +3,8 @@
 //! A standby passes calls on as plain HTTP/2 without decoding them.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -20,7 +22,7 @@ use tonic::{Code, Status};
 use tower::ServiceExt;
 
 use crate::access::{Access, Call, TOKEN_HEADER, Tokens, URGENT};
-use crate::books::actions::Begun;
+use crate::books::actions::{self, Begun};
 use crate::budget::Budget;
 use crate::instance::Instance;
 use crate::resend::{
@@ -41,6 +43,8 @@ const NEW_TOKEN_WITHIN: Duration = Duration::from_millis(500);
 const LAST_ANSWER_WITHIN: Duration = Duration::from_millis(250);
 const LOOK_FIRST: &str = "it may have taken effect, so look before you repeat it";
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
+/// An eighth of what the smallest quota keeps for claims.
+const URGENT_RECORD_BYTES: usize = 64 << 10;
 
 pub struct Dispatcher {
     instance: Arc<Instance>,
@@ -52,6 +56,8 @@ pub struct Dispatcher {
     /// Readers have their own, and so cannot keep the operator out.
     for_readers: Budget,
     for_operators: Budget,
+    /// What urgent calls have logged since the store last had room.
+    urgent_bytes: AtomicUsize,
 }
 
 /// The other host has finished with a call, and says to try again.
@@ -90,6 +96,7 @@ impl Dispatcher {
             setting: Arc::default(),
             for_readers: Budget::default(),
             for_operators: Budget::default(),
+            urgent_bytes: AtomicUsize::new(0),
         })
     }
 
@@ -183,11 +190,11 @@ impl Dispatcher {
                 }
                 // This host may have gone by its files, or by an older log, when the call came.
                 self.tokens.admit(parts.uri.path(), &parts.headers)?;
-                let action =
-                    self.instance.attached.get().filter(|_| !call.is_read()).map(|active| {
-                        let token = self.tokens.name(&parts.headers);
-                        Begun::new(active.node.clone(), token, parts.uri.path(), &body)
-                    });
+                let action = if call.is_read() {
+                    None
+                } else {
+                    self.record(&parts.headers, parts.uri.path(), &body)
+                };
                 let response = self.answer_here(call, copy(), action, turn).await?;
                 return check_repeat(response, may_have_acted, parts.uri.path());
             }
@@ -246,6 +253,20 @@ impl Dispatcher {
         !call.is_read()
             && !URGENT.contains(&path)
             && active.is_some_and(|active| active.node.accounts().is_pressed_for_room())
+    }
+
+    /// Urgent calls wait for no room, so a flood of them must not take it.
+    fn record(&self, headers: &HeaderMap, path: &str, body: &[u8]) -> Option<Begun> {
+        let (node, token) = (&self.instance.attached.get()?.node, self.tokens.name(headers));
+        if !node.accounts().is_pressed_for_room() {
+            self.urgent_bytes.store(0, Relaxed);
+        } else if URGENT.contains(&path)
+            && self.urgent_bytes.fetch_add(actions::most_bytes(body), Relaxed) > URGENT_RECORD_BYTES
+        {
+            actions::note_unrecorded(&token, path, body);
+            return None;
+        }
+        Some(Begun::new(node.clone(), token, path, body))
     }
 
     /// Waits until a copy with this stamp would be refused, so that it cannot undo the caller's next change.

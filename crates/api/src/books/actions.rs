@@ -22,6 +22,18 @@ static PROTOS: LazyLock<DescriptorPool> = LazyLock::new(|| {
     DescriptorPool::decode(&protos[..]).expect("the build made it")
 });
 
+/// The most that the record of a call with this body takes, and of an error that repeats it.
+pub fn most_bytes(body: &[u8]) -> usize {
+    2 * body.len().min(MAX_TEXT_BYTES) + 300
+}
+
+/// Puts a call in the host's own log, when the store has no room for its record.
+pub fn note_unrecorded(token: &str, path: &str, body: &[u8]) {
+    let (service, call) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
+    let request = shorten(describe(service, call, body).unwrap_or_default());
+    tracing::warn!(token, call, ?request, "the store has no room to record this action");
+}
+
 /// A call whose start is in the log.
 pub struct Begun {
     node: Arc<dyn Node>,

@@ -7,6 +7,8 @@ use futures_util::future::try_join_all;
 use picket_api::model::{Fees, Stage};
 use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::lnrpc::*;
+use picket_api::proto::picket::VouchRequest;
+use picket_api::proto::picket::operator_client::OperatorClient;
 use picket_config::{HostId, Service};
 use picket_log::{Cause, Offline};
 use tonic::Code;
@@ -214,6 +216,25 @@ fn twelve_thousand_calls_cost_the_node_one_snapshot_a_second() {
     let snapshots = cluster.world.lock().count("snapshot") as u64;
     assert!(snapshots <= started.elapsed().as_secs() + 1, "{snapshots} snapshots");
     println!("12,000 calls through a standby took {:?}", started.elapsed());
+}
+
+#[test]
+fn a_flood_of_urgent_calls_is_answered_and_takes_little_of_a_store_with_no_room() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let mut operator = OperatorClient::new(cluster.connect(0, cluster.admin_token()));
+    let mut records_of = |calls, is_pressed_for_room| {
+        cluster.world.lock().accounts.is_pressed_for_room = is_pressed_for_room;
+        let before = cluster.world.lock().accounts.entries.len();
+        for _ in 0..calls {
+            let request = VouchRequest { channel: "x".repeat(2_000) };
+            assert_eq!(
+                cluster.wait(operator.vouch(request)).unwrap_err().code(),
+                Code::InvalidArgument
+            );
+        }
+        (cluster.world.lock().accounts.entries.len() - before) / 2
+    };
+    assert_eq!([records_of(40, true), records_of(20, false), records_of(1, true)], [16, 20, 1]);
 }
 
 #[test]

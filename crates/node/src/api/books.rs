@@ -37,7 +37,11 @@ impl Accounts for Ties {
     }
 
     fn is_pressed_for_room(&self) -> bool {
-        self.active().journal.log.is_pressed_for_room()
+        let log = &self.active().journal.log;
+        // Each change adds to the history, and a store that it has filled could not log that it is saved.
+        let history_waits =
+            || self.0.history.state.lock().as_ref().is_some_and(|all| all.unsaved_segments() > 0);
+        log.is_pressed_for_room() || log.is_short_of_room() && history_waits()
     }
 
     fn remember(&self, entry: Entry) {
