@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use picket_consensus::{Entry, Image, Record, Stored, Write};
+use picket_sabotage::sabotaged;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -24,6 +25,14 @@ pub(crate) struct Medium {
     pub syncing: usize,
     /// Until this time, each sync takes this much longer.
     pub slow: (Duration, Duration),
+    /// No sync ends before this.
+    pub hung_until: Duration,
+    /// Until this time, syncs and attempts to open it fail.
+    pub fails_until: Duration,
+    /// What a failed sync has left in the page cache, where it looks as if it were written.
+    cached: Vec<Write>,
+    /// The count of changes after which some are only in the cache, with later ones behind them.
+    hole: Option<usize>,
 }
 
 /// What `picket store init` writes.
@@ -34,7 +43,8 @@ pub(crate) fn founded() -> Stored {
 impl Default for Medium {
     fn default() -> Self {
         let changes = vec![Change::Replace(founded())];
-        Self { changes, unsynced: VecDeque::new(), syncing: 0, slow: Default::default() }
+        let (unsynced, slow, hung_until, fails_until, cached) = Default::default();
+        Self { changes, unsynced, syncing: 0, slow, hung_until, fails_until, cached, hole: None }
     }
 }
 
@@ -59,6 +69,28 @@ impl Medium {
 
     pub fn save(&mut self, image: Image) {
         self.changes.push(Change::Save(image));
+    }
+
+    pub fn fail_sync(&mut self) {
+        self.cached.extend(self.unsynced.drain(..));
+    }
+
+    /// Stands for what `picket-store` does at every start: it writes the last append again, and syncs it.
+    /// Returns whether the cache held more than the disk.
+    pub fn open(&mut self) -> bool {
+        let cached = std::mem::take(&mut self.cached);
+        let has_cached = !cached.is_empty();
+        if has_cached && sabotaged("cache_is_trusted") {
+            self.hole.get_or_insert(self.changes.len());
+        }
+        cached.into_iter().for_each(|write| self.persist(write));
+        has_cached
+    }
+
+    /// Comes before [`Medium::interrupt`], which decides how much of it had reached the disk.
+    pub fn drop_cache(&mut self) {
+        self.changes.truncate(self.hole.take().unwrap_or(usize::MAX));
+        self.unsynced.extend(self.cached.drain(..));
     }
 
     /// Keeps some first part of what was not synced, and returns whether that tore a write.

@@ -71,6 +71,9 @@ impl Quorum {
         if how != Stop::Crash {
             host.memory = Memory::default();
         }
+        if how != Stop::Crash || disk != Disk::Sound {
+            host.disk.drop_cache();
+        }
         let is_torn = host.disk.interrupt(&mut self.rng);
         host.has_forgotten |= disk != Disk::Sound;
         let mark = match disk {
@@ -182,6 +185,18 @@ impl Quorum {
         self.hosts[id.index()].disk.slow = (self.now + length, extra);
     }
 
+    /// Lets none of a member's syncs end for `length`.
+    pub fn hang_disk(&mut self, id: MemberId, length: Duration) {
+        tracing::info!(now = ?self.now, %id, ?length, "has a hung disk");
+        self.hosts[id.index()].disk.hung_until = self.now + length;
+    }
+
+    /// Fails a member's syncs, which ends its process, and each attempt to open its disk.
+    pub fn fail_disk(&mut self, id: MemberId, length: Duration) {
+        tracing::info!(now = ?self.now, %id, ?length, "has a failing disk");
+        self.hosts[id.index()].disk.fails_until = self.now + length;
+    }
+
     /// Makes a member's next start take `length` to read its disk, but for the last `kept`
     /// committed entries and those after them.
     pub fn slow_load(&mut self, id: MemberId, length: Duration, kept: usize) {
@@ -204,7 +219,7 @@ impl Quorum {
             let (length, kept) = (self.draw(longest), self.rng.random_range(0..5));
             self.slow_load(id, length, kept);
         }
-        match self.rng.random_range(0..15) {
+        match self.rng.random_range(0..17) {
             0 | 1 => self.stop(id, Stop::Crash, disk, length),
             2..=4 => self.stop(id, Stop::PowerLoss, disk, length),
             5 => self.stop(id, Stop::Reboot, disk, length),
@@ -222,6 +237,8 @@ impl Quorum {
                 self.cut_off(id, away);
                 self.at(self.now + away - overlap, Event::Isolate(other, away));
             }
+            15 => self.hang_disk(id, length),
+            16 => self.fail_disk(id, length),
             _ => {
                 if let Some(process) = self.hosts[id.index()].process_id() {
                     self.dial(process, other);

@@ -49,6 +49,7 @@ impl Host {
     }
 }
 
+const OPEN_AGAIN_AFTER: Duration = ms(250);
 const AUDIT: Call = Call { client: AUDITOR, number: 0 };
 
 impl Process {
@@ -72,6 +73,14 @@ impl Quorum {
         if host.process.is_some() || self.now < host.down_until {
             return;
         }
+        if self.now < host.disk.fails_until {
+            self.mark("errors at open");
+            return self.at(self.now + OPEN_AGAIN_AFTER, Event::Start(id));
+        }
+        if host.disk.open() {
+            self.mark("starts from the pages of a failed sync");
+        }
+        let host = &mut self.hosts[id.index()];
         tracing::info!(now = ?self.now, %id, ?host.memory, "starts");
         let settings = Settings { id, incarnation: start, ..self.settings.clone() };
         let mut stored = host.disk.load();
@@ -214,13 +223,21 @@ impl Quorum {
         if disk.syncing == 0 && !disk.unsynced.is_empty() {
             disk.syncing = disk.unsynced.len();
             let slowness = if self.now < disk.slow.0 { disk.slow.1 } else { Duration::ZERO };
-            let synced = self.now + slowness + Duration::from_micros(300) + self.draw(ms(3));
+            let began = self.now.max(disk.hung_until);
+            if began > self.now {
+                self.mark("hung syncs");
+            }
+            let synced = began + slowness + Duration::from_micros(300) + self.draw(ms(3));
             self.at(synced, Event::Synced(id));
         }
     }
 
     fn finish_sync(&mut self, id: MemberId) {
         let Host { disk, process, .. } = &mut self.hosts[id.index()];
+        if self.now < disk.fails_until {
+            disk.fail_sync();
+            return self.stop_regardless(id, Stop::Crash, Disk::Sound, ms(10));
+        }
         let writes: Vec<_> = disk.unsynced.drain(..std::mem::take(&mut disk.syncing)).collect();
         let number = writes.last().expect("a sync has writes").number;
         writes.into_iter().for_each(|write| disk.persist(write));

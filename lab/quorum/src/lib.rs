@@ -1,8 +1,8 @@
 //! The store's three production members, over a simulated network and disks. A seed replays a run.
 //!
-//! Connections stall and break, and what a dead process sent can still arrive. Disks are slow, tear
-//! and lose their last writes, go back to any earlier state, and have bits flipped. Every step is
-//! checked against the one history that the store must have.
+//! Connections stall and break, and what a dead process sent can still arrive. Disks are slow, hang,
+//! fail to sync and to open, tear and lose their last writes, go back to any earlier state, and have bits
+//! flipped. Every step is checked against the one history that the store must have.
 
 mod disk;
 mod faults;

@@ -53,6 +53,11 @@ fn a_takeover_that_overlooks_a_notice_that_was_being_weighed_is_seen() {
 }
 
 #[test]
+fn a_start_that_trusts_the_pages_of_a_failed_sync_loses_a_write() {
+    assert_caught("cache_is_trusted", "store", "commit");
+}
+
+#[test]
 fn a_halt_by_a_superseded_instance_is_seen() {
     assert_caught("any_proof_halts", "payments", "FalseAlarm");
 }

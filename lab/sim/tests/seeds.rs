@@ -43,10 +43,13 @@ fn the_members_keep_every_write_alone_and_under_the_log() {
         let doubts = coverage.counts.contains_key("takeovers with only disks to go by");
         assert!(doubts || matches!(workload, Workload::Store));
         for branch in [
+            "errors at open",
             "flipped bits",
+            "hung syncs",
             "images sent to a member",
             "old disks",
             "starts from the end of a log",
+            "starts from the pages of a failed sync",
             "stops that a witness could vouch for",
             "torn writes",
             "wiped disks",
