@@ -22,6 +22,9 @@ const TOKEN_ID_DIGITS: usize = 12;
 pub struct Shared {
     /// `None` until the hosts' files have founded them.
     pub choices: Option<Arc<Choices>>,
+    /// The Bitcoin network, once two hosts' files and a chain source have agreed on it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub network: Option<String>,
     /// Oldest first.
     pub outages: Vec<Outage>,
     #[serde(flatten)]

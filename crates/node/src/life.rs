@@ -149,9 +149,10 @@ fn stop_on_signal(instance: &Instance, mut signals: Signals) {
 }
 
 fn is_lasting(error: &anyhow::Error) -> bool {
-    use picket_log::Error::{Options, OtherCluster, Unreadable, WrongSeed};
+    use picket_log::Error::{Options, OtherCluster, Replica, Unreadable, WrongSeed};
     error.is::<picket_migrate::NotMigrated>()
         || error.is::<crate::folder::Foreign>()
+        || matches!(error.downcast_ref(), Some(Replica(why)) if why.is::<shared::OtherNetwork>())
         || matches!(
             error.downcast_ref(),
             Some(Options(_) | OtherCluster { .. } | WrongSeed | Unreadable(_))

@@ -10,13 +10,34 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use picket_api::shared::{Choices, Outage, Shared};
 use picket_config::{Config, Fees};
+use picket_log::BoxError;
 use picket_router::{Item, Policy, Settings};
 
 use crate::active::Active;
 
+/// This host's file names another network than the cluster's. It would sign for the wrong chain.
+#[derive(Debug)]
+pub struct OtherNetwork {
+    logged: String,
+    in_file: &'static str,
+}
+
+impl std::fmt::Display for OtherNetwork {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { logged, in_file } = self;
+        write!(
+            f,
+            "the cluster is on {logged}, and this host's file says {in_file}; correct `network`"
+        )
+    }
+}
+
+impl std::error::Error for OtherNetwork {}
+
 pub struct Keeper {
     /// What this host's files said at its start. It stands in until the log has choices.
     pub from_files: Arc<Choices>,
+    network_in_file: &'static str,
     /// As of the last record applied or appended.
     logged: Mutex<Shared>,
     warnings: Mutex<Vec<String>>,
@@ -25,7 +46,13 @@ pub struct Keeper {
 impl Keeper {
     pub fn new(config: &Config) -> Result<Self> {
         let from_files = Arc::new(Choices::from_files(config));
-        Ok(Self { from_files, logged: Mutex::default(), warnings: Mutex::default() })
+        let network_in_file = config.network.name();
+        Ok(Self {
+            from_files,
+            network_in_file,
+            logged: Mutex::default(),
+            warnings: Mutex::default(),
+        })
     }
 
     pub fn choices(&self) -> Arc<Choices> {
@@ -49,9 +76,24 @@ impl Keeper {
     }
 
     /// Takes in a committed image.
-    pub fn apply(&self, image: &[u8]) -> Result<()> {
-        *self.logged.lock() = Shared::decode(image)?;
+    pub fn apply(&self, image: &[u8]) -> Result<(), BoxError> {
+        let (shared, in_file) = (Shared::decode(image)?, self.network_in_file);
+        if let Some(logged) = shared.network.clone().filter(|logged| logged != in_file) {
+            return Err(OtherNetwork { logged, in_file }.into());
+        }
+        *self.logged.lock() = shared;
         Ok(())
+    }
+
+    pub fn has_logged_network(&self) -> bool {
+        self.logged.lock().network.is_some()
+    }
+
+    /// Makes this host's network the cluster's.
+    pub fn log_network(&self, active: &Active) {
+        let mut logged = self.logged.lock();
+        logged.network = Some(self.network_in_file.into());
+        append(&logged, active);
     }
 
     pub fn reset(&self) {

@@ -35,6 +35,7 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
                 tokio::task::block_in_place(|| super::feed::failures_after(&node, last))
             }),
         )
+        .route("/network", get(async |State(node): Shared| Json(node.config.network.name())))
         .route("/files", get(async |State(node): Shared| Json(node.shared.from_files.clone())))
         .route(
             "/graph/stamp",

@@ -33,17 +33,41 @@ pub fn found(instance: &Instance, active: &Active) {
     }
 }
 
+/// If the log names no network yet, logs this host's, once a chain source and a second host are on it.
+fn found_network(instance: &Instance, active: &Active) {
+    let keeper = &instance.shared;
+    if keeper.has_logged_network()
+        || keeper.logged_choices().is_none()
+        || !active.chain.pulse().has_source
+    {
+        return;
+    }
+    let ask = |other| instance.hosts.ask::<String>(other, "/network");
+    let (second, third) = instance.runtime.block_on(async { tokio::join!(ask(0), ask(1)) });
+    if [second, third].into_iter().flatten().any(|name| name == instance.config.network.name()) {
+        keeper.log_network(active);
+    }
+}
+
 pub fn keep(instance: &Arc<Instance>) {
     let keeper = &instance.shared;
     loop {
         sleep(CHECK_EVERY);
         let active = instance.active.get();
-        active.inspect(|active| found(instance, active));
+        if let Some(active) = active {
+            found(instance, active);
+            found_network(instance, active);
+        }
         let warnings = match keeper.logged_choices() {
-            Some(choices) => {
-                let as_edited = Config::load(&instance.config.path);
-                choices.ignored_in_files(as_edited.as_ref().unwrap_or(&instance.config))
-            }
+            Some(choices) => match Config::load(&instance.config.path) {
+                Ok(as_edited) => choices.ignored_in_files(&as_edited),
+                // The error may quote the file, and warnings are shown without a token.
+                Err(_) => {
+                    let unfit = "its picket.toml no longer loads, so its next start would fail; \
+                                 `picket status` on that host says why";
+                    [vec![unfit.into()], choices.ignored_in_files(&instance.config)].concat()
+                }
+            },
             None if active.is_some() => vec![
                 "settings and tokens come from this host's files until a second host's agree"
                     .into(),

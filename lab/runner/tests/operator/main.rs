@@ -1,6 +1,7 @@
 //! The operator's commands and the health port, against a running cluster.
 
 mod control;
+mod disks;
 mod health;
 mod shared;
 

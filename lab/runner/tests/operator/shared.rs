@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use picket_lab::Scenario;
 use picket_peers::{ChannelSpec, Outcome, PeerIndex};
-use picket_testbed::{Action, Fault, Host, Target, isolated};
+use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 use serde_json::Value;
 
 use crate::{picket, restart_and_hand_over, wait_for_rows, wait_for_standbys};
@@ -53,6 +53,31 @@ fn a_host_with_other_files_changes_neither_the_fees_nor_the_tokens() {
             reason.contains("`fees.rate_ppm`") && reason.contains("admin token")
         };
         wait_for_rows(&scenario, "status", |rows| warns(&rows[host.index()]));
+    });
+}
+
+#[test]
+fn an_edit_is_named_with_no_restart_and_a_host_on_another_network_is_refused() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(1);
+        let host = scenario.testbed.active().others()[1];
+        let path = scenario.testbed.config_path(host);
+        let text = fs::read_to_string(&path).unwrap();
+        for (edit, remark) in
+            [("rate_ppm = 1", "`fees.rate_ppm`"), ("rate_ppm =", "no longer loads")]
+        {
+            fs::write(&path, text.replace("#rate_ppm = 100", edit)).unwrap();
+            let warns = |row: &Value| row["reason"].as_str().is_some_and(|it| it.contains(remark));
+            wait_for_rows(&scenario, "status", |rows| warns(&rows[host.index()]));
+        }
+
+        fs::write(&path, text.replace("\"regtest\"", "\"signet\"")).unwrap();
+        scenario.testbed.restart(host, Service::Node, None).unwrap();
+        scenario.eventually("the refusal", || {
+            let log = scenario.testbed.log(host, Service::Node);
+            log.contains("the cluster is on regtest, and this host's file says signet")
+                .then_some(())
+        });
     });
 }
 

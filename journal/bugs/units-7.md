@@ -1,0 +1,18 @@
+# units 7: a host with another `network` is not refused, and takes over
+
+Rank 3. Fixed.
+
+**Found** by an independent tester, a model.
+
+**Showed.** It gave addresses and invoices of the wrong network, and signed gossip for it.
+
+**Cause.** Nothing in the store named the network.
+
+**Fix.** The active adds it to the shared settings once its chain source and a second host's file agree with its own. 0.5.0 keeps
+keys that it does not know. An instance that reads another network there exits, and is not started again.
+
+**Test.** `an_edit_is_named_with_no_restart_and_a_host_on_another_network_is_refused`.
+
+**Cost.** None.
+
+**Left.** Nothing is refused until two hosts have run this release, one of them as the active.
