@@ -1,0 +1,22 @@
+# resume 1: a channel that Core Lightning has dropped cuts off its others
+
+Rank 2. Fixed, with peers 3 and resume 5.
+
+**Found** by an independent tester, a model.
+
+**Showed.** After a cut or cancelled opening, or its own forced close, Core Lightning answered our `channel_reestablish`
+with `error` and hung up, on every connection. None of 20 payments over its other channel was paid, and that channel was
+force-closed.
+
+**Cause.** The node closes nothing on `error`, because LND sends one for passing trouble. It also forgot the `error`
+with the connection, and named the channel again.
+
+**Fix.** After an `error` the node lets the peer name the channel first. If the funding has confirmed, it tries by
+itself after 40 s and then ever more rarely, as two nodes that both wait would never meet. This is kept in memory, so no
+format changes.
+
+**Test.** `a_channel_that_the_peer_has_failed_is_named_ever_more_rarely`, which failed without the fix, and
+`a_channel_that_the_peer_has_failed_goes_on_when_the_peer_names_it`, in `crates/router`.
+
+**Cost.** Each try, and each takeover, costs such a peer one connection. Payments over its other channels wait about six
+seconds then.

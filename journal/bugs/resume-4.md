@@ -1,0 +1,20 @@
+# resume 4: a burst of forwards that crosses LND's largest payment makes LND force-close
+
+Rank 2. Fixed where the peer is the funder.
+
+**Found** by an independent tester, a model.
+
+**Showed.** Twenty forwards under one signature crossed a payment of all that LND could spend. LND could not pay for
+their outputs above its reserve, and force-closed with 21 HTLCs.
+
+**Cause.** BOLT 2 has this race. A funder's buffer pays for about eight outputs and one for each that is pending, and
+the node offered as many as the funder's whole balance paid for.
+
+**Fix.** As fundee the node puts at most six new outputs under a signature, and one more for each HTLC of its own that
+is pending. The others wait for the next signature, in order. Dust is not counted.
+
+**Test.** `a_burst_under_one_signature_stays_within_the_funders_fee_buffer`, in `crates/router`. It failed without the
+fix.
+
+**Cost.** A backlog on an idle channel that the peer funded leaves in batches of 6, 12, 24 and so on, a round trip each.
+The mirror case is the peer's to bound: its burst can cross our own largest HTLC on a channel that we funded.
