@@ -22,7 +22,7 @@ simulation has one floor for both, and would have accepted the package.
 | Demand the funder's whole reserve | Honest updates that cross eat into it, and each would close a channel |
 | Check only when the peer adds | The peer can add first, and sign our crossing HTLC afterwards |
 | Offer no more at once than the reserve could pay for | Fails honest bursts of 24 HTLCs on small channels |
-| **Check every commitment against the lowest rate** | Chosen. An honest crossing closes a channel only if it costs more than the whole reserve, 43 sat an HTLC |
+| **Check every commitment against the lowest rate** | Chosen. This node closes over an honest crossing only if it costs more than the whole reserve, 43 sat an HTLC. LND closes much sooner: see `bugs/resume-4.md` |
 
 ## "You are behind", without proof
 

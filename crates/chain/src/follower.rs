@@ -71,6 +71,10 @@ impl Follower {
         })
     }
 
+    pub fn has_estimates(&self) -> bool {
+        self.ranked().iter().any(|(_, reading)| reading.has_estimates)
+    }
+
     /// The blocks that a new node starts from. It has nothing in them, but needs their hashes to
     /// follow a reorganisation.
     pub fn first_blocks(&self) -> Option<Recent> {

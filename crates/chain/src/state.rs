@@ -207,7 +207,7 @@ impl State {
         let (feerates, close_script) = (self.market, self.payout.clone());
         // Only the loaded wallet can tell its coins from dust.
         let wallet = Amount::ZERO;
-        View { height, hash, feerates, close_script, wallet, is_fresh }
+        View { height, hash, feerates, has_estimates: false, close_script, wallet, is_fresh }
     }
 
     /// The time in the tip's header, in Unix seconds.

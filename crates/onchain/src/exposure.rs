@@ -188,6 +188,7 @@ mod tests {
             feerates: Feerates { normal: rate, urgent: rate, ..Feerates::default() },
             close_script: Default::default(),
             wallet,
+            has_estimates: true,
             is_fresh: true,
         };
         let [capacity, dust_limit] = [capacity_sat, 546].map(Amount::from_sat);

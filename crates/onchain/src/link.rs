@@ -119,6 +119,8 @@ pub struct View {
     pub hash: BlockHash,
     /// The fee market.
     pub feerates: Feerates,
+    /// Whether a source has estimates. If none has, each rate is only the least that relays.
+    pub has_estimates: bool,
     /// Where a cooperative close should pay us.
     pub close_script: ScriptBuf,
     /// What the wallet has for the fees of claims.

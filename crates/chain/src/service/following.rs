@@ -116,7 +116,8 @@ impl Running {
         let moved = self.fundings.moved(&self.journal.state());
         let is_whole = moved.iter().all(|(_, block)| *block <= height);
         let view = self.journal.state().view(self.follower.is_fresh(height) && is_whole);
-        let view = View { wallet: self.funds, ..view };
+        let view =
+            View { wallet: self.funds, has_estimates: self.follower.has_estimates(), ..view };
         if self.shown.as_ref() != Some(&view) {
             if !view.is_fresh && self.shown.as_ref().is_some_and(|shown| shown.is_fresh) {
                 warn!(%height, "the chain source is unreachable or behind, so new forwards stop");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use picket_channel::Feerate;
 
-use super::Shard;
+use super::{Shard, TICK};
 
 /// A rate is remembered for one to two of these. A full mempool's minimum halves in this time.
 const PERIOD: Duration = Duration::from_secs(12 * 3600);
@@ -31,7 +31,10 @@ impl Peak {
 impl Shard {
     pub(super) fn note_feerate(&mut self) {
         let (wanted, peak) = (self.settings.env(&self.chain).wanted_feerate(), &mut self.peak);
-        if self.now.online >= peak.period_ends {
+        if !self.chain.is_fresh || !self.chain.has_estimates {
+            // The market is unknown, so this time does not count.
+            peak.period_ends += TICK;
+        } else if self.now.online >= peak.period_ends {
             let period_ends = self.now.online + PERIOD;
             *peak = Peak { last_period: peak.this_period, this_period: wanted, period_ends };
         }

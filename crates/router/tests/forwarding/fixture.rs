@@ -40,7 +40,15 @@ pub fn scid(peer: usize) -> ShortChannelId {
 pub fn view(height: Height, is_fresh: bool) -> View {
     let close_script = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
     let (hash, feerates) = (BlockHash::all_zeros(), Feerates::default());
-    View { height, hash, feerates, close_script, wallet: Amount::ONE_BTC, is_fresh }
+    View {
+        height,
+        hash,
+        feerates,
+        has_estimates: true,
+        close_script,
+        wallet: Amount::ONE_BTC,
+        is_fresh,
+    }
 }
 
 pub fn env<'a>(keys: &'a Keys, limits: &'a Limits, view: &'a View) -> Env<'a> {

@@ -3,7 +3,7 @@
 use bitcoin::{Amount, FeeRate};
 use lightning::ln::msgs::UpdateFee;
 use picket_channel::*;
-use picket_onchain::Finding;
+use picket_onchain::{Finding, View};
 
 use crate::fixture::*;
 use crate::take_over_and_reconnect;
@@ -168,6 +168,17 @@ fn a_commitments_fee_rate_falls_only_once_the_estimate_has_stayed_low() {
         node.wait(5);
     }
     assert_eq!(feerates(&node), [2_500, 1_000, 2_500]);
+}
+
+/// LDK force-closes over a rate that is far under its own estimate.
+#[test]
+fn a_commitments_fee_rate_does_not_fall_while_no_source_has_estimates() {
+    let mut node = funded_by_node();
+    estimate(&mut node, 2_500);
+    node.wait(1);
+    node.turn(RECEIVER, |shard| shard.set_chain(View { has_estimates: false, ..view(TIP, true) }));
+    node.wait(25 * 3600);
+    assert_eq!(feerates(&node), [2_500]);
 }
 
 /// LDK hangs up every two minutes while its `channel_reestablish` has no answer.

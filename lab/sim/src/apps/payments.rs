@@ -245,6 +245,7 @@ impl App for Payments {
             feerates: Default::default(),
             close_script: ScriptBuf::new_p2wpkh(&Hash::all_zeros()),
             wallet: Default::default(),
+            has_estimates: true,
             is_fresh: true,
         };
         let mut app = Self {
