@@ -7,11 +7,11 @@ use std::time::Duration;
 use bitcoin::constants::ChainHash;
 use parking_lot::{Mutex, RwLock};
 use picket_channel::{Fault, Hop};
-use picket_channel::{NodeId, Preimage};
+use picket_channel::{NodeId, Preimage, ShortChannelId};
 
-use crate::scores::Scores;
+use crate::scores::{OUTDATED_POLICY, Scores};
 use crate::search::Search;
-use crate::{File, Graph, PairHistory, Query, Route};
+use crate::{File, Graph, PairHistory, Policy, Query, Route};
 
 /// What the node knows of the network. Methods may block, and times are since the Unix epoch.
 pub struct Network {
@@ -91,7 +91,7 @@ impl Network {
 
     /// Learns from how an attempt along `hops` ended.
     pub fn learn(&self, hops: &[Hop], result: &Result<Preimage, Fault>, now: Duration) {
-        let is_news = result.as_ref().err().and_then(Fault::update).is_some_and(|update| {
+        let mut is_news = result.as_ref().err().and_then(Fault::update).is_some_and(|update| {
             let before = self.read(Graph::revision);
             self.learn_update(&update, now.as_secs() as u32).is_ok()
                 && self.read(Graph::revision) != before
@@ -99,6 +99,10 @@ impl Network {
         let mut scores = self.loaded().scores.lock();
         scores.advance(now);
         self.read(|graph| {
+            if let Some((from, scid, policy)) = result.as_ref().err().and_then(|it| terms(hops, it))
+            {
+                is_news |= scores.amend(from, scid, policy) && graph.channel(scid).is_none();
+            }
             scores.learn(graph, (self.node_id, hops), result.as_ref().err(), is_news)
         });
     }
@@ -112,4 +116,13 @@ impl Network {
     pub fn forget(&self) {
         *self.loaded().scores.lock() = Scores::new();
     }
+}
+
+/// The node that refused a forward for its terms, the channel, and the terms that it signed.
+fn terms(hops: &[Hop], fault: &Fault) -> Option<(NodeId, ShortChannelId, Policy)> {
+    let at = fault.from.filter(|_| OUTDATED_POLICY.contains(&fault.code))?;
+    let (from, scid) = (hops.get(at.checked_sub(1)?)?.node, hops.get(at)?.scid);
+    let update = fault.update()?;
+    let is_signed = picket_gossip::verify(&update.contents, &update.signature, &from);
+    is_signed.then(|| (from, scid, Policy::of(&update.contents)))
 }

@@ -21,7 +21,7 @@ use lightning::util::logger::{Logger, Record};
 use picket_channel::{Fault, Hop};
 use picket_channel::{Msat, NodeId, ShortChannelId, curve};
 
-use crate::Graph;
+use crate::{Edge, Graph, Policy};
 
 /// Each costs 8 KB in LDK's graph. Past either limit, all is forgotten.
 const MAX_TRIED: usize = 4_000;
@@ -30,6 +30,8 @@ const MAX_PAIRS: usize = 50_000;
 const SHUN_FOR: Duration = Duration::from_secs(60);
 /// The node knows its own channels, so a failure on one of those is a passing one.
 const SHUN_OWN_FOR: Duration = Duration::from_secs(2);
+/// For this long, what a failure said of a channel's terms overrules route hints.
+const AMEND_FOR: Duration = Duration::from_secs(60);
 const DECAY_EVERY: Duration = Duration::from_secs(300);
 const PRIOR_STEPS: usize = 1_000;
 /// Stands for every channel that has not been tried. No channel is in the genesis block.
@@ -39,7 +41,7 @@ const UNTRIED: ShortChannelId = ShortChannelId(0);
 const NODE: u16 = 0x2000;
 const TEMPORARY_CHANNEL_FAILURE: u16 = 0x1007;
 /// `amount_below_minimum`, `fee_insufficient` and `incorrect_cltv_expiry`.
-const OUTDATED_POLICY: [u16; 3] = [0x100b, 0x100c, 0x100d];
+pub(crate) const OUTDATED_POLICY: [u16; 3] = [0x100b, 0x100c, 0x100d];
 
 /// The latest outcomes between two nodes, in one direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -75,6 +77,10 @@ pub(crate) struct Scores {
     /// The chance that an untried channel carries each thousandth of its capacity.
     prior: Vec<f64>,
     pairs: HashMap<[NodeId; 2], PairHistory>,
+    /// What our own channels have just refused. It says nothing of others to the same peer.
+    refusals: HashMap<ShortChannelId, Mark>,
+    /// Terms that senders have signed in failures, and when they came.
+    amendments: HashMap<(NodeId, ShortChannelId), (Policy, Duration)>,
     now: Duration,
     decayed_at: Duration,
 }
@@ -97,6 +103,8 @@ impl Scores {
             tried: HashSet::new(),
             prior: Vec::new(),
             pairs: HashMap::new(),
+            refusals: HashMap::new(),
+            amendments: HashMap::new(),
             now: Duration::ZERO,
             decayed_at: Duration::ZERO,
         };
@@ -109,6 +117,8 @@ impl Scores {
 
     pub fn advance(&mut self, now: Duration) {
         self.now = now;
+        self.refusals.retain(|_, mark| now.abs_diff(mark.at) < SHUN_OWN_FOR);
+        self.amendments.retain(|_, (_, at)| now.abs_diff(*at) < AMEND_FOR);
         if now.abs_diff(self.decayed_at) >= DECAY_EVERY {
             self.decayed_at = now;
             self.scorer.time_passed(now);
@@ -119,11 +129,39 @@ impl Scores {
         self.pairs.iter().map(|(pair, history)| (*pair, *history))
     }
 
-    /// Whether as much has just failed between these nodes.
-    pub fn shuns(&self, pair: [NodeId; 2], amount: Msat, is_own: bool) -> bool {
+    /// Whether as much has just failed between these nodes, or on this channel of ours.
+    pub fn shuns(
+        &self,
+        scid: ShortChannelId,
+        pair: [NodeId; 2],
+        amount: Msat,
+        is_own: bool,
+    ) -> bool {
         let span = if is_own { SHUN_OWN_FOR } else { SHUN_FOR };
         let failure = self.pairs.get(&pair).and_then(|history| history.failure);
         failure.is_some_and(|it| amount >= it.amount && self.now.abs_diff(it.at) < span)
+            || is_own && self.refusals.get(&scid).is_some_and(|it| amount >= it.amount)
+    }
+
+    /// Keeps the terms that `from` has signed for a channel, and says whether they are news.
+    pub fn amend(&mut self, from: NodeId, scid: ShortChannelId, policy: Policy) -> bool {
+        let known = self.amendments.get(&(from, scid));
+        let is_news = known.is_none_or(|(old, _)| old.timestamp < policy.timestamp);
+        if is_news {
+            self.amendments.insert((from, scid), (policy, self.now));
+        }
+        is_news
+    }
+
+    /// `edge`, at the price that its sender has named since.
+    pub fn amended(&self, edge: Edge) -> Edge {
+        let Edge { pair: [from, _], scid, policy: given, .. } = edge;
+        match self.amendments.get(&(from, scid)) {
+            Some(&(newer, _)) if newer.timestamp > given.timestamp => {
+                Edge { policy: Policy { max_htlc: given.max_htlc, ..newer }, ..edge }
+            }
+            _ => edge,
+        }
     }
 
     /// The chance that a channel of `capacity` carries `amount` between these nodes.
@@ -145,7 +183,7 @@ impl Scores {
         self.prior[(step as usize).min(PRIOR_STEPS - 1)]
     }
 
-    /// `is_news` says that the fault brought a newer policy, which the graph now has.
+    /// `is_news` says that the fault brought a newer policy, which searches now use.
     pub fn learn(
         &mut self,
         graph: &Graph,
@@ -155,6 +193,10 @@ impl Scores {
     ) {
         if self.tried.len() >= MAX_TRIED || self.pairs.len() >= MAX_PAIRS {
             *self = Self { now: self.now, ..Self::new() };
+        }
+        if let (Some(Fault { from: Some(0), .. }), [first, ..]) = (fault, hops) {
+            self.refusals.insert(first.scid, Mark { at: self.now, amount: first.amount });
+            return;
         }
         let senders = [payer].into_iter().chain(hops.iter().map(|hop| hop.node));
         for (index, (from, hop)) in senders.zip(hops).enumerate() {
@@ -172,9 +214,7 @@ impl Scores {
                 Some((Some(at), _)) if index < at => Outcome::Passed,
                 Some((Some(at), _)) if index > at => break,
                 Some((_, code)) if is_news && OUTDATED_POLICY.contains(&code) => break,
-                Some((_, code)) if code == TEMPORARY_CHANNEL_FAILURE || index == 0 => {
-                    Outcome::Failed(hop.amount)
-                }
+                Some((_, code)) if code == TEMPORARY_CHANNEL_FAILURE => Outcome::Failed(hop.amount),
                 Some(_) => Outcome::Failed(Msat::ZERO),
             };
             self.note(graph, from, hop, outcome);

@@ -195,7 +195,7 @@ impl<'a> Search<'a> {
 
     fn ways_into(&self, to: NodeId) -> impl Iterator<Item = Way> {
         let given = self.edges_to.get(&to).into_iter().flatten();
-        let given = given.map(|&&edge| Way { edge, capacity: None });
+        let given = given.map(|&&edge| Way { edge: self.scores.amended(edge), capacity: None });
         given.chain(self.graph.channels_of(&to).filter_map(move |(scid, channel)| {
             let from = usize::from(channel.ends[0] == to);
             let policy = channel.policies[from]?;
@@ -220,7 +220,8 @@ impl<'a> Search<'a> {
         let expiry = tail.expiry.plus(delta.into());
         let is_allowed = policy.carries(amount)
             && way.capacity.is_none_or(|capacity| amount <= capacity)
-            && Msat(amount.0.saturating_add(fee.0)) - query.amount <= query.fee_limit
+            // Not yet with `fee`, which the sender's inbound discount may cancel.
+            && amount - query.amount <= query.fee_limit
             && expiry <= query.max_expiry
             && tail.hops < MAX_HOPS
             && tail.next.is_none_or(|(next, _)| next.scid != scid)
@@ -229,7 +230,7 @@ impl<'a> Search<'a> {
             && (query.first_hops.is_empty() || query.first_hops.contains(&scid) == is_first)
             && !query.ignored_nodes.contains(&from)
             && !query.ignored_pairs.contains(&pair)
-            && !(query.uses_history && self.scores.shuns(pair, amount, is_first));
+            && !(query.uses_history && self.scores.shuns(scid, pair, amount, is_first));
         if !is_allowed {
             return None;
         }

@@ -148,7 +148,7 @@ async fn find(session: &mut Session, names: &[String]) -> Result<Vec<(u64, Strin
 /// sending again cannot pay twice. A failure is final only if no call can still be on its way.
 async fn pay(session: &mut Session, request: SendPaymentRequest, hash: Vec<u8>) -> Result<Payment> {
     let deadline = Instant::now() + Duration::from_secs(request.timeout_seconds as u64);
-    let (mut was_cut_off, mut has_stray_call) = (false, false);
+    let (mut was_cut_off, mut has_stray_call, mut is_in_flight) = (false, false, false);
     let cannot_tell = |why: &str| {
         let hash = hex::encode(&hash);
         anyhow!("cannot tell whether payment {hash} was made ({why}); see `picket payments`")
@@ -171,18 +171,25 @@ async fn pay(session: &mut Session, request: SendPaymentRequest, hash: Vec<u8>) 
         let answer = session.router.send_payment_v2(request).await;
         // Until the node has begun a payment for this command, the hash's last is an earlier one.
         let mut has_begun = answer.is_ok();
-        match outcome(answer).await {
+        let mut may_be_orphan = false;
+        match first_update(answer).await {
             Ok(payment) => return conclude(payment, has_stray_call),
             Err(status) if is_cut_off(&status) => {
-                was_cut_off = true;
+                (was_cut_off, may_be_orphan) = (true, true);
                 has_stray_call |= !has_begun && may_act_later(&status);
             }
-            Err(status) if was_cut_off && status.code() == Code::AlreadyExists => has_begun = true,
+            Err(status) if is_in_flight || was_cut_off && status.code() == Code::AlreadyExists => {
+                has_begun = true
+            }
             Err(status) if has_stray_call => return Err(cannot_tell(status.message())),
             Err(status) => bail!(status),
         }
         let has_time = || Instant::now() < deadline;
-        match track(session, &hash).await {
+        let tracked = track(session, &hash, may_be_orphan, deadline).await;
+        is_in_flight = tracked.as_ref().is_ok_and(|it| it.status() == PaymentStatus::InFlight);
+        match tracked {
+            // Sending again takes up its search.
+            Ok(_) if is_in_flight => {}
             Ok(paid) if paid.status() == PaymentStatus::Succeeded => return Ok(paid),
             Ok(failed) if has_begun => {
                 if failed.failure_reason() != PaymentFailureReason::FailureReasonError
@@ -200,12 +207,20 @@ async fn pay(session: &mut Session, request: SendPaymentRequest, hash: Vec<u8>) 
     }
 }
 
-async fn track(session: &mut Session, hash: &[u8]) -> Result<Payment, Status> {
-    let request = TrackPaymentRequest { payment_hash: hash.into(), no_inflight_updates: true };
+/// Waits for the payment's end, unless it may have lost its search while there is time for another.
+async fn track(
+    session: &mut Session,
+    hash: &[u8],
+    mut may_be_orphan: bool,
+    deadline: Instant,
+) -> Result<Payment, Status> {
     let mut looks = 1..LOOKS;
     loop {
-        match outcome(session.router.track_payment_v2(request.clone()).await).await {
+        let no_inflight_updates = !may_be_orphan || Instant::now() >= deadline;
+        let request = TrackPaymentRequest { payment_hash: hash.into(), no_inflight_updates };
+        match first_update(session.router.track_payment_v2(request).await).await {
             Err(status) if is_cut_off(&status) && looks.next().is_some() => {
+                may_be_orphan = true;
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
             answer => return answer,
@@ -213,14 +228,11 @@ async fn track(session: &mut Session, hash: &[u8]) -> Result<Payment, Status> {
     }
 }
 
-async fn outcome(answer: Result<Response<Streaming<Payment>>, Status>) -> Result<Payment, Status> {
-    let mut updates = answer?.into_inner();
-    while let Some(payment) = updates.message().await? {
-        if payment.status() != PaymentStatus::InFlight {
-            return Ok(payment);
-        }
-    }
-    Err(Status::unavailable("the host stopped answering"))
+async fn first_update(
+    answer: Result<Response<Streaming<Payment>>, Status>,
+) -> Result<Payment, Status> {
+    let update = answer?.into_inner().message().await?;
+    update.ok_or_else(|| Status::unavailable("the host stopped answering"))
 }
 
 /// Only an error made on this side has a source.

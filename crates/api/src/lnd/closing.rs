@@ -22,7 +22,11 @@ pub fn pending(view: &View, closes: &BTreeMap<ChannelKey, Close>) -> PendingChan
         let summary = Some(summarise(channel));
         let confirmed =
             closes.get(&channel.key).and_then(|close| Some((close, close.confirmed?.0)));
-        match (channel.stage, confirmed) {
+        // A peer that never funds its channel has none to close, and owes us nothing.
+        let may_be_unfunded = channel.terms.funder == Side::Remote && channel.scid.is_none();
+        let stage =
+            if may_be_unfunded && confirmed.is_none() { Stage::Opening } else { channel.stage };
+        match (stage, confirmed) {
             (Stage::Opening, _) => pending.pending_open_channels.push(PendingOpenChannel {
                 channel: summary,
                 commit_fee: commit_fee(channel),
@@ -31,7 +35,6 @@ pub fn pending(view: &View, closes: &BTreeMap<ChannelKey, Close>) -> PendingChan
             }),
             (_, None) => {
                 let limbo_balance = whole_sat(channel.spendable(Side::Local));
-                // A channel that was never funded can claim any balance.
                 pending.total_limbo_balance =
                     pending.total_limbo_balance.saturating_add(limbo_balance);
                 pending.waiting_close_channels.push(WaitingCloseChannel {

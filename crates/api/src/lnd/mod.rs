@@ -247,7 +247,7 @@ impl Lightning for Lnd {
         &self,
         request: Request<QueryRoutesRequest>,
     ) -> Answer<QueryRoutesResponse> {
-        Ok(pathfinding::query(self.0.active()?, request.into_inner()).await?.into())
+        Ok(pathfinding::query(&self.0, request.into_inner()).await?.into())
     }
 
     async fn update_channel_policy(
@@ -318,7 +318,7 @@ impl Router for Lnd {
     }
 
     async fn build_route(&self, request: Request<BuildRouteRequest>) -> Answer<BuildRouteResponse> {
-        Ok(pathfinding::build(self.0.active()?, request.into_inner()).await?.into())
+        Ok(pathfinding::build(&self.0, request.into_inner()).await?.into())
     }
 
     type SendPaymentV2Stream = payments::Updates;

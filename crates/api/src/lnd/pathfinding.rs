@@ -3,14 +3,16 @@
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, UNIX_EPOCH};
 
-use picket_channel::{Msat, NodeId, Path, Point, ShortChannelId, Side};
+use picket_channel::{
+    Direction, Hop, Msat, NodeId, Path, PaymentHash, Point, ShortChannelId, Side,
+};
 use picket_graph::{Edge, Mark, Network, Policy, Query};
 use tonic::Status;
 
 use super::routes::either_unit;
 use super::{graph, routes, signed, whole_sat};
-use crate::active::Active;
 use crate::input::parse_node_id;
+use crate::instance::Instance;
 use crate::model::{Channel, Stage, View};
 use crate::proto::lnrpc::fee_limit::Limit;
 use crate::proto::lnrpc::{QueryRoutesRequest, QueryRoutesResponse, RouteHint};
@@ -32,8 +34,10 @@ const HTLC_WEIGHT: u64 = 172;
 pub struct Wish {
     pub target: NodeId,
     pub final_blocks: u32,
-    /// 0 for no limit.
+    /// From [`cltv_limit`].
     pub cltv_limit: u32,
+    /// The payment whose own HTLCs are not counted against the balances.
+    pub hash: Option<PaymentHash>,
     pub first_hops: Vec<u64>,
     pub last_hop: Option<NodeId>,
     pub hints: Vec<Edge>,
@@ -48,12 +52,13 @@ impl Wish {
     /// The same, over the channels in the stages that are usable.
     pub fn query_over(&self, view: &View, amount: Msat, is_usable: fn(Stage) -> bool) -> Query {
         let (us, tip) = (view.snapshot.node_id, view.snapshot.tip.height);
-        let limit = if self.cltv_limit == 0 { MAX_BLOCKS } else { self.cltv_limit.min(MAX_BLOCKS) };
         let name = |id: &u64| view.with_scid(*id).map_or(ShortChannelId(*id), name);
         let first_hops: HashSet<_> =
             self.first_hops.iter().filter(|id| **id != 0).map(name).collect();
-        let usable = view.open_channels().filter(|channel| is_usable(channel.stage));
-        let own = usable.flat_map(|channel| edges(us, channel, self.target == us));
+        let mut usable = Vec::from_iter(view.open_channels().filter(|it| is_usable(it.stage)));
+        // Of equal channels the search takes the first, which should have the most slots free.
+        usable.sort_by_key(|channel| channel.htlcs.len());
+        let own = usable.into_iter().flat_map(|it| edges(us, it, self.target == us, self.hash));
         // Most requests name their ends, and need two of thousands.
         let own = own.filter(|edge| match edge.pair[0] == us {
             true => first_hops.is_empty() || first_hops.contains(&edge.scid),
@@ -61,7 +66,7 @@ impl Wish {
         });
         let hints = self.hints.iter().filter(|hint| !hint.pair.contains(&us)).copied();
         Query {
-            max_expiry: tip.plus(limit),
+            max_expiry: tip.plus(self.cltv_limit),
             edges: own.chain(hints).collect(),
             first_hops,
             last_hop: self.last_hop,
@@ -70,23 +75,51 @@ impl Wish {
     }
 }
 
+/// The most blocks for which an HTLC of ours may be out. The caller gives 0 for no limit.
+pub fn cltv_limit(instance: &Instance, asked: u32) -> u32 {
+    let most = MAX_BLOCKS.min(instance.member.choices().settings().fees.max_expiry.into());
+    if asked == 0 { most } else { asked.min(most) }
+}
+
+/// A search knows both directions of a channel by our id. This is the one for the onion: a peer
+/// forwards to us only by the real id, or by the alias that it chose itself.
+pub fn id_at_sender(view: &View, to: NodeId, scid: ShortChannelId) -> ShortChannelId {
+    let channel =
+        view.with_scid(scid.0).filter(|it| to == view.snapshot.node_id && it.alias == scid);
+    channel.and_then(|it| it.peer_alias).unwrap_or(scid)
+}
+
+/// The hops of a route that a search has found, as the onion must name them.
+pub fn onion_hops(view: &View, route: &picket_graph::Route) -> Vec<Hop> {
+    let named = |hop: &Hop| Hop { scid: id_at_sender(view, hop.node, hop.scid), ..*hop };
+    route.hops.iter().map(named).collect()
+}
+
 fn name(channel: &Channel) -> ShortChannelId {
     channel.scid.filter(|_| !channel.terms.alias_only).unwrap_or(channel.alias)
 }
 
 /// Our direction of a channel and, for a loop, the peer's, each for as much as it can carry now.
-fn edges(us: NodeId, channel: &Channel, is_loop: bool) -> impl Iterator<Item = Edge> {
+fn edges(
+    us: NodeId,
+    channel: &Channel,
+    is_loop: bool,
+    hash: Option<PaymentHash>,
+) -> impl Iterator<Item = Edge> {
     let (terms, scid) = (&channel.terms, name(channel));
     let within_means = |side, policy: Policy| {
-        let (sender, receiver) = match side {
-            Side::Local => (&terms.local, &terms.remote),
-            Side::Remote => (&terms.remote, &terms.local),
+        let (sender, receiver, direction) = match side {
+            Side::Local => (&terms.local, &terms.remote, Direction::Outgoing),
+            Side::Remote => (&terms.remote, &terms.local, Direction::Incoming),
         };
+        let own =
+            channel.htlcs.iter().filter(|it| (Some(it.hash), it.direction) == (hash, direction));
+        let spendable = channel.spendable(side) + own.map(|it| it.amount).sum();
         // BOLT 2 has the funder keep enough for this HTLC and another, at twice the fee rate.
         let balances = channel.balances;
         let buffer = balances.funder_cost + balances.feerate.fee(4 * HTLC_WEIGHT);
         let kept = sender.reserve + if side == terms.funder { buffer } else { Default::default() };
-        let most = channel.spendable(side).saturating_sub(kept.into()).min(receiver.max_in_flight);
+        let most = spendable.saturating_sub(kept.into()).min(receiver.max_in_flight);
         Policy { max_htlc: policy.max_htlc.min(most), ..policy }
     };
     // The operator's bounds are for forwards.
@@ -171,7 +204,7 @@ pub fn now() -> Duration {
 }
 
 pub async fn query(
-    active: &Active,
+    instance: &Instance,
     request: QueryRoutesRequest,
 ) -> Result<QueryRoutesResponse, Status> {
     if !request.blinded_payment_paths.is_empty() {
@@ -185,11 +218,13 @@ pub async fn query(
     let wish = Wish {
         target,
         final_blocks: final_blocks(request.final_cltv_delta)?,
-        cltv_limit: request.cltv_limit,
+        cltv_limit: cltv_limit(instance, request.cltv_limit),
+        hash: None,
         first_hops: [&request.outgoing_chan_ids[..], &[request.outgoing_chan_id]].concat(),
         last_hop: optional(&request.last_hop_pubkey, node_id)?,
         hints: hints(&request.route_hints, target)?,
     };
+    let active = instance.active()?;
     let view = active.view().await?;
     let mut query = wish.query(&view, amount);
     query.uses_history = request.use_mission_control;
@@ -236,7 +271,8 @@ pub async fn query(
             }
             let found = network.find_route(&query, now()).ok_or(Status::unknown(NO_ROUTE))?;
             let records = records(request.dest_custom_records);
-            let path = Path { hops: found.hops, total: amount, records, ..Path::default() };
+            let path =
+                Path { hops: onion_hops(&view, &found), total: amount, records, ..Path::default() };
             let routes = vec![described(&path, &view, network)];
             Ok(QueryRoutesResponse { routes, success_prob: found.chance })
         })
@@ -244,7 +280,7 @@ pub async fn query(
 }
 
 pub async fn build(
-    active: &Active,
+    instance: &Instance,
     request: BuildRouteRequest,
 ) -> Result<BuildRouteResponse, Status> {
     let nodes = request.hop_pubkeys.iter().map(|id| node_id(id)).collect::<Result<Vec<_>, _>>()?;
@@ -253,11 +289,13 @@ pub async fn build(
     if amount == Msat::ZERO {
         return Err(Status::invalid_argument("amt_msat is missing"));
     }
+    let active = instance.active()?;
     let (secret, view) = (optional(&request.payment_addr, secret)?, active.view().await?);
     let wish = Wish {
         target,
         final_blocks: final_blocks(request.final_cltv_delta)?,
-        cltv_limit: 0,
+        cltv_limit: cltv_limit(instance, 0),
+        hash: None,
         first_hops: vec![request.outgoing_chan_id],
         last_hop: None,
         hints: Vec::new(),
@@ -269,7 +307,8 @@ pub async fn build(
                 let from = position.checked_sub(1).map_or(query.source, |before| nodes[before]);
                 Status::unknown(format!("{NO_CHANNEL} {position} ({from})"))
             })?;
-            let path = Path { hops: found.hops, secret, total: amount, ..Path::default() };
+            let path =
+                Path { hops: onion_hops(&view, &found), secret, total: amount, ..Path::default() };
             Ok(BuildRouteResponse { route: Some(described(&path, &view, network)) })
         })
         .await?

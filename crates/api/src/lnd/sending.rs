@@ -1,14 +1,16 @@
 //! `SendPaymentV2`: attempts along the best routes, in parts if need be, within a fee limit.
 //!
 //! Only the search is in memory. The hash is claimed in the log first, and the attempts that have
-//! not failed never carry more than the amount. A takeover just ends the search.
+//! not failed never carry more than the amount. A takeover ends the search, and a repeat of the
+//! call takes it up.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use picket_channel::{Fault, Msat, Path, PaymentHash};
+use picket_channel::{Fault, Height, Msat, Path, PaymentHash, ShortChannelId};
 use picket_graph::Query;
 use picket_router::own::{self, Attempt, Order, Reason, Refused};
 use tonic::Status;
@@ -50,6 +52,25 @@ struct Plan {
     timeout: Duration,
 }
 
+/// Where a search stands.
+struct Progress {
+    /// The parts that have not ended.
+    pending: Vec<Path>,
+    /// The largest part that is still worth a search.
+    size: Msat,
+    /// The least that each of our own channels has refused.
+    refused: HashMap<ShortChannelId, Msat>,
+    /// The tip that we must reach before the payee will take our expiries.
+    least_tip: Height,
+}
+
+/// Why no more parts can be sent.
+enum Obstacle {
+    Final(Reason),
+    /// With the reason to give if it outlasts the search.
+    Passing(Reason),
+}
+
 pub async fn send(instance: Arc<Instance>, request: SendPaymentRequest) -> Result<Updates, Status> {
     let only_the_end = request.no_inflight_updates;
     let plan = Plan::of(request, &instance).await?;
@@ -58,10 +79,17 @@ pub async fn send(instance: Arc<Instance>, request: SendPaymentRequest) -> Resul
         let (payments, hash) = (instance.active()?.node.payments(), plan.order.hash);
         let deadline = Instant::now() + plan.timeout;
         let index = payments.begin(plan.order.clone(), plan.timeout + SPARE_TIME).await?;
-        let updates = payments::track(instance.clone(), hash, Some(index), only_the_end).await;
+        let (updates, payment) = tokio::join!(
+            payments::track(instance.clone(), hash, Some(index), only_the_end),
+            payments.payment(hash, Some(index)),
+        );
         tokio::spawn(async move {
             let active = instance.active().expect("it was active before");
-            if let Err(reason) = plan.carry_out(active, index, deadline).await {
+            let outcome = match payment {
+                Ok(Some(payment)) => plan.carry_out(active, payment, deadline).await,
+                _ => Err(Reason::Error),
+            };
+            if let Err(reason) = outcome {
                 _ = payments.end(hash, index, reason).await;
             }
         });
@@ -153,7 +181,8 @@ impl Plan {
         let wish = Wish {
             target,
             final_blocks: final_blocks.saturating_add(SPARE_BLOCKS),
-            cltv_limit,
+            cltv_limit: pathfinding::cltv_limit(instance, cltv_limit),
+            hash: Some(hash),
             first_hops: [&request.outgoing_chan_ids[..], &[request.outgoing_chan_id]].concat(),
             last_hop: optional(&request.last_hop_pubkey, pathfinding::node_id)?,
             hints: pathfinding::hints(&request.route_hints, target)?,
@@ -182,103 +211,56 @@ impl Plan {
         })
     }
 
-    /// Returns once no part is pending.
+    /// Sends what `payment` lacks, and returns once no part is pending.
     async fn carry_out(
         &self,
         active: &Active,
-        index: u64,
+        payment: own::Payment,
         deadline: Instant,
     ) -> Result<(), Reason> {
-        loop {
-            let view = active.view().await.map_err(|_| Reason::Error)?;
-            let is_syncing =
-                active.since.elapsed() < SYNCING_FOR && !active.node.network().is_synced();
-            let if_late = match self.search(active, index, deadline).await {
-                Err(Reason::InsufficientBalance | Reason::NoRoute)
-                    if active.since.elapsed() < RECONNECTING_FOR
-                        && self.could_use_absent_channels(active, &view).await =>
-                {
-                    Reason::Timeout
-                }
-                Err(Reason::NoRoute) if is_syncing => Reason::NoRoute,
-                outcome => return outcome,
-            };
-            if Instant::now() + LOOK_AGAIN_AFTER * 2 >= deadline {
-                return Err(if_late);
-            }
-            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
-        }
-    }
-
-    /// Whether, with every peer back, there would be enough to send, or a route where there is none.
-    async fn could_use_absent_channels(&self, active: &Active, view: &View) -> bool {
-        let amount = if self.max_parts > 1 { SMALLEST_PART } else { self.order.amount };
-        let amount = amount.min(self.order.amount).min(self.largest_part);
-        let is_due = |stage| matches!(stage, Stage::Active | Stage::Inactive | Stage::InDoubt);
-        let present = self.query(view, amount, &[]);
-        let all = Query { fee_limit: self.fee_limit, ..self.wish.query_over(view, amount, is_due) };
-        if all.edges.len() == present.edges.len() || sendable(&all) < self.order.amount {
-            return false;
-        }
-        let is_short = sendable(&present) < self.order.amount;
-        let would_help = move |network: &picket_graph::Network| {
-            network.find_route(&present, now()).is_none()
-                && network.find_route(&all, now()).is_some()
+        let send = async |call, path: Path| {
+            (path.clone(), attempt(active, self.order.hash, Some(payment.index), call, path).await)
         };
-        is_short || active.with_network(would_help).await.unwrap_or(false)
-    }
-
-    async fn search(&self, active: &Active, index: u64, deadline: Instant) -> Result<(), Reason> {
-        // The first of `pending` are in `parts`. The others are sent once they make up the amount.
-        let (mut parts, mut pending) = (FuturesUnordered::new(), Vec::<Path>::new());
-        let (mut size, mut verdict) = (self.largest_part, None);
-        let mut view = active.view().await.map_err(|_| Reason::Error)?;
+        // With the number of its call, an attempt from before a takeover is only waited for.
+        let mut parts: FuturesUnordered<_> =
+            payment.standing().map(|it| send(it.call, it.path.clone())).collect();
+        let mut progress = Progress {
+            pending: payment.standing().map(|it| it.path.clone()).collect(),
+            size: self.largest_part,
+            refused: HashMap::new(),
+            least_tip: Height(0),
+        };
+        let mut verdict = None;
         loop {
-            let unsent = self.order.amount - pending.iter().map(Path::amount).sum();
-            if verdict.is_none() && unsent > Msat::ZERO {
-                // While parts are pending, balances are those from before, less what the parts took.
-                if pending.is_empty() {
-                    view = active.view().await.map_err(|_| Reason::Error)?;
-                }
-                let is_last = pending.len() + 1 == self.max_parts;
-                let amount = if is_last { unsent } else { size.min(unsent) };
-                let query = self.query(&view, amount, &pending);
-                if pending.is_empty() && sendable(&query) < unsent {
-                    return Err(Reason::InsufficientBalance);
-                }
-                let found = active.with_network(move |it| it.find_route(&query, now())).await;
-                match found.ok().flatten().filter(|_| amount <= self.largest_part) {
-                    _ if Instant::now() >= deadline => verdict = Some(Err(Reason::Timeout)),
-                    Some(route) => {
-                        pending.push(Path { hops: route.hops, ..self.ending.clone() });
-                        continue;
+            let mut looks_again = false;
+            if verdict.is_none() && self.unsent(&progress.pending) > Msat::ZERO {
+                match self.next_parts(active, &mut progress, deadline).await {
+                    Ok(paths) => {
+                        progress.pending.extend(paths.iter().cloned());
+                        parts.extend(paths.into_iter().map(|path| send(rand::random(), path)));
                     }
-                    None if !is_last && amount >= SMALLEST_PART + SMALLEST_PART => {
-                        size = Msat(amount.0.div_ceil(2));
-                        continue;
+                    Err(Obstacle::Passing(_))
+                        if Instant::now() + LOOK_AGAIN_AFTER * 2 < deadline =>
+                    {
+                        (looks_again, progress.size) = (true, self.largest_part);
+                        progress.refused.clear();
                     }
                     // The payee will give up on the parts that it has.
-                    None => verdict = Some(Err(Reason::NoRoute)),
+                    Err(Obstacle::Passing(why) | Obstacle::Final(why)) => verdict = Some(Err(why)),
                 }
             }
-            if verdict.is_some() {
-                pending.truncate(parts.len());
-            }
-            for path in pending[parts.len()..].iter().cloned() {
-                parts.push(async {
-                    (
-                        path.clone(),
-                        attempt(active, self.order.hash, Some(index), rand::random(), path).await,
-                    )
-                });
-            }
-            let Some((path, ended)) = parts.next().await else {
-                return verdict.expect("a payment with nothing pending has been given up or paid");
+            let (path, ended) = tokio::select! {
+                Some(part) = parts.next() => part,
+                () = tokio::time::sleep(LOOK_AGAIN_AFTER), if looks_again => continue,
+                else => return verdict.expect("with nothing pending, it is given up or paid"),
             };
-            pending.swap_remove(pending.iter().position(|it| *it == path).expect("it was pending"));
+            let position = progress.pending.iter().position(|it| *it == path);
+            progress.pending.swap_remove(position.expect("it was pending"));
             match ended.as_ref().map(Attempt::fault) {
                 Ok(None) => verdict = Some(Ok(())),
-                Ok(Some(fault)) => verdict = verdict.or(refusal(fault, &path).map(Err)),
+                Ok(Some(fault)) => {
+                    verdict = verdict.or(self.judge(fault, &path, &mut progress).map(Err))
+                }
                 Err(error) => {
                     tracing::warn!(hash = %self.order.hash, %error, "gave up on a payment");
                     verdict = verdict.or(Some(Err(Reason::Error)));
@@ -287,16 +269,138 @@ impl Plan {
         }
     }
 
-    /// For one more part, with what the `pending` ones leave of the fee limit and the channels.
-    fn query(&self, view: &View, amount: Msat, pending: &[Path]) -> Query {
-        let mut query = self.wish.query(view, amount);
-        query.fee_limit = self.fee_limit - pending.iter().map(Path::fee).sum();
-        for hop in pending.iter().flat_map(|path| &path.hops) {
-            let own =
-                query.edges.iter_mut().filter(|it| (it.scid, it.pair[1]) == (hop.scid, hop.node));
-            own.for_each(|it| it.policy.max_htlc = it.policy.max_htlc.saturating_sub(hop.amount));
+    fn unsent(&self, pending: &[Path]) -> Msat {
+        self.order.amount.saturating_sub(pending.iter().map(Path::amount).sum())
+    }
+
+    /// Routes for all that the pending parts leave unpaid.
+    async fn next_parts(
+        &self,
+        active: &Active,
+        progress: &mut Progress,
+        deadline: Instant,
+    ) -> Result<Vec<Path>, Obstacle> {
+        let view = active.view().await.map_err(|_| Obstacle::Final(Reason::Error))?;
+        let tip = view.snapshot.tip;
+        if !tip.healthy || tip.height < progress.least_tip {
+            return Err(Obstacle::Passing(Reason::Timeout));
         }
+        let is_syncing = active.since.elapsed() < SYNCING_FOR && !active.node.network().is_synced();
+        match self.search(active, &view, progress, deadline).await {
+            Ok(paths) => Ok(paths),
+            Err(Reason::InsufficientBalance | Reason::NoRoute)
+                if active.since.elapsed() < RECONNECTING_FOR
+                    && self.could_use_absent_channels(active, &view, &progress.pending).await =>
+            {
+                Err(Obstacle::Passing(Reason::Timeout))
+            }
+            Err(Reason::NoRoute) if is_syncing => Err(Obstacle::Passing(Reason::NoRoute)),
+            Err(reason) => Err(Obstacle::Final(reason)),
+        }
+    }
+
+    /// Whether, with every peer back, there would be enough to send, or a route where there is none.
+    async fn could_use_absent_channels(
+        &self,
+        active: &Active,
+        view: &View,
+        pending: &[Path],
+    ) -> bool {
+        let unsent = self.unsent(pending);
+        let amount = if self.max_parts > 1 { SMALLEST_PART } else { unsent };
+        let amount = amount.min(unsent).min(self.largest_part);
+        let is_due = |stage| matches!(stage, Stage::Active | Stage::Inactive | Stage::InDoubt);
+        let present = self.beside(pending, view, self.wish.query(view, amount));
+        let all = self.beside(pending, view, self.wish.query_over(view, amount, is_due));
+        if all.edges.len() == present.edges.len() || sendable(&all) < unsent {
+            return false;
+        }
+        let is_short = sendable(&present) < unsent;
+        let would_help = move |network: &picket_graph::Network| {
+            network.find_route(&present, now()).is_none()
+                && network.find_route(&all, now()).is_some()
+        };
+        is_short || active.with_network(would_help).await.unwrap_or(false)
+    }
+
+    async fn search(
+        &self,
+        active: &Active,
+        view: &View,
+        progress: &mut Progress,
+        deadline: Instant,
+    ) -> Result<Vec<Path>, Reason> {
+        let mut parts = progress.pending.clone();
+        while let unsent @ Msat(1..) = self.unsent(&parts) {
+            let is_last = parts.len() + 1 >= self.max_parts;
+            let amount = if is_last { unsent } else { progress.size.min(unsent) };
+            let mut query = self.beside(&parts, view, self.wish.query(view, amount));
+            if parts.is_empty() && sendable(&query) < unsent {
+                return Err(Reason::InsufficientBalance);
+            }
+            for edge in query.edges.iter_mut().filter(|edge| edge.pair[0] == query.source) {
+                if let Some(refused) = progress.refused.get(&edge.scid) {
+                    edge.policy.max_htlc =
+                        edge.policy.max_htlc.min(refused.saturating_sub(Msat(1)));
+                }
+            }
+            let found = active.with_network(move |it| it.find_route(&query, now())).await;
+            match found.ok().flatten().filter(|_| amount <= self.largest_part) {
+                _ if Instant::now() >= deadline => return Err(Reason::Timeout),
+                Some(route) => {
+                    parts.push(Path {
+                        hops: pathfinding::onion_hops(view, &route),
+                        ..self.ending.clone()
+                    });
+                }
+                None if !is_last && amount >= SMALLEST_PART + SMALLEST_PART => {
+                    progress.size = Msat(amount.0.div_ceil(2));
+                }
+                None => return Err(Reason::NoRoute),
+            }
+        }
+        Ok(parts.split_off(progress.pending.len()))
+    }
+
+    /// `query`, for one more part, with what the others leave of the fee limit and the channels.
+    fn beside(&self, others: &[Path], view: &View, mut query: Query) -> Query {
+        query.fee_limit = self.fee_limit.saturating_sub(others.iter().map(Path::fee).sum());
+        for edge in &mut query.edges {
+            let way = (edge.pair[1], pathfinding::id_at_sender(view, edge.pair[1], edge.scid));
+            let hops = others.iter().flat_map(|path| &path.hops);
+            let taken = hops.filter(|hop| (hop.node, hop.scid) == way).map(|hop| hop.amount).sum();
+            edge.policy.max_htlc = edge.policy.max_htlc.saturating_sub(taken);
+        }
+        // Parts on one channel may have to wait for each other's room.
         query
+            .edges
+            .sort_by_key(|edge| others.iter().filter(|it| it.hops[0].scid == edge.scid).count());
+        query
+    }
+
+    /// Learns from a part that failed, and says why no other route would help, if that is so.
+    fn judge(&self, fault: &Fault, path: &Path, progress: &mut Progress) -> Option<Reason> {
+        let (first, last) = (path.hops.first()?, path.hops.last()?);
+        if fault.from == Some(0) {
+            let refused = progress.refused.entry(first.scid).or_insert(first.amount);
+            *refused = first.amount.min(*refused);
+        }
+        fault.from.filter(|from| *from == path.hops.len())?;
+        let payees_tip = fault.data.get(8..).and_then(|it| it.first_chunk().copied());
+        let payees_tip = Height(payees_tip.map_or(0, u32::from_be_bytes));
+        match failure_code(fault.code) {
+            // The next expiry still comes from our own tip, or the payee could lock our funds.
+            FailureCode::IncorrectOrUnknownPaymentDetails
+                if payees_tip.0
+                    > last.expiry.0.saturating_sub(self.wish.final_blocks - SPARE_BLOCKS) =>
+            {
+                progress.least_tip = Height(payees_tip.0.saturating_sub(SPARE_BLOCKS));
+                None
+            }
+            FailureCode::IncorrectOrUnknownPaymentDetails => Some(Reason::IncorrectDetails),
+            FailureCode::MppTimeout => Some(Reason::Timeout),
+            _ => Some(Reason::Error),
+        }
     }
 }
 
@@ -304,13 +408,4 @@ impl Plan {
 fn sendable(query: &Query) -> Msat {
     let own = query.edges.iter().filter(|edge| edge.pair[0] == query.source);
     own.map(|edge| edge.policy.max_htlc).sum()
-}
-
-/// Why no other route would help, if the payee itself failed the part.
-fn refusal(fault: &Fault, path: &Path) -> Option<Reason> {
-    (fault.from == Some(path.hops.len())).then(|| match failure_code(fault.code) {
-        FailureCode::IncorrectOrUnknownPaymentDetails => Reason::IncorrectDetails,
-        FailureCode::MppTimeout => Reason::Timeout,
-        _ => Reason::Error,
-    })
 }

@@ -57,6 +57,9 @@ pub struct World {
     pub accounts: crate::books::Records,
     pub alerts: Vec<String>,
     pub network: Option<Arc<Network>>,
+    /// Changes each snapshot.
+    pub edit: Option<fn(&mut Snapshot)>,
+    pub till: crate::paying::Till,
     /// How many of the next payments get no answer.
     pub unanswered_payments: usize,
     /// A host whose node never answers.
@@ -385,12 +388,14 @@ impl Node for Scripted {
             };
             let healthy = !world.is_tip_stale;
             let tip = Tip { height: Height(500), hash: BlockHash::all_zeros(), unix_s: 1, healthy };
-            Snapshot {
+            let mut snapshot = Snapshot {
                 node_id: node_id(0),
                 tip,
                 peers: channels.iter().map(peer).collect(),
                 channels,
-            }
+            };
+            world.edit.inspect(|edit| edit(&mut snapshot));
+            snapshot
         })
     }
 

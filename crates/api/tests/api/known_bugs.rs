@@ -1,11 +1,7 @@
 //! Bugs that are still open. Each test asserts what is right, and is expected to fail.
 
-use std::time::{Duration, Instant};
-
 use picket_api::model::Stage;
 use picket_api::proto::lnrpc::ForwardingHistoryResponse;
-use picket_api::proto::routerrpc::SendPaymentRequest;
-use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_history::Forward;
 
 use crate::fixture::*;
@@ -44,21 +40,4 @@ fn a_filter_of_the_forwarding_history_is_applied_or_refused() {
     assert_eq!(count(Vec::new()).unwrap(), 2);
     let filtered = count(vec![scid(0)]);
     assert!(matches!(filtered, Ok(1) | Err(_)), "known bug api 10: {filtered:?}");
-}
-
-#[test]
-#[should_panic(expected = "known bug parts 6")]
-fn no_attempt_takes_its_expiry_from_a_stale_tip() {
-    let cluster = Cluster::start(&[Stage::Active]);
-    cluster.world.lock().is_tip_stale = true;
-    let (dest, payment_hash) = (node_id(1).0.to_vec(), vec![3; 32]);
-    let request = SendPaymentRequest { dest, payment_hash, amt: 1000, ..Default::default() };
-    let mut router = RouterClient::new(cluster.connect(0, cluster.admin_token()));
-    cluster.wait(router.send_payment_v2(request)).unwrap();
-    let began = Instant::now();
-    while cluster.world.lock().count("end") == 0 {
-        assert!(began.elapsed() < Duration::from_secs(90), "the search never ends");
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    assert_eq!(cluster.world.lock().count("send"), 0, "known bug parts 6");
 }

@@ -39,6 +39,17 @@ fn a_channels_parts_add_up_as_in_lnd() {
 }
 
 #[test]
+fn a_closed_channel_that_its_peer_has_not_funded_holds_nothing_in_limbo() {
+    let cluster = Cluster::start(&[Stage::Closed; 2]);
+    cluster.world.lock().edit = Some(|snapshot| {
+        snapshot.channels.iter_mut().for_each(|channel| channel.terms.funder = Side::Remote);
+        snapshot.channels[0].scid = None;
+    });
+    let pending = cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest {})).unwrap();
+    assert_eq!((pending.pending_open_channels.len(), pending.total_limbo_balance), (1, 600_000));
+}
+
+#[test]
 fn a_closing_channel_is_in_exactly_one_list() {
     let cluster = Cluster::start(&EVERY_STAGE);
     for (index, is_resolved) in [(4, false), (9, true)] {

@@ -1,18 +1,31 @@
 //! What the search and `picket pay` conclude, over a cashier that sends nothing.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use picket_api::model::Stage;
+use picket_api::model::{Snapshot, Stage};
 use picket_api::proto::routerrpc::SendPaymentRequest;
 use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_api::{Changes, Failure, Page, PaymentError, Payments};
-use picket_channel::{Keys, Msat, PaymentHash};
+use picket_channel::{Height, Keys, Msat, PaymentHash, Preimage, ShortChannelId};
 use picket_router::own::*;
 use tokio::sync::broadcast;
 
 use crate::fixture::*;
+
+type Ending = Result<Preimage, Fault>;
+
+/// What the cashier answers, and what it was asked.
+#[derive(Default)]
+pub struct Till {
+    /// How each attempt ends. Without it, attempts are refused.
+    network: Option<fn(&mut World, &Path) -> Ending>,
+    /// If there are any, the payment is in flight with them until it is begun again.
+    orphans: Vec<Attempt>,
+    sent: Vec<(u64, Path)>,
+    reason: Option<Reason>,
+}
 
 /// Every hash has a payment that found no route.
 pub struct Cashier(pub Arc<Mutex<World>>);
@@ -48,7 +61,11 @@ impl Payments for Cashier {
                 world.unanswered_payments = left;
                 Err(Failure::Uncommitted.into())
             }
-            None => Ok(1),
+            None => {
+                drop(world);
+                self.note("begin");
+                Ok(1)
+            }
         }
     }
 
@@ -56,27 +73,33 @@ impl Payments for Cashier {
         &self,
         _: PaymentHash,
         _: Option<u64>,
-        _: u64,
-        _: Path,
+        call: u64,
+        path: Path,
     ) -> Result<Attempt, PaymentError> {
         self.note("send");
-        Err(Refused::GivenUp.into())
+        let mut world = self.0.lock();
+        world.till.sent.push((call, path.clone()));
+        let result = world.till.network.ok_or(Refused::GivenUp)?(&mut world, &path);
+        Ok(Attempt { id: 1, call, path, sent_unix_ms: 0, end: Some(End { unix_ms: 0, result }) })
     }
 
-    async fn end(&self, _: PaymentHash, _: u64, _: Reason) -> Result<(), Failure> {
+    async fn end(&self, _: PaymentHash, _: u64, reason: Reason) -> Result<(), Failure> {
+        self.0.lock().till.reason = Some(reason);
         self.note("end");
         Ok(())
     }
 
     async fn payment(&self, hash: PaymentHash, _: Option<u64>) -> Result<Option<Payment>, Failure> {
-        let failed = serde_json::json!({
+        let world = self.0.lock();
+        let is_orphan = !world.till.orphans.is_empty() && world.count("begin") == 0;
+        let payment = serde_json::json!({
             "index": 1,
             "order": Order { hash, amount: Msat(1000), request: String::new() },
             "created_unix_ms": 0,
-            "attempts": [],
-            "status": Status::Failed(Reason::NoRoute),
+            "attempts": world.till.orphans,
+            "status": if is_orphan { Status::InFlight } else { Status::Failed(Reason::NoRoute) },
         });
-        Ok(Some(serde_json::from_str(&failed.to_string()).unwrap()))
+        Ok(Some(serde_json::from_str(&payment.to_string()).unwrap()))
     }
 
     async fn payments(&self, _: Page) -> Result<(Vec<Payment>, u64), Failure> {
@@ -88,14 +111,48 @@ impl Payments for Cashier {
     }
 }
 
-#[test]
-fn pay_reports_no_failure_while_a_call_may_still_arrive() {
-    let cluster = Cluster::start(&[Stage::Active]);
+const PAID: Ending = Ok(Preimage([0; 32]));
+
+fn pay_command() -> String {
     let (amount, lifetime) = (Some(Msat(1000)), Duration::from_secs(600));
     let unix_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let new = NewInvoice { amount, lifetime, ..Default::default() };
     let invoice = new.sign(&Keys::from_seed(&[7; 32]), bitcoin::Network::Regtest, unix_s, [1; 32]);
-    let pay = format!("pay {} --host 1", invoice.unwrap().request);
+    format!("pay {} --host 1", invoice.unwrap().request)
+}
+
+/// To the first channel's peer, and in parts if need be.
+fn request(amt: i64) -> SendPaymentRequest {
+    let (dest, payment_hash, payment_addr) = (node_id(1).0.to_vec(), vec![3; 32], vec![4; 32]);
+    SendPaymentRequest { dest, payment_hash, payment_addr, amt, ..Default::default() }
+}
+
+fn start(cluster: &Cluster, request: SendPaymentRequest) {
+    let mut router = RouterClient::new(cluster.connect(0, cluster.admin_token()));
+    cluster.wait(router.send_payment_v2(request)).unwrap();
+}
+
+/// Waits for so many attempts, and gives each one's call and route.
+fn attempts(cluster: &Cluster, count: usize) -> Vec<(u64, Path)> {
+    let began = Instant::now();
+    loop {
+        std::thread::sleep(Duration::from_millis(5));
+        let till = &cluster.world.lock().till;
+        if till.sent.len() >= count {
+            return till.sent.clone();
+        }
+        assert!(till.reason.is_none(), "it gave up: {:?}, after {:?}", till.reason, till.sent);
+        assert!(began.elapsed() < Duration::from_secs(60), "the search is stuck");
+    }
+}
+
+fn one_peer(snapshot: &mut Snapshot) {
+    snapshot.channels.iter_mut().for_each(|channel| channel.peer = node_id(1));
+}
+
+#[test]
+fn pay_reports_no_failure_while_a_call_may_still_arrive() {
+    let (cluster, pay) = (Cluster::start(&[Stage::Active]), pay_command());
     assert!(cluster.picket(&pay).unwrap_err().contains("nothing was paid"));
     cluster.world.lock().unanswered_payments = 1;
     let error = cluster.picket(&pay).unwrap_err();
@@ -115,4 +172,93 @@ fn after_a_takeover_a_search_waits_for_the_peer_that_it_needs() {
         std::thread::sleep(Duration::from_millis(10));
     }
     assert_eq!(cluster.world.lock().count("send"), 1);
+}
+
+#[test]
+fn a_channel_that_refuses_a_payment_gives_way_to_another_with_the_same_peer() {
+    let cluster = Cluster::start(&[Stage::Active; 3]);
+    cluster.world.lock().edit = Some(one_peer);
+    cluster.world.lock().till.network = Some(|_, path| match path.hops[0].scid.0 == scid(2) {
+        true => PAID,
+        false => Err(Fault { from: Some(0), code: 0x1007, data: Vec::new() }),
+    });
+    start(&cluster, request(1000));
+    let used = attempts(&cluster, 3).into_iter().map(|(_, path)| path.hops[0].scid.0);
+    assert_eq!(Vec::from_iter(used), [0, 1, 2].map(scid));
+}
+
+#[test]
+fn no_attempt_takes_its_expiry_from_a_stale_tip() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().is_tip_stale = true;
+    start(&cluster, request(1000));
+    while cluster.world.lock().count("snapshot") < 2 && cluster.world.lock().count("end") == 0 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    cluster.world.lock().edit = Some(|it| (it.tip.height, it.tip.healthy) = (Height(505), true));
+    assert_eq!(attempts(&cluster, 1)[0].1.hops[0].expiry, Height(505 + 83));
+}
+
+#[test]
+fn a_payee_that_is_ahead_of_our_tip_is_tried_again_once_we_have_caught_up() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().till.network = Some(|world, _| {
+        world.edit = Some(|it| it.tip.height = Height(502));
+        let data = [&[0; 8][..], &505u32.to_be_bytes()].concat();
+        Err(Fault { from: Some(1), code: 0x400f, data })
+    });
+    start(&cluster, request(1000));
+    let expiries = attempts(&cluster, 2).into_iter().map(|(_, path)| path.hops[0].expiry.0);
+    assert_eq!(Vec::from_iter(expiries), [500 + 83, 502 + 83]);
+    while cluster.world.lock().count("end") == 0 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let till = &cluster.world.lock().till;
+    assert_eq!((till.sent.len(), till.reason), (2, Some(Reason::IncorrectDetails)));
+}
+
+#[test]
+fn a_loop_comes_back_by_the_alias_that_the_peer_chose() {
+    let cluster = Cluster::start(&[Stage::Active; 2]);
+    cluster.world.lock().edit = Some(|snapshot| {
+        one_peer(snapshot);
+        for channel in &mut snapshot.channels {
+            (channel.terms.alias_only, channel.peer_alias) =
+                (true, Some(ShortChannelId(70 + channel.key.0)));
+        }
+    });
+    let (dest, outgoing_chan_id) = (node_id(0).0.to_vec(), scid(0));
+    let round =
+        SendPaymentRequest { dest, outgoing_chan_id, allow_self_payment: true, ..request(1000) };
+    start(&cluster, SendPaymentRequest { fee_limit_sat: 10, ..round });
+    let hops = attempts(&cluster, 1).remove(0).1.hops;
+    assert_eq!(Vec::from_iter(hops.iter().map(|hop| hop.scid.0)), [u64::MAX, 71]);
+}
+
+fn orphan(call: u64, sat: u64) -> Attempt {
+    let (scid, amount) = (ShortChannelId(scid(0)), Msat(sat * 1000));
+    let hops = vec![Hop { node: node_id(1), scid, amount, expiry: Height(583) }];
+    Attempt { id: call, call, path: Path { hops, ..Path::default() }, sent_unix_ms: 0, end: None }
+}
+
+#[test]
+fn a_search_that_takes_up_a_payment_sends_only_what_is_missing() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().till =
+        Till { orphans: vec![orphan(7, 600)], network: Some(|_, _| PAID), ..Till::default() };
+    start(&cluster, request(1000));
+    let sent = attempts(&cluster, 2).into_iter().map(|(call, path)| (call == 7, path.amount().0));
+    assert_eq!(Vec::from_iter(sent), [(true, 600_000), (false, 400_000)]);
+}
+
+#[test]
+fn pay_sends_again_for_a_payment_in_flight_that_may_have_lost_its_search() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().till.orphans = vec![orphan(7, 1)];
+    cluster.world.lock().unanswered_payments = 1;
+    let (pay, cluster) = (pay_command(), Arc::new(cluster));
+    let payer = cluster.clone();
+    let command = std::thread::spawn(move || payer.picket(&pay));
+    assert_eq!(attempts(&cluster, 1)[0].0, 7);
+    command.join().unwrap().unwrap_err();
 }

@@ -1,6 +1,6 @@
 //! The graph against made-up peers and a made-up chain, in virtual time.
 
 mod fixture;
-mod known_bugs;
+mod given_edges;
 mod routes;
 mod syncing;

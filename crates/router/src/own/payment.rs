@@ -112,7 +112,7 @@ impl Payment {
     }
 
     /// The attempts that are pending or paid.
-    fn standing(&self) -> impl Iterator<Item = &Attempt> {
+    pub fn standing(&self) -> impl Iterator<Item = &Attempt> {
         self.attempts.iter().filter(|attempt| attempt.fault().is_none())
     }
 

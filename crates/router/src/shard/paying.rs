@@ -27,12 +27,17 @@ pub(super) type Callers = BTreeMap<PaymentHash, Result<Duration, Reason>>;
 impl Shard {
     /// Begins a payment that stays in flight between its attempts, for `patience` at most. Gives its
     /// index, by which its caller names it from then on: the hash may pass to a later payment.
+    ///
+    /// A payment of the same invoice that a takeover has left without a caller is taken up instead.
     pub fn begin_payment(&mut self, order: Order, patience: Duration) -> Result<u64, Refused> {
         let hash = order.hash;
-        if self.state.own.payments.contains_key(&hash) {
-            return Err(Refused::InFlight);
+        // One that has no invoice may be made of routes that its caller still sends.
+        let is_orphan = !order.request.is_empty() && !self.callers.contains_key(&hash);
+        match self.state.own.payments.get(&hash) {
+            None => self.open_payment(order)?,
+            Some(open) if is_orphan && open.order == order && open.preimage().is_none() => {}
+            Some(_) => return Err(Refused::InFlight),
         }
-        self.open_payment(order)?;
         self.callers.insert(hash, Ok(self.now.online.saturating_add(patience)));
         Ok(self.state.own.payments[&hash].index)
     }

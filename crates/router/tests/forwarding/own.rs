@@ -218,6 +218,40 @@ fn a_search_that_outlived_its_payment_neither_ends_nor_joins_the_next() {
 }
 
 #[test]
+fn a_repeat_takes_up_the_payment_that_a_takeover_left_without_a_caller() {
+    let (mut node, hash) = (Fixture::new(), KNOWN.hash());
+    let begin = |node: &mut Fixture, request: &str| {
+        let order = Order { hash, amount: AMOUNT, request: request.into() };
+        node.at_home(|shard| shard.begin_payment(order, Duration::from_secs(60)))
+    };
+    let half = to_receiver(&node, HALF);
+    let attempt = |node: &mut Fixture, call| {
+        let (path, sealed) = (half.clone(), half.seal(hash, [call as u8; 32]).unwrap());
+        node.at_home(|shard| shard.continue_payment(hash, 1, call, path, sealed))
+    };
+    assert_eq!(begin(&mut node, "invoice"), Ok(1));
+    assert_eq!(attempt(&mut node, 7), Ok((1, 1)));
+    node.take_over();
+    assert_eq!(attempt(&mut node, 8), Err(Refused::GivenUp));
+    assert_eq!(begin(&mut node, "another invoice"), Err(Refused::InFlight));
+    assert_eq!(begin(&mut node, "invoice"), Ok(1));
+    assert_eq!(begin(&mut node, "invoice"), Err(Refused::InFlight));
+    assert_eq!([7, 8].map(|call| attempt(&mut node, call)), [Ok((1, 1)), Ok((1, 2))]);
+    assert_eq!(node.shards[HOME].state().own().payments[&hash].attempts.len(), 2);
+}
+
+#[test]
+fn an_invoice_outlives_a_wall_clock_that_is_briefly_ahead() {
+    let mut node = Fixture::new();
+    let invoice = node.invoice(Some(AMOUNT));
+    node.wait(1);
+    node.wait_with_clock_ahead(2, Duration::from_secs(2 * 3600));
+    node.offer(PAYER, invoice.hash, &to_node(&node, &invoice, AMOUNT), |_| ());
+    node.settle();
+    assert_eq!(node.peers[PAYER].outcomes, [Outcome::Fulfilled(invoice.preimage)]);
+}
+
+#[test]
 fn a_failure_names_the_node_that_made_it() {
     let mut node = Fixture::new();
     let mut unknown_channel = to_receiver(&node, AMOUNT);

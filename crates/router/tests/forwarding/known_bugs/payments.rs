@@ -1,8 +1,5 @@
 //! Payments that fail, or wait, when they should not.
 
-use std::time::Duration;
-
-use picket_channel::*;
 use picket_history::Reason;
 use picket_router::{HtlcStep, Policy};
 
@@ -23,23 +20,6 @@ fn assert_paid(node: &Fixture, count: usize, reason: Reason, bug: &str) {
     assert!(reasons.iter().all(|it| *it == reason), "{reasons:?}");
     assert_eq!(node.ledger().len() + reasons.len(), count);
     assert_eq!(reasons, [], "{bug}");
-}
-
-#[test]
-#[should_panic(expected = "known bug load 2")]
-fn an_invoice_outlives_a_wall_clock_that_is_briefly_ahead() {
-    let (mut node, amount) = (Fixture::new(), Msat(6_000_000));
-    for (hours, bug) in [(0, "the clock was right"), (2, "known bug load 2")] {
-        let invoice = node.invoice(Some(amount));
-        node.wait_with_clock_ahead(2, Duration::from_secs(hours * 3600));
-        let hop = Hop { node: node.node_id(), scid: scid(PAYER), amount, expiry: TIP.plus(80) };
-        let secret = Some(invoice.secret);
-        let path = Path { hops: vec![hop], secret, total: amount, ..Path::default() };
-        node.offer(PAYER, invoice.hash, &path, |_| ());
-        node.settle();
-        let outcome = node.peers[PAYER].outcomes.pop().unwrap();
-        assert!(outcome == Outcome::Fulfilled(invoice.preimage), "{bug}");
-    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Bugs that are still open. Each test asserts what is right, and is expected to fail.
+//! Routes over channels that the graph lacks: our own, and those of route hints.
 
 use std::time::Duration;
 
@@ -27,32 +27,30 @@ fn query(target: u32, edges: [Edge; 2]) -> Query {
 }
 
 #[test]
-#[should_panic(expected = "known bug api 9")]
 fn an_inbound_discount_brings_a_route_within_the_fee_limit() {
     let instance = Instance::new();
     let discounted = Edge { inbound: (-950, 0), ..edge(0, [US, 1], 0) };
     let query = query(2, [discounted, edge(1, [1, 2], 1_000)]);
     let route = instance.network.find_route(&query, now()).unwrap();
     assert_eq!(route.hops[0].amount - AMOUNT, Msat(50));
-    let limited = instance.network.find_route(&Query { fee_limit: Msat(100), ..query }, now());
-    assert!(limited.is_some(), "known bug api 9");
+    let limited =
+        instance.network.find_route(&Query { fee_limit: Msat(50), ..query.clone() }, now());
+    assert_eq!(limited.unwrap().hops, route.hops);
+    assert_eq!(instance.network.find_route(&Query { fee_limit: Msat(49), ..query }, now()), None);
 }
 
 #[test]
-#[should_panic(expected = "known bug parts 3")]
 fn a_full_channel_does_not_rule_out_another_to_the_same_peer() {
     let (instance, now) = (Instance::new(), now());
     let query = query(1, [0, 1].map(|channel| edge(channel, [US, 1], 0)));
     let first = instance.network.find_route(&query, now).unwrap();
     let fault = Fault { from: Some(0), code: TEMPORARY_CHANNEL_FAILURE, data: Vec::new() };
     instance.network.learn(&first.hops, &Err(fault), now);
-    let edges = query.edges.iter().copied().filter(|it| it.scid != first.hops[0].scid).collect();
-    let second = instance.network.find_route(&Query { edges, ..query }, now);
-    assert!(second.is_some(), "known bug parts 3");
+    let second = instance.network.find_route(&query, now).unwrap();
+    assert_ne!(second.hops[0].scid, first.hops[0].scid);
 }
 
 #[test]
-#[should_panic(expected = "known bug clients 1")]
 fn a_hinted_channel_that_has_raised_its_fee_is_used_at_the_new_fee() {
     let (instance, now) = (Instance::new(), now());
     let hinted = |base_msat| query(2, [edge(0, [US, 1], 0), edge(1, [1, 2], base_msat)]);
@@ -63,6 +61,12 @@ fn a_hinted_channel_that_has_raised_its_fee_is_used_at_the_new_fee() {
     let update = listing.updates[end].encode();
     let data = [AMOUNT.0.encode(), (update.len() as u16).encode(), update].concat();
     let fault = Fault { from: Some(1), code: FEE_INSUFFICIENT, data };
+    instance.network.learn(&first.hops, &Err(fault.clone()), now);
+    for base_msat in [1_000, 2_000] {
+        let route = instance.network.find_route(&hinted(base_msat), now).unwrap();
+        assert_eq!(route.hops[0].amount - AMOUNT, Msat(2_000));
+    }
+    // The same terms again explain nothing.
     instance.network.learn(&first.hops, &Err(fault), now);
-    assert!(instance.network.find_route(&hinted(2_000), now).is_some(), "known bug clients 1");
+    assert_eq!(instance.network.find_route(&hinted(1_000), now), None);
 }
