@@ -102,6 +102,12 @@ impl Wallet {
         self.bdk.is_mine(output.script_pubkey.clone())
     }
 
+    /// Whether it pays an address of the wallet's that is not for deposits.
+    pub fn is_change(&self, output: &TxOut) -> bool {
+        let place = self.bdk.derivation_of_spk(output.script_pubkey.clone());
+        matches!(place, Some((KeychainKind::Internal, _)))
+    }
+
     /// The value of a confirmed output of the wallet's, spent or not.
     pub fn value_of(&self, outpoint: &OutPoint) -> Option<Amount> {
         self.bdk.spk_index().txout(*outpoint).map(|(_, output)| output.value)

@@ -18,6 +18,10 @@ impl PeerAddress {
         let port = match &address {
             SocketAddress::OnionV2(_) => return None,
             SocketAddress::Hostname { hostname, .. } if hostname.is_empty() => return None,
+            // An onion address has a type of its own. As a name it would only be leaked to DNS.
+            SocketAddress::Hostname { hostname, .. } if hostname.ends_with(".onion") => {
+                return None;
+            }
             SocketAddress::TcpIpV4 { port, .. }
             | SocketAddress::TcpIpV6 { port, .. }
             | SocketAddress::OnionV3 { port, .. }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::disk::Disk;
+use crate::entry;
 use crate::keeping::Kept;
 use crate::segment::{Segment, Tip};
 use crate::state::History;
@@ -27,7 +28,7 @@ pub enum Error {
     /// No good copy is in reach.
     #[error(
         "history segment {0} is missing or damaged here and on every host in reach; \
-         bring back a host that has it"
+         see `picket status`, and bring back a host that has it"
     )]
     Unavailable(u64),
     /// Every host has answered, and none has a good copy.
@@ -36,6 +37,16 @@ pub enum Error {
          put a copy of its file in `node/history` on any of them"
     )]
     Lost(u64),
+    /// This host has a file that it cannot read, and no other in reach has a good copy.
+    #[error("cannot read {path}: {source}; it must belong to the user that runs `picket node`")]
+    Unreadable {
+        /// The segment's number.
+        number: u64,
+        /// Its file.
+        path: PathBuf,
+        /// What the system said.
+        source: io::Error,
+    },
     /// This host's disk failed.
     #[error("cannot write history to {path}: {source}; check that disk's space and permissions")]
     Disk {
@@ -82,17 +93,18 @@ impl Archive {
         self.catalog_since(history, 0)
     }
 
-    /// The same, but it may stop at a gap, if something after the gap is from before `unix_ms`.
+    /// The same, but it may stop at a gap, if the first forward or action after the gap is from
+    /// before `unix_ms`. A later one proves nothing: it may be that of a host with a slow clock.
     pub(crate) fn catalog_since(
         &self,
         history: &History,
         unix_ms: u64,
     ) -> Result<Vec<Arc<Summary>>, Error> {
         let (catalog, gap) = self.catalog_after_gap(history);
-        let is_older = |it: &Arc<Summary>| {
-            *it.unix_ms.start() < unix_ms || *it.actions_unix_ms.start() < unix_ms
-        };
-        gap.filter(|_| !catalog.iter().any(is_older)).map_or(Ok(catalog), Err)
+        let Some(gap) = gap else { return Ok(catalog) };
+        let first = catalog.iter().find_map(|summary| summary.first_unix_ms);
+        let first = first.or_else(|| entry::first_unix_ms(&history.open));
+        if first.is_some_and(|first| first < unix_ms) { Ok(catalog) } else { Err(gap) }
     }
 
     /// The summaries of the segments after the newest that cannot be had, and why it cannot.
@@ -143,21 +155,26 @@ impl Archive {
         if let Some(segment) = history.unsaved.iter().find(|it| Some(it.tip()) == tip) {
             return Ok(Found { segment: segment.clone(), is_on_disk: false });
         }
-        let mut have_all_answered = true;
-        let mut take = |copy: io::Result<Vec<u8>>| {
-            let bytes = copy.map_err(|why| have_all_answered &= why.kind() == ErrorKind::NotFound);
-            match tip {
-                Some(tip) => Segment::verify(tip, bytes.ok()?),
-                None => Segment::well_formed(number, bytes.ok()?),
-            }
+        let take = |bytes: Vec<u8>| match tip {
+            Some(tip) => Segment::verify(tip, bytes),
+            None => Segment::well_formed(number, bytes),
         };
-        if let Some(segment) = take(self.disk.read(number)) {
-            return Ok(Found { segment, is_on_disk: true });
-        }
-        match self.others.copies(number).find_map(take) {
-            Some(segment) => Ok(Found { segment, is_on_disk: false }),
-            None if have_all_answered => Err(Error::Lost(number)),
-            None => Err(Error::Unavailable(number)),
+        let unreadable = match self.disk.read(number).map(take) {
+            Ok(Some(segment)) => return Ok(Found { segment, is_on_disk: true }),
+            own => own.err().filter(|why| why.kind() != ErrorKind::NotFound),
+        };
+        let mut have_all_answered = true;
+        let fetched = |copy: io::Result<Vec<u8>>| {
+            take(copy.map_err(|why| have_all_answered &= why.kind() == ErrorKind::NotFound).ok()?)
+        };
+        let aside = tip.and_then(|tip| take(self.disk.read_aside(tip).ok()?));
+        match (aside.or_else(|| self.others.copies(number).find_map(fetched)), unreadable) {
+            (Some(segment), _) => Ok(Found { segment, is_on_disk: false }),
+            (None, Some(source)) if source.kind() != ErrorKind::TimedOut => {
+                Err(Error::Unreadable { number, path: self.disk.path(number), source })
+            }
+            (None, None) if have_all_answered => Err(Error::Lost(number)),
+            (None, _) => Err(Error::Unavailable(number)),
         }
     }
 }

@@ -5,15 +5,17 @@ use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 
-use crate::segment::Segment;
+use crate::segment::{Segment, Tip};
 
 /// After this long a reader turns to the other hosts.
 const READ_WITHIN: Duration = Duration::from_secs(2);
 const WRITE_WITHIN: Duration = Duration::from_secs(10);
+/// The folder for files that another segment has displaced.
+const ASIDE: &str = "aside";
 
 pub(crate) struct Disk {
     pub(crate) folder: PathBuf,
@@ -46,15 +48,28 @@ impl Disk {
         Self { folder, reads: Arc::default(), writes: Pending::default() }
     }
 
-    /// Reads on a thread of its own, which a hung disk may keep. No more are started meanwhile.
     pub(crate) fn read(&self, number: u64) -> io::Result<Vec<u8>> {
+        let path = self.path(number);
+        self.reading(move || fs::read(path))
+    }
+
+    /// The file that `tip` names, if it was set aside. It is unverified.
+    pub(crate) fn read_aside(&self, tip: Tip) -> io::Result<Vec<u8>> {
+        let path = self.aside(tip.number, &label(&tip.hash));
+        self.reading(move || fs::read(path))
+    }
+
+    /// Reads on a thread of its own, which a hung disk may keep. No more are started meanwhile.
+    fn reading(
+        &self,
+        read: impl FnOnce() -> io::Result<Vec<u8>> + Send + 'static,
+    ) -> io::Result<Vec<u8>> {
         let hung = || io::Error::new(ErrorKind::TimedOut, "the disk does not answer");
         if self.reads.has_waited(READ_WITHIN) {
             return Err(hung());
         }
-        let (reads, path, (sender, answer)) =
-            (self.reads.clone(), self.path(number), mpsc::channel());
-        thread::Builder::new().spawn(move || sender.send(reads.during(|| fs::read(path))))?;
+        let (reads, (sender, answer)) = (self.reads.clone(), mpsc::channel());
+        thread::Builder::new().spawn(move || sender.send(reads.during(read)))?;
         answer.recv_timeout(READ_WITHIN).map_err(|_| hung())?
     }
 
@@ -71,16 +86,48 @@ impl Disk {
             let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
             draft.write_all(segment.bytes())?;
             draft.as_file().sync_all()?;
+            self.set_aside_unless_same(segment)?;
             draft.persist(self.path(segment.tip().number))?;
             self.folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
         })
+    }
+
+    /// A file that differs may be the only copy of another history, which the operator may yet put
+    /// back. So none is ever overwritten.
+    fn set_aside_unless_same(&self, segment: &Segment) -> io::Result<()> {
+        let number = segment.tip().number;
+        let label = match fs::read(self.path(number)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            Ok(bytes) if bytes == segment.bytes() => return Ok(()),
+            Ok(bytes) => label(&Segment::hashed(number, bytes).tip().hash),
+            Err(_) => {
+                format!(
+                    "unread-{}",
+                    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos()
+                )
+            }
+        };
+        let (folder, kept) = (self.folder.join(ASIDE), self.aside(number, &label));
+        fs::create_dir_all(&folder)?;
+        File::open(&self.folder)?.sync_all()?;
+        fs::rename(self.path(number), &kept)?;
+        tracing::warn!(to = %kept.display(), "set aside a history segment that differs");
+        File::open(folder)?.sync_all()
     }
 
     pub(crate) fn is_hung(&self) -> bool {
         self.writes.has_waited(WRITE_WITHIN) || self.reads.has_waited(WRITE_WITHIN)
     }
 
-    fn path(&self, number: u64) -> PathBuf {
+    fn aside(&self, number: u64, label: &str) -> PathBuf {
+        self.folder.join(ASIDE).join(format!("{number:010}.{label}.segment"))
+    }
+
+    pub(crate) fn path(&self, number: u64) -> PathBuf {
         self.folder.join(format!("{number:010}.segment"))
     }
+}
+
+fn label(hash: &[u8; 32]) -> String {
+    format!("{:032x}", u128::from_be_bytes(*hash.first_chunk().expect("a hash is longer")))
 }

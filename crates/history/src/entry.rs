@@ -55,6 +55,16 @@ pub(crate) fn decode(mut bytes: &[u8]) -> impl Iterator<Item = Entry> {
     })
 }
 
+/// The time of the first entry in `bytes` that is dated as it is logged. An answer is not.
+pub(crate) fn first_unix_ms(bytes: &[u8]) -> Option<u64> {
+    decode(bytes).find_map(|entry| match entry {
+        Entry::Forward(Forward { unix_ms, .. }) | Entry::Action(Action { unix_ms, .. }) => {
+            Some(unix_ms)
+        }
+        _ => None,
+    })
+}
+
 /// The ledger lines among the entries in `bytes`.
 pub(crate) fn forwards(bytes: &[u8]) -> impl Iterator<Item = Forward> {
     decode(bytes).filter_map(|entry| match entry {

@@ -111,19 +111,27 @@ impl Archive {
 
     fn check(&self, history: &History, reads_all: bool) -> Result<(), Error> {
         let (mut lost, mut outcome, mut fault) = (Vec::new(), Ok(()), None);
+        let lost_before = self.kept.lock().lost.clone();
         for step in self.walk(history) {
-            match step.and_then(|step| self.check_one(history, step, reads_all)) {
-                Ok(()) => {}
-                Err(error @ Error::Lost(number)) => {
-                    lost.push(number);
-                    outcome = outcome.and(Err(error));
-                }
-                Err(error) => {
-                    fault = matches!(error, Error::Disk { .. }).then(|| error.to_string());
-                    outcome = Err(error);
-                    break;
-                }
+            let checked = step.and_then(|step| self.check_one(history, step, reads_all));
+            let Err(error) = checked else { continue };
+            if matches!(error, Error::Disk { .. } | Error::Unreadable { .. }) {
+                fault = Some(error.to_string());
             }
+            // A segment stays lost until a good copy has been seen.
+            let gone = match error {
+                Error::Lost(number) => Some(number),
+                Error::Unavailable(number) | Error::Unreadable { number, .. } => {
+                    Some(number).filter(|number| lost_before.contains(number))
+                }
+                Error::Disk { .. } => None,
+            };
+            let Some(number) = gone else {
+                outcome = Err(error);
+                break;
+            };
+            lost.push(number);
+            outcome = outcome.and(Err(error));
         }
         let mut kept = self.kept.lock();
         lost.iter().for_each(|number| _ = kept.sound.remove(number));

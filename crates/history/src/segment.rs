@@ -46,7 +46,7 @@ impl Segment {
         Some(Self::hashed(number, bytes))
     }
 
-    fn hashed(number: u64, bytes: Vec<u8>) -> Self {
+    pub(crate) fn hashed(number: u64, bytes: Vec<u8>) -> Self {
         let digest = ring::digest::digest(&ring::digest::SHA256, &bytes);
         let hash = digest.as_ref().try_into().expect("SHA-256 has 32 bytes");
         Self { tip: Tip { number, hash }, bytes: Arc::new(bytes.into()) }

@@ -1,8 +1,8 @@
 //! Bugs that are still open. Each test asserts what is right, and is expected to fail.
 
-use std::{fs, io};
+use std::io;
 
-use picket_history::{Archive, Booking, Change, Entry, Forward, History, Kind, Line, OtherHosts};
+use picket_history::{Archive, Booking, Change, Entry, History, Kind, Line, OtherHosts};
 use tempfile::TempDir;
 
 /// Two hosts that answer every request with this error.
@@ -24,29 +24,6 @@ fn changed(history: History, changes: impl IntoIterator<Item = Change>) -> Histo
     let mut history = Some(history);
     changes.into_iter().for_each(|change| History::apply(&mut history, change));
     history.unwrap()
-}
-
-/// A forward each millisecond for 150 s, in three segments that have left the log and an open one.
-fn saved(archive: &Archive) -> History {
-    let forward = |unix_ms| {
-        let (incoming_scid, outgoing_scid, amount_msat, fee_msat) = (1, 2, 50_000, 1);
-        let forward = Forward { unix_ms, incoming_scid, outgoing_scid, amount_msat, fee_msat };
-        Change::Add(Entry::Forward(forward))
-    };
-    let history = changed(History::default(), (0..150_000).map(forward));
-    archive.save(&history).unwrap();
-    assert_eq!(archive.held().number, 3);
-    changed(history, [Change::Saved(3)])
-}
-
-#[test]
-#[should_panic(expected = "known bug disks 4")]
-fn a_report_that_begins_after_the_newest_segment_does_not_need_it() {
-    let (folder, archive) = archive(io::ErrorKind::NotFound);
-    let history = saved(&archive);
-    fs::remove_file(folder.path().join("0000000003.segment")).unwrap();
-    let earned = archive.earned_msat(&history, 149_990);
-    assert!(matches!(earned, Ok(10)), "known bug disks 4: {earned:?}");
 }
 
 #[test]

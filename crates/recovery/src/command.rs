@@ -73,19 +73,13 @@ pub fn run(args: Args) -> Result<()> {
 fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     let to = args.to.require_network(network).context("--to")?.script_pubkey();
     let keys = Keys::from_seed(config.seed()?.expose());
-    let mut list = ChannelList::default();
+    let (mut list, mut damaged) = (ChannelList::default(), Vec::new());
     for path in &args.channels {
-        list.merge_file(path, &config.cluster.id)?;
+        damaged.extend(list.merge_own(path, &config.cluster.id, Some(&keys))?);
     }
+    damaged.retain(|entry| entry.key.is_none_or(|key| !list.channels.contains_key(&key)));
+    damaged.iter().for_each(|entry| eprintln!("Left out: {}", entry.text));
     ensure!(!list.channels.is_empty(), "the lists hold no channel");
-    for (key, listed) in &list.channels {
-        let ours = keys.channel(*key).basepoints() == listed.terms.local.keys;
-        ensure!(
-            ours,
-            "the entry of {} is damaged: its keys are not the seed's",
-            listed.terms.funding
-        );
-    }
     guard::ensure_stopped(config, args.silent_hosts_are_off)?;
 
     // No state is left that could be stale, so there is no lease to hold.
@@ -103,7 +97,12 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     loop {
         if let Some(standing) = scan.advance()? {
             if standing.is_done {
-                print!("{}", last_words(&list, &scan.sweeper));
+                print!("{}", last_words(&list, &scan.sweeper, damaged.is_empty()));
+                ensure!(
+                    damaged.is_empty(),
+                    "{} damaged entries were left out; run this again with a copy that has them",
+                    damaged.len()
+                );
                 return Ok(());
             }
             let text = progress(&list, &scan.sweeper, &standing, proxy.is_some());
@@ -147,10 +146,10 @@ fn progress(list: &ChannelList, sweeper: &Sweeper, standing: &Standing, has_prox
     text
 }
 
-fn last_words(list: &ChannelList, sweeper: &Sweeper) -> String {
-    let progress = sweeper.progress();
+fn last_words(list: &ChannelList, sweeper: &Sweeper, is_whole: bool) -> String {
+    let (progress, verdict) = (sweeper.progress(), if is_whole { "Done" } else { "So far" });
     let mut text =
-        format!("Done: {} sat swept to the address, after fees.\n", progress.swept.to_sat());
+        format!("{verdict}: {} sat swept to the address, after fees.\n", progress.swept.to_sat());
     if progress.elsewhere > Amount::ZERO {
         text += &format!(
             "Another {} sat had been swept before, to another address or to the node's wallet; \

@@ -2,10 +2,12 @@
 
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use picket_config::{Config, HostId, Service};
+use rustls::{CertificateError, ClientConfig, ClientConnection};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// A firewall may hide any of them, so all are tried.
@@ -14,16 +16,41 @@ const SERVICES: [Service; 4] = [Service::NodeMesh, Service::Api, Service::Health
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Answer {
     Accepted,
+    /// Accepted, with a certificate that this cluster's authority did not issue.
+    Foreign,
     Refused,
     Silent,
 }
 
-fn knock(address: SocketAddr) -> Answer {
+fn knock(address: SocketAddr, tls: Option<&Arc<ClientConfig>>) -> Answer {
     match TcpStream::connect_timeout(&address, ANSWER_WITHIN) {
-        Ok(_) => Answer::Accepted,
+        Ok(mut stream) => match tls.and_then(|tls| handshake_error(&mut stream, address, tls)) {
+            // The authority's name follows from the seed, so a known name means the same node.
+            Some(rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer)) => {
+                Answer::Foreign
+            }
+            _ => Answer::Accepted,
+        },
         Err(error) if error.kind() == ErrorKind::ConnectionRefused => Answer::Refused,
         Err(_) => Answer::Silent,
     }
+}
+
+fn handshake_error(
+    stream: &mut TcpStream,
+    address: SocketAddr,
+    tls: &Arc<ClientConfig>,
+) -> Option<rustls::Error> {
+    stream.set_read_timeout(Some(5 * ANSWER_WITHIN)).ok()?;
+    let mut connection = ClientConnection::new(tls.clone(), address.ip().into()).ok()?;
+    connection.complete_io(stream).err()?.downcast().ok()
+}
+
+/// The port that shows a running node, unless the TLS ports show that it is another cluster's.
+fn running(answers: [Answer; 4]) -> Option<usize> {
+    let is_another_node = answers[..2].contains(&Answer::Foreign);
+    let telling = if is_another_node { &answers[..2] } else { &answers[..] };
+    telling.iter().position(|answer| *answer == Answer::Accepted)
 }
 
 /// Fails unless every host shows that no instance runs, or the operator vouches for silent ones.
@@ -31,7 +58,11 @@ pub fn ensure_stopped(config: &Config, silent_hosts_are_off: bool) -> Result<()>
     let at = |ip: IpAddr| SERVICES.map(|service| SocketAddr::new(ip, config.ports.of(service)));
     let hosts = HostId::ALL.map(|host| (host, at(config.ip(host))));
     let floating = config.cluster.floating_address.map(|floating| at(floating.ip));
-    judge(&hosts, floating, silent_hosts_are_off, knock)
+    let (tls, mesh_and_api) = (config.tls().ok(), &hosts[0].1[..2]);
+    judge(&hosts, floating, silent_hosts_are_off, |at| {
+        let has_tls = mesh_and_api.iter().any(|it| it.port() == at.port());
+        knock(at, tls.as_ref().filter(|_| has_tls).map(|tls| &tls.mutual_client))
+    })
 }
 
 fn judge(
@@ -44,15 +75,15 @@ fn judge(
     let mut silent = Vec::new();
     for (host, addresses) in hosts {
         let answers = addresses.map(&knock);
-        if let Some(open) = answers.iter().position(|it| *it == Answer::Accepted) {
+        if let Some(open) = running(answers) {
             bail!("the node still runs on {host}, at {}; {STOP}", addresses[open]);
         }
         // A standby leaves the peers' port closed, so a refusal there alone proves nothing.
-        if !answers[..3].contains(&Answer::Refused) {
+        if !answers[..3].iter().any(|it| matches!(it, Answer::Refused | Answer::Foreign)) {
             silent.push(host.to_string());
         }
     }
-    if let Some(open) = floating.into_iter().flatten().find(|at| knock(*at) == Answer::Accepted) {
+    if let Some(open) = floating.and_then(|at| Some(at[running(at.map(&knock))?])) {
         bail!("the node still runs, at {open}; {STOP}");
     }
     ensure!(
@@ -68,6 +99,27 @@ fn judge(
 mod tests {
     use super::*;
 
+    /// The TLS identity of a new cluster's first host.
+    fn identity() -> (picket_config::Tls, IpAddr) {
+        let (folder, hosts) =
+            (tempfile::tempdir().unwrap(), [1, 2, 3].map(|n| [127, 0, 0, n].into()));
+        let args = picket_config::init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
+        (picket_config::init::write(&args).unwrap()[0].tls().unwrap(), hosts[0])
+    }
+
+    #[test]
+    fn a_node_with_another_authority_is_not_this_node() {
+        let [(ours, ip), (other, _)] = [identity(), identity()];
+        for (server, answer) in [(&ours, Answer::Accepted), (&other, Answer::Foreign)] {
+            let listener = std::net::TcpListener::bind((ip, 0)).unwrap();
+            let (address, server) = (listener.local_addr().unwrap(), server.mutual_server.clone());
+            let mut connection = rustls::ServerConnection::new(server).unwrap();
+            let serve = move || connection.complete_io(&mut listener.accept()?.0);
+            std::thread::spawn(serve);
+            assert_eq!(knock(address, Some(&ours.mutual_client)), answer);
+        }
+    }
+
     #[test]
     fn only_a_refusal_or_the_operators_word_shows_that_a_host_is_stopped() {
         use Answer::*;
@@ -80,6 +132,8 @@ mod tests {
         assert!(!passes([Silent, Accepted, Silent, Refused], true));
         assert!(!passes([Silent, Silent, Silent, Refused], false));
         assert!(!passes([Silent; 4], false) && passes([Silent; 4], true));
+        assert!(passes([Foreign, Foreign, Accepted, Accepted], false));
+        assert!(!passes([Accepted, Foreign, Accepted, Accepted], true));
         assert!(judge(&[], Some(addresses), true, |_| Accepted).is_err());
     }
 }

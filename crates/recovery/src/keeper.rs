@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, iter, thread};
@@ -67,8 +67,10 @@ impl Keeper {
     }
 
     fn note_channel(&self, channel: &Channel, tip: impl FnOnce() -> Option<Height>) {
-        if lock(&self.sent).insert(channel.key()) {
+        if !lock(&self.sent).contains(&channel.key()) {
+            // A replay can meet a channel before the chain. It is then sent again with its height.
             let since = channel.scid().map(ShortChannelId::block).or_else(tip);
+            lock(&self.sent).extend(since.map(|_| channel.key()));
             let (peer, terms) = (channel.peer(), channel.terms().clone());
             let listed = Listed { peer, since: since.unwrap_or(Height(0)), terms };
             self.send(News::Channel(channel.key(), Box::new(listed)));
@@ -92,17 +94,22 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
-    let mut list = load(&path, cluster);
-    let mut unsaved = false;
+    let stamp = || fs::metadata(&path).ok().map(|file| (file.len(), file.modified().ok()));
+    let (mut list, mut seen) = (ChannelList::default(), stamp());
+    let mut unsaved = !load(&mut list, &path, cluster);
     loop {
-        let first = if unsaved { None } else { inbox.recv().ok() };
-        if !unsaved && first.is_none() {
-            return;
+        let first = match inbox.recv_timeout(if unsaved { Duration::ZERO } else { PAUSE }) {
+            Err(RecvTimeoutError::Disconnected) if !unsaved => return,
+            first => first.ok(),
+        };
+        // Somebody has deleted the file, or put another in its place.
+        if stamp() != seen {
+            load(&mut list, &path, cluster);
+            unsaved = true;
         }
         for news in first.into_iter().chain(iter::from_fn(|| inbox.try_recv().ok())) {
             unsaved |= match news {
-                News::Channel(key, _) if list.channels.contains_key(&key) => false,
-                News::Channel(key, listed) => list.channels.insert(key, *listed).is_none(),
+                News::Channel(key, listed) => list.add(key, *listed),
                 News::Addresses(id, now) => list.addresses.insert(id, now.clone()) != Some(now),
             };
         }
@@ -112,26 +119,29 @@ fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
                 .err()
                 .map(|error| format!("it cannot write the backup {}: {error:#}", path.display()));
             unsaved = failure.as_ref().inspect(|text| tracing::error!("{text}")).is_some();
+            // A file that is gone already must not pass for the one that was written.
+            seen = stamp().or((!unsaved).then_some((0, None)));
             *lock(fault) = failure;
             thread::sleep(PAUSE);
         }
     }
 }
 
-/// A file that cannot be read is kept under another name: it may be someone's only copy.
-fn load(path: &Path, cluster: &str) -> ChannelList {
-    let mut list = ChannelList::default();
-    if path.exists()
-        && let Err(error) = list.merge_file(path, cluster)
-    {
-        let mut kept = path.with_extension("unreadable");
-        while kept.exists() {
-            kept.add_extension("next");
-        }
-        let moved = fs::rename(path, &kept).is_ok();
-        tracing::error!(moved, to = %kept.display(), "{error:#}");
+/// Returns whether the file, if any, could be read whole. If not, it is kept under another name: it
+/// may be someone's only copy.
+fn load(list: &mut ChannelList, path: &Path, cluster: &str) -> bool {
+    let why = match path.exists().then(|| list.merge_file(path, cluster)) {
+        Some(Err(error)) => format!("{error:#}"),
+        Some(Ok(damaged)) if !damaged.is_empty() => damaged[0].text.clone(),
+        _ => return true,
+    };
+    let mut kept = path.with_extension("unreadable");
+    while kept.exists() {
+        kept.add_extension("next");
     }
-    list
+    let moved = fs::rename(path, &kept).is_ok();
+    tracing::error!(moved, to = %kept.display(), "{why}");
+    false
 }
 
 #[cfg(test)]
@@ -152,5 +162,17 @@ mod tests {
         await_fault(true);
         fs::create_dir(&folder).unwrap();
         await_fault(false);
+    }
+
+    #[test]
+    fn a_list_that_is_deleted_is_written_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let keeper = Keeper::start(folder.path(), "cluster").unwrap();
+        let peer = picket_channel::Keys::from_seed(&[1; 32]).node_id();
+        keeper.send(News::Addresses(peer, vec!["localhost:1".parse().unwrap()]));
+        for _ in 0..2 {
+            let mut tries = (0..3_000).inspect(|_| thread::sleep(Duration::from_millis(10)));
+            assert!(tries.any(|_| fs::remove_file(folder.path().join(FILE_NAME)).is_ok()));
+        }
     }
 }

@@ -17,4 +17,4 @@ mod tests;
 
 pub use command::{Args, run};
 pub use keeper::Keeper;
-pub use list::{ChannelList, FILE_NAME, Listed};
+pub use list::{ChannelList, Damaged, FILE_NAME, Listed};

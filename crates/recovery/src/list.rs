@@ -8,8 +8,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::OutPoint;
-use picket_channel::{ChannelKey, Height, NodeId, PeerAddress, Point, Terms};
+use picket_channel::{ChannelKey, Height, Keys, NodeId, PeerAddress, Point, Terms};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tempfile::NamedTempFile;
 
 /// The list's name in `<data_dir>/node`.
@@ -32,17 +33,26 @@ pub struct ChannelList {
 pub struct Listed {
     /// The other end.
     pub peer: NodeId,
-    /// No block below this height holds its funding.
+    /// No block below this height holds its funding. Zero until that is known.
     pub since: Height,
     /// Its funding output and public keys.
     pub terms: Terms,
 }
 
+/// An entry of a file that could not be used.
+#[derive(Debug)]
+pub struct Damaged {
+    /// Its channel, if that much can be read.
+    pub key: Option<ChannelKey>,
+    /// Which entry it is, and what is wrong with it.
+    pub text: String,
+}
+
 #[derive(Serialize, Deserialize)]
-struct File {
+struct File<R> {
     format: u32,
     cluster: String,
-    channels: Vec<Row>,
+    channels: Vec<R>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,9 +60,10 @@ struct Row {
     funding: OutPoint,
     #[serde(with = "hex")]
     peer: [u8; 33],
+    #[serde(skip_deserializing)]
     addresses: Vec<SocketAddr>,
     /// DNS names and onion addresses, which releases up to 0.5.0 can read only in a field apart.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(skip_deserializing, skip_serializing_if = "Vec::is_empty")]
     names: Vec<String>,
     since: u32,
     /// In hex, because many JSON tools round large numbers.
@@ -63,32 +74,62 @@ struct Row {
 }
 
 impl ChannelList {
-    /// Adds the channels in a file, which must be this cluster's.
-    pub fn merge_file(&mut self, path: &Path, cluster: &str) -> Result<()> {
-        let mut merge = || {
-            let text = fs::read_to_string(path)?;
-            let file: File = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
+    /// Adds the channels in a file, which must be this cluster's. No entry spoils another: those
+    /// that are damaged are returned.
+    pub fn merge_file(&mut self, path: &Path, cluster: &str) -> Result<Vec<Damaged>> {
+        self.merge_own(path, cluster, None)
+    }
+
+    /// The same, but with `keys` an entry that lacks them counts as damaged.
+    pub(crate) fn merge_own(
+        &mut self,
+        path: &Path,
+        cluster: &str,
+        keys: Option<&Keys>,
+    ) -> Result<Vec<Damaged>> {
+        let read = || {
+            let text = String::from_utf8_lossy(&fs::read(path)?).into_owned();
+            let file: File<Value> = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
             ensure!(file.format == FORMAT, "it has format {}, not {FORMAT}", file.format);
             ensure!(file.cluster == cluster, "it is of cluster {}, not {cluster}", file.cluster);
-            for row in file.channels {
-                let (peer, since) = (Point(row.peer), Height(row.since));
-                let terms: Terms = postcard::from_bytes(&row.terms)?;
-                let intact = terms.funding == row.funding && peer.parse().is_some();
-                ensure!(intact, "the entry of {} is damaged", row.funding);
-                let key = ChannelKey(u64::from_be_bytes(row.key));
-                let since = self.channels.get(&key).map_or(since, |known| known.since.min(since));
-                self.channels.insert(key, Listed { peer, since, terms });
-                let mut addresses = Vec::from_iter(row.addresses.into_iter().map(Into::into));
-                for name in row.names {
-                    addresses.push(name.parse().map_err(anyhow::Error::msg)?);
-                }
-                let known = self.addresses.entry(peer).or_default();
-                known.retain(|address| !addresses.contains(address));
-                known.extend(addresses);
-            }
-            Ok(())
+            Ok(file.channels)
         };
-        merge().with_context(|| format!("cannot read the channel list {}", path.display()))
+        let path = path.display();
+        let rows = read().with_context(|| format!("cannot read the channel list {path}"))?;
+        let merge = |row: &Value| {
+            let why = self.merge_row(row, keys).err()?;
+            let key = row["key"].as_str().and_then(|key| u64::from_str_radix(key, 16).ok());
+            let text = format!("the entry of {} in {path} is damaged: {why}", row["funding"]);
+            Some(Damaged { key: key.map(ChannelKey), text })
+        };
+        Ok(rows.iter().filter_map(merge).collect())
+    }
+
+    fn merge_row(&mut self, row: &Value, keys: Option<&Keys>) -> Result<()> {
+        let texts = |field: &str| row[field].as_array().into_iter().flatten();
+        // A peer chooses its addresses, and the channel can be recovered without them.
+        let addresses = texts("addresses").chain(texts("names"));
+        let addresses = Vec::from_iter(addresses.filter_map(|it| it.as_str()?.parse().ok()));
+
+        let row = Row::deserialize(row)?;
+        let (key, peer) = (ChannelKey(u64::from_be_bytes(row.key)), Point(row.peer));
+        let terms: Terms = postcard::from_bytes(&row.terms)?;
+        ensure!(terms.funding == row.funding, "its terms name another output");
+        ensure!(peer.parse().is_some(), "its peer is no public key");
+        let is_ours = keys.is_none_or(|keys| keys.channel(key).basepoints() == terms.local.keys);
+        ensure!(is_ours, "its keys are not the seed's");
+        self.add(key, Listed { peer, since: Height(row.since), terms });
+        let known = self.addresses.entry(peer).or_default();
+        known.retain(|address| !addresses.contains(address));
+        known.extend(addresses);
+        Ok(())
+    }
+
+    /// Returns whether that is news.
+    pub(crate) fn add(&mut self, key: ChannelKey, mut listed: Listed) -> bool {
+        let heights = self.channels.get(&key).into_iter().chain([&listed]).map(|it| it.since);
+        listed.since = heights.filter(|since| since.0 > 0).min().unwrap_or(Height(0));
+        self.channels.insert(key, listed.clone()) != Some(listed)
     }
 
     /// Replaces the file in one step.

@@ -181,3 +181,44 @@ fn the_scan_reads_from_a_source_that_has_the_channels_blocks_or_fails() {
     assert!(open_channels(&[&stalled]).unwrap_err().to_string().contains("behind"));
     assert!(open_channels(&[&longer]).unwrap_err().to_string().contains("ever funded"));
 }
+
+/// A file with channels 1 to 3, after `edit`.
+fn edited_file(edit: impl FnOnce(&mut serde_json::Value)) -> tempfile::NamedTempFile {
+    let entry = |key| (ChannelKey(key), listed(ChannelKey(key), OutPoint::null()));
+    let list = ChannelList { channels: [1, 2, 3].map(entry).into(), ..ChannelList::default() };
+    let path = tempfile::NamedTempFile::new().unwrap();
+    list.save(path.path(), "cluster").unwrap();
+    let mut file = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    edit(&mut file);
+    std::fs::write(&path, file.to_string()).unwrap();
+    path
+}
+
+#[test]
+fn a_name_that_does_not_parse_costs_only_that_name() {
+    let names = serde_json::json!(["3g2upl4pq6kufc4m.onion:9735", "localhost:2"]);
+    let file = edited_file(|file| file["channels"][0]["names"] = names);
+    let mut read = ChannelList::default();
+    read.merge_file(file.path(), "cluster").unwrap();
+    assert_eq!(read.channels.len(), 3);
+    assert_eq!(read.addresses.into_values().next().unwrap(), ["localhost:2".parse().unwrap()]);
+}
+
+#[test]
+fn a_damaged_entry_costs_only_that_channel() {
+    for field in ["funding", "peer", "key", "terms", "since"] {
+        let file = edited_file(|file| file["channels"][1][field] = "00".into());
+        let mut read = ChannelList::default();
+        read.merge_file(file.path(), "cluster").unwrap();
+        assert_eq!(Vec::from_iter(read.channels.into_keys()), [ChannelKey(1), ChannelKey(3)]);
+    }
+}
+
+#[test]
+fn a_known_first_height_replaces_an_unknown_one() {
+    let files =
+        [0, 70, 0, 90].map(|at| edited_file(|file| file["channels"][0]["since"] = at.into()));
+    let mut read = ChannelList::default();
+    files.iter().for_each(|file| _ = read.merge_file(file.path(), "cluster").unwrap());
+    assert_eq!(read.channels[&ChannelKey(1)].since, Height(70));
+}

@@ -108,7 +108,7 @@ impl Books for Bookkeeper {
             confirmations: confirmations(coin.height.map(|height| height.0), &purse),
             reserved: coin.is_reserved,
         });
-        Ok(CoinList { coins: coins.collect() }.into())
+        Ok(CoinList { coins: coins.collect(), sweeping_sat: purse.sweeping().to_sat() }.into())
     }
 }
 

@@ -8,7 +8,7 @@ use super::output::{Printer, row, timestamp};
 use super::session::Session;
 use crate::access::Access;
 use crate::proto::lnrpc::*;
-use crate::proto::picket::{BumpRequest, Empty, FeesRequest, WithdrawRequest};
+use crate::proto::picket::{BumpRequest, CoinQuery, Empty, FeesRequest, WithdrawRequest};
 use crate::short_id;
 
 const FORWARDS_PER_CALL: u32 = 50_000;
@@ -170,12 +170,16 @@ impl Wallet {
                 let channels = session.lnd.channel_balance(ChannelBalanceRequest {}).await?;
                 let channels = channels.into_inner();
                 let pending = session.lnd.pending_channels(PendingChannelsRequest {}).await?;
+                // As in LND, an unconfirmed sweep is both in the wallet's balance and in limbo. The
+                // coins cannot be listed until a chain source has been reached.
+                let coins = session.books.list_coins(CoinQuery {}).await;
+                let sweeping_sat = coins.map_or(0, |coins| coins.into_inner().sweeping_sat as i64);
                 let row = row![
                     wallet.confirmed_balance,
                     wallet.unconfirmed_balance,
                     channels.balance,
                     channels.pending_open_balance,
-                    pending.into_inner().total_limbo_balance,
+                    (pending.into_inner().total_limbo_balance - sweeping_sat).max(0),
                     wallet.reserved_balance_anchor_chan
                 ];
                 let columns = [

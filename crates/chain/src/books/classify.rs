@@ -31,7 +31,7 @@ pub(crate) struct Classifier<'a> {
     fundings: &'a Fundings,
     wallet: &'a Wallet,
     unix_ms: u64,
-    /// The outputs of closing transactions and of HTLC transactions.
+    /// The outputs of closing transactions, and those that may be of HTLC transactions.
     claimable: HashMap<OutPoint, (ChannelKey, Amount)>,
     closings: HashMap<Txid, ChannelKey>,
     /// The places of channels that `state` does not have yet.
@@ -214,8 +214,9 @@ impl<'a> Classifier<'a> {
         let own = || (0..).zip(&tx.output).filter(|(_, output)| self.wallet.owns(output));
         let own_outputs: Vec<u32> = own().map(|(index, _)| index).collect();
         let received = total(own().map(|(_, output)| output));
-        let is_ours =
-            !own_inputs.is_empty() || !claimed.is_empty() && own_outputs.len() == tx.output.len();
+        // What descends from a close need not be ours, but our claims pay only change addresses.
+        let is_all_change = tx.output.iter().all(|output| self.wallet.is_change(output));
+        let is_ours = !own_inputs.is_empty() || !claimed.is_empty() && is_all_change;
 
         let (mut lines, mut fee_sat) = (Vec::new(), None);
         let kind = if let Some(key) = self.closings.get(&txid) {
@@ -249,6 +250,8 @@ impl<'a> Classifier<'a> {
                 (Kind::Withdrawal, Kind::WithdrawalFee)
             } else if !has_only_anchors || has_foreign_input {
                 (Kind::Sweep, Kind::SweepFee)
+            } else if own().any(|(_, output)| !self.wallet.is_change(output)) {
+                (Kind::Withdrawal, Kind::WithdrawalFee)
             } else if self.state.attempts.get(&txid).is_some_and(Attempt::is_split) {
                 (Kind::SplitFee, Kind::SplitFee)
             } else {

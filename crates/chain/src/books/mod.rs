@@ -88,6 +88,15 @@ pub struct Purse {
     pub unconfirmed: Vec<picket_history::Transaction>,
 }
 
+impl Purse {
+    /// The outputs of closed channels that unconfirmed sweeps bring to the wallet, before fees.
+    pub fn sweeping(&self) -> Amount {
+        let sweeps = self.unconfirmed.iter().filter(|tx| tx.kind == Kind::Sweep);
+        let sat = sweeps.map(|tx| tx.fee_sat.unwrap_or(0).saturating_add_signed(tx.amount_sat));
+        Amount::from_sat(sat.sum())
+    }
+}
+
 pub(crate) fn msat(amount: impl Into<Msat>) -> i64 {
     amount.into().0 as i64
 }

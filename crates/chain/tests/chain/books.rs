@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Address, Amount, Network, Script};
+use bitcoin::{Address, Amount, Network, Script, ScriptBuf};
 use picket_history::Kind;
 
+use crate::host::KEY;
+use crate::tricks;
 use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
 
 fn totals_sat(world: &World) -> BTreeMap<Kind, i64> {
@@ -90,4 +92,75 @@ fn spent_transactions_leave_the_state_and_the_coins_stay() {
     assert!(bytes < 13_000, "{bytes}");
     let blocks = world.hosts[US].books().blocks;
     assert_eq!(blocks.iter().flat_map(|block| &block.transactions).count(), 35);
+}
+
+#[test]
+fn a_withdrawal_to_the_wallets_own_address_is_not_booked_as_a_bump() {
+    let mut world = World::new(false);
+    let service = world.hosts[US].service();
+    let to = service.new_address().unwrap();
+    let txid = service.withdraw(&to, Amount::from_sat(30_000), None).unwrap();
+    world.until("the withdrawal", |world| world.chain.transaction(txid).unwrap().is_some());
+    world.mine(1);
+    let fee = world.chain.transaction(txid).unwrap().unwrap().fee;
+    let line = world.hosts[US].books().lines.pop().unwrap();
+    assert_eq!((line.kind, line.change_msat), (Kind::WithdrawalFee, -1000 * fee.to_sat() as i64));
+}
+
+/// The peer's anchor goes to a script of its own, and from there whole to our wallet.
+#[test]
+fn money_that_descends_from_a_close_and_is_not_our_claim_is_a_deposit() {
+    for pays_our_change in [false, true] {
+        let mut world = World::open(false);
+        let (coin, theirs) = (world.peers_coin(), world.commitment_of(PEER));
+        world.hosts[PEER].crash();
+        let descendant = world.with_peers_anchor_first(&theirs, &coin);
+        world.chain.mine_with(vec![theirs, descendant.clone()]).unwrap();
+        world.mine(0);
+        let script_pubkey: ScriptBuf = match pays_our_change {
+            true => world.hosts[US].view().unwrap().close_script,
+            false => world.hosts[US].service().new_address().unwrap().script_pubkey(),
+        };
+        let mut deposit = tricks::child(&descendant, 500);
+        deposit.output[0].script_pubkey = script_pubkey;
+        let paid = deposit.output[0].value.to_sat() as i64;
+        world.chain.mine_with(vec![deposit]).unwrap();
+        world.mine(0);
+        world.hosts[US].books();
+        if !pays_our_change {
+            assert_eq!(totals_sat(&world)[&Kind::Deposit], DEPOSIT as i64 + paid);
+        }
+    }
+}
+
+#[test]
+fn the_output_of_a_peer_that_has_copied_our_key_is_a_deposit() {
+    let mut world = World::open(false);
+    let terms = world.channel(US).terms().clone();
+    let (ours, theirs) = (terms.local.keys.payment.0, terms.remote.keys.payment.0);
+    for host in [US, PEER] {
+        let mut bytes = postcard::to_stdvec(world.channel(host)).unwrap();
+        let at = bytes.windows(33).position(|window| window == theirs).unwrap();
+        bytes[at..at + 33].copy_from_slice(&ours);
+        world.hosts[host].channel = Some(postcard::from_bytes(&bytes).unwrap());
+        world.hosts[host].act(|channel, env, effects| channel.connected(env, effects));
+    }
+    world.exchange();
+    world.pay(US, 10_000);
+    world.hosts[PEER].crash();
+    world.hosts[US].force_close();
+    world.confirm(world.funding);
+    assert_eq!(totals_sat(&world)[&Kind::Deposit], (DEPOSIT + CAPACITY / 2 + 10_000) as i64);
+}
+
+#[test]
+fn the_wallet_says_how_much_of_a_close_its_unconfirmed_sweeps_hold() {
+    let mut world = World::open(false);
+    world.hosts[PEER].force_close();
+    world.confirm(world.funding);
+    world.until_closing();
+    let purse = |world: &World| world.hosts[US].service().purse().unwrap();
+    world.until("our sweep", |world| purse(world).sweeping() > Amount::ZERO);
+    let limbo = world.hosts[US].service().with_state(|it| it.closes()[&KEY].progress.limbo);
+    assert_eq!(purse(&world).sweeping(), limbo);
 }

@@ -10,7 +10,6 @@ mod fees;
 mod flood;
 mod following;
 mod host;
-mod known_bugs;
 mod limits;
 mod payments;
 mod penalties;

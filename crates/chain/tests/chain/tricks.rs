@@ -59,19 +59,37 @@ impl World {
         coin: &Transaction,
         length: usize,
     ) -> Vec<Transaction> {
+        let tx = self.with_peers_anchor(commitment, child(coin, 200), 1);
+        std::iter::successors(Some(tx), |last| Some(child(last, 200))).take(length).collect()
+    }
+
+    /// A spend of the peer's anchor that is paired with an output, as that of an HTLC would be.
+    pub fn with_peers_anchor_first(
+        &self,
+        commitment: &Transaction,
+        coin: &Transaction,
+    ) -> Transaction {
+        self.with_peers_anchor(commitment, child(coin, 2_000), 0)
+    }
+
+    fn with_peers_anchor(
+        &self,
+        commitment: &Transaction,
+        mut tx: Transaction,
+        at: usize,
+    ) -> Transaction {
         let script = anchor_script(&self.channel(PEER).terms().local.keys.funding);
         let vout =
             commitment.output.iter().position(|paid| paid.script_pubkey == script.to_p2wsh());
         let previous_output = OutPoint::new(commitment.compute_txid(), vout.unwrap() as u32);
-        let mut tx = child(coin, 200);
-        tx.input.push(TxIn { previous_output, ..TxIn::default() });
+        tx.input.insert(at, TxIn { previous_output, ..TxIn::default() });
         let hash =
-            SighashCache::new(&tx).p2wsh_signature_hash(1, &script, ANCHOR, EcdsaSighashType::All);
+            SighashCache::new(&tx).p2wsh_signature_hash(at, &script, ANCHOR, EcdsaSighashType::All);
         let key = self.hosts[PEER].keys.channel(KEY).funding;
         let signature =
             ecdsa::Signature::sighash_all(curve::sign(hash.unwrap().to_byte_array(), &key));
-        tx.input[1].witness = Witness::from_slice(&[signature.to_vec(), script.into_bytes()]);
-        std::iter::successors(Some(tx), |last| Some(child(last, 200))).take(length).collect()
+        tx.input[at].witness = Witness::from_slice(&[signature.to_vec(), script.into_bytes()]);
+        tx
     }
 
     /// Puts `commitment` in the mempool with so many descendants that no package can replace it.

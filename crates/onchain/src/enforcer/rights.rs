@@ -89,7 +89,7 @@ fn sweep(input: Input, from: Height) -> Right {
     Right { input, paired: None, from, class: Class::Sweep, deadline: None }
 }
 
-fn on_balance(channel: &Channel, keys: &Keys, trail: &Trail) -> Option<Right> {
+pub(super) fn on_balance(channel: &Channel, keys: &Keys, trail: &Trail) -> Option<Right> {
     let input = Input::remote_balance(channel.terms(), &keys.channel(channel.key()), &trail.tx)?;
     Some(sweep(input, trail.height))
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::{Amount, OutPoint, TxOut};
-use picket_channel::commitment::{Contents, Htlc};
+use picket_channel::commitment::{ANCHOR, Contents, Htlc};
 use picket_channel::{Channel, Direction, Msat, Side};
 use picket_history::Kind;
 
@@ -75,12 +75,21 @@ impl Enforcer {
                 let taken = trail.spends.values().filter(|spend| !spend.pays_us);
                 let gifts = taken.filter_map(|spend| rights.get(&spend.paired.as_ref()?.0));
                 settlement.add(Kind::Deposit, gifts.map(|value| msat(*value)).sum());
+                // A peer that has copied our payment key has given us its balance.
+                let copied = rights::on_balance(channel, &self.keys, trail);
+                let copied = copied.filter(|_| owner == Side::Local);
+                settlement.add(Kind::Deposit, copied.map_or(0, |right| msat(right.input.value)));
             }
             _ => settlement.add(Kind::UnknownClose, gain),
         }
-        for (outpoint, output) in trail.outputs().filter(|(at, _)| !rights.contains_key(at)) {
-            if trail.spends.get(&outpoint).is_some_and(|spend| spend.pays_us) && !is_own(output) {
-                settlement.add(Kind::Anchor, msat(output.value));
+        // Whoever pays one of our change addresses with another output has made a gift of it.
+        let second = trail.second_stage().map(|(outpoint, output, _)| (outpoint, output));
+        for (outpoint, output) in trail.outputs().chain(second) {
+            let is_swept = trail.spends.get(&outpoint).is_some_and(|spend| spend.pays_us);
+            if is_swept && !rights.contains_key(&outpoint) && !is_own(output) {
+                let is_anchor = outpoint.txid == trail.txid && output.value == ANCHOR;
+                let kind = if is_anchor { Kind::Anchor } else { Kind::Deposit };
+                settlement.add(kind, msat(output.value));
             }
         }
         settlement.items.retain(|_, change_msat| *change_msat != 0);
