@@ -108,6 +108,7 @@ impl Log {
     /// Adds one record of any size, which a successor gets whole or not at all. It never blocks,
     /// and the record is sent within about 20 ms. Records commit in the order of their positions.
     pub fn append(&self, record: &[u8]) -> Position {
+        let record = record.into();
         self.with_queue(|queue| queue.push(record))
     }
 

@@ -9,6 +9,7 @@ use std::sync::Weak;
 use bytes::BytesMut;
 
 use super::Room;
+use super::stream::{Packed, Stream};
 use crate::{Position, Release};
 
 /// Below this a log loads so fast that no checkpoint is worth its writes.
@@ -37,7 +38,7 @@ pub(crate) struct Queue {
     /// Alive while a checkpoint is being written.
     pub checkpoint: Weak<Position>,
     pub leave: Option<Leave>,
-    stream: BytesMut,
+    stream: Stream,
     taken: Position,
     last_taken_bytes: usize,
     marks: VecDeque<Position>,
@@ -87,12 +88,12 @@ pub(super) struct Piece {
 }
 
 impl Queue {
-    pub fn push(&mut self, record: &[u8]) -> Position {
+    pub fn push(&mut self, record: Packed) -> Position {
         let mut length = [0; 10];
         let length =
             postcard::to_slice(&record.len(), &mut length).expect("10 bytes hold a length");
-        self.stream.extend_from_slice(length);
-        self.stream.extend_from_slice(record);
+        self.stream.push(Packed::Short(length));
+        self.stream.push(record);
         self.tail()
     }
 
@@ -272,7 +273,7 @@ mod tests {
         let (mut queue, checkpoint) = (Queue::default(), std::sync::Arc::new(Position(0)));
         (queue.room, queue.checkpoint) = (room(16, 32), std::sync::Arc::downgrade(&checkpoint));
         assert_eq!((queue.is_pressed_for_room(), queue.image_ration_bytes()), (false, None));
-        queue.push(b"record");
+        queue.push(Packed::Short(b"record"));
         assert_eq!((queue.is_pressed_for_room(), queue.image_ration_bytes()), (true, Some(0)));
         queue.take(100);
         queue.room = room(17, 32);
@@ -289,11 +290,11 @@ mod tests {
     #[test]
     fn input_stops_as_soon_as_what_waits_would_not_fit() {
         let mut queue = Queue { room: room(30, 32), ..Queue::default() };
-        queue.push(&vec![0; 1_000_000]);
+        queue.push(Packed::Short(&vec![0; 1_000_000]));
         assert!(!queue.is_pressed_for_room());
         queue.take(500_000);
         queue.is_writing = true;
-        queue.push(&vec![0; 50_000]);
+        queue.push(Packed::Short(&vec![0; 50_000]));
         assert!(queue.is_pressed_for_room());
     }
 
@@ -301,7 +302,7 @@ mod tests {
     fn a_store_with_no_room_takes_input_until_it_has_turned_some_down() {
         let mut queue = Queue { room: room(32, 32), ..Queue::default() };
         assert!(!queue.is_pressed_for_room());
-        queue.push(b"record");
+        queue.push(Packed::Short(b"record"));
         assert!(queue.is_pressed_for_room());
     }
 
@@ -328,11 +329,11 @@ mod tests {
     fn hurrying_wakes_an_idle_holder_once_and_leaves_word_for_one_that_is_writing() {
         let mut queue = Queue::default();
         assert!(!queue.hurry() && !queue.hurried);
-        queue.push(b"first");
+        queue.push(Packed::Short(b"first"));
         assert!(queue.hurry() && !queue.hurry());
         queue.take(100);
         queue.is_writing = true;
-        queue.push(b"second");
+        queue.push(Packed::Short(b"second"));
         assert!(!queue.hurry() && queue.hurried);
     }
 
@@ -364,9 +365,9 @@ mod tests {
     #[test]
     fn the_log_is_behind_while_a_whole_batch_waits() {
         let mut queue = Queue { batch_bytes: Some(100), ..Queue::default() };
-        queue.push(&[0; 98]);
+        queue.push(Packed::Short(&[0; 98]));
         assert!(!queue.is_behind());
-        queue.push(&[]);
+        queue.push(Packed::Short(&[]));
         assert!(queue.is_behind());
         queue.take(100);
         assert!(!queue.is_behind());
@@ -383,9 +384,9 @@ mod tests {
     fn what_follows_the_end_of_a_batch_never_shares_one_with_what_came_before() {
         for (limit_bytes, expected) in [(100, &[6, 8][..]), (4, &[4, 6, 8]), (3, &[3, 6, 8])] {
             let mut queue = Queue::default();
-            queue.push(b"close");
+            queue.push(Packed::Short(b"close"));
             queue.end_batch();
-            queue.push(b"b");
+            queue.push(Packed::Short(b"b"));
             let ends =
                 std::iter::from_fn(|| queue.has_work().then(|| queue.take(limit_bytes).to.0));
             assert_eq!(Vec::from_iter(ends), expected);

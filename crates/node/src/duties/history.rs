@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use picket_history::Saving;
+use picket_history::{History, Saving, Tip};
 
 use crate::instance::Instance;
 
@@ -23,12 +23,11 @@ pub fn keep(instance: &Arc<Instance>) {
     let active = instance.active.wait();
     loop {
         sleep(CHECK_EVERY);
-        let history = historian.snapshot();
-        if history.unsaved_segments() == 0 {
-            continue;
-        }
-        let [second, third] = instance.hosts.history_held();
-        match history.saving(&[Some(historian.archive.held()), second, third]) {
+        let held = || {
+            let [second, third] = instance.hosts.history_held();
+            [Some(historian.archive.held()), second, third]
+        };
+        match saving(|| historian.snapshot(), held) {
             Some(Saving::Everywhere(number)) => active.journal.history_saved(number),
             Some(Saving::OnMajority(number)) => {
                 tracing::error!(number, "history is on two hosts only; bring back the third");
@@ -37,6 +36,15 @@ pub fn keep(instance: &Arc<Instance>) {
             None => {}
         }
     }
+}
+
+/// A silent host makes `held` slow, and the others' answers may then name segments sealed meanwhile.
+fn saving(
+    history: impl Fn() -> History,
+    held: impl FnOnce() -> [Option<Tip>; 3],
+) -> Option<Saving> {
+    let held = (history().unsaved_segments() > 0).then(held)?;
+    history().saving(&held)
 }
 
 fn save(instance: &Arc<Instance>) {
@@ -66,5 +74,30 @@ fn mend(instance: &Arc<Instance>) {
             sleep(RETRY_AFTER);
         }
         sleep(CHECK_EVERY + REST_PER_SEGMENT * history.tip().number as u32);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use picket_history::{Change, Entry};
+
+    use super::*;
+
+    #[test]
+    fn segments_that_are_sealed_while_a_host_is_silent_count() {
+        let history = RefCell::new(Some(History::default()));
+        let now = || history.borrow().clone().unwrap();
+        let seal_up_to = |number| {
+            while now().tip().number < number {
+                let entry = Entry::RetiredHtlc { channel: 0, htlc: vec![0; 1 << 20] };
+                History::apply(&mut history.borrow_mut(), Change::Add(entry));
+            }
+            Some(now().tip())
+        };
+        seal_up_to(40);
+        let held = || [seal_up_to(41), seal_up_to(41), None];
+        assert_eq!(saving(now, held), Some(Saving::OnMajority(41)));
     }
 }
