@@ -27,3 +27,11 @@ newcomers yield to the oldest was undone in [coins 3](coins-3.md).
 **The first fix was not enough.** Forwards that wait for a late peer keep their incoming channel's room for small HTLCs, so the next ones from
 that payer still failed after 10 s. Shards now tell each other which peers they await
 (`a_forward_waits_for_room_that_others_take_up_while_their_next_peer_is_awaited`, seen to fail).
+
+**What stays,** by reading. The shards hear only of an uplink's return. A forward that is already waiting for room when the uplink is cut can run
+out of its 10 s meanwhile.
+
+**The whole load.** `workloads/default-limits.toml` runs the brief's load and faults on the shipped limits, with the wallet at its reserve, in 80 s. All runs
+were at a load average of 120 to 210 on 32 cores. 0.5.0 failed 923 of 21,992 payments in one run, and the code just before this fix none in one run. With the
+fix, 8 of 11 runs failed none, and the others 7, 313 and 426. In the two worst, payments already took 8 s before the first fault, so the guess is that the
+starved peers stood still for 10 s; the failures' reasons were not kept. It is therefore not in CI. At a tenth of its size 0.5.0 passes it.

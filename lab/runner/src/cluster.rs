@@ -76,6 +76,8 @@ pub struct Setup {
     pub floating_address: bool,
     /// Whether the peers' round trips apply to packets, so that TCP's own timers are real.
     pub delays_packets: bool,
+    /// Whether the hosts keep their default limits on channels.
+    pub default_limits: bool,
     /// The faults to come. Disks can delay, lose or roll back writes only if one here needs that.
     pub faults: Vec<Fault>,
     /// Seeds the peers and the choice among a fault's candidates.
@@ -203,6 +205,7 @@ fn start_hosts(setup: &Setup, scratch: &TempDir, sharing: Sharing) -> Result<Tes
         floating_address: setup.floating_address,
         round_trips: delayed.map(|peer| peer.round_trip).collect(),
         relays_store: node.relays_store,
+        default_limits: setup.default_limits,
         faults: setup.faults.clone(),
         seed: setup.seed,
         ..picket_testbed::Options::new(folder, picket_simchain::rpc_url(CHAIN_ADDRESS))

@@ -9,9 +9,16 @@ use picket_testbed::isolated;
 
 /// 400 channels and 40 payments a second.
 const SCALE: f64 = 0.1;
-/// The files that `full_size` runs.
-const AT_FULL_SIZE: [&str; 6] =
-    ["first-run", "store-stalls", "partitions", "forgetful-disks", "cheats", "freeze-16000"];
+/// The files that `full_size` runs, the last only on request.
+const AT_FULL_SIZE: [&str; 7] = [
+    "first-run",
+    "store-stalls",
+    "partitions",
+    "forgetful-disks",
+    "cheats",
+    "freeze-16000",
+    "default-limits",
+];
 
 fn folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads")

@@ -29,6 +29,8 @@ pub struct Options {
     pub round_trips: Vec<Duration>,
     /// Whether the instances reach the store through a [`crate::Relay`].
     pub relays_store: bool,
+    /// Whether the hosts keep their default limits on channels, in place of the lab's fixed terms.
+    pub default_limits: bool,
     /// The faults to come. Disks can lose, delay and roll back writes only if one needs that.
     pub faults: Vec<Fault>,
     /// Decides among equal candidates for a fault's target.
@@ -49,6 +51,7 @@ impl Options {
             floating_address: false,
             round_trips: Vec::new(),
             relays_store: false,
+            default_limits: false,
             faults: Vec::new(),
             seed: 0,
         }

@@ -1,7 +1,7 @@
 //! `failed_by_node`: the node fails no payment that it could have forwarded.
 //!
 //! The ledger set the outgoing balance aside before each payment began, so only a lack of slots
-//! is an excuse.
+//! is an excuse. On the default limits, where slots are few, nothing is.
 
 use std::collections::HashMap;
 
@@ -21,7 +21,9 @@ pub fn failed_by_node(record: &Record) -> Finding {
         let Outcome::FailedByNode { code } = payment.outcome()? else { return None };
         let others = forwarded.get(&payment.route.to).map_or(&[][..], Vec::as_slice);
         let code = code.map_or("an unreadable failure".into(), |code| format!("code {code:#x}"));
-        (record.between_healthy_peers(payment) && !was_full(others, in_the_node(record, payment)))
+        let is_excused =
+            || !record.workload.default_limits && was_full(others, in_the_node(record, payment));
+        (record.between_healthy_peers(payment) && !is_excused())
             .then(|| format!("{} got {code}", payment.describe(id)))
     }))
 }
@@ -67,5 +69,7 @@ mod tests {
         assert_eq!(failed_by_node(&record).value, Some(1.0));
         record.payments.push(settled(10.5, 12.0));
         assert_eq!(failed_by_node(&record).value, Some(0.0));
+        record.workload.default_limits = true;
+        assert_eq!(failed_by_node(&record).value, Some(1.0));
     }
 }

@@ -11,6 +11,7 @@ mod recorder;
 mod sampling;
 mod setup;
 mod transcript;
+mod wallet;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -133,6 +134,9 @@ fn record(
         }
     })?;
     setup::take_places(&cluster, &record)?;
+    if workload.default_limits {
+        wallet::fund_to_reserve(&cluster)?;
+    }
 
     let rehearsing = record.samples.last().map_or(0.0, |first| -first.at_s);
     let clock = Clock(Instant::now() + duration(rehearsing + 0.1));

@@ -80,6 +80,7 @@ pub fn describe(record: &Record, node: Node) -> Setup {
         peers: peers.collect(),
         channels: channels.collect(),
         floating_address: workload.floating_address,
+        default_limits: workload.default_limits,
         faults: workload.faults.clone(),
         seed: workload.seed.0 as u64,
         ..Setup::default()

@@ -31,6 +31,8 @@ pub struct Workload {
     pub(crate) drain_s: Seconds,
     #[serde(default)]
     pub(crate) floating_address: bool,
+    #[serde(default)]
+    pub(crate) default_limits: bool,
     pub(crate) peers: Vec<PeerClass>,
     pub(crate) phases: Vec<Phase>,
     #[serde(default)]

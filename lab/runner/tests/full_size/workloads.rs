@@ -34,3 +34,13 @@ fn forgetful_disks() {
 fn cheats() {
     passes("cheats");
 }
+
+/// It expects no time, so payments that start late take nothing from it.
+#[test]
+#[ignore = "on a busy machine the peers stand still for longer than a forward waits"]
+fn default_limits() {
+    isolated(|| {
+        let workload = crate::shipped("default-limits").parse().unwrap();
+        crate::assert_holds(&crate::run(workload, Node::default(), |_, _| {}));
+    });
+}

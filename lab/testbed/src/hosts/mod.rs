@@ -60,7 +60,9 @@ impl Hosts {
 
         let mut relay = options.relays_store.then(Relay::new).transpose()?;
         let machines = Host::ALL.iter().map(|&host| {
-            fix_channel_terms(&config_path(&folder, host))?;
+            if !options.default_limits {
+                fix_channel_terms(&config_path(&folder, host))?;
+            }
             let config = Config::load(&config_path(&folder, host))?;
             let mut units = Service::ALL.map(|service| {
                 let other = options.other_node.clone().filter(|_| service == Service::Node);

@@ -1,0 +1,40 @@
+//! Gives the node's wallet what the node asks for, and no more.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{Address, Amount, TxOut};
+use serde_json::Value;
+
+use crate::Cluster;
+
+/// With fewer, the node would pay to split them.
+const COINS: u64 = 64;
+const CONFIRMS_WITHIN: Duration = Duration::from_secs(60);
+
+/// Deposits the reserve that `picket wallet` names, and waits until it has confirmed.
+pub fn fund_to_reserve(cluster: &Cluster) -> Result<()> {
+    let sat = |key: &str| ask(cluster, &["wallet"], key)?.as_u64().context("no amount of satoshis");
+    let (reserve, address) =
+        (sat("reserve_sat")?, ask(cluster, &["wallet", "address"], "address")?);
+    let address: Address<_> = address.as_str().context("no address")?.parse()?;
+    let script_pubkey = address.assume_checked().script_pubkey();
+    let coin = TxOut { value: Amount::from_sat(reserve.div_ceil(COINS)), script_pubkey };
+    cluster.chain.fund(vec![coin; COINS as usize])?;
+    let deadline = Instant::now() + CONFIRMS_WITHIN;
+    while let Some(short) = reserve.checked_sub(sat("confirmed_sat")?).filter(|short| *short > 0) {
+        ensure!(Instant::now() < deadline, "the wallet stays {short} sat short of its reserve");
+        sleep(Duration::from_millis(200));
+    }
+    Ok(())
+}
+
+/// One field of the row that a command prints.
+fn ask(cluster: &Cluster, command: &[&str], key: &str) -> Result<Value> {
+    let testbed = &cluster.testbed;
+    let output = testbed.command(testbed.active(), &[command, &["--json"]].concat()).output()?;
+    let error = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "`picket {}` failed: {error}", command.join(" "));
+    Ok(serde_json::from_slice::<Value>(&output.stdout)?[0][key].clone())
+}
