@@ -1,6 +1,6 @@
 # load 1: an outage of 4 s fails accepted dust payments
 
-Rank 2. Fixed.
+Rank 2. Fixed for dust that goes one way.
 
 **Found** by an independent tester, a model.
 
@@ -21,3 +21,4 @@ waiting at that moment, within the outgoing channels' bounds only.
 
 **What stays.** The bound is shared by both directions. Two channels that each fill it with dust for the other block each other until 10 s
 fail some.
+Keeping a share for each direction would mend that, and lower what one direction may carry. The test that says `known bug load 1` is expected to fail.

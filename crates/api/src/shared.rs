@@ -41,6 +41,9 @@ pub struct Choices {
     first_values: Values,
     /// The default fees before the latest change, and its Unix time in seconds.
     pub former_fees: Option<(Fees, u32)>,
+    /// The same for earlier changes, while payers may still use those fees.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub earlier_fees: Vec<(Fees, u32)>,
     pub(crate) tokens: Vec<Token>,
     #[serde(flatten)]
     later: Values,

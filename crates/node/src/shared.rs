@@ -124,7 +124,9 @@ impl Keeper {
         let fees = before.settings().fees;
         if policy(choices.settings().fees) != policy(fees) {
             let unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            choices.former_fees = Some((fees, unix_s.try_into().unwrap_or(u32::MAX)));
+            let unix_s = unix_s.try_into().unwrap_or(u32::MAX);
+            let former = choices.former_fees.replace((fees, unix_s));
+            picket_router::keep_old_policy(&mut choices.earlier_fees, former, unix_s);
         }
         let choices = logged.choices.insert(choices.into()).clone();
         append(&logged, active);
@@ -148,7 +150,8 @@ fn append(shared: &Shared, active: &Active) -> usize {
 pub fn impose(choices: &Choices, settings: &mut Settings) {
     let chosen = choices.settings();
     settings.policy = policy(chosen.fees);
-    settings.former_policy = choices.former_fees.map(|(fees, unix_s)| (policy(fees), unix_s));
+    let former = choices.earlier_fees.iter().chain(&choices.former_fees);
+    settings.former_policies = former.map(|(fees, unix_s)| (policy(*fees), *unix_s)).collect();
     settings.max_expiry = chosen.fees.max_expiry;
     settings.limits = chosen.channels;
 }

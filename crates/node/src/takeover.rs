@@ -44,7 +44,7 @@ impl Standing {
                 addresses: config.peer_addresses(),
             },
             policy: shared::policy(config.fees),
-            former_policy: None,
+            former_policies: Vec::new(),
             max_expiry: config.fees.max_expiry,
             reconnect_wait: config.node.reconnect_wait(),
             backlog: Backlog::default(),

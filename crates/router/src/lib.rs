@@ -28,7 +28,7 @@ pub use mail::Mail;
 pub use output::{Connection, Output};
 pub use peer::{Peer, Reach};
 pub use picket_gossip::{COLOR, Profile, Update};
-pub use policy::{Bounds, Policy};
+pub use policy::{Bounds, Policy, keep_old_policy};
 pub use record::{Item, Record, RecordError};
 pub use replays::Replays;
 pub use resume::{Share, resume};

@@ -7,6 +7,20 @@ use crate::Settings;
 
 /// For this long after a change, payers who have not heard of it may still use the old policy.
 const OLD_POLICY_GRACE_S: u32 = 600;
+/// A tool that changes fees more often than this within the grace shortens it.
+const OLD_POLICIES_KEPT: usize = 64;
+
+fn is_in_grace(changed_unix_s: u32, unix_s: u32) -> bool {
+    unix_s.abs_diff(changed_unix_s) < OLD_POLICY_GRACE_S
+}
+
+/// Adds one to the `old` policies, each with the time of its replacement, and drops those that are
+/// no longer honoured at `unix_s`.
+pub fn keep_old_policy<T>(old: &mut Vec<(T, u32)>, one: Option<(T, u32)>, unix_s: u32) {
+    old.extend(one);
+    old.retain(|(_, changed_unix_s)| is_in_grace(*changed_unix_s, unix_s));
+    old.drain(..old.len().saturating_sub(OLD_POLICIES_KEPT));
+}
 
 /// An outgoing HTLC must outlast the tip by more than this, or the next node could only refuse it.
 const MIN_OUTGOING_EXPIRY_BLOCKS: u32 = 3;
@@ -72,16 +86,20 @@ impl Bounds {
     }
 }
 
-/// A channel's policy and the one before it. `None` stands for the node's default.
+/// A channel's policy and those before it. `None` stands for the node's default.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Policies {
     pub(crate) current: Option<Policy>,
     previous: Option<Policy>,
     pub(crate) changed_unix_s: u32,
+    /// Those before `previous`. An image has no room for them, so they are kept from the changes.
+    #[serde(skip)]
+    pub(crate) earlier: Vec<(Option<Policy>, u32)>,
 }
 
 impl Policies {
     pub(crate) fn replace(&mut self, policy: Policy, unix_s: u32) {
+        keep_old_policy(&mut self.earlier, Some((self.previous, self.changed_unix_s)), unix_s);
         self.previous = self.current.replace(policy);
         self.changed_unix_s = unix_s;
     }
@@ -93,16 +111,17 @@ impl Policies {
         htlc: &NewHtlc,
         source_expiry: Height,
     ) -> Result<(), FailureCode> {
-        let in_grace = |changed_unix_s| unix_s.abs_diff(changed_unix_s) < OLD_POLICY_GRACE_S;
-        let check = |own: Option<Policy>| {
-            let former = settings.former_policy.filter(|(_, at)| own.is_none() && in_grace(*at));
-            own.unwrap_or(settings.policy)
-                .check(htlc, source_expiry)
-                .or_else(|code| former.ok_or(code)?.0.check(htlc, source_expiry).or(Err(code)))
+        let meets = |policy: Policy| policy.check(htlc, source_expiry).is_ok();
+        let meets_default = || {
+            let mut former = settings.former_policies.iter();
+            meets(settings.policy)
+                || former.any(|(old, at)| is_in_grace(*at, unix_s) && meets(*old))
         };
-        check(self.current).or_else(|code| match in_grace(self.changed_unix_s) {
-            true => check(self.previous).or(Err(code)),
-            false => Err(code),
+        self.current.unwrap_or(settings.policy).check(htlc, source_expiry).or_else(|code| {
+            let old = self.earlier.iter().copied().chain([(self.previous, self.changed_unix_s)]);
+            let old = old.filter(|(_, at)| is_in_grace(*at, unix_s)).map(|(old, _)| old);
+            let is_met = old.chain([self.current]).any(|it| it.map_or_else(meets_default, meets));
+            is_met.then_some(()).ok_or(code)
         })
     }
 }

@@ -23,8 +23,8 @@ pub struct Settings {
     pub profile: Profile,
     /// The policy of channels that have none of their own.
     pub policy: Policy,
-    /// The one before it, and when that was replaced, in Unix seconds.
-    pub former_policy: Option<(Policy, u32)>,
+    /// The default policies before the latest changes, each with the Unix time of its end.
+    pub former_policies: Vec<(Policy, u32)>,
     /// The furthest ahead, in blocks, that a forwarded HTLC may expire.
     pub max_expiry: u16,
     /// The longest that a payment waits for its outgoing channel.

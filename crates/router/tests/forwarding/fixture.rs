@@ -216,7 +216,7 @@ impl Fixture {
             chain_hash: ChainHash::REGTEST,
             profile: Default::default(),
             policy: POLICY,
-            former_policy: None,
+            former_policies: Vec::new(),
             max_expiry: 2016,
             reconnect_wait: Duration::from_secs(90),
             backlog: Backlog::default(),

@@ -9,7 +9,6 @@ mod exposure;
 mod fixture;
 mod hostile;
 mod implementations;
-mod known_bugs;
 mod own;
 mod proposals;
 mod quarrels;
@@ -214,6 +213,25 @@ fn an_old_policy_is_honoured_for_ten_minutes() {
     assert_eq!(node.refusals(), []);
     node.pay(Payment::new(4));
     node.settle();
+    assert!(matches!(node.refusals()[..], [FailureCode::FeeInsufficient(_)]));
+}
+
+#[test]
+fn each_old_policy_has_its_own_ten_minutes_however_soon_the_next_change_comes() {
+    let mut node = Fixture::new();
+    let key = node.key(RECEIVER);
+    for base_msat in [2_000, 3_000, 4_000] {
+        let policy = Policy { base_msat, ..POLICY };
+        node.turn(RECEIVER, |shard| shard.set_terms(key, Some(policy), None));
+        node.wait(100);
+    }
+    take_over_and_reconnect(&mut node);
+    node.pay(Payment::new(2));
+    node.wait(301);
+    node.pay(Payment { fee: Payment::new(4).fee + Msat(1_000), ..Payment::new(4) });
+    node.pay(Payment::new(6));
+    node.wait(1);
+    assert_eq!(node.ledger().len(), 2);
     assert!(matches!(node.refusals()[..], [FailureCode::FeeInsufficient(_)]));
 }
 

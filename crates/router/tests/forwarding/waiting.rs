@@ -166,6 +166,18 @@ fn dust_that_gathered_during_a_takeover_waits_for_room() {
     assert_eq!(ends(&node), (5, vec![]));
 }
 
+/// One channel stands for two that each have the other as their next.
+#[test]
+#[should_panic(expected = "known bug load 1")]
+fn dust_that_fills_a_channel_one_way_leaves_room_for_the_other() {
+    let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
+    node.take_over();
+    (0..3).for_each(|half| node.pay(Payment { scid: scid(PAYER), ..payment(half, 300) }));
+    node.connect(PAYER);
+    node.wait(12);
+    assert_eq!(ends(&node), (3, vec![]), "known bug load 1");
+}
+
 #[test]
 fn incoming_dust_past_the_limit_is_not_forwarded_also_by_a_successor() {
     let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));

@@ -234,7 +234,7 @@ impl App for Payments {
             chain_hash: ChainHash::REGTEST,
             profile: Default::default(),
             policy: POLICY,
-            former_policy: None,
+            former_policies: Vec::new(),
             max_expiry: 2_016,
             reconnect_wait: Duration::from_secs(90),
             backlog: if is_behind { ONE_JOB_A_TURN } else { Backlog::default() },
