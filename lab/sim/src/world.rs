@@ -44,6 +44,8 @@ pub struct World<A: App> {
     is_doubt_due: bool,
     /// While the fake store's last notice of doubt stands: which host has since answered which.
     since_notice: Option<[[bool; HOSTS]; HOSTS]>,
+    /// The processes that ran when it was put. Only they could know of a lost epoch.
+    ran_at_notice: [Option<ProcessId>; HOSTS],
 }
 
 pub struct Host<A: App> {
@@ -85,6 +87,7 @@ impl<A: App> World<A> {
             is_store_restored: false,
             is_doubt_due: false,
             since_notice: None,
+            ran_at_notice: [None; HOSTS],
             schedule,
         }
     }
@@ -150,14 +153,26 @@ impl<A: App> World<A> {
     fn put_notices(&mut self) -> Result<(), Violation> {
         self.run_until(self.schedule.now.max(HEALED) + ms(500))?;
         for _ in 0..20 {
-            self.store.put_notice(&mut self.schedule);
-            self.since_notice = Some(Default::default());
+            self.put_notice();
             let next = self.schedule.soon(1..=80);
             self.run_until(next)?;
         }
         let victim = self.schedule.rng.random_range(0..HOSTS);
-        self.kill(victim, false, 0..=100);
+        if self.schedule.one_in(2) {
+            // The holder may meet the last only after a standby has restarted and joined.
+            self.put_notice();
+            let until = self.schedule.now + ms(100);
+            let others = self.hosts.iter_mut().enumerate().filter(|(index, _)| *index != victim);
+            others.for_each(|(_, host)| host.mute_until = until);
+        }
+        self.kill(victim, false, 0..=20);
         self.run_until(self.schedule.now + ms(2_000))
+    }
+
+    fn put_notice(&mut self) {
+        self.store.put_notice(&mut self.schedule);
+        self.since_notice = Some(Default::default());
+        self.ran_at_notice = self.hosts.each_ref().map(|host| Some(host.process.as_ref()?.id));
     }
 
     /// Only a takeover in doubt takes a notice away, or a holder that has since asked both other hosts.
@@ -461,7 +476,8 @@ impl<A: App> World<A> {
     }
 
     fn answer_with_report(&mut self, host: usize, by: ProcessId, call: CallId) {
-        self.since_notice.iter_mut().for_each(|answered| answered[by.host][host] = true);
+        let could_know = self.ran_at_notice[host].is_some_and(|id| self.is_alive(id));
+        self.since_notice.iter_mut().for_each(|answered| answered[by.host][host] |= could_know);
         let (now, host) = (self.schedule.now, &self.hosts[host]);
         let answer = match &host.process {
             _ if now < host.deaf_until.max(host.mute_until) => return,

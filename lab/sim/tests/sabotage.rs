@@ -48,8 +48,8 @@ fn a_write_that_takes_a_later_notice_away_is_seen() {
 }
 
 #[test]
-fn a_takeover_that_overlooks_a_notice_that_was_being_weighed_is_seen() {
-    assert_caught("weighed_doubt_unheeded", "counters", "Undoubted");
+fn a_write_that_overlooks_a_notice_that_is_being_weighed_is_seen() {
+    assert_caught("weighed_doubt_unheeded", "counters", "FalseAlarm");
 }
 
 #[test]

@@ -31,6 +31,11 @@ pub fn epoch(epoch: Epoch) -> String {
     format!("{EPOCHS}{:012}", epoch.0)
 }
 
+/// Says that the holder has so often set a notice apart.
+pub(crate) fn doubt_round(round: u64) -> String {
+    format!("{DOUBT_WEIGHED}/{round}")
+}
+
 /// The key of a holder's halt.
 pub fn halt(by: HolderId) -> String {
     format!("{HALTS}{by}")

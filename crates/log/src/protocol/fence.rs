@@ -45,10 +45,31 @@ impl Txn {
         Self { absent, ..Self::fenced(expected, puts) }
     }
 
-    /// Keeps it from committing while this key says that the store may have lost a write.
-    pub(crate) fn forbid_doubt(&mut self, key: &str) {
+    /// Keeps it from committing while the store says that it may have lost a write.
+    pub(crate) fn forbid_doubt(&mut self) {
         if !sabotaged("doubt_unheeded") {
-            self.absent.push(key.into());
+            self.absent.push(keys::DOUBT.into());
+            let is_heeded = !sabotaged("weighed_doubt_unheeded");
+            self.absent.extend(is_heeded.then(|| keys::DOUBT_WEIGHED.into()));
+        }
+    }
+
+    /// Sets the store's notice apart from any later one. One copy commits at most. The head stays,
+    /// since a new one would make a witness of an instance that has just started.
+    pub(crate) fn weigh_doubt(head: &Head, round: u64) -> Self {
+        let marks = [keys::DOUBT_WEIGHED.into(), keys::doubt_round(round)];
+        Self {
+            delete: Some(keys::only(keys::DOUBT)),
+            absent: vec![keys::doubt_round(round)],
+            ..Self::fenced(Some(head), marks.map(|key| (key, Vec::new())).into())
+        }
+    }
+
+    /// Has it take away the notices up to that of `round`, and not commit after a later one.
+    pub(crate) fn dispel_doubt(&mut self, round: u64) {
+        self.delete = Some(keys::DOUBT.into()..keys::EPOCHS.into());
+        if !sabotaged("later_doubt_dispelled") {
+            self.absent.extend([keys::DOUBT.into(), keys::doubt_round(round + 1)]);
         }
     }
 

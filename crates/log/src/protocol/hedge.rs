@@ -19,7 +19,7 @@ pub(super) enum Outcome {
     Committed,
     /// The quorum has this other head, or none that can be read, so no copy can commit any more.
     Lost(Option<Head>),
-    /// The store may have lost a write. Only another head takes that notice away, so no copy can commit.
+    /// The store may have lost a write. Until there is another head, some key says so, and no copy can commit.
     Doubted,
 }
 

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Callback, Cause, Counters, Ended, GateState, Gatekeeper, Halt, Head, Log, Mark, Offline,
-    Report, Role, Status, Takeovers, Time, keys,
+    Report, Role, Status, Takeovers, Time,
 };
 
 /// How long records that nobody hurries wait for company.
@@ -62,6 +62,8 @@ pub struct Holder {
     eligible: bool,
     leaving: Option<(Leave, Time)>,
     doubt: Option<Doubt>,
+    /// How many notices of doubt it has met.
+    doubt_round: u64,
     has_committed_halt: bool,
     ended: Option<Ended>,
     counters: Counters,
@@ -69,8 +71,8 @@ pub struct Holder {
 
 /// The store may have lost a write. It still has this holder's last, but a whole later epoch may be gone.
 enum Doubt {
-    /// The next write sets the store's notice apart from any later one. With the batch that was turned down.
-    Noticed(Option<Sealed>),
+    /// The write that sets the store's notice apart, and the batch that was turned down.
+    Noticed(Box<HedgedWrite>, Option<Sealed>),
     /// Since when the other hosts are asked, and that batch.
     Asking(Time, Option<Sealed>),
     /// The next write takes that notice away.
@@ -126,6 +128,7 @@ impl Holder {
             eligible: true,
             leaving: None,
             doubt: None,
+            doubt_round: 0,
             has_committed_halt: false,
             ended: None,
             counters: Counters::default(),
@@ -193,6 +196,14 @@ impl Holder {
     /// Takes in the answer to a call.
     pub fn handle_answer(&mut self, now: Time, call: CallId, answer: Answer) {
         self.others.handle(call, &answer, &self.outbox);
+        if let Some(Doubt::Noticed(write, batch)) = &mut self.doubt {
+            match write.handle(call, &answer, &mut self.outbox) {
+                None => {}
+                Some(Outcome::Lost(head)) => self.lose_to(head),
+                // A copy is turned down only after another has committed.
+                Some(_) => self.doubt = Some(Doubt::Asking(now, batch.take())),
+            }
+        }
         let Some(in_flight) = &mut self.in_flight else { return };
         match in_flight.write.handle(call, &answer, &mut self.outbox) {
             None => {}
@@ -207,26 +218,30 @@ impl Holder {
                 self.batcher.trim_afresh();
                 self.handle_commit(now);
             }
-            Some(Outcome::Lost(Some(head))) if head.epoch > self.head().epoch => {
-                self.end(Ended::Superseded(head.epoch));
-            }
-            Some(Outcome::Lost(_)) => self.end(Ended::Forked),
+            Some(Outcome::Lost(head)) => self.lose_to(head),
             Some(Outcome::Doubted) => {
                 let batch = self.in_flight.take().and_then(|in_flight| in_flight.batch);
-                (self.displaced, self.doubt) = (None, Some(Doubt::Noticed(batch)));
+                self.doubt_round += 1;
+                let head = self.head().clone();
+                let txn = Txn::weigh_doubt(&head, self.doubt_round);
+                let heads = (Some(&head), head.clone());
+                let write =
+                    HedgedWrite::send(now, heads, txn, call.to, &self.config, &mut self.outbox);
+                (self.displaced, self.doubt) = (None, Some(Doubt::Noticed(write.into(), batch)));
                 self.batcher.trim_afresh();
             }
         }
     }
 
+    fn lose_to(&mut self, head: Option<Head>) {
+        let later = head.map(|head| head.epoch).filter(|epoch| *epoch > self.head().epoch);
+        self.end(later.map_or(Ended::Forked, Ended::Superseded));
+    }
+
     fn handle_commit(&mut self, now: Time) {
         let InFlight { write, term, batch } = self.in_flight.take().expect("one was in flight");
         self.displaced = None;
-        self.doubt = match self.doubt.take() {
-            Some(Doubt::Noticed(batch)) => Some(Doubt::Asking(now, batch)),
-            Some(Doubt::Dispelled) => None,
-            other => other,
-        };
+        self.doubt.take_if(|doubt| matches!(doubt, Doubt::Dispelled));
         self.turned_down.take_if(|_| batch.is_some());
         let committed = self.log.gate().committed();
         self.log.with_queue(|queue| {
@@ -254,7 +269,7 @@ impl Holder {
         if let Some(release) = &write.next.released {
             self.has_committed_halt = release.cause == Cause::Halt;
             self.end(Ended::HandedOver);
-        } else if self.leaving.is_none() && self.doubt.is_none() {
+        } else if self.leaving.is_none() {
             self.lease.renew(now, write.first_sent, term);
             self.lease.keeper.commit(batch.map(|batch| batch.position).unwrap_or_default());
         }
@@ -309,6 +324,9 @@ impl Holder {
     }
 
     fn settle_doubt(&mut self, now: Time) {
+        if let Some(Doubt::Noticed(write, _)) = &mut self.doubt {
+            write.advance(now, &mut self.outbox);
+        }
         let Some(Doubt::Asking(since, batch)) = &self.doubt else { return };
         match self.others.rule_out_successor(*since, self.head()) {
             None => {}
@@ -344,11 +362,10 @@ impl Holder {
 
     fn write_if_due(&mut self, now: Time) {
         match self.doubt {
-            Some(Doubt::Asking(..)) => return,
+            Some(Doubt::Noticed(..) | Doubt::Asking(..)) => return,
             // What was decided on a state that may be old must not commit with the halt.
             _ if self.wanted_halt().is_some() => return self.write(now, None),
-            Some(Doubt::Noticed(_)) if now.since(self.last_sent) < TICK => return,
-            Some(Doubt::Noticed(_) | Doubt::Stands) => return self.write(now, None),
+            Some(Doubt::Stands) => return self.write(now, None),
             Some(Doubt::Dispelled) | None => {}
         }
         let idle = now.since(self.last_sent);
@@ -404,21 +421,11 @@ impl Holder {
         let mut txn = Txn::swap(Some(self.head()), &next, puts);
         match self.doubt {
             None => {
-                txn.forbid_doubt(keys::DOUBT);
+                txn.forbid_doubt();
                 txn.delete = self.batcher.trim(self.head().start);
             }
-            Some(Doubt::Noticed(_)) => {
-                txn.delete = Some(keys::only(keys::DOUBT));
-                txn.puts.insert(0, (keys::DOUBT_WEIGHED.into(), Vec::new()));
-            }
-            Some(Doubt::Dispelled) if sabotaged("later_doubt_dispelled") => {
-                txn.delete = Some(keys::DOUBT.into()..keys::EPOCHS.into());
-            }
-            Some(Doubt::Dispelled) => {
-                txn.forbid_doubt(keys::DOUBT);
-                txn.delete = Some(keys::only(keys::DOUBT_WEIGHED));
-            }
-            Some(Doubt::Asking(..) | Doubt::Stands) => {}
+            Some(Doubt::Dispelled) => txn.dispel_doubt(self.doubt_round),
+            Some(Doubt::Noticed(..) | Doubt::Asking(..) | Doubt::Stands) => {}
         }
         let (room, vital_to) = self.log.with_queue(|queue| {
             (queue.size, queue.is_writing) = (self.batcher.size(), true);
@@ -436,7 +443,7 @@ impl Holder {
     fn end(&mut self, ended: Ended) {
         self.leaving = self.leave().map(|leave| (leave, Time::default()));
         self.lease.keeper.go_offline();
-        (self.in_flight, self.displaced) = (None, None);
+        (self.in_flight, self.displaced, self.doubt) = (None, None, None);
         self.ended = Some(self.halt().map_or(ended, |halt| Ended::Halted(halt.reason)));
     }
 

@@ -123,10 +123,7 @@ impl Standby {
         }
         let mut txn = Txn::swap(previous, &next, puts);
         if previous.is_some() && takeover.memory_survived {
-            txn.forbid_doubt(keys::DOUBT);
-            if !sabotaged("weighed_doubt_unheeded") {
-                txn.forbid_doubt(keys::DOUBT_WEIGHED);
-            }
+            txn.forbid_doubt();
         }
         let forgotten = next.epoch.0.saturating_sub(TAKEOVERS_KEPT);
         txn.delete = Some(keys::DOUBT.into()..keys::epoch(Epoch(forgotten + 1)));
