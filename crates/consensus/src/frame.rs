@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::comparison::Sample;
 use crate::disk::raft_id;
 use crate::doubt::Word;
+use crate::lineage::Origin;
 use crate::pact::Pledge;
 use crate::recovery::{Answer, Question, Standing};
 use crate::settings::Ticks;
@@ -24,9 +25,9 @@ pub struct Frame(
     /// 0.5.0 ends its frames before this, and ignores it in ours.
     #[serde(deserialize_with = "if_present")]
     pub(crate) Option<Word>,
-    /// Likewise. With an append: the [leader](crate::lineage::Reign) of the entry that it follows.
+    /// Likewise.
     #[serde(deserialize_with = "if_present")]
-    pub(crate) Option<u64>,
+    pub(crate) Option<Origin>,
 );
 
 fn if_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
@@ -137,10 +138,10 @@ mod tests {
     #[test]
     fn frames_pass_both_ways_between_this_release_and_one_that_gives_no_word() {
         let body = Body::Propose { term: 7, data: "write".into() };
-        let word = Some(Word::assumed(true));
-        let (old, new) = (encode(&body), encode(&Frame(body, word, Some(9))));
+        let (word, origin) = (Some(Word::assumed(true)), Some(Origin::Author(9)));
+        let (old, new) = (encode(&body), encode(&Frame(body, word, origin)));
         assert!(matches!(postcard::from_bytes(&new), Ok(Body::Propose { term: 7, .. })));
         let rest = |bytes| postcard::from_bytes(bytes).map(|it: Frame| (it.1, it.2)).unwrap();
-        assert_eq!([rest(&new), rest(&old)], [(word, Some(9)), (None, None)]);
+        assert_eq!([rest(&new), rest(&old)], [(word, origin), (None, None)]);
     }
 }

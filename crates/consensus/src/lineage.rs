@@ -6,6 +6,8 @@
 
 use picket_kv::Txn;
 use picket_sabotage::sabotaged;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Damage, Image};
 
@@ -47,6 +49,23 @@ pub enum Descent {
     Forked,
     /// It keeps no reign that is old enough to tell.
     Unknown,
+}
+
+/// What a member says of its history with a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// With an append: the leader of the entry that it follows.
+    Author(u64),
+    /// With a report: the last reign's term, and a checksum of all the reigns.
+    Reigns(u64, u64),
+}
+
+impl Origin {
+    pub fn of(image: &Image) -> Result<Option<Self>, Damage> {
+        let reigns = reigns(image)?;
+        let sum = reigns.iter().fold(0, |sum, it| xxh3_64_with_seed(&it.leader.to_le_bytes(), sum));
+        Ok(reigns.last().map(|last| Self::Reigns(last.term, sum)))
+    }
 }
 
 fn key(term: u64) -> String {

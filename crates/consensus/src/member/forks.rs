@@ -11,7 +11,7 @@ use raft::prelude::Message;
 use raft::prelude::MessageType::MsgAppend;
 
 use super::Member;
-use crate::lineage::{Descent, Lineage, REIGNS_KEPT, Reign};
+use crate::lineage::{Descent, Lineage, Origin, REIGNS_KEPT, Reign};
 use crate::{Damage, Image, LogId};
 
 /// Takes a store that goes on without some of its data past every term that the missing host has seen.
@@ -51,8 +51,28 @@ impl Member {
         Some(self.sound(Reign::of(term, self.image()))??.leader)
     }
 
-    /// Whether an append follows an entry of `author`'s, in a term that another process led here.
-    pub(super) fn finds_rival(&mut self, leader: MemberId, append: &Message, author: u64) -> bool {
+    /// A member that is loading takes appends with no look at their author, so reports are compared too.
+    pub(super) fn compare_reigns(&mut self, peer: MemberId, theirs: Option<Origin>) {
+        let own = self.sound(Origin::of(self.image())).flatten();
+        let differs = theirs.is_some() && theirs != own && !sabotaged("reigns_uncompared");
+        self.has_other_reigns[peer.index()] = differs;
+        if let (Some(Origin::Reigns(own, _)), Some(Origin::Reigns(theirs, _))) = (own, theirs)
+            && differs
+            && own == theirs
+            && self.leader() == Some(peer)
+        {
+            self.refuse(peer, self.node.raft.term);
+        }
+    }
+
+    /// Whether an append follows an entry of a term that another process led here.
+    pub(super) fn finds_rival(
+        &mut self,
+        leader: MemberId,
+        append: &Message,
+        origin: Option<Origin>,
+    ) -> bool {
+        let Some(Origin::Author(author)) = origin else { return false };
         let own = self.sound(Reign::of(append.log_term, self.image())).flatten();
         let is_rival = own.is_some_and(|own| own.leader != author) && !sabotaged("any_author");
         is_rival && append.term >= self.node.raft.term && self.refuse(leader, append.term)
@@ -94,6 +114,7 @@ impl Member {
             let shares_log = [own.last.term, report.standing.last.term] == [own.term; 2];
             self.comparison.differs_from(*peer)
                 && report.agrees_with_third
+                && (!self.has_other_reigns[peer.index()] || sabotaged("majority_decides_fork"))
                 && (shares_log || sabotaged("majority_decides_fork"))
         });
         outvoting.count() == 2

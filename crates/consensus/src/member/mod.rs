@@ -24,6 +24,7 @@ use crate::disk::{member_id, raft_id};
 use crate::doubt::Doubts;
 use crate::election::Election;
 use crate::frame::Body;
+use crate::lineage::Origin;
 use crate::log::Log;
 use crate::pact::Pacts;
 use crate::recovery::{Recovery, Standing, spent_vote};
@@ -56,6 +57,8 @@ pub struct Member {
     clients: Clients,
     comparison: Comparison,
     contradicted_by: Option<MemberId>,
+    /// Which members last reported other reigns than this one had.
+    has_other_reigns: [bool; 3],
     leaving: Option<Leaving>,
     remembered: Option<Memory>,
     /// The most that another member had applied, one and two seconds ago.
@@ -105,6 +108,7 @@ impl Member {
             clients: Clients::new(settings.incarnation),
             comparison: Comparison::default(),
             contradicted_by: None,
+            has_other_reigns: [false; 3],
             leaving: None,
             remembered: None,
             others_applied: [0; 2],
@@ -204,9 +208,9 @@ impl Member {
         self.send_with(to, body, None);
     }
 
-    fn send_with(&mut self, to: MemberId, body: Body, author: Option<u64>) {
+    fn send_with(&mut self, to: MemberId, body: Body, origin: Option<Origin>) {
         if self.sessions.is_greeted(to) {
-            self.effects.push(Effect::Send(to, Frame(body, Some(self.word_for(to)), author)));
+            self.effects.push(Effect::Send(to, Frame(body, Some(self.word_for(to)), origin)));
         }
     }
 

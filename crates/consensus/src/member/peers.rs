@@ -11,6 +11,7 @@ use crate::comparison::Sample;
 use crate::disk::{member_id, raft_id};
 use crate::doubt::Word;
 use crate::frame::{Body, Report};
+use crate::lineage::Origin;
 use crate::recovery::Answer;
 use crate::settings::ticks;
 use crate::{Damage, Effect, Frame, SessionId};
@@ -62,7 +63,7 @@ impl Member {
 
     /// A frame has come. Those of one session must come in order, with none left out.
     pub fn handle_frame(&mut self, peer: MemberId, session: SessionId, frame: Frame) {
-        let Frame(body, word, author) = frame;
+        let Frame(body, word, origin) = frame;
         if self.damage.is_some() || !self.sessions.hear(peer, session) {
             return;
         }
@@ -79,11 +80,14 @@ impl Member {
                 self.send(peer, Body::Tell(answer));
             }
             Body::Tell(answer) => self.handle_answer(peer, answer, word),
-            Body::Report(report) => self.handle_report(peer, report, word),
+            Body::Report(report) => {
+                self.compare_reigns(peer, origin);
+                self.handle_report(peer, report, word);
+            }
             _ if !self.works_with(peer) => {}
             Body::Raft(message) => {
                 if let Some(message) = message.unpack(peer, self.id())
-                    && !author.is_some_and(|author| self.finds_rival(peer, &message, author))
+                    && !self.finds_rival(peer, &message, origin)
                 {
                     self.weigh(peer, word, &message);
                     self.step(peer, message);
@@ -122,6 +126,7 @@ impl Member {
 
     pub(super) fn report(&mut self) {
         let (phase, standing) = (self.phase(), self.standing());
+        let origin = self.sound(Origin::of(self.image())).flatten();
         for peer in self.id().others() {
             let third = self.id().third(peer);
             let report = Report {
@@ -134,7 +139,7 @@ impl Member {
                 sample: Sample::of(self.image()),
                 agrees_with_third: self.comparison.agrees_with(third),
             };
-            self.send(peer, Body::Report(report));
+            self.send_with(peer, Body::Report(report), origin);
         }
     }
 

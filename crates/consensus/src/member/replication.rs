@@ -14,6 +14,7 @@ use super::Member;
 use crate::disk::{member_id, raft_id};
 use crate::election::Awaited;
 use crate::frame::{Body, RaftMessage};
+use crate::lineage::Origin;
 use crate::log::{size_bytes, snapshot_at};
 use crate::transfer::Part;
 use crate::{Effect, Entry, HardState, Image, LogId, Write, WriteNumber};
@@ -190,7 +191,7 @@ impl Member {
         if message.msg_type == MsgSnapshot {
             self.send_image(to);
         } else if self.works_with(to) {
-            let author = self.author_before(&message);
+            let author = self.author_before(&message).map(Origin::Author);
             self.send_with(to, Body::Raft(RaftMessage::pack(message)), author);
         }
     }

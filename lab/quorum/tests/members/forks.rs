@@ -125,6 +125,21 @@ fn old_disks_from_a_clean_stop_neither_overwrite_the_newest_nor_append_to_it() {
     }
 }
 
+/// While they read their disks, nothing tells the members that those have different entries of one term.
+#[test]
+fn old_disks_from_a_clean_stop_do_not_outvote_the_newest_after_a_slow_start() {
+    for (seed, newest) in (0..12).zip(MemberId::ALL.into_iter().cycle()) {
+        let store = &mut Store::new(seed, |_| ());
+        stop_all(store);
+        fork_and(store, &[newest], if seed < 6 { 5 } else { 100 }, |store| {
+            MemberId::ALL.into_iter().for_each(|id| store.quorum.slow_load(id, ms(500), 1_000));
+        });
+        store.wait(ms(2_000));
+        assert_eq!(store.quorum.damage, []);
+        assert!(!store.quorum.is_healthy());
+    }
+}
+
 #[test]
 fn a_member_that_has_missed_more_leaders_than_the_store_remembers_keeps_its_disk() {
     let [away, a, b] = MemberId::ALL;

@@ -58,11 +58,12 @@ caught! {
     override_ends_pact: "waits::an_override_ends_no_pact", "a quorum could";
     pact_before_whole: "model::a_pact_at_any_moment", LOST;
     parent_forgets_pact: "model::a_pact_at_any_moment", LOST;
-    parent_trusts_disk:
-        "waits::a_parent_that_knows_of_a_write_keeps_its_member_from_going_on_without_it", "a quorum could";
+    parent_trusts_disk: "model::a_follower_that_has_not_synced", LOST;
     read_tag_reused:
         "requests::late_heartbeat_answers_do_not_let_a_deposed_leader_serve_a_read", "is stale";
     reign_is_kept_whole: FORKS, "it is overwritten";
+    reigns_uncompared:
+        "forks::old_disks_from_a_clean_stop_do_not_outvote_the_newest_after_a_slow_start", "Outvoted";
     sure_while_behind: BOTH_COPIES, HIDDEN;
     terms_tell: FORKS, "it is overwritten";
     unripe_pact: "model::a_pact_at_any_moment", LOST;

@@ -76,10 +76,13 @@ impl Bounds {
             .finish_when(HasDiscoveries::Any);
         let checker = checker.spawn_bfs().join();
         println!("{} states", checker.unique_state_count());
-        if let Some((promise, path)) = checker.discoveries().into_iter().next() {
+        // One fault can break several promises, and they come in no fixed order.
+        let broken = checker.discoveries().into_iter().map(|(promise, path)| {
             let steps: Vec<_> = path.into_actions().iter().map(|it| format!("{it:?}")).collect();
-            panic!("it is not true that {promise}:\n{}", steps.join("\n"));
-        }
+            format!("it is not true that {promise}:\n{}\n", steps.join("\n"))
+        });
+        let broken = String::from_iter(broken);
+        assert!(broken.is_empty(), "{broken}");
     }
 }
 
