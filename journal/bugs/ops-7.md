@@ -1,6 +1,6 @@
 # ops 7: one old disk displaces the two newest
 
-Rank 1. Partly fixed.
+Rank 1. Fixed, for disks that a later release than 0.5.0 has written.
 
 **Found** by an independent tester, a model.
 
@@ -18,6 +18,16 @@ switches `leader_decides_fork` and `majority_decides_fork`. The script is right.
 
 **Cost.** An old disk that has run, beside two current ones, can need an operator where it was rebuilt alone.
 
-**Open.** If the old store has grown past the newest disks, and its log no longer reaches back to the fork, the leader sends a
-snapshot, and nothing in it tells a fork from a lag. `an_old_store_that_has_outgrown_the_newest_disk_does_not_overwrite_it` shows
-that, and is expected to fail. A fix needs the store to record where each term began. The runbook has every folder copied first.
+**Snapshots.** If the old store had grown past the newest disk, its leader sent a snapshot, and nothing in it told a fork from a lag. Recording where each
+term began would not have been enough: two starts from one copy elect in the same term at the same index, and a second tester, a model, had two old disks outvote the
+newest in that way. So each leader first records its *reign*: the term, its process's random number, and the last write before it (`lineage.rs`).
+- A snapshot must have the member's last reign, as far as its last write. A member that is loading keeps the snapshot until it can tell.
+- An append names the leader of the entry that it follows.
+- Reports carry a checksum of the reigns. A follower whose own differs stops, and such members outvote nobody.
+
+`an_old_store_that_has_outgrown_the_newest_disk_does_not_overwrite_it`, which was expected to fail, passes, and so do the two `old_disks_from_a_clean_stop_*`.
+`model::forks` tries the production rule on every pair of histories of up to nine entries. It found that a snapshot can end on a leader's empty first entry, before its
+record. Each of six rules, removed, fails one of these. The rule for appends is checked on the production members only.
+
+That costs one entry for each election, 12 kB of the store, and up to 20 bytes a frame. A member that has missed over 256 leaders sets its disk aside. A disk with no
+reign, which 0.5.0 wrote last, takes any snapshot as before, or every upgrade could set a disk aside. A member that is still loading can append another history's entries before it stops.

@@ -1,6 +1,6 @@
 # quota 2: after two disks go back, a cut-off instance counts as surviving memory, and the node broadcasts a revoked commitment
 
-Rank 1. Fixed, but for one write that is under way at the cut (below).
+Rank 1. Fixed.
 
 **Found** by an independent tester, a model.
 
@@ -26,12 +26,20 @@ a long-frozen witness.
 runs fail with `Undoubted` if the log overlooks the key (`doubt_unheeded`). On real members:
 `after_members_restart_together_nothing_queued_commits_and_the_next_epoch_is_in_doubt`. The tester's script is right, with and without `--override`.
 
-**Still open.** An entry that was uncommitted in the cut-off host's Raft log commits ahead of the notice. A leader cannot drop it: after a plain power
-loss, the same entry may have been committed. The holder keeps one write in flight, so this is one batch. If that batch holds a force close, and the
-other two hosts revoke that state and are then both put back, the close is broadcast. `doubt::a_write_that_was_under_way_at_the_cut_waits_for_the_notice`
-shows it, and is expected to fail. A fix would hold back the closes of the last batch before a takeover in doubt, which needs a new record.
-Likewise, a write that deletes one notice and is held up across a second loss would delete that one's too.
+**The write that was under way.** An entry that was uncommitted in the cut-off host's Raft log commits ahead of the notice. A leader cannot drop it: after
+a plain power loss, the same entry may have been committed. With the active cut off during `picket close --force`, the first fix still lost 19,998,787 sat,
+on the real programs. The guess that this needs a new record was wrong. `Doubt` already marks closed channels, so a takeover in doubt logs `Vouched` for each
+force close but those of the last batch, and the chain service withholds the rest, also inside a logged child's package. A commitment first leaves only after a
+second batch, so this rests on no clock. Tests: `doubt::` in `crates/router` and `crates/chain`. With the active cut off, with and without a close, nothing
+revoked is now broadcast. A rolling upgrade from 0.5.0, a rolling restart, reboots in turn and reboots with a host gone put no channel in doubt.
+
+**A write that is held up** could take away a later notice than the one that it answered. The holder now renames the notice, then asks, and its last write
+requires that no other has come. The first version moved the head with the rename. That made witnesses of instances that had just restarted, and a real run with two
+power losses showed the doubt dispelled. The rename now leaves the head alone. The simulation puts notices in quick succession, restarts a standby among them, and
+fails with `later_doubt_dispelled` or `weighed_doubt_unheeded`.
 
 **Cost.** When two members start together, or an operator gives a floor, and not all three instances ran throughout, there is one handover, and every
 channel is in doubt until its peer reconnects. Frames between members have six more bytes, and the store has two more keys; 0.5.0 ignores all of them.
 A member of 0.5.0 counts as sure and puts no notice, so the fix holds only once all three members are upgraded.
+A force close takes one more commit to leave, and one that a takeover in doubt holds back can cost its HTLCs if the peer stays away. A 0.5.0 instance that
+takes over holds nothing back.

@@ -20,3 +20,6 @@ disk fail. The script does, on ext4, and is right: 20 of 20.
 
 **Cost.** A start reads up to 4 MB and the last append from the disk even if they were cached, and writes that append once more.
 A hole that 0.5.0 has already left is not mended. It goes when the log is next trimmed, or is found as damage at a cold start.
+
+**In the simulation.** Its disks now hang, fail to open, and fail a sync that leaves its writes in the cache. It stands in for `disk/unsynced.rs` and does not run it: with
+`cache_is_trusted`, a start leaves them there, and the store loses a write.
