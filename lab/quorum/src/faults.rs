@@ -154,6 +154,11 @@ impl Quorum {
         self.network.byte_time = Duration::from_secs(1) / bytes_a_second;
     }
 
+    /// Delays all that a member sends and receives.
+    pub fn move_away(&mut self, id: MemberId, delay: Duration) {
+        self.network.distances[id.index()] = delay;
+    }
+
     /// Holds back all that a member sends and receives.
     pub fn cut_off(&mut self, id: MemberId, length: Duration) {
         for peer in id.others() {

@@ -49,6 +49,8 @@ pub(crate) struct Network {
     pub stalled_until: [[Duration; 3]; 3],
     /// The most that a packet is delayed by, beyond a tenth of a millisecond.
     pub jitter: Duration,
+    /// What each member's place adds to the delay of all its links.
+    pub distances: [Duration; 3],
     /// How long a link takes for each byte.
     pub byte_time: Duration,
 }
@@ -146,6 +148,11 @@ impl Quorum {
         let Connection { ends, arrivals, .. } = &mut self.network.connections[connection];
         let end = usize::from(ends[0] == from);
         let to = ends[end];
+        let sent = sent
+            + [from, to]
+                .map(|it| self.network.distances[it.member.index()])
+                .iter()
+                .sum::<Duration>();
         let stall = self.network.stalled_until[from.member.index()][to.member.index()];
         arrivals[end] = arrivals[end].max(sent).max(stall) + passing;
         let arrival = arrivals[end];

@@ -74,6 +74,11 @@ impl Member {
         if self.now.is_multiple_of(HEARTBEAT) {
             self.node.ping();
         }
+        // Over slow links, what was proposed before the lead was offered is still on its way.
+        let (raft, last) = (&self.node.raft, self.standing().last.index);
+        if raft.lead_transferee.is_some() && raft.raft_log.committed < last {
+            self.leading.since_passing = 0;
+        }
         let syncs_of_successor = Syncs { own: 0, ..syncs };
         if self.leading.since_passing > self.election.patience(syncs_of_successor) {
             self.node.raft.abort_leader_transfer();
@@ -95,8 +100,9 @@ impl Member {
             && report.third_missing.is_none()
             && report.sync_ticks.max(third.unwrap_or(0)) < own / 2;
         let progress = self.node.raft.prs().get(raft_id(peer)).expect("the membership is fixed");
+        // Both followers of a distant leader are far from the end of its log.
         let is_close = progress.state == ProgressState::Replicate
-            && progress.matched + 16 >= self.standing().last.index;
+            && progress.matched + 16 >= self.node.raft.raft_log.committed;
         if is_fit && (is_quick || gets_round) && is_close && self.leading.since_passing > SECOND {
             self.pass_lead(peer);
         }

@@ -136,6 +136,30 @@ fn a_member_gets_the_lead_when_it_asks() {
 }
 
 #[test]
+fn a_leader_with_slow_links_passes_the_lead_on_although_writes_keep_coming() {
+    in_every_order(|store, _| {
+        let far = store.leader();
+        let write_for = |store: &mut Store, length_ms: u64| {
+            for _ in 0..length_ms / 10 {
+                store.send(far.others()[0], Request::Write(put("load", "1")));
+                store.wait(ms(10));
+            }
+        };
+        for delay_ms in (10..=650).step_by(10) {
+            store.quorum.move_away(far, ms(delay_ms));
+            write_for(store, 50);
+        }
+        assert_eq!(store.leader(), far);
+        for _ in 0..16 {
+            store.send(far.others()[0], Request::Lead);
+            write_for(store, 250);
+        }
+        store.commits_within(far.others()[0], ms(50));
+        assert_eq!(store.leader(), far.others()[0]);
+    });
+}
+
+#[test]
 fn a_member_that_was_cut_off_does_not_depose_the_leader() {
     in_every_order(|store, _| {
         let leader = store.leader();
