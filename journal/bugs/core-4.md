@@ -1,18 +1,28 @@
 # core 4: a starved worker can stop the lease's thread
 
-Rank 2. Open. Narrowed.
+Rank 2. Fixed for the locks that workers hold.
 
 **Found** by a test of 0.5.0, which was then given a longer lease.
 
 **Showed** again once in `rolling_trouble`, beside the other tests: with no fault under way, the kernel timer killed an active whose lease
-thread had real-time priority, and the run had 11 takeovers for a limit of 10.
+thread had real-time priority, and the run had 11 takeovers for a limit of 10. With the default lease put back,
+`an_active_that_is_starved_of_cpu_hands_over` failed 3 times in 20, as `lease-expired`.
 
-**Cause.** Not proved. That thread needs the lock of the log's queue, and a worker can be preempted while it holds it. The fix of
-[quota 1](quota-1.md) had raised a worker's takings of that lock from two a turn to six. A stalled virtual core would look the same.
+**Cause.** Priority inversion. The real-time thread waited for ordinary ones, which a busy host may not run for a whole lease: for the log's queue, its
+published view, the gate's lists, the lock inside its wake-up, the pool of the HTTP client that it shared, and at parking for each sender's pass. Which of
+these killed that one run of `rolling_trouble` is not known.
 
-**Fix so far.** Workers read what they ask at each turn from atomics, and take the lock only to append, or when the state's size has changed.
-Appending still shares the lock with the lease.
+A stalled virtual core was the other suspect. But a real-time thread that woke every 5 ms was never 20 ms late in 50 minutes, at load averages of 30 to 240.
 
-**Test.** None shows it reliably. `an_active_that_is_starved_of_cpu_hands_over` still has its lease of 3 s.
+**Fix.** Those locks and the passes are futexes with priority inheritance (`crates/log/src/priority.rs`), so their holder runs as soon as the lease waits for it.
+The wake-up is an `eventfd`, and the thread has an HTTP client to itself. An earlier attempt only made workers take the queue's lock less often, and did not suffice.
 
-**Cost.** None measured.
+It still takes Tokio's own locks for an instant, to wake an API call or to have the mark saved. Without real-time priority there is nothing to lend.
+
+**Test.** `an_active_that_is_starved_of_cpu_hands_over` has the default lease again, and passed 30 times in 30. `a_sender_that_parking_waits_for_runs_ahead_of_other_work`
+and `the_owner_of_a_lock_that_the_lease_needs_runs_ahead_of_other_work` read the holder's priority from the kernel.
+
+**Cost.** Two more atomic operations for each lock and each send. Not measured.
+
+**A wrong guess.** Stalling the store beside starved workers was meant to show a death at parking. It showed none in 25 parkings of the old code: with no
+commits, workers have nothing to send.

@@ -243,16 +243,7 @@ fn an_active_whose_uplink_flaps_hands_over_unless_every_hosts_does() {
 fn an_active_that_is_starved_of_cpu_hands_over() {
     isolated(|| {
         let scenario = Scenario::with_peers(2);
-        // A starved worker can hold a lock for as long as the usual lease, which then ends the
-        // epoch before the health check can.
-        for host in Host::ALL {
-            let path = scenario.testbed.config_path(host);
-            let config = fs::read_to_string(&path).unwrap();
-            assert!(config.contains("#length_ms = 200"));
-            fs::write(path, config.replace("#length_ms = 200", "length_ms = 3000")).unwrap();
-            scenario.testbed.restart(host, Service::Node, None).unwrap();
-            wait_for_standbys(&scenario);
-        }
+        wait_for_standbys(&scenario);
         scenario.pay(0, 1, 1_000);
         let epoch = scenario.testbed.epoch().epoch;
         let (mut others, mut one) = (sched_getaffinity(Pid::this()).unwrap(), CpuSet::new());
