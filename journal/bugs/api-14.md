@@ -10,6 +10,6 @@ Rank 2. Fixed.
 
 **Fix.** Both now come first.
 
-**Test.** The script is right. There is no test.
+**Test.** The script is right. `the_read_after_a_payment_shows_the_new_balance` covers payments, but not withdrawals.
 
 **Cost.** None.

@@ -1,17 +1,18 @@
 # api 5: a dead standby keeps the acceptor's seat
 
-Rank 2. Partly fixed.
+Rank 2. Fixed.
 
-**Found.** By an independent tester, a model.
+**Found** by an independent tester, a model.
 
 **Showed.** After a standby lost power, no other tool could connect and new channels were refused.
 
 **Cause.** The server pinged only after 600 s.
 
-**Fix.** The kernel probes API connections, and drops one that has not answered for 15 s.
+**Fix.** The kernel probes API connections, and drops one that has not answered for 15 s. A frozen process's kernel still answers,
+so a tool that has left a question unanswered for its 15 s also gives way to the next that calls. Letting any newcomer take the
+seat was rejected: two tools would then bypass each other.
 
-**Test.** The script is right. There is no test.
+**Test.** The script is right. `a_tool_that_leaves_a_question_unanswered_gives_way_to_another` covers the frozen process.
 
-**Cost.** A caller that is cut off for 15 s loses its connection.
-
-**Left.** A frozen process whose kernel still answers keeps the seat for ten minutes.
+**Cost.** A caller that is cut off for 15 s loses its connection. Behind a frozen process, channels are refused until one has gone
+unanswered and a tool calls again.

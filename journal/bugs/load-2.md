@@ -1,13 +1,19 @@
 # load 2: a clock that is ahead for 2 s cancels open invoices
 
-Rank 2. Open.
+Rank 2. Fixed.
 
 **Found** by an independent tester, a model.
 
-**Showed.** The active's clock was stepped two hours ahead and back. Five invoices of one hour were `cancelled`, with 59 minutes left.
+**Showed.** The active's clock was stepped two hours ahead and back. Five invoices of one hour were `cancelled`, with 59 minutes
+left.
 
-**Cause.** `review_invoices` logs a final cancellation on one reading of one host's wall clock.
+**Cause.** `review_invoices` logged a final cancellation on one reading of one host's wall clock.
 
-**No fix has been tried.** Refusing a payment by the clock is reversible, so the cancellation could wait for the monotonic clock or for a second host.
+**Fix.** A step of the wall clock against the time online causes no cancellation until it has lasted an hour. Payments are still
+refused by the wall clock, which is reversible.
 
-**Test.** The one that says `known bug load 2` is expected to fail.
+**Test.** `an_invoice_outlives_a_wall_clock_that_is_briefly_ahead` fails without the fix.
+
+**Cost.** After a true step, or time spent parked, an expired invoice may be listed as open for up to an hour.
+
+**Left.** A host whose clock is already wrong when it takes over is believed.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::{FeeRate, OutPoint};
 use picket_router::OpenRequest;
-use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::sync::{Mutex, Notify, Semaphore, watch};
 
 use crate::model::{PolicyChange, View};
 use crate::proto::picket::Activity;
@@ -34,6 +34,8 @@ pub struct Active {
     activity: watch::Sender<Option<Activity>>,
     /// Held by the one tool that decides on offered channels.
     pub acceptor: Arc<Mutex<()>>,
+    /// Tells that tool's task that another wants its seat.
+    pub rival_acceptor: Notify,
 }
 
 /// A value, when it was read, and after how many changes.
@@ -55,6 +57,7 @@ impl Active {
             measuring,
             activity,
             acceptor,
+            rival_acceptor: Notify::new(),
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, HeaderName};
 use axum::response::Response;
 use http_body_util::BodyExt;
 use picket_config::{Config, HostId, Service};
@@ -28,7 +28,7 @@ use crate::instance::Instance;
 use crate::resend::{
     CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
 };
-use crate::stamp::Stamp;
+use crate::stamp::{CALLERS_STAMP, Stamp, TOO_LATE};
 use crate::streams::until;
 
 /// Holds the [`Stamp`] of a call that a standby passed on. That is never passed on again.
@@ -156,7 +156,9 @@ impl Dispatcher {
         if call == Call::Repeatable && passed_on.is_none() {
             parts.headers.insert(CALL_NUMBER, rand::random::<u64>().into());
         }
-        let stamp = passed_on.as_ref().and_then(Stamp::from_header).filter(|_| !call.is_read());
+        let stamps = passed_on.iter().chain(parts.headers.get(CALLERS_STAMP));
+        let stamps =
+            Vec::from_iter(stamps.filter_map(Stamp::from_header).filter(|_| !call.is_read()));
         let mut copy = || match stream.take() {
             Some(stream) => rebuild(&parts, &body).map(|_| tonic::body::Body::new(stream)),
             None => rebuild(&parts, &body),
@@ -178,8 +180,8 @@ impl Dispatcher {
             };
             let status = self.instance.member.status();
             let head = status.head.as_ref();
-            if stamp.zip(head).is_some_and(|(stamp, head)| stamp.has_expired(head)) {
-                return Err(unstarted("the call reached the active instance too late"));
+            if head.is_some_and(|head| stamps.iter().any(|stamp| stamp.has_expired(head))) {
+                return Err(unstarted(TOO_LATE));
             }
             let is_serving = self.instance.is_serving(&status);
             if is_serving && self.lacks_room_for(call, parts.uri.path()) {
@@ -308,7 +310,7 @@ impl Dispatcher {
             }
             response
         };
-        let response = if turn.is_some() {
+        let mut response = if turn.is_some() {
             // The turn lasts until the change is made, even if the caller hangs up.
             let in_turn = async move { (answer.await, turn).0 };
             tokio::spawn(in_turn).await.map_err(|error| Status::internal(error.to_string()))?
@@ -329,6 +331,10 @@ impl Dispatcher {
         } else {
             answer.await
         };
+        let stamp = self.instance.member.status().head.map(|head| Stamp::for_command(&head));
+        response
+            .headers_mut()
+            .extend(stamp.map(|it| (HeaderName::from_static(CALLERS_STAMP), it.to_header())));
         Ok(response.map(Body::new))
     }
 

@@ -187,10 +187,10 @@ impl Open {
         };
         let mut channels = channels.chunks(2).map(request).collect::<Result<Vec<_>>>()?;
         let opened = if channels.len() == 1 && sat_per_vb.is_none() {
-            vec![session.operator.open_channel(channels.remove(0)).await?.into_inner()]
+            vec![session.spend(channels.remove(0), async |to, it| to.open_channel(it).await).await?]
         } else {
             let request = OpenManyRequest { channels, sat_per_vb };
-            session.operator.open_channels(request).await?.into_inner().opened
+            session.spend(request, async |to, it| to.open_channels(it).await).await?.opened
         };
         printer.print(["channel_point"], opened.iter().map(|it| row![it.channel_point]))
     }

@@ -166,7 +166,7 @@ impl Wallet {
         match self.action {
             None => {
                 let wallet =
-                    session.lnd.wallet_balance(WalletBalanceRequest {}).await?.into_inner();
+                    session.lnd.wallet_balance(WalletBalanceRequest::default()).await?.into_inner();
                 let channels = session.lnd.channel_balance(ChannelBalanceRequest {}).await?;
                 let channels = channels.into_inner();
                 let pending = session.lnd.pending_channels(PendingChannelsRequest {}).await?;
@@ -204,11 +204,9 @@ impl Wallet {
                 if sat_per_vb.is_some() {
                     super::cluster::ensure_understood(&mut session, "--fee-rate").await?;
                 }
-                let sent = session
-                    .operator
-                    .withdraw(WithdrawRequest { address, amount_sat, sat_per_vb })
-                    .await?;
-                printer.print(["txid"], [row![sent.into_inner().txid]])
+                let request = WithdrawRequest { address, amount_sat, sat_per_vb };
+                let sent = session.spend(request, async |to, it| to.withdraw(it).await).await?;
+                printer.print(["txid"], [row![sent.txid]])
             }
         }
     }
@@ -224,6 +222,7 @@ impl Forwards {
             index_offset: 0,
             num_max_events: FORWARDS_PER_CALL,
             peer_alias_lookup: true,
+            ..Default::default()
         };
         let columns = ["time", "from", "to", "amount_msat", "fee_msat", "from_alias", "to_alias"];
         let span = self.since..self.until.unwrap_or(Duration::MAX);
@@ -231,7 +230,7 @@ impl Forwards {
             |event: &&ForwardingEvent| span.contains(&Duration::from_nanos(event.timestamp_ns));
         let mut rows = printer.begin(columns)?;
         loop {
-            let page = session.lnd.forwarding_history(request).await?.into_inner();
+            let page = session.lnd.forwarding_history(request.clone()).await?.into_inner();
             for event in page.forwarding_events.iter().filter(is_within) {
                 rows.push(row![
                     timestamp(event.timestamp_ns / 1_000_000),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::http;
 use futures_util::future::select_ok;
 use http_body_util::BodyExt;
@@ -14,17 +14,20 @@ use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Channel;
-use tonic::{Request, Status};
+use tonic::{Request, Response, Status};
 use tower::util::BoxCloneService;
 use tower::{BoxError, ServiceExt, service_fn};
 
+use super::paying::is_cut_off;
 use crate::access::{Access, TOKEN_HEADER, keyholder_token};
 use crate::dispatch::endpoint;
 use crate::proto::lnrpc::lightning_client::LightningClient;
+use crate::proto::picket::Empty;
 use crate::proto::picket::books_client::BooksClient;
 use crate::proto::picket::operator_client::OperatorClient;
 use crate::proto::routerrpc::router_client::RouterClient;
 use crate::resend::{HAS_WAITED, is_unstarted, never_arrived, rebuild, unstarted};
+use crate::stamp::{CALLERS_STAMP, TOO_LATE};
 
 /// How long this host's own instance has to answer before the others are tried too.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -77,6 +80,33 @@ impl Session {
             only,
             access,
         })
+    }
+
+    /// Makes a call that spends coins. Its stamp keeps it from starting after a takeover or 15 s, and
+    /// an opening that has started ends within 30 s, so the advice after a lost answer is sound.
+    pub async fn spend<R: Clone, T>(
+        &mut self,
+        request: R,
+        call: impl AsyncFn(&mut OperatorClient<Transport>, Request<R>) -> Result<Response<T>, Status>,
+    ) -> Result<T> {
+        let mut resends = 0..MAX_RESENDS;
+        loop {
+            let answer = self.operator.get_epoch(Empty {}).await?;
+            let mut stamped = Request::new(request.clone());
+            if let Some(stamp) = answer.metadata().get(CALLERS_STAMP) {
+                stamped.metadata_mut().insert(CALLERS_STAMP, stamp.clone());
+            }
+            match call(&mut self.operator, stamped).await {
+                Err(status) if status.message() == TOO_LATE && resends.next().is_some() => {}
+                Err(status) if is_cut_off(&status) && !is_unstarted(&status) => bail!(
+                    "cannot tell ({}). The call may have taken effect, so a repeat could spend twice. \
+                     Wait until `picket status` has shown one active instance for a minute. Then \
+                     `picket transactions` lists the transaction, or there will be none",
+                    status.message()
+                ),
+                answer => return Ok(answer?.into_inner()),
+            }
+        }
     }
 
     /// A new session like this one, with `host`.

@@ -14,6 +14,7 @@ use crate::instance::Instance;
 use crate::proto::lnrpc::{ChannelAcceptRequest, ChannelAcceptResponse, CommitmentType};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
+const GIVE_WAY_WITHIN: Duration = Duration::from_millis(500);
 
 pub type Questions = BoxStream<'static, Result<ChannelAcceptRequest, Status>>;
 
@@ -21,7 +22,9 @@ pub async fn start(
     instance: Arc<Instance>,
     answers: Streaming<ChannelAcceptResponse>,
 ) -> Result<Questions, Status> {
-    let seat = instance.active()?.acceptor.clone().try_lock_owned();
+    let active = instance.active()?;
+    active.rival_acceptor.notify_waiters();
+    let seat = tokio::time::timeout(GIVE_WAY_WITHIN, active.acceptor.clone().lock_owned()).await;
     let seat = seat.map_err(|_| Status::already_exists("another tool is accepting channels"))?;
     let (questions, asked) = mpsc::channel(64);
     tokio::spawn(async move {
@@ -45,19 +48,31 @@ async fn converse(
     // By a name of our own, since two peers may choose the same id.
     let mut open = HashMap::<[u8; 32], (NodeId, _, Instant)>::new();
     let (active, mut ticks) = (instance.active()?, tokio::time::interval(ASK_EVERY));
+    // The first question since the tool last answered.
+    let mut silent_since = None::<Instant>;
+    let mut rival = Box::pin(active.rival_acceptor.notified());
     loop {
         tokio::select! {
+            () = &mut rival => {
+                // A frozen process keeps its connection, be it the tool or a standby in between.
+                if silent_since.is_some_and(|since| since.elapsed() >= SCREENING_WITHIN) {
+                    return Err(Status::aborted("this tool did not answer, and another has its seat"));
+                }
+                rival.set(active.rival_acceptor.notified());
+            }
             _ = ticks.tick() => {
                 open.retain(|_, (.., asked)| asked.elapsed() < SCREENING_WITHIN);
                 for applicant in active.run(|node| Ok(node.applicants())).await? {
                     let name: [u8; 32] = rand::random();
                     open.insert(name, (applicant.peer, applicant.key, Instant::now()));
+                    silent_since.get_or_insert_with(Instant::now);
                     // A tool that does not read has not accepted.
                     questions.try_send(Ok(question(name, &applicant))).ok();
                 }
             }
             answer = answers.message() => {
                 let Some(answer) = answer? else { return Ok(()) };
+                silent_since = None;
                 let Some((peer, key, _)) = open.remove(&*answer.pending_chan_id) else { continue };
                 let verdict = verdict(answer);
                 active.node.judge(peer, key, verdict);

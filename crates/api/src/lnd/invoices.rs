@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use bitcoin::Network;
-use lightning::bolt11_invoice::{self as bolt11, Bolt11Invoice, Bolt11InvoiceDescriptionRef};
+use bitcoin::{Address, Network, WitnessProgram};
+use lightning::bolt11_invoice::{self as bolt11, Fallback, SignedRawBolt11Invoice};
 use picket_channel::{Msat, Preimage, Side};
 use picket_config::Config;
 use picket_router::own::{self, Description, InvoiceState, NewInvoice};
@@ -153,7 +153,8 @@ impl Invoices for Lnd {
 }
 
 fn invoice(own: &own::Invoice) -> Invoice {
-    let text = describe(&own.request.parse().expect("this node wrote the invoice"));
+    let text = own.request.parse().ok().and_then(|signed| describe(&signed).ok());
+    let text = text.expect("this node wrote the invoice");
     let (amount, received) = (own.amount.unwrap_or_default(), own.received());
     let mut invoice = Invoice {
         add_index: own.index,
@@ -202,14 +203,18 @@ fn invoice(own: &own::Invoice) -> Invoice {
     invoice
 }
 
-/// Reads an invoice for this node's network, as people paste it.
-pub fn parse_request(text: &str, config: &Config) -> Result<Bolt11Invoice, Status> {
+fn malformed(why: impl std::fmt::Display) -> Status {
+    Status::invalid_argument(format!("that is not a BOLT 11 invoice: {why}"))
+}
+
+/// Reads an invoice for this node's network, as people paste it. It may be one that we cannot pay.
+pub fn parse_request(text: &str, config: &Config) -> Result<SignedRawBolt11Invoice, Status> {
     let text = text.trim().to_ascii_lowercase();
-    let invoice: Bolt11Invoice = (text.strip_prefix("lightning:").unwrap_or(&text).parse())
-        .map_err(|why| Status::invalid_argument(format!("that is not a BOLT 11 invoice: {why}")))?;
+    let invoice: SignedRawBolt11Invoice =
+        text.strip_prefix("lightning:").unwrap_or(&text).parse().map_err(malformed)?;
     let network: Network = config.network.name().parse().expect("the names agree");
     if invoice.currency() != picket_router::own::currency(network) {
-        let theirs = invoice.network();
+        let theirs = Network::from(invoice.currency());
         return Err(Status::invalid_argument(format!(
             "the invoice is for {theirs}, not {network}"
         )));
@@ -217,11 +222,25 @@ pub fn parse_request(text: &str, config: &Config) -> Result<Bolt11Invoice, Statu
     Ok(invoice)
 }
 
-pub fn describe(invoice: &Bolt11Invoice) -> PayReq {
-    let amount = Msat(invoice.amount_milli_satoshis().unwrap_or(0));
-    let (description, description_hash) = match invoice.description() {
-        Bolt11InvoiceDescriptionRef::Direct(text) => (text.as_inner().0.clone(), String::new()),
-        Bolt11InvoiceDescriptionRef::Hash(hash) => (String::new(), hash.0.to_string()),
+/// Checks the signature, too.
+pub fn describe(invoice: &SignedRawBolt11Invoice) -> Result<PayReq, Status> {
+    let payee = match invoice.payee_pub_key() {
+        Some(named) => invoice.check_signature().then_some(named.0),
+        None => invoice.recover_payee_pub_key().ok().map(|payee| payee.0),
+    };
+    let amount = match (invoice.hrp.raw_amount, invoice.amount_pico_btc()) {
+        (None, _) => Msat::ZERO,
+        (_, Some(pico)) if pico % 10 == 0 => Msat(pico / 10),
+        _ => return Err(malformed("its amount is out of range, or finer than a millisatoshi")),
+    };
+    let network = Network::from(invoice.currency());
+    let address = |fallback: &Fallback| match fallback {
+        Fallback::SegWitProgram { version, program } => Some(Address::from_witness_program(
+            WitnessProgram::new(*version, program).ok()?,
+            network,
+        )),
+        Fallback::PubKeyHash(hash) => Some(Address::p2pkh(*hash, network)),
+        Fallback::ScriptHash(hash) => Some(Address::p2sh_from_hash(*hash, network)),
     };
     let hop = |hop: &bolt11::RouteHintHop| HopHint {
         node_id: hop.src_node_id.to_string(),
@@ -231,26 +250,32 @@ pub fn describe(invoice: &Bolt11Invoice) -> PayReq {
         cltv_expiry_delta: hop.cltv_expiry_delta.into(),
     };
     let hint = |hint: &bolt11::RouteHint| RouteHint { hop_hints: hint.0.iter().map(hop).collect() };
-    PayReq {
-        destination: invoice.get_payee_pub_key().to_string(),
-        payment_hash: invoice.payment_hash().to_string(),
+    let (expiry_s, blocks) = (invoice.expiry_time(), invoice.min_final_cltv_expiry_delta());
+    Ok(PayReq {
+        destination: payee.ok_or_else(|| malformed("its signature is wrong"))?.to_string(),
+        payment_hash: invoice
+            .payment_hash()
+            .ok_or_else(|| malformed("it has no hash"))?
+            .0
+            .to_string(),
         num_satoshis: whole_sat(amount),
         num_msat: signed(amount.0),
-        timestamp: signed(invoice.duration_since_epoch().as_secs()),
-        expiry: signed(invoice.expiry_time().as_secs()),
-        description,
-        description_hash,
+        timestamp: signed(invoice.data.timestamp.as_unix_timestamp()),
+        expiry: signed(expiry_s.map_or(bolt11::DEFAULT_EXPIRY_TIME, |it| it.as_seconds())),
+        description: invoice.description().map(|it| it.as_inner().0.clone()).unwrap_or_default(),
+        description_hash: invoice.description_hash().map(|it| it.0.to_string()).unwrap_or_default(),
         fallback_addr: invoice
-            .fallback_addresses()
-            .first()
-            .map(|a| a.to_string())
+            .fallbacks()
+            .into_iter()
+            .find_map(address)
+            .map(|it| it.to_string())
             .unwrap_or_default(),
-        cltv_expiry: signed(invoice.min_final_cltv_expiry_delta()),
-        route_hints: invoice.route_hints().iter().map(hint).collect(),
-        payment_addr: invoice.payment_secret().0.into(),
+        cltv_expiry: signed(blocks.map_or(bolt11::DEFAULT_MIN_FINAL_CLTV_EXPIRY_DELTA, |it| it.0)),
+        route_hints: invoice.private_routes().into_iter().map(|route| hint(route)).collect(),
+        payment_addr: invoice.payment_secret().map(|it| it.0.into()).unwrap_or_default(),
         features: invoice
             .features()
             .map(|f| features::described(feature_bits(f.le_flags())))
             .unwrap_or_default(),
-    }
+    })
 }

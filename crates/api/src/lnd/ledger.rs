@@ -1,5 +1,7 @@
 //! Settled forwards and the fees that they earned.
 
+use std::collections::HashSet;
+use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use picket_history::Forward;
@@ -23,7 +25,13 @@ pub async fn history(
     let limit = if request.num_max_events == 0 { DEFAULT_PAGE } else { request.num_max_events };
     let limit = limit.min(LARGEST_PAGE).min(u32::MAX - request.index_offset) as usize;
     let skip = request.index_offset.into();
-    let forwards = active.read(move |node| node.forwards(unix_ms, skip, limit)).await?;
+    let ends = [&request.incoming_chan_ids, &request.outgoing_chan_ids];
+    let forwards = match ends.map(|ids| ids.iter().copied().collect::<HashSet<_>>()) {
+        ends if ends.iter().all(HashSet::is_empty) => {
+            active.read(move |node| node.forwards(unix_ms, skip, limit)).await?
+        }
+        ends => between(active, ends, unix_ms, skip, limit).await?,
+    };
 
     let view = if request.peer_alias_lookup { Some(active.view().await?) } else { None };
     let alias = |scid| {
@@ -48,6 +56,32 @@ pub async fn history(
         last_offset_index: request.index_offset + forwards.len() as u32,
         forwarding_events: forwards.iter().map(event).collect(),
     })
+}
+
+/// A page of the forwards that came in and left by these channels, where none means any. The ledger
+/// is read piece by piece, so other reads get their turns, and it stops if the caller hangs up.
+async fn between(
+    active: &Active,
+    ends: [HashSet<u64>; 2],
+    unix_ms: Range<u64>,
+    mut skip: u64,
+    limit: usize,
+) -> Result<Vec<Forward>, Status> {
+    let is_wanted = |forward: &Forward| {
+        let mut pairs = ends.iter().zip([forward.incoming_scid, forward.outgoing_scid]);
+        pairs.all(|(ids, id)| ids.is_empty() || ids.contains(&id))
+    };
+    let (mut page, mut seen, size) = (Vec::new(), 0, LARGEST_PAGE as usize);
+    loop {
+        let span = unix_ms.clone();
+        let piece = active.read(move |node| node.forwards(span, seen, size)).await?;
+        let wanted = Vec::from_iter(piece.iter().copied().filter(is_wanted));
+        page.extend(wanted.iter().skip(skip as usize).take(limit - page.len()));
+        (skip, seen) = (skip.saturating_sub(wanted.len() as u64), seen + piece.len() as u64);
+        if piece.len() < size || page.len() == limit {
+            return Ok(page);
+        }
+    }
 }
 
 pub async fn fee_report(active: &Active) -> Result<FeeReportResponse, Status> {

@@ -85,7 +85,7 @@ impl Lightning for Lnd {
 
     async fn decode_pay_req(&self, request: Request<PayReqString>) -> Answer<PayReq> {
         let invoice = invoices::parse_request(&request.get_ref().pay_req, &self.0.config)?;
-        Ok(invoices::describe(&invoice).into())
+        Ok(invoices::describe(&invoice)?.into())
     }
 
     async fn list_payments(
@@ -181,15 +181,9 @@ impl Lightning for Lnd {
 
     async fn wallet_balance(
         &self,
-        _: Request<WalletBalanceRequest>,
+        request: Request<WalletBalanceRequest>,
     ) -> Answer<WalletBalanceResponse> {
-        let (wallet, reserve) = self.0.active()?.read(|node| node.wallet()).await?;
-        Ok(Response::new(WalletBalanceResponse {
-            total_balance: sat(wallet.confirmed + wallet.unconfirmed),
-            confirmed_balance: sat(wallet.confirmed),
-            unconfirmed_balance: sat(wallet.unconfirmed),
-            reserved_balance_anchor_chan: sat(reserve),
-        }))
+        Ok(transactions::balance(&self.0, request.into_inner()).await?.into())
     }
 
     async fn get_transactions(

@@ -283,6 +283,7 @@ pub async fn build(
     instance: &Instance,
     request: BuildRouteRequest,
 ) -> Result<BuildRouteResponse, Status> {
+    routes::check_first_hop(&request.first_hop_custom_records)?;
     let nodes = request.hop_pubkeys.iter().map(|id| node_id(id)).collect::<Result<Vec<_>, _>>()?;
     let target = *nodes.last().ok_or(Status::invalid_argument("hop_pubkeys is empty"))?;
     let amount = either_unit(0, request.amt_msat)?;

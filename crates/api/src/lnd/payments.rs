@@ -31,6 +31,7 @@ pub async fn send_to_route(
 ) -> Result<Attempt, Status> {
     let call = request.metadata().get(CALL_NUMBER).and_then(|it| it.to_str().ok()?.parse().ok());
     let (call, request) = (call.unwrap_or_else(rand::random), request.into_inner());
+    routes::check_first_hop(&request.first_hop_custom_records)?;
     let path = routes::parse_route(&request.route.unwrap_or_default())?;
     Ok(sending::attempt(active, parse_hash(&request.payment_hash)?, None, call, path).await?)
 }
@@ -95,11 +96,16 @@ pub async fn list(
     let unix_s = (request.creation_date_start, request.creation_date_end);
     let page = page(request.index_offset, request.max_payments, request.reversed, unix_s, only);
     let (found, total) = payments.payments(page).await?;
+    let mut payments = Vec::from_iter(found.iter().map(payment));
+    if request.omit_hops {
+        let attempts = payments.iter_mut().flat_map(|payment| &mut payment.htlcs);
+        attempts.flat_map(|attempt| &mut attempt.route).for_each(|route| route.hops.clear());
+    }
     Ok(ListPaymentsResponse {
         first_index_offset: found.first().map_or(0, |payment| payment.index),
         last_index_offset: found.last().map_or(0, |payment| payment.index),
         total_num_payments: if request.count_total_payments { total } else { 0 },
-        payments: found.iter().map(payment).collect(),
+        payments,
     })
 }
 

@@ -48,7 +48,11 @@ pub async fn update(
         let mut leave = |part| {
             fail(UpdateFailure::InvalidParameter, format!("{part}; the other changes were made"));
         };
-        let bounds = checked_bounds(channel, min, max).map_err(&mut leave).ok();
+        let bounds = checked_bounds(channel, min, max).map_err(&mut leave).ok().or_else(|| {
+            // One size that is wrong does not hold up the other.
+            let alone = |min, max| checked_bounds(channel, min, max).ok();
+            alone(min, None).xor(alone(None, max))
+        });
         if has_inbound_fee {
             leave("Picket charges no inbound fees".into());
         }

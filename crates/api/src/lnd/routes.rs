@@ -1,6 +1,8 @@
 //! Routes, attempts and their failures in LND's form. There, a hop's amount and expiry are what
 //! its node passes on. In a [`Path`] they are what reaches it.
 
+use std::collections::HashMap;
+
 use lightning::ln::msgs;
 use picket_channel::{Height, Msat, ShortChannelId};
 use picket_router::own::{self, Attempt, Fault, Path};
@@ -18,6 +20,11 @@ pub fn either_unit(sat: i64, msat: i64) -> Result<Msat, Status> {
     (given.filter(|msat| sat == 0 || msat / 1000 == sat))
         .and_then(|msat| u64::try_from(msat).ok().map(Msat))
         .ok_or_else(|| Status::invalid_argument("an amount is out of range, or is given twice"))
+}
+
+pub fn check_first_hop(records: &HashMap<u64, Vec<u8>>) -> Result<(), Status> {
+    let refusal = || Status::unimplemented("Picket sends no records to the first hop");
+    records.is_empty().then_some(()).ok_or_else(refusal)
 }
 
 pub fn parse_route(route: &Route) -> Result<Path, Status> {

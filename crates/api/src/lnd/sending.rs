@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use lightning::bolt11_invoice::Bolt11Invoice;
 use picket_channel::{Fault, Height, Msat, Path, PaymentHash, ShortChannelId};
 use picket_graph::Query;
 use picket_router::own::{self, Attempt, Order, Reason, Refused};
@@ -18,7 +19,7 @@ use tonic::Status;
 use super::invoices;
 use super::pathfinding::{self, Wish, now, optional};
 use super::payments::{self, Updates, parse_hash};
-use super::routes::{either_unit, failure_code};
+use super::routes::{check_first_hop, either_unit, failure_code};
 use crate::PaymentError;
 use crate::active::Active;
 use crate::input::parse_node_id;
@@ -123,11 +124,10 @@ pub async fn attempt(
 impl Plan {
     async fn of(mut request: SendPaymentRequest, instance: &Instance) -> Result<Self, Status> {
         let invalid = Status::invalid_argument;
-        if request.amp || request.cancelable || !request.first_hop_custom_records.is_empty() {
-            return Err(Status::unimplemented(
-                "Picket has no AMP, cancelable payments or records for the first hop",
-            ));
+        if request.amp || request.cancelable {
+            return Err(Status::unimplemented("Picket has no AMP or cancelable payments"));
         }
+        check_first_hop(&request.first_hop_custom_records)?;
         let mut amount = either_unit(request.amt, request.amt_msat)?;
         let (mut metadata, mut may_split) = (None, !request.payment_addr.is_empty());
         let (target, hash, final_blocks);
@@ -136,11 +136,21 @@ impl Plan {
             hash = parse_hash(&request.payment_hash)?;
             final_blocks = pathfinding::final_blocks(request.final_cltv_delta)?;
         } else {
-            if !request.dest.is_empty() || !request.payment_hash.is_empty() {
-                return Err(invalid("give an invoice, or else dest and payment_hash"));
+            if !request.dest.is_empty()
+                || !request.payment_hash.is_empty()
+                || request.final_cltv_delta != 0
+            {
+                return Err(invalid(
+                    "give an invoice, or else dest, payment_hash and final_cltv_delta",
+                ));
             }
             let invoice = invoices::parse_request(&request.payment_request, &instance.config)?;
-            let said = invoices::describe(&invoice);
+            let said = invoices::describe(&invoice)?;
+            let invoice = Bolt11Invoice::from_signed(invoice).map_err(|why| {
+                Status::invalid_argument(format!(
+                    "Picket cannot pay this invoice, which may need AMP or a blinded path: {why}"
+                ))
+            })?;
             if invoice.would_expire(now()) {
                 // A caller that repeats its call must not conclude that it has not paid.
                 let hash = parse_hash(invoice.payment_hash().as_ref())?;
@@ -150,9 +160,6 @@ impl Plan {
                     Some(own::Status::InFlight) => PaymentError::from(Refused::InFlight).into(),
                     Some(own::Status::Failed(_)) | None => invalid("invoice expired"),
                 });
-            }
-            if invoice.features().is_some_and(|features| features.requires_unknown_bits()) {
-                return Err(invalid("the invoice requires a feature that Picket lacks"));
             }
             if said.num_msat != 0 && amount != Msat::ZERO {
                 return Err(invalid("the invoice has an amount, so no other may be given"));

@@ -13,6 +13,13 @@ use crate::proto::walletrpc::{self, BumpFeeRequest, BumpFeeResponse};
 /// The node keeps estimates for this many blocks, and for two.
 const NORMAL_TARGET: i64 = 12;
 
+fn check_min_confs(min_confs: i32) -> Result<(), Status> {
+    match min_confs {
+        0 | 1 => Ok(()),
+        _ => Err(Status::unimplemented("`min_confs` may be 0 or 1; the wallet chooses the coins")),
+    }
+}
+
 impl Lnd {
     /// The rate that a request asks for in one of LND's three ways, if it does.
     async fn rate(&self, target: i64, sat_per_vb: [i64; 2]) -> Result<Option<FeeRate>, Status> {
@@ -39,6 +46,7 @@ impl Lnd {
         if request.refused_send_all || !request.refused_outpoints.is_empty() {
             return Err(Status::unimplemented("give an amount; the wallet chooses the coins"));
         }
+        check_min_confs(request.min_confs)?;
         let to = parse_address(&request.addr, &self.0.config)?;
         let amount = parse_amount(request.amount as u64)?;
         let rates = [signed(request.sat_per_vbyte), request.sat_per_byte];
@@ -51,6 +59,7 @@ impl Lnd {
         &self,
         request: BatchOpenChannelRequest,
     ) -> Answer<BatchOpenChannelResponse> {
+        check_min_confs(request.min_confs)?;
         let opening = |channel: &BatchOpenChannel| {
             let BatchOpenChannel { local_funding_amount, push_sat, private, .. } = *channel;
             let plain = BatchOpenChannel {
@@ -123,8 +132,8 @@ impl WalletKit for Lnd {
 
     async fn bump_fee(&self, request: Request<BumpFeeRequest>) -> Answer<BumpFeeResponse> {
         let request = request.into_inner();
-        if request.budget != 0 {
-            return Err(Status::unimplemented("give a fee rate, and no budget"));
+        if request.budget != 0 || request.deadline_delta != 0 {
+            return Err(Status::unimplemented("give a fee rate, and no budget or deadline"));
         }
         let outpoint = request.outpoint.unwrap_or_default();
         let txid = parse_txid(&outpoint.txid_str, &outpoint.txid_bytes)?;

@@ -140,6 +140,28 @@ fn script_type(script: &Script) -> OutputScriptType {
     types.into_iter().find(|(is, _)| *is).map_or(ScriptTypeNonStandard, |(_, kind)| kind)
 }
 
+/// As in LND, coins with fewer confirmations than are asked for count as unconfirmed.
+pub async fn balance(
+    instance: &Instance,
+    WalletBalanceRequest { account, min_confs }: WalletBalanceRequest,
+) -> Result<WalletBalanceResponse, Status> {
+    check_account(&account)?;
+    let (wallet, reserve) = instance.active()?.read(|node| node.wallet()).await?;
+    let (total_balance, mut confirmed_balance) =
+        (sat(wallet.confirmed + wallet.unconfirmed), sat(wallet.confirmed));
+    if !matches!(min_confs, 0 | 1) {
+        let deep =
+            unspent(instance, ListUnspentRequest { min_confs, max_confs: i32::MAX, account });
+        confirmed_balance = confirmed_balance.min(deep.await?.iter().map(|it| it.amount_sat).sum());
+    }
+    Ok(WalletBalanceResponse {
+        total_balance,
+        confirmed_balance,
+        unconfirmed_balance: total_balance - confirmed_balance,
+        reserved_balance_anchor_chan: sat(reserve),
+    })
+}
+
 /// The coins that no transaction of ours spends.
 pub async fn unspent(
     instance: &Instance,

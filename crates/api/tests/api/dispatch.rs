@@ -9,6 +9,7 @@ use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::lnrpc::*;
 use picket_api::proto::picket::VouchRequest;
 use picket_api::proto::picket::operator_client::OperatorClient;
+use picket_api::proto::picket::{Empty, WithdrawRequest};
 use picket_config::{HostId, Service};
 use picket_log::{Cause, Offline};
 use tonic::Code;
@@ -95,6 +96,39 @@ fn a_payment_of_unknown_outcome_is_not_made_again() {
     let send = format!("wallet send {address} 5000 --host 2");
     let error = across_a_takeover(&cluster, || cluster.picket(&send)).unwrap_err();
     assert!(error.contains("may have taken effect"), "{error}");
+    assert_eq!(cluster.world.lock().count("withdraw"), 1);
+}
+
+#[test]
+fn a_withdrawal_that_cannot_tell_says_how_to_find_out() {
+    let cluster = Cluster::start(&[]);
+    let address = cluster.json("wallet address")[0]["address"].as_str().unwrap().to_owned();
+    let send = format!("wallet send {address} 5000 --host 2");
+    let error = across_a_takeover(&cluster, || cluster.picket(&send)).unwrap_err();
+    assert!(error.contains("cannot tell") && error.contains("`picket transactions`"), "{error}");
+}
+
+#[test]
+fn a_withdrawal_that_arrives_after_its_callers_stamp_has_expired_spends_nothing() {
+    let cluster = Cluster::start(&[]);
+    let address = cluster.json("wallet address")[0]["address"].as_str().unwrap().to_owned();
+    let delays: [fn(&mut World); 3] = [
+        |world| world.renewed_ms += 15_001,
+        |world| world.take_over(HostId::ALL[2], Cause::LeaseExpired),
+        |world| world.renewed_ms += 14_000,
+    ];
+    for (host, delay) in delays.into_iter().enumerate() {
+        let mut operator = OperatorClient::new(cluster.connect(host, cluster.admin_token()));
+        let answer = cluster.runtime.block_on(operator.get_epoch(Empty {})).unwrap();
+        let request =
+            WithdrawRequest { address: address.clone(), amount_sat: 5000, sat_per_vb: None };
+        let mut request = tonic::Request::new(request);
+        request
+            .metadata_mut()
+            .insert("picket-stamp", answer.metadata().get("picket-stamp").unwrap().clone());
+        delay(&mut cluster.world.lock());
+        assert_eq!(cluster.wait(operator.withdraw(request)).is_ok(), host == 2);
+    }
     assert_eq!(cluster.world.lock().count("withdraw"), 1);
 }
 
@@ -255,4 +289,12 @@ fn a_change_logs_nothing_until_the_store_has_room_and_reads_go_on() {
         let both = async { tokio::join!(lnd.update_channel_policy(change.clone()), make_room).0 };
         cluster.wait(both).unwrap();
     }
+}
+
+#[test]
+fn a_command_goes_on_from_a_host_that_reaches_no_active_instance() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().cut_off = Some(HostId::ALL[cluster.operator_host]);
+    cluster.picket("fees --all --rate-ppm 9").unwrap();
+    assert_eq!(cluster.world.lock().count("set_fees"), 1);
 }

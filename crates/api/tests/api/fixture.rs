@@ -48,10 +48,14 @@ pub struct World {
     pub is_tip_stale: bool,
     /// No instance has heard from the store yet.
     pub has_no_head: bool,
+    /// This one alone has not.
+    pub cut_off: Option<HostId>,
     /// The holder's clock, as its latest head gives it.
     pub renewed_ms: u64,
     pub stages: Vec<Stage>,
     pub fees: BTreeMap<ChannelKey, Fees>,
+    pub last_bounds: Option<picket_api::model::Bounds>,
+    pub applicants: Vec<Applicant>,
     pub closes: BTreeMap<ChannelKey, Close>,
     pub forwards: Vec<Forward>,
     pub accounts: crate::books::Records,
@@ -274,7 +278,7 @@ impl Member for Scripted {
         let (quorum, offline) = (world.offline.is_none(), world.offline.clone());
         let offline = offline.or(world.is_store_full.then_some(Offline::StoreFull));
         let eligible = !world.out_of_reach.contains(&self.0);
-        let head = Some(head).filter(|_| !world.has_no_head);
+        let head = Some(head).filter(|_| !world.has_no_head && world.cut_off != Some(self.0));
         Status { role, head, quorum, offline, eligible, ..Status::default() }
     }
 
@@ -453,7 +457,8 @@ impl Node for Scripted {
 
     fn set_policies(&self, changes: Vec<PolicyChange>) -> Result<Vec<PolicyInForce>, Failure> {
         self.call("set_fees", |world| {
-            let set = |PolicyChange { key, fees, .. }| {
+            let set = |PolicyChange { key, fees, bounds }| {
+                world.last_bounds = bounds;
                 let fees = *world.fees.entry(key).insert_entry(fees?).get();
                 let Channel { terms, policy, bounds, .. } = channel(key.0, Stage::Active, fees);
                 Some(PolicyInForce { funding: terms.funding, policy, bounds })
@@ -475,7 +480,7 @@ impl Node for Scripted {
     }
 
     fn applicants(&self) -> Vec<Applicant> {
-        Vec::new()
+        std::mem::take(&mut self.1.lock().applicants)
     }
 
     fn judge(&self, _: NodeId, _: ChannelKey, _: Result<(), String>) {}

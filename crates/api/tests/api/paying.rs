@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use picket_api::model::{Snapshot, Stage};
+use picket_api::proto::lnrpc::ChannelBalanceRequest;
 use picket_api::proto::routerrpc::SendPaymentRequest;
 use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_api::{Changes, Failure, Page, PaymentError, Payments};
@@ -23,6 +24,8 @@ pub struct Till {
     network: Option<fn(&mut World, &Path) -> Ending>,
     /// If there are any, the payment is in flight with them until it is begun again.
     orphans: Vec<Attempt>,
+    /// What befalls the channels as a payment succeeds, which it then does as soon as it begins.
+    on_success: Option<fn(&mut Snapshot)>,
     sent: Vec<(u64, Path)>,
     reason: Option<Reason>,
 }
@@ -62,6 +65,7 @@ impl Payments for Cashier {
                 Err(Failure::Uncommitted.into())
             }
             None => {
+                world.edit = world.till.on_success.or(world.edit);
                 drop(world);
                 self.note("begin");
                 Ok(1)
@@ -92,12 +96,17 @@ impl Payments for Cashier {
     async fn payment(&self, hash: PaymentHash, _: Option<u64>) -> Result<Option<Payment>, Failure> {
         let world = self.0.lock();
         let is_orphan = !world.till.orphans.is_empty() && world.count("begin") == 0;
+        let status = match world.till.on_success {
+            Some(_) => Status::Succeeded(Preimage([0; 32])),
+            None if is_orphan => Status::InFlight,
+            None => Status::Failed(Reason::NoRoute),
+        };
         let payment = serde_json::json!({
             "index": 1,
             "order": Order { hash, amount: Msat(1000), request: String::new() },
             "created_unix_ms": 0,
             "attempts": world.till.orphans,
-            "status": if is_orphan { Status::InFlight } else { Status::Failed(Reason::NoRoute) },
+            "status": status,
         });
         Ok(Some(serde_json::from_str(&payment.to_string()).unwrap()))
     }
@@ -261,4 +270,17 @@ fn pay_sends_again_for_a_payment_in_flight_that_may_have_lost_its_search() {
     let command = std::thread::spawn(move || payer.picket(&pay));
     assert_eq!(attempts(&cluster, 1)[0].0, 7);
     command.join().unwrap().unwrap_err();
+}
+
+#[test]
+fn the_read_after_a_payment_shows_the_new_balance() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().till.on_success =
+        Some(|it| it.channels[0].balances.local = Msat(5_000_000));
+    let mut lnd = cluster.lnd(0);
+    let mut router = RouterClient::new(cluster.connect(0, cluster.admin_token()));
+    let mut updates = cluster.wait(router.send_payment_v2(request(1000))).unwrap();
+    cluster.runtime.block_on(updates.message()).unwrap().unwrap();
+    let balance = cluster.wait(lnd.channel_balance(ChannelBalanceRequest {})).unwrap();
+    assert_eq!(balance.local_balance.unwrap().sat, 4_000);
 }

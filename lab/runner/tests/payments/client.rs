@@ -107,7 +107,7 @@ impl Client {
     }
 
     pub async fn send(self, payment_hash: Vec<u8>, route: Route) -> Result<HtlcAttempt> {
-        let request = SendToRouteRequest { payment_hash, route: Some(route) };
+        let request = SendToRouteRequest { payment_hash, route: Some(route), ..Default::default() };
         Ok(RouterClient::new(self.0).send_to_route_v2(request).await?.into_inner())
     }
 
