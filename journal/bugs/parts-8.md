@@ -11,5 +11,6 @@ Rank 3. Fixed.
 **Fix.** It gives `on-chain`.
 
 **Test.** `a_forward_that_the_chain_did_not_decide_in_time_fails_as_on_chain_whoever_has_its_id_now`, seen to fail.
+The script is right.
 
 **Cost.** None.

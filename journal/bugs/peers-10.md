@@ -11,5 +11,6 @@ Rank 3. Fixed.
 **Fix.** The peer's two signatures are taken from an announcement of one of its channels with us, and checked as usual.
 
 **Test.** `the_peers_signatures_are_taken_from_its_channel_announcement`, seen to fail.
+The script is right.
 
 **Cost.** Each `channel_announcement` that a peer sends is parsed on its worker.

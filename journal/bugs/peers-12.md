@@ -12,5 +12,6 @@ keep-alive.
 **Fix.** The update that a public channel's peer is sent never has the flag.
 
 **Test.** `no_update_of_a_public_channel_says_dont_forward`, seen to fail.
+The script is right.
 
 **Cost.** None. A channel that 0.5.0 announced is put right by its next change of fees or its weekly renewal.

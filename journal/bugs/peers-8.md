@@ -13,6 +13,7 @@ kept in memory on every host, from the changes in the log.
 
 **Test.** `each_old_policy_has_its_own_ten_minutes_however_soon_the_next_change_comes`, and
 `the_former_default_fees_outlast_a_second_change_and_a_takeover` on a cluster.
+The script is right.
 
 **Cost.** An instance that starts after a checkpoint knows only a channel's last former policy.
 

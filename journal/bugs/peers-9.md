@@ -12,5 +12,6 @@ is hidden.
 **Fix.** A peer's update finds its own channel by either name. Payers still cannot use the real id.
 
 **Test.** `a_peers_update_of_a_channel_that_payers_know_only_by_alias_is_kept`, seen to fail.
+The script is right.
 
 **Cost.** None.

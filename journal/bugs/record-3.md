@@ -13,6 +13,7 @@ peer's own hang-up.
 uplink returns get the whole wait too.
 
 **Test.** `a_takeovers_wait_holds_for_a_peer_whose_resumed_connection_was_already_dead`, seen to fail.
+The script is right.
 
 **Cost.** A resumed peer that really hangs up within 75 s of a takeover is awaited for longer than 15 s.
 

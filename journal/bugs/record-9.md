@@ -17,6 +17,7 @@ outages, and after one a line lasts while it moves. A forward carries its wait f
 
 **Test.** `crates/router/tests/forwarding/waiting.rs`. `forwards_that_waited_for_the_chain_also_wait_for_a_slot` and the tests of the stale
 view, the late peer, the awaited payer and the one bound were seen to fail.
+The script is right.
 
 **Cost.** On a channel that has just filled with HTLCs that are then held, a forward fails after up to 10 s, not at once. After an outage
 one may be held for 90 s, not 40.

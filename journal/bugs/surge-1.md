@@ -12,5 +12,6 @@ Rank 2. Fixed. The fix of [edge 4](edge-4.md) caused it; 0.5.0 does not have it.
 **Fix.** That of [surge 2](surge-2.md). Keeping the id only in memory would have brought this back once every instance had restarted.
 
 **Test.** `a_forward_that_came_after_the_doubt_has_the_usual_wait_under_a_later_successor_too`, seen to fail. It runs with and without a checkpoint.
+The script is right.
 
 **Cost.** None.

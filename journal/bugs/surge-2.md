@@ -14,5 +14,6 @@ signature and the forward's offer, so a payer cannot tell those two states apart
 channel that has such HTLCs, as an `Acknowledged` that names no real channel. 0.5.0 reads that and does nothing.
 
 **Test.** `a_forward_whose_last_revocation_the_disks_lack_may_have_been_offered_too`, seen to fail.
+The script is right.
 
 **Cost.** A few bytes in a checkpoint. A checkpoint that 0.5.0 writes drops the id, and those HTLCs then have 0.5.0's usual wait.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bitcoin::{Address, Network, OutPoint, Script};
 use picket_peers::{Answer, ChannelIndex, Cheat, Outcome, Payment, PeerIndex, Presence};
+use picket_testbed::{Action, Fault, Target};
 use serde_json::{Value, json};
 
 use crate::books::{ANCHOR, DEPOSIT};
@@ -200,6 +201,28 @@ fn the_books_add_up_at_any_moment_of_forwarding() {
             }
         });
         assert_agrees(stage, &Vec::from_iter((0..6).map(|channel| (channel, 2 * SHARE))));
+    });
+}
+
+#[test]
+fn failures_outlive_a_takeover_by_an_instance_that_has_just_started() {
+    with_peers(2, |stage| {
+        // A takeover loses those that the standbys have yet to copy.
+        stage.eventually("a failure from before a takeover", || {
+            stage.outcome(
+                stage.send(Payment { answer: Answer::Fail, ..stage.payment(0, 1, 50_000) }),
+            );
+            sleep(Duration::from_secs(1));
+            let active = stage.testbed.active();
+            let pause = |host| Fault::new(Target::Instance(host), Action::Freeze, 600.0);
+            stage.testbed.inject(&active.others().map(pause));
+            assert_eq!(stage.take_over().host, active);
+            stage.testbed.end_faults();
+            (0..10).find_map(|_| {
+                sleep(Duration::from_millis(300));
+                stage.rows("failures").pop()
+            })
+        });
     });
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use picket_lab::Scenario;
-use picket_peers::{ChannelSpec, Outcome, PeerIndex};
+use picket_peers::{ChannelSpec, Outcome, Payment, PeerIndex, Routing};
 use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 use serde_json::Value;
 
@@ -78,6 +78,19 @@ fn an_edit_is_named_with_no_restart_and_a_host_on_another_network_is_refused() {
             log.contains("the cluster is on regtest, and this host's file says signet")
                 .then_some(())
         });
+    });
+}
+
+#[test]
+fn the_former_default_fees_outlast_a_second_change_and_a_takeover() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let routing = Routing::AtPolicy(scenario.channels[1].policy);
+        picket(&scenario, "settings set fees.base_msat=2000");
+        picket(&scenario, "settings set fees.rate_ppm=500");
+        scenario.take_over();
+        let payment = scenario.send(Payment { routing, ..scenario.payment(0, 1, 50_000) });
+        assert_eq!(scenario.outcome(payment), Outcome::Settled);
     });
 }
 
