@@ -15,10 +15,16 @@ has lapsed the host answers no ARP request for it and can send nothing from it.
 
 The packet filter of [load 3](load-3.md) stops the resending at the lease's deadline, with or without a floating address.
 
-**What stays.** The address outlasts a lease of 200 ms by up to about a second, and the kernel answers ARP for it meanwhile: the filter
-sees no ARP. The successor's repeated announcements put that right. Without `CAP_NET_ADMIN` and `nft` there is no filter.
+Only the instance answers ARP for the address, through its gate. The table `arp picket` drops the kernel's replies for any address
+that a holder has named in the last 5 s, by an ARP packet on the loopback. A plain rule would outlive the cluster, and the filter's
+tags are of no use here, because a set belongs to one table.
 
-**Test.** `the_address_of_a_frozen_holder_lapses_by_itself`, in `crates/transport`, which failed without the lifetime. The script is right, also with `--loss`.
+**What stays.** The address outlasts a lease of 200 ms by up to about a second. A neighbour that missed the takeover can be sent a reset or a
+SYN-ACK meanwhile, and the kernel can name the address in an ARP request of its own. The successor's next announcement, within a second,
+puts that right. Without `CAP_NET_ADMIN` and `nft` there is no filter.
+
+**Test.** `the_address_of_a_frozen_holder_lapses_by_itself`, in `crates/transport`, which failed without the lifetime. So did
+`a_host_answers_no_arp_request_past_its_holders_deadline` without the ARP rules. The script is right, also with `--loss`.
 `known_bug_quota_4_the_address_of_a_frozen_holder_goes_with_its_lease` is expected to fail.
 
 **Cost.** Five netlink requests a second, which `ip monitor` shows. An active whose address thread stands still for

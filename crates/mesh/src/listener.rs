@@ -93,6 +93,11 @@ fn listen(
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket2::SockRef::from(&socket).set_freebind_v4(is_floating)?;
+    if is_floating {
+        // The address goes before the process does. Its callers must still hear of the end, since no
+        // successor knows of them. Whoever may hold the address may set this.
+        _ = socket2::SockRef::from(&socket).set_ip_transparent_v4(true);
+    }
     let listener = (socket.bind(address).and_then(|()| socket.listen(MAX_CONNECTIONS as u32)))
         .map_err(|e| io::Error::new(e.kind(), format!("cannot listen on {address}: {e}")))?;
     let mut door = port.door.0.subscribe();

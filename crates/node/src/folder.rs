@@ -1,14 +1,17 @@
 //! The instance's folder, which holds its mark, the list of channels and the history.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use picket_config::Config;
 
 /// Names the cluster whose folder it is. Releases up to 0.5.0 neither write nor read it.
 const OWNER: &str = "cluster";
+/// A parent that has just been killed has not yet let go of the folder.
+const LOCK_WITHIN: Duration = Duration::from_secs(1);
 
 /// The data folder is not this cluster's. Its mark would tell the others that their store is old.
 #[derive(Debug)]
@@ -50,6 +53,33 @@ pub fn check_owner(config: &Config) -> Result<(), Foreign> {
         tracing::warn!(%error, "cannot name the cluster in {}", folder.display());
     }
     Ok(())
+}
+
+/// Keeps any other `picket node` off the folder while the result lives. It writes no file, and a
+/// failing disk is no reason to refuse.
+pub fn lock(folder: &Path) -> Result<Option<File>> {
+    let try_lock = || {
+        let lock = fs::create_dir_all(folder).and_then(|()| File::open(folder));
+        let lock = lock.map_err(TryLockError::Error)?;
+        lock.try_lock().map(|()| lock)
+    };
+    let began = Instant::now();
+    loop {
+        match try_lock() {
+            Ok(lock) => return Ok(Some(lock)),
+            Err(TryLockError::WouldBlock) if began.elapsed() < LOCK_WITHIN => {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            Err(TryLockError::WouldBlock) => bail!(
+                "another `picket node` is running on {}; stop it first, or ask it with `picket status`",
+                folder.display()
+            ),
+            Err(TryLockError::Error(error)) => {
+                tracing::warn!(%error, "cannot lock {}", folder.display());
+                return Ok(None);
+            }
+        }
+    }
 }
 
 /// Makes the folder, and refuses one that this user may not write. A full or failing disk is no

@@ -33,6 +33,7 @@ pub fn run(args: Args) -> Result<()> {
     let config = args.config.load()?;
     crate::open_files::raise()?;
     picket_migrate::before_node(&config);
+    let _lock = crate::folder::lock(&config.node_dir())?;
     crate::floating::check(&config)?;
     let releaser = Releaser::connect(&store_options(&config)?)?;
     let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM])?;

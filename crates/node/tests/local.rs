@@ -81,3 +81,22 @@ fn a_host_whose_certificate_lacks_the_floating_address_does_not_start() {
     let said = refusal("address = \"none\"", "address = \"127.255.1.7/24\"");
     assert!(said.contains("`picket certify`"), "{said}");
 }
+
+#[test]
+fn a_second_node_on_one_data_folder_starts_no_instance() {
+    let folder = tempfile::tempdir().unwrap();
+    let hosts = [1, 2, 3].map(|host| [127, 255, 2, host].into());
+    let arguments = init::Args::regtest(folder.path(), hosts, "http://127.255.2.9:18443");
+    let [config, ..] = init::write(&arguments).unwrap();
+    let line = ["node", "--config", config.path.to_str().unwrap()];
+    let mut first = Command::new(PICKET).args(line).stderr(Stdio::null()).spawn().unwrap();
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !config.node_dir().join("cluster").exists() && Instant::now() < deadline {
+        sleep(Duration::from_millis(20));
+    }
+    let said = run_until(deadline, &line);
+    kill(Pid::from_raw(first.id() as i32), Signal::SIGTERM).unwrap();
+    first.wait().unwrap();
+    let said = said.expect("it is refused");
+    assert!(said.contains("another `picket node`") && !said.contains("the instance"), "{said}");
+}

@@ -30,7 +30,7 @@ impl Deathwatch {
     pub fn start(process: u32, floating: Option<Ipv4Addr>, resumes: bool) -> io::Result<Self> {
         let (ended, has_ended) = bounded(0);
         let remove_address = move || {
-            if let Some(Err(error)) = floating.map(strip) {
+            if let Some(Err(error)) = floating.map(|address| strip(process, address)) {
                 tracing::warn!(%error, "the floating address goes only when the instance has ended");
             }
         };

@@ -41,9 +41,20 @@ impl Netlink {
     }
 }
 
-/// An attribute whose value is whole words.
+/// An attribute whose value is whole words, or that comes last.
 pub(crate) fn attribute(kind: u16, value: &[u8]) -> Vec<u8> {
     [&(4 + value.len() as u16).to_ne_bytes()[..], &kind.to_ne_bytes(), value].concat()
+}
+
+/// The kind and the value of each attribute in `bytes`.
+pub(crate) fn attributes(mut bytes: &[u8]) -> impl Iterator<Item = (u16, &[u8])> {
+    std::iter::from_fn(move || {
+        let length = usize::from(u16::from_ne_bytes(*bytes.first_chunk()?));
+        let value = bytes.get(4..length)?;
+        let kind = u16::from_ne_bytes(field(bytes, 2)) & libc::NLA_TYPE_MASK as u16;
+        bytes = bytes.get(length.next_multiple_of(4)..).unwrap_or_default();
+        Some((kind, value))
+    })
 }
 
 pub(crate) fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
@@ -56,6 +56,8 @@ pub(crate) struct Shared {
 pub(crate) struct Worker {
     pub arrivals: Sender<Connection>,
     pub waker: Arc<Waker>,
+    /// How many connections it has.
+    pub sockets: AtomicUsize,
 }
 
 /// Prepares one endpoint for each of `workers` threads, in the order of `options.shard_of`.
@@ -65,7 +67,8 @@ pub fn endpoints(options: Options, workers: usize) -> io::Result<Vec<Prepared>> 
     for _ in 0..workers {
         let poll = Poll::new()?;
         let (arrivals, receiver) = bounded(options.limits.handshakes);
-        handles.push(Worker { arrivals, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) });
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        handles.push(Worker { arrivals, waker, sockets: AtomicUsize::new(0) });
         parts.push((poll, receiver));
     }
 
@@ -99,6 +102,12 @@ impl Prepared {
 }
 
 impl Shared {
+    /// Workers that ask at the same moment may each take the last one.
+    pub fn has_spare_socket(&self) -> bool {
+        let of = |worker: &Worker| worker.sockets.load(Ordering::Relaxed) + worker.arrivals.len();
+        self.workers.iter().map(of).sum::<usize>() < self.sockets
+    }
+
     pub fn ephemeral_key(&self) -> KeyPair {
         self.spare_keys.try_recv().unwrap_or_else(|_| KeyPair::random())
     }

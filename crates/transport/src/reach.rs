@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
@@ -22,6 +22,7 @@ pub struct Knocks {
     /// Those that are unanswered, by the order in which they were sent.
     sockets: BTreeMap<usize, GatedSocket>,
     sent: usize,
+    source: Option<IpAddr>,
 }
 
 impl Knocks {
@@ -29,12 +30,18 @@ impl Knocks {
     pub fn new(gate: Option<&Gate>) -> io::Result<Self> {
         let (always_open, _keeper) = Gate::detached();
         let (gate, events) = (gate.cloned().unwrap_or(always_open), Events::with_capacity(64));
-        Ok(Self { gate, _keeper, poll: Poll::new()?, events, sockets: BTreeMap::new(), sent: 0 })
+        let (poll, sockets) = (Poll::new()?, BTreeMap::new());
+        Ok(Self { gate, _keeper, poll, events, sockets, sent: 0, source: None })
+    }
+
+    /// Has them come from `source`, so that they are answered only if the network leads back to it.
+    pub fn coming_from(self, source: Option<IpAddr>) -> Self {
+        Self { source, ..self }
     }
 
     /// Begins a handshake. One that cannot be begun is never answered.
     pub fn send(&mut self, target: SocketAddr) {
-        if let Ok(mut socket) = GatedSocket::knock(target, &self.gate)
+        if let Ok(mut socket) = GatedSocket::knock(self.source, target, &self.gate)
             && socket.watch(self.poll.registry(), Token(self.sent)).is_ok()
         {
             self.sockets.insert(self.sent, socket);

@@ -65,6 +65,16 @@ fn configured(address: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
+fn outgoing(from: Option<IpAddr>, to: SocketAddr) -> io::Result<Socket> {
+    let socket = configured(to)?;
+    if let Some(from) = from.filter(|from| from.is_ipv4() == to.is_ipv4()) {
+        // Choosing the port at `connect` lets different peers share one.
+        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+        socket.bind(&SocketAddr::new(from, 0).into())?;
+    }
+    Ok(socket)
+}
+
 impl GatedSocket {
     pub fn accept(listener: &TcpListener, gate: &Gate) -> io::Result<(Self, SocketAddr)> {
         let (stream, address) = listener.accept()?;
@@ -72,19 +82,13 @@ impl GatedSocket {
     }
 
     pub fn dial(from: Option<IpAddr>, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
-        let socket = configured(to)?;
-        if let Some(from) = from.filter(|from| from.is_ipv4() == to.is_ipv4()) {
-            // Choosing the port at `connect` lets different peers share one.
-            setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
-            socket.bind(&SocketAddr::new(from, 0).into())?;
-        }
-        Self::connect(socket, to, gate)
+        Self::connect(outgoing(from, to)?, to, gate)
     }
 
     /// Holds back the handshake's last ACK. Dropped at once, it resets a connection that the
     /// listening program never saw, and so has not logged.
-    pub fn knock(to: SocketAddr, gate: &Gate) -> io::Result<Self> {
-        let socket = configured(to)?;
+    pub fn knock(from: Option<IpAddr>, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
+        let socket = outgoing(from, to)?;
         socket.set_tcp_quickack(false)?;
         Self::connect(socket, to, gate)
     }
@@ -110,6 +114,13 @@ impl GatedSocket {
         let stream = gate.register(TcpStream::from_std(configured(to.into())?.into()))?;
         repair(&SockRef::from(&*stream))?;
         Ok(Self(stream, offsets.into()))
+    }
+
+    /// Whether it still sends, and so can reset its peer, once its address has left this host.
+    pub fn outlast_address(&self, outlasts: bool) {
+        if let Err(error) = SockRef::from(&*self.0).set_ip_transparent_v4(outlasts) {
+            tracing::debug!(%error, "a connection may not be reset when this instance ends");
+        }
     }
 
     pub fn descriptor(&self) -> BorrowedFd<'_> {

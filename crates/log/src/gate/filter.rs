@@ -121,11 +121,31 @@ add rule inet picket gate {is_tagged} tcp flags & rst == 0 meta priority != @ali
     )
 }
 
+/// The kernel knows no lease, so it must not answer ARP for a floating address: the holder does,
+/// through its gate. An ARP packet on the loopback names such an address for longer than it can last.
+const ARP_RULES: &str = "add table arp picket
+add set arp picket floating { type ipv4_addr; size 4096; flags dynamic, timeout; }
+add chain arp picket name { type filter hook input priority 0; }
+add chain arp picket hush { type filter hook output priority 0; }
+flush chain arp picket name
+flush chain arp picket hush
+add rule arp picket name iif lo update @floating { arp saddr ip timeout 5s } drop
+add rule arp picket hush arp operation reply arp saddr ip @floating drop
+";
+
 fn load_rules() -> io::Result<()> {
+    load(&rules())?;
+    if let Err(error) = load(ARP_RULES) {
+        tracing::warn!(%error, "if frozen, this host may answer ARP for a floating address for 1 s");
+    }
+    Ok(())
+}
+
+fn load(rules: &str) -> io::Result<()> {
     let mut nft = Command::new("nft");
     let nft = nft.args(["-f", "-"]).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn();
     let mut nft = nft.map_err(|error| io::Error::other(format!("cannot run `nft`: {error}")))?;
-    nft.stdin.take().expect("it is piped").write_all(rules().as_bytes())?;
+    nft.stdin.take().expect("it is piped").write_all(rules.as_bytes())?;
     let output = nft.wait_with_output()?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     let complaint = || format!("`nft` failed: {}", complaint.lines().next().unwrap_or_default());

@@ -26,6 +26,8 @@ pub struct Condition {
     /// `None` also stands for no answer.
     space: Option<Space>,
     outages: Vec<Outage>,
+    /// Its floating address, or "none". 0.5.0 does not say.
+    floating: Option<String>,
 }
 
 pub fn own(instance: &Instance) -> Condition {
@@ -38,7 +40,12 @@ pub fn own(instance: &Instance) -> Condition {
         fresh_for: is_active.then(|| health.fresh_until.lock().map(left).unwrap_or_default()),
         space: Some(health.disks.get(Disks::OWN)),
         outages: instance.outages.all(),
+        floating: Some(floating(instance)),
     }
+}
+
+fn floating(instance: &Instance) -> String {
+    instance.config.cluster.floating_address.map_or("none".into(), |it| it.ip.to_string())
 }
 
 /// Keeps up with the other hosts' conditions.
@@ -49,6 +56,7 @@ pub fn start(instance: &Arc<Instance>) {
 }
 
 async fn listen(instance: Arc<Instance>, other: usize) {
+    let (host, mut is_elsewhere) = (instance.config.host.others()[other], false);
     loop {
         // Counting from before the question can only shorten the grace.
         let asked = Instant::now();
@@ -57,6 +65,14 @@ async fn listen(instance: Arc<Instance>, other: usize) {
         instance.health.others_heights.lock()[other] = condition.source_height;
         instance.health.disks.note(other, condition.space);
         condition.outages.iter().for_each(|outage| instance.outages.note(outage.clone()));
+        let was_elsewhere = is_elsewhere;
+        is_elsewhere = condition.floating.map_or(was_elsewhere, |it| it != floating(&instance));
+        if let Some(ours) = instance.active.get().and_then(|active| active.floating.as_ref()) {
+            ours.note_standby(other, is_elsewhere);
+        }
+        if is_elsewhere && !was_elsewhere {
+            tracing::warn!("{host} has another floating address, so a takeover resets all peers");
+        }
         if let Some(left) = condition.fresh_for.filter(|_| instance.active.get().is_none()) {
             *instance.health.fresh_until.lock() = asked.checked_add(left);
         }

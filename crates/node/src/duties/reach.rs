@@ -1,6 +1,6 @@
 //! Each instance tests twice a second what it reaches: the peers, the chain and the other hosts.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -98,6 +98,16 @@ fn peers(instance: &Instance, targets: &Targets) -> Option<Vec<(SocketAddr, f32)
     targets.weighted()
 }
 
+/// The active's address among peers, if that floats. It comes a moment after the gate has opened.
+fn floating_address(instance: &Instance) -> Option<IpAddr> {
+    let floating = instance.active.get()?.floating.as_ref()?;
+    let began = Instant::now();
+    while !floating.is_claimed() && began.elapsed() < HEAD_START {
+        thread::sleep(Duration::from_millis(5));
+    }
+    Some(floating.address().into())
+}
+
 /// The share of `peers` that answers. Usually only one is tried, so they take turns.
 fn test_peers(
     instance: &Instance,
@@ -112,7 +122,8 @@ fn test_peers(
             active.workers.announce_uplink();
         }
     };
-    let Ok(mut knocks) = Knocks::new(gate) else { return 0.0 };
+    let Ok(knocks) = Knocks::new(gate) else { return 0.0 };
+    let mut knocks = knocks.coming_from(floating_address(instance));
     let mut peers = peers.to_vec();
     let first = turn % peers.len();
     peers.rotate_left(first);

@@ -73,6 +73,10 @@ impl Endpoint {
 
     /// Connects to `address`, which is the peer's or the proxy's.
     fn call(&mut self, peer: PublicKey, target: SocketAddress, address: SocketAddr) {
+        if !self.shared.has_spare_socket() {
+            tracing::debug!(%peer, "cannot dial: peers have all the open files that they may");
+            return self.plan.retry(peer, Outcome::Unanswered, Instant::now());
+        }
         let is_proxied = socks::reaches(&target);
         let from = (!is_proxied).then_some(self.shared.options.listen.ip());
         if let Some(floating) = self.floating.as_ref().filter(|_| !is_proxied) {

@@ -74,6 +74,7 @@ impl Endpoint {
     pub(super) fn end(&mut self, conn: ConnId, why: Ended) {
         self.retire(conn, &why);
         let connection = self.connections.remove(conn).expect("it was just retired");
+        self.count_sockets();
         self.callers.remove(connection.since, conn);
         if let Some(route) = connection.route
             && why.is_peers_doing()

@@ -71,6 +71,8 @@ pub struct Endpoint {
     to_flush: Vec<ConnId>,
     held: BinaryHeap<Reverse<(Position, ConnId)>>,
     sweep: upkeep::Sweep,
+    /// Whether the sockets' resets leave even when the floating address has gone.
+    outlasts_address: bool,
     events: Vec<Event>,
     /// When the last poll returned.
     returned: Instant,
@@ -110,6 +112,7 @@ impl Endpoint {
             to_flush: Vec::new(),
             held: BinaryHeap::new(),
             sweep: upkeep::Sweep::new(),
+            outlasts_address: false,
             events: Vec::new(),
             returned: Instant::now(),
         };

@@ -1,6 +1,7 @@
 //! New connections: accepting, and passing a caller to the worker that owns it.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
@@ -54,6 +55,8 @@ impl Endpoint {
             if displaced.is_none() {
                 return Ok(false);
             }
+        } else if !self.shared.has_spare_socket() {
+            return Ok(false);
         }
         let listener = self.listener.as_ref().ok_or(io::ErrorKind::WouldBlock)?;
         let (socket, address) = GatedSocket::accept(listener, &self.gate)?;
@@ -62,6 +65,10 @@ impl Endpoint {
         }
         self.insert(Connection::new(socket, address, None));
         Ok(true)
+    }
+
+    pub(super) fn count_sockets(&self) {
+        self.shared.workers[self.index].sockets.store(self.connections.len(), Relaxed);
     }
 
     pub(super) fn caller_room(&self) -> usize {
@@ -77,6 +84,7 @@ impl Endpoint {
             return self.recognise_caller(conn);
         }
         let mut connection = self.connections.remove(conn).expect("it was just read");
+        self.count_sockets();
         self.callers.remove(connection.since, conn);
         (connection.input, connection.output) = (Input::Drained, Output::Idle);
         let owner = &self.shared.workers[owner];
@@ -125,7 +133,11 @@ impl Endpoint {
     }
 
     pub(super) fn insert(&mut self, connection: Connection) -> Option<ConnId> {
+        if self.outlasts_address {
+            connection.socket.outlast_address(true);
+        }
         let conn = self.connections.insert(connection);
+        self.count_sockets();
         let connection = &mut self.connections[conn];
         if connection.inbound && connection.phase == Phase::Opening {
             self.callers.add(connection.since, conn, connection.address.ip());

@@ -31,6 +31,10 @@ impl Sweep {
 
 impl Endpoint {
     pub(super) fn follow_gate(&mut self) {
+        let outlasts = self.floating.as_ref().is_some_and(Floating::may_end_with_us);
+        if std::mem::replace(&mut self.outlasts_address, outlasts) != outlasts {
+            self.connections.values().for_each(|it| it.socket.outlast_address(outlasts));
+        }
         let has_address = self.floating.as_ref().is_none_or(Floating::is_claimed);
         let state = match self.gate.state() {
             GateState::Open if !has_address => GateState::Parked,

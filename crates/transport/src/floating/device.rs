@@ -20,9 +20,6 @@ use crate::netlink::{Netlink, attribute};
 nix::ioctl_readwrite_bad!(create_tun, libc::TUNSETIFF, libc::ifreq);
 nix::ioctl_write_ptr_bad!(set_interface_address, libc::SIOCSIFADDR, libc::ifreq);
 
-/// The kernel adds the first free number.
-const NAME_PREFIX: &str = "picket";
-
 /// The least that Linux allows.
 const LIFETIME_S: u32 = 1;
 
@@ -35,13 +32,14 @@ pub struct Device {
     name: Name,
     index: u32,
     address: Ipv4Addr,
+    outranks_sockets: bool,
 }
 
 impl Device {
     pub fn create(address: Ipv4Addr) -> io::Result<Self> {
         let descriptor = File::options().read(true).write(true).open("/dev/net/tun")?;
         let mut request = libc::ifreq {
-            ifr_name: name(&format!("{NAME_PREFIX}%d")),
+            ifr_name: name(&format!("{}%d", name_prefix(std::process::id()))),
             ifr_ifru: libc::__c_anonymous_ifr_ifru { ifru_flags: libc::IFF_TUN as libc::c_short },
         };
         // SAFETY: the descriptor is open, and the request is an `ifreq` that outlives the call.
@@ -50,18 +48,35 @@ impl Device {
         let (routing, name) = (Netlink::open(libc::NETLINK_ROUTE)?, request.ifr_name);
         // SAFETY: the kernel has ended the name with a zero.
         let index = if_nametoindex(unsafe { CStr::from_ptr(name.as_ptr()) })?;
-        Ok(Self { descriptor: descriptor.into(), control, routing, name, index, address })
+        let descriptor = descriptor.into();
+        Ok(Self { descriptor, control, routing, name, index, address, outranks_sockets: false })
     }
 
     /// Has the address go before the sockets when the process dies, so that their resets never
     /// leave. Linux releases a dead process's files from the highest descriptor down.
     pub fn outrank_sockets(&mut self) -> io::Result<()> {
         self.descriptor = crate::prepared::highest_copy(&self.descriptor)?;
+        self.outranks_sockets = true;
         Ok(())
     }
 
-    /// Adds the address, or starts its lifetime again.
-    pub fn add_address(&self) -> io::Result<()> {
+    /// Adds the address, or starts its lifetime again. A device that was deleted is made anew.
+    pub fn add_address(&mut self) -> io::Result<()> {
+        match self.ask_for_address() {
+            Err(error) if error.raw_os_error() == Some(libc::ENODEV) => {
+                let mut device = Self::create(self.address)?;
+                if self.outranks_sockets {
+                    device.outrank_sockets()?;
+                }
+                *self = device;
+                tracing::warn!("the floating address's device was deleted, and is back");
+                self.ask_for_address()
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn ask_for_address(&self) -> io::Result<()> {
         // A `struct ifaddrmsg` and a `struct ifa_cacheinfo`.
         let head = [[libc::AF_INET as u8, 32, 0, 0], self.index.to_ne_bytes()].concat();
         let lifetimes = [LIFETIME_S, LIFETIME_S, 0, 0].map(u32::to_ne_bytes).concat();
@@ -76,10 +91,16 @@ impl Device {
     }
 }
 
-/// Removes `address` from another process's device, if one has it.
-pub fn strip(address: Ipv4Addr) -> io::Result<()> {
+/// The kernel adds the first free number, since processes in two containers can have one id.
+fn name_prefix(process: u32) -> String {
+    format!("picket{process:x}-")
+}
+
+/// Removes `address` from the device of `process`, if that has it.
+pub fn strip(process: u32, address: Ipv4Addr) -> io::Result<()> {
+    let prefix = name_prefix(process);
     let control = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
-    for interface in getifaddrs()?.filter(|it| it.interface_name.starts_with(NAME_PREFIX)) {
+    for interface in getifaddrs()?.filter(|it| it.interface_name.starts_with(&prefix)) {
         if interface.address.and_then(|it| Some(it.as_sockaddr_in()?.ip())) == Some(address) {
             match clear_address(&control, name(&interface.interface_name)) {
                 // The kernel was quicker.
@@ -116,7 +137,7 @@ mod tests {
     /// How long the host keeps the address once nothing renews it.
     fn time_to_lapse() -> Duration {
         let address = Ipv4Addr::new(192, 0, 2, 100);
-        let (device, began) = (Device::create(address).unwrap(), Instant::now());
+        let (mut device, began) = (Device::create(address).unwrap(), Instant::now());
         device.add_address().unwrap();
         while UdpSocket::bind((address, 0)).is_ok() {
             assert!(began.elapsed() < Duration::from_secs(9), "the address stays");
@@ -128,6 +149,17 @@ mod tests {
     #[test]
     fn the_address_of_a_frozen_holder_lapses_by_itself() {
         picket_testbed::isolated(|| assert!(time_to_lapse() > Duration::from_millis(900)));
+    }
+
+    #[test]
+    fn the_address_is_found_by_its_holders_id() {
+        picket_testbed::isolated(|| {
+            let address = Ipv4Addr::new(192, 0, 2, 100);
+            let mut device = Device::create(address).unwrap();
+            device.add_address().unwrap();
+            strip(std::process::id(), address).unwrap();
+            assert!(UdpSocket::bind((address, 0)).is_err());
+        });
     }
 
     #[test]

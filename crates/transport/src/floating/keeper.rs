@@ -92,6 +92,9 @@ impl Keeper {
     }
 
     pub fn run(mut self, inbox: &Receiver<Notice>) {
+        if let Err(error) = super::tracking::forget(self.shared.packets.address()) {
+            tracing::warn!(%error, "this host's firewall may keep peers from being resumed or reset");
+        }
         loop {
             let mut wake_at = Instant::now() + RENEW_EVERY;
             if self.follow_gate() {
@@ -133,8 +136,7 @@ impl Keeper {
         let has_trials = wanted && !self.shared.trials.lock().is_empty();
         let court = has_trials.then(|| Court::open(self.shared.clone(), self.gate.clone()));
         let court = court.transpose().expect("a raw socket could be opened at the start");
-        let device = &self.device;
-        let changed = if wanted { device.add_address() } else { device.remove_address() };
+        let changed = if wanted { self.add_address() } else { self.device.remove_address() };
         if let Err(error) = &changed {
             tracing::error!(%error, wanted, "cannot change the floating address");
         }
@@ -154,11 +156,16 @@ impl Keeper {
         is_claimed
     }
 
+    fn add_address(&mut self) -> std::io::Result<()> {
+        self.shared.packets.hush_kernel();
+        self.device.add_address()
+    }
+
     /// Keeps the address from lapsing, and says when to do so again.
     fn renew(&mut self) -> Instant {
         if Instant::now() >= self.renew_at {
             self.renew_at = Instant::now() + RENEW_EVERY;
-            if let Err(error) = self.device.add_address() {
+            if let Err(error) = self.add_address() {
                 tracing::error!(%error, "cannot renew the floating address");
             }
         }

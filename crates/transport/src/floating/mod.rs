@@ -17,6 +17,7 @@ mod logged;
 mod packets;
 mod repair;
 mod routes;
+mod tracking;
 mod trials;
 
 use std::collections::BTreeMap;
@@ -115,6 +116,8 @@ struct Shared {
     resumed: AtomicU64,
     reset: AtomicU64,
 
+    /// One bit for each standby that would not take the address over.
+    standbys_elsewhere: AtomicUsize,
     is_leaving: AtomicBool,
     stage: RwLock<Stage>,
     settled: Mutex<BTreeMap<usize, Option<Stage>>>,
@@ -185,6 +188,7 @@ impl FloatingAddress {
             resumed: AtomicU64::new(0),
             reset: AtomicU64::new((were_open - heirlooms.len()) as u64),
             heirlooms: Mutex::new(heirlooms),
+            standbys_elsewhere: AtomicUsize::new(0),
             is_leaving: AtomicBool::new(false),
             stage: RwLock::default(),
             settled: Mutex::default(),
@@ -192,7 +196,7 @@ impl FloatingAddress {
         let (weak, for_arp) = (Arc::downgrade(&shared), gate.clone());
         std::thread::Builder::new()
             .name("arp".into())
-            .spawn(move || arp::answer(&weak, &for_arp))?;
+            .spawn(move || arp::keep_told(&weak, &for_arp))?;
         let keeper = Keeper::new(self.device, gate, shared.clone(), notices.clone());
         std::thread::Builder::new().name("floating".into()).spawn(move || keeper.run(&inbox))?;
         Ok(Floating(Arc::new(Owner { shared, notices })))
@@ -203,6 +207,25 @@ impl Floating {
     /// Whether the address is on this host now.
     pub fn is_claimed(&self) -> bool {
         self.0.shared.claimed.load(Ordering::Acquire)
+    }
+
+    /// The address itself.
+    pub fn address(&self) -> Ipv4Addr {
+        self.0.shared.packets.address()
+    }
+
+    /// Says whether a standby is set up with another address, or none. Such a successor can neither
+    /// resume nor reset our connections, so while there is one they are reset as this process ends.
+    pub fn note_standby(&self, index: usize, is_elsewhere: bool) {
+        let (bits, bit) = (&self.0.shared.standbys_elsewhere, 1 << index);
+        if (bits.load(Ordering::SeqCst) & bit != 0) != is_elsewhere {
+            bits.fetch_xor(bit, Ordering::SeqCst);
+            self.0.shared.wake_workers();
+        }
+    }
+
+    pub(crate) fn may_end_with_us(&self) -> bool {
+        self.0.shared.standbys_elsewhere.load(Ordering::SeqCst) != 0
     }
 
     /// What has become of the predecessor's connections so far.

@@ -11,8 +11,10 @@ use etherparse::{
     PacketBuilderStep, TcpHeader, TcpOptionElement,
 };
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
+use nix::net::if_::InterfaceFlags;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{LinkAddr, MsgFlags, bind, sendto, setsockopt, sockopt};
+use parking_lot::Mutex;
 use picket_log::Pass;
 use socket2::{Domain, Protocol, Socket, Type};
 
@@ -35,7 +37,8 @@ const WINDOW: u16 = 512;
 
 pub struct Packets {
     address: Ipv4Addr,
-    link: LinkAddr,
+    link: Mutex<LinkAddr>,
+    loopback: Option<LinkAddr>,
     ethernet: Socket,
     ip: Socket,
 }
@@ -50,7 +53,20 @@ impl Packets {
         // With this protocol, the socket receives nothing.
         let ip = Socket::new(Domain::IPV4, raw, Some(Protocol::from(libc::IPPROTO_RAW)))?;
         ip.set_send_buffer_size(SEND_BUFFER_BYTES)?;
-        Ok(Self { address, link, ethernet, ip })
+        let on_loopback =
+            getifaddrs()?.filter(|it| it.flags.contains(InterfaceFlags::IFF_LOOPBACK));
+        let loopback = on_loopback.filter_map(|it| it.address?.as_link_addr().copied()).next();
+        Ok(Self { address, link: link.into(), loopback, ethernet, ip })
+    }
+
+    /// Looks the interface up again, and says whether it has changed. A bond's failover gives it
+    /// another hardware address, and a VLAN or a bridge that is brought up again is a new device.
+    pub fn follow_link(&self) -> io::Result<bool> {
+        let link = link_towards(self.address)?;
+        // A new device can have the old one's number.
+        bind(self.ethernet.as_raw_fd(), &link)?;
+        let old = std::mem::replace(&mut *self.link.lock(), link);
+        Ok((old.ifindex(), old.addr()) != (link.ifindex(), link.addr()))
     }
 
     pub fn address(&self) -> Ipv4Addr {
@@ -71,7 +87,16 @@ impl Packets {
 
     /// Tells the local network that the address is at this host's interface (RFC 5227).
     pub fn announce(&self, _pass: Pass<'_>) -> io::Result<()> {
-        self.send_arp(EVERYONE, ArpOperation::REQUEST, ([0; 6], self.address.octets()))
+        let link = *self.link.lock();
+        self.send_arp(link, EVERYONE, ArpOperation::REQUEST, ([0; 6], self.address.octets()))
+    }
+
+    /// Has the [packet filter](picket_log::Filter), if there is one, drop the kernel's own ARP replies
+    /// for the address in the next seconds. Nothing leaves the host.
+    pub fn hush_kernel(&self) {
+        if let Some(loopback) = self.loopback {
+            _ = self.send_arp(loopback, [0; 6], ArpOperation::REPLY, ([0; 6], [0; 4]));
+        }
     }
 
     /// Waits up to `timeout` for one ARP packet, and returns it if it asks for the address.
@@ -90,23 +115,25 @@ impl Packets {
 
     pub fn reply(&self, _pass: Pass<'_>, request: &ArpEthIpv4Packet) -> io::Result<()> {
         let asker = (request.sender_mac, request.sender_ipv4);
-        self.send_arp(request.sender_mac, ArpOperation::REPLY, asker)
+        let link = *self.link.lock();
+        self.send_arp(link, request.sender_mac, ArpOperation::REPLY, asker)
     }
 
     fn send_arp(
         &self,
+        link: LinkAddr,
         to: [u8; 6],
         operation: ArpOperation,
         (target_mac, target_ipv4): ([u8; 6], [u8; 4]),
     ) -> io::Result<()> {
-        let sender_mac = self.link.addr().ok_or(io::ErrorKind::Unsupported)?;
+        let sender_mac = link.addr().ok_or(io::ErrorKind::Unsupported)?;
         let sender_ipv4 = self.address.octets();
         let packet =
             ArpEthIpv4Packet { operation, sender_mac, sender_ipv4, target_mac, target_ipv4 };
         let mut frame = Vec::new();
         let builder = PacketBuilder::ethernet2(sender_mac, to).arp(packet.into());
         builder.write(&mut frame).map_err(io::Error::other)?;
-        sendto(self.ethernet.as_raw_fd(), &frame, &self.link, MsgFlags::empty())?;
+        sendto(self.ethernet.as_raw_fd(), &frame, &link, MsgFlags::empty())?;
         Ok(())
     }
 

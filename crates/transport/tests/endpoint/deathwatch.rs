@@ -9,6 +9,8 @@ use std::time::Duration;
 use picket_testbed::isolated;
 use picket_transport::Deathwatch;
 
+use crate::hosts::{ADDRESS, ip};
+
 /// Its first thread ends. Another waits in the kernel, as for a disk, until the pipe is opened.
 const HELD_PROCESS: &str = "
 import ctypes, os, sys, threading, time
@@ -46,5 +48,18 @@ fn the_connections_of_a_process_that_cannot_end_are_reset_and_no_others() {
         assert_eq!((heard.unwrap_err().kind(), status), (ErrorKind::ConnectionReset, None));
         its_peer.set_nonblocking(true).unwrap();
         assert_eq!(its_peer.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    });
+}
+
+#[test]
+fn the_death_of_one_instance_leaves_another_its_address() {
+    isolated(|| {
+        ip("tuntap add picket0 mode tun");
+        ip(&format!("address add {ADDRESS} dev picket0"));
+        let mut process = Command::new("true").spawn().unwrap();
+        let watch = Deathwatch::start(process.id(), Some(ADDRESS), true).unwrap();
+        process.wait().unwrap();
+        watch.finish();
+        assert!(ip("address show picket0").contains(&ADDRESS.to_string()));
     });
 }

@@ -148,3 +148,116 @@ fn an_address_on_no_subnet_is_refused_at_start() {
         assert!(error.to_string().contains("198.51.100.1: no network interface"), "{error}");
     });
 }
+
+#[test]
+fn an_address_or_a_device_that_is_removed_comes_back() {
+    isolated(|| {
+        let (_, node) = first_host();
+        let (mut peer, conn) = node.connect();
+        for removal in ["address flush dev", "link delete", "link delete"] {
+            on_host(&node, move || {
+                let device = ip("-brief link show type tun");
+                ip(&format!("{removal} {}", device.split(' ').next().unwrap()));
+            });
+            wait_until("the address is back", || host_has(ADDRESS));
+            peer.send(&NOTE).unwrap();
+            node.expect_note(&peer, conn);
+        }
+    });
+}
+
+#[test]
+fn the_address_follows_an_interface_that_changes_before_or_after_the_claim() {
+    isolated(|| {
+        make_network();
+        let mut node = start_host(1, &MemoryLog::default());
+        let outside = nix::unistd::gettid();
+        for round in 0..2 {
+            on_host(&node, move || ip(&format!("link set eth0 address 02:00:00:00:01:0{round}")));
+            activate(&mut node);
+            on_host(&node, move || {
+                ip("link delete eth0");
+                make_interface(1, outside);
+            });
+            ip("neighbour flush dev lan");
+            plug_in(1);
+            wait_until("the address answers", || host_has(ADDRESS));
+        }
+    });
+}
+
+#[test]
+fn a_neighbour_that_missed_the_announcements_is_always_told_again() {
+    isolated(|| {
+        const ELSEWHERE: &str = "02:00:00:00:00:99";
+        let _active = first_host();
+        for _ in 0..7 {
+            ip(&format!("neighbour replace {ADDRESS} lladdr {ELSEWHERE} nud stale dev lan"));
+            let is_told = || !ip(&format!("neighbour show {ADDRESS}")).contains(ELSEWHERE);
+            wait_until("the address is announced", is_told);
+        }
+    });
+}
+
+#[test]
+fn sessions_return_to_a_host_whose_firewall_has_seen_them_before() {
+    isolated(|| {
+        // Gives the log that a successor finds.
+        let end = |mut node: Node, log: MemoryLog, peer: &mut Peer| {
+            for _ in 0..20 {
+                peer.send(&[0x81; 60_000]).unwrap();
+                let Event::Message { conn, .. } = node.next() else { panic!("nothing came") };
+                node.send_bulk(peer, conn, 1);
+                peer.receive().unwrap();
+            }
+            node.floating.as_ref().unwrap().leave();
+            wait_until("the session rests", || log.replay().resting().count() == 1);
+            node.keeper.park();
+            wait_until("the address is gone", || !host_has(ADDRESS));
+            log.so_far()
+        };
+        let begin = |mut node: Node| {
+            node.keeper.commit(Position(u64::MAX - 1));
+            activate(&mut node);
+            node
+        };
+        make_network();
+        let log = MemoryLog::default();
+        let first = begin(Start::of(1).on(&log));
+        on_host(&first, add_firewall);
+        let (host, (mut peer, _)) = (namespace(&first), first.connect_kept());
+        let log = end(first, log, &mut peer);
+
+        let second = begin(Start::of(2).on(&log));
+        assert!(matches!(second.next(), Event::Resumed { .. }));
+        second.keep(peer.id, &[]);
+        let log = end(second, log, &mut peer);
+
+        let third = begin(Start { epoch: 3, ..Start::of(1) }.again(&log, &host));
+        let Event::Resumed { conn, .. } = third.next() else { panic!("nothing was resumed") };
+        peer.send(&NOTE).unwrap();
+        third.expect_note(&peer, conn);
+        assert_eq!(on_host(&third, dropped_by_firewall), 0);
+    });
+}
+
+/// A frozen holder is past its deadline, and still has the address.
+#[test]
+fn a_host_answers_no_arp_request_past_its_holders_deadline() {
+    isolated(|| {
+        make_network();
+        let mut node = start_host(1, &MemoryLog::default());
+        on_host(&node, || {
+            std::fs::write("/proc/sys/net/ipv4/conf/all/arp_ignore", "0").unwrap();
+            picket_log::Filter::install().unwrap();
+        });
+        activate(&mut node);
+        node.keeper.open_until(Time::now());
+        // What had passed the gate has arrived by then.
+        std::thread::sleep(QUIET);
+        ip("neighbour flush dev lan");
+        assert!(!host_has(ADDRESS));
+        assert!(!ip(&format!("neighbour show {ADDRESS}")).contains("lladdr"));
+        activate(&mut node);
+    });
+}

@@ -1,12 +1,13 @@
 //! Hosts in network namespaces, and peers behind a stateful firewall.
 
+use std::fs::File;
 use std::net::{Ipv4Addr, TcpStream};
 use std::process::Command;
 use std::sync::Arc;
 
 use bitcoin::secp256k1::SecretKey;
 use lightning::types::features::InitFeatures;
-use nix::sched::{CloneFlags, unshare};
+use nix::sched::{CloneFlags, setns, unshare};
 use parking_lot::Mutex;
 use picket_log::{Epoch, Gate, Position, Time};
 use picket_transport::floating::{FloatingAddress, RouteLog, Routes, Succession};
@@ -66,6 +67,10 @@ pub fn make_network() {
     ip("link add lan address 02:00:00:00:00:fe type bridge");
     ip(&format!("address add {PEERS_ADDRESS}/24 dev lan"));
     ip("link set lan up");
+    add_firewall();
+}
+
+pub fn add_firewall() {
     run("nft", "add table ip firewall");
     run("nft", "add chain ip firewall input { type filter hook input priority 0 ; }");
     run("nft", "add rule ip firewall input ct state invalid counter drop");
@@ -114,16 +119,27 @@ impl Start {
 
     /// Starts a parked node whose threads are in a namespace of their own.
     pub fn on(self, log: &MemoryLog) -> Node {
-        let Self { number, epoch, resumes, is_in_doubt, follows_stall, features } = self;
-        let outside = nix::unistd::gettid();
-        let start = || {
+        let (number, outside) = (self.number, nix::unistd::gettid());
+        let node = self.after(log, || {
             unshare(CloneFlags::CLONE_NEWNET).unwrap();
-            ip(&format!("link add eth0 type veth peer name port{number} netns {outside}"));
-            ip(&format!("address add 192.0.2.{number}/24 dev eth0"));
-            ip("link set eth0 up");
+            make_interface(number, outside);
             ip("link set lo up");
             // The kernel then answers no ARP request for the floating address.
             std::fs::write("/proc/sys/net/ipv4/conf/all/arp_ignore", "1").unwrap();
+        });
+        plug_in(number);
+        node
+    }
+
+    /// The same in the [`namespace`] of an earlier instance.
+    pub fn again(self, log: &MemoryLog, host: &File) -> Node {
+        self.after(log, || setns(host, CloneFlags::CLONE_NEWNET).unwrap())
+    }
+
+    fn after(self, log: &MemoryLog, enter_host: impl FnOnce() + Send) -> Node {
+        let Self { epoch, resumes, is_in_doubt, follows_stall, features, .. } = self;
+        let start = || {
+            enter_host();
             let (gate, mut keeper) = Gate::detached();
             keeper.park();
             let succession = Succession {
@@ -142,11 +158,31 @@ impl Start {
             };
             Node::open(options, 2, keeper, Some(floating))
         };
-        let node = std::thread::scope(|scope| scope.spawn(start).join().unwrap());
-        ip(&format!("link set port{number} master lan up"));
-        wait_until("the host is reachable", || host_has(Ipv4Addr::new(192, 0, 2, number)));
-        node
+        std::thread::scope(|scope| scope.spawn(start).join().unwrap())
     }
+}
+
+/// Its other end is in the namespace of the thread `outside`.
+pub fn make_interface(number: u8, outside: nix::unistd::Pid) {
+    ip(&format!("link add eth0 type veth peer name port{number} netns {outside}"));
+    ip(&format!("address add 192.0.2.{number}/24 dev eth0"));
+    ip("link set eth0 up");
+}
+
+pub fn plug_in(number: u8) {
+    ip(&format!("link set port{number} master lan up"));
+    wait_until("the host is reachable", || host_has(Ipv4Addr::new(192, 0, 2, number)));
+}
+
+/// Runs `task` in the node's namespace.
+pub fn on_host<T: Send + 'static>(node: &Node, task: impl FnOnce() -> T + Send + 'static) -> T {
+    let (give, take) = crossbeam_channel::bounded(1);
+    node.on(&node.id, move |_| drop(give.send(task())));
+    take.recv().unwrap()
+}
+
+pub fn namespace(node: &Node) -> File {
+    on_host(node, || File::open("/proc/thread-self/ns/net").unwrap())
 }
 
 /// A host refuses a connection to a closed port of its own addresses, and ignores any other.

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use picket_transport::noise::KeyPair;
 use picket_transport::{Event, Limits};
 use socket2::{Domain, Socket, Type};
@@ -122,4 +123,30 @@ fn an_unfinished_handshake_times_out() {
     let mut caller = TcpStream::connect(node.address).unwrap();
     _ = caller.write_all(&[0; 49]);
     expect_end(&caller);
+}
+
+#[test]
+fn kept_peers_leave_the_node_its_reserve_of_open_files() {
+    picket_testbed::isolated(|| {
+        const RESERVED: u64 = 512;
+        const ROOM: u64 = 32;
+        let (usual, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+        setrlimit(Resource::RLIMIT_NOFILE, RESERVED + ROOM, most).unwrap();
+        let node = Node::start();
+        setrlimit(Resource::RLIMIT_NOFILE, usual, most).unwrap();
+        let mut peers: Vec<_> = (0..ROOM).map(|_| node.connect_kept()).collect();
+
+        let (key, (listener, address)) = (KeyPair::random(), listener());
+        listener.set_nonblocking(true).unwrap();
+        node.keep(key.public(), &[address]);
+        let mut caller = TcpStream::connect(node.address).unwrap();
+        let (_, act_one) = picket_transport::noise::Initiator::start(&node.id, KeyPair::random());
+        caller.write_all(&act_one).unwrap();
+        expect_silence(&caller);
+        assert!(listener.accept().is_err());
+
+        peers.truncate(peers.len() - 2);
+        read_act::<50>(&mut caller);
+        wait_until("the peer is dialled", || listener.accept().is_ok());
+    });
 }

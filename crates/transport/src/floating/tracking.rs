@@ -1,0 +1,47 @@
+//! What this host's own firewall remembers of the address.
+//!
+//! No reset passes when an instance ends, so the kernel tracks its connections for five days more.
+//! When they come back to this host, their sequence numbers have moved on, and a stateful firewall
+//! drops them as invalid. A connection that it does not know it picks up in mid-stream.
+
+use std::net::Ipv4Addr;
+use std::{fs, io};
+
+use crate::netlink::{Netlink, attribute, attributes};
+
+// From <linux/netfilter/nfnetlink_conntrack.h>.
+const GET: u16 = 1 << 8 | 1;
+const DELETE: u16 = 1 << 8 | 2;
+const ORIGINAL_TUPLE: u16 = 1;
+const ZONE: u16 = 18;
+const TUPLE_ADDRESSES: u16 = 1;
+/// A `struct nfgenmsg`.
+const HEAD: [u8; 4] = [libc::AF_INET as u8, 0, 0, 0];
+
+/// Deletes the tracked connections from and to `address`. Call it before any new one is made.
+pub(super) fn forget(address: Ipv4Addr) -> io::Result<()> {
+    let tracked = fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count");
+    if !tracked.is_ok_and(|count| count.trim() != "0") {
+        return Ok(());
+    }
+    let kernel = Netlink::open(libc::NETLINK_NETFILTER)?;
+    for entry in kernel.ask(GET, libc::NLM_F_DUMP, &HEAD)? {
+        let Some(request) = request_to_delete(&entry[HEAD.len()..], address) else { continue };
+        match kernel.ask(DELETE, libc::NLM_F_ACK, &request) {
+            // It has just expired.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            outcome => drop(outcome?),
+        }
+    }
+    Ok(())
+}
+
+/// `None` for another address's entry.
+fn request_to_delete(entry: &[u8], address: Ipv4Addr) -> Option<Vec<u8>> {
+    let find = |within, wanted| attributes(within).find(|(kind, _)| *kind == wanted).map(|it| it.1);
+    let tuple = find(entry, ORIGINAL_TUPLE)?;
+    attributes(find(tuple, TUPLE_ADDRESSES)?).find(|(_, end)| *end == address.octets())?;
+    let tuple = attribute(ORIGINAL_TUPLE | libc::NLA_F_NESTED as u16, tuple);
+    let zone = find(entry, ZONE).map(|zone| attribute(ZONE, zone));
+    Some([HEAD.to_vec(), tuple, zone.unwrap_or_default()].concat())
+}
