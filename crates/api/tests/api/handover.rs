@@ -27,8 +27,13 @@ fn withdrawal(cluster: &Cluster, host: u8) -> String {
     format!("wallet send {address} 5000 --host {host}")
 }
 
-/// Runs `line`, whose first call takes host 1 so long, across a handover after which host 1 exits.
-fn across_a_handover(cluster: &Cluster, line: &str, takes: Duration) -> Result<String, String> {
+/// Runs `line` across a handover after which host 1 exits. Its first call is in progress when host 1
+/// closes its port, and `goes_on` for so long. Also returns how long that call was held up in all.
+fn across_a_handover(
+    cluster: &Cluster,
+    line: &str,
+    goes_on: Duration,
+) -> (Result<String, String>, Duration) {
     let mut operator = OperatorClient::new(cluster.connect(2, cluster.admin_token()));
     cluster.world.lock().stuck = Some(OLD);
     scope(|scope| {
@@ -37,12 +42,13 @@ fn across_a_handover(cluster: &Cluster, line: &str, takes: Duration) -> Result<S
         let started = Instant::now();
         let request = HandoverRequest { epoch: 1, to: Some("host-3".into()) };
         cluster.wait(operator.handover(request)).unwrap();
-        // The call must still be in progress when the port closes.
         while TcpStream::connect(cluster.configs[0].listen(Service::Api)).is_ok() {
             assert!(started.elapsed() < Duration::from_secs(10), "the port stays open");
             sleep(Duration::from_millis(1));
         }
-        wait_until(cluster, |world| world.takeovers.len() > 1 || started.elapsed() >= takes);
+        let closed = Instant::now();
+        wait_until(cluster, |world| world.takeovers.len() > 1 || closed.elapsed() >= goes_on);
+        let held = started.elapsed();
         if cluster.world.lock().takeovers.len() == 1 {
             cluster.world.lock().stuck = None;
             wait_until(cluster, |world| world.takeovers.len() > 1);
@@ -50,16 +56,31 @@ fn across_a_handover(cluster: &Cluster, line: &str, takes: Duration) -> Result<S
         scope.spawn(|| cluster.stop_api(0));
         let outcome = calling.join().unwrap();
         cluster.world.lock().stuck = None;
-        outcome
+        (outcome, held)
     })
+}
+
+/// A handover waits for a call until it is 500 ms old. So this is set up anew, whatever the outcome,
+/// if a busy machine has held the call up for half of that.
+fn finish_across_a_handover(set_up: impl Fn() -> (Cluster, String)) -> Cluster {
+    let attempt = |_| {
+        let (cluster, line) = set_up();
+        let (outcome, held) = across_a_handover(&cluster, &line, Duration::from_millis(100));
+        (held < Duration::from_millis(250)).then_some((cluster, outcome))
+    };
+    let (cluster, outcome) = (0..100).find_map(attempt).expect("every handover was slow");
+    outcome.unwrap();
+    cluster
 }
 
 #[test]
 fn a_withdrawal_in_progress_is_finished_first_whichever_host_was_asked() {
     for host in [1, 2] {
-        let cluster = Cluster::start(&[]);
-        let send = withdrawal(&cluster, host);
-        across_a_handover(&cluster, &send, Duration::from_millis(200)).unwrap();
+        let cluster = finish_across_a_handover(|| {
+            let cluster = Cluster::start(&[]);
+            let send = withdrawal(&cluster, host);
+            (cluster, send)
+        });
         assert_eq!(cluster.world.lock().count("withdraw"), 1);
     }
 }
@@ -69,7 +90,7 @@ fn a_withdrawal_that_hangs_neither_stops_the_handover_nor_is_made_again() {
     for host in [1, 2] {
         let cluster = Cluster::start(&[]);
         let send = withdrawal(&cluster, host);
-        let error = across_a_handover(&cluster, &send, Duration::MAX).unwrap_err();
+        let error = across_a_handover(&cluster, &send, Duration::MAX).0.unwrap_err();
         assert!(error.contains("may have taken effect"), "{error}");
         assert_eq!(cluster.world.lock().count("withdraw"), 1);
     }
@@ -77,9 +98,11 @@ fn a_withdrawal_that_hangs_neither_stops_the_handover_nor_is_made_again() {
 
 #[test]
 fn a_command_of_several_calls_goes_on_at_another_host() {
-    let mut cluster = Cluster::start(&[Stage::Active]);
-    cluster.operator_host = 0;
-    across_a_handover(&cluster, "wallet", Duration::from_millis(200)).unwrap();
+    let cluster = finish_across_a_handover(|| {
+        let mut cluster = Cluster::start(&[Stage::Active]);
+        cluster.operator_host = 0;
+        (cluster, "wallet".into())
+    });
     let mut calls = cluster.world.lock().calls.clone();
     calls.retain(|(name, _)| *name != "activity");
     assert_eq!(calls[..2], [("wallet", OLD), ("snapshot", HostId::ALL[2])]);

@@ -123,17 +123,17 @@ fn a_node_that_has_never_answered_is_not_said_to_have_no_alerts() {
 
 #[test]
 fn status_on_a_cut_off_host_finds_the_active_behind_other_callers() {
-    let cluster = Cluster::start(&[]);
-    cluster.cut_off(1);
-    // A store member that never answers makes each survey take as long as one may.
-    let _silent =
-        std::net::TcpListener::bind(cluster.configs[0].listen(Service::StoreMesh)).unwrap();
     let finds_active = |_| {
+        let cluster = Cluster::start(&[]);
+        cluster.cut_off(1);
+        // A store member that never answers makes each survey take as long as one may.
+        let silent =
+            std::net::TcpListener::bind(cluster.configs[0].listen(Service::StoreMesh)).unwrap();
         std::thread::scope(|scope| {
             for line in ["status --host 1", "status --host 3"] {
                 scope.spawn(|| cluster.picket(line));
             }
-            std::thread::sleep(Duration::from_millis(100));
+            let _surveys = [silent.accept().unwrap(), silent.accept().unwrap()];
             cluster.picket("status").is_ok()
         })
     };

@@ -59,8 +59,10 @@ async fn a_disk_that_is_too_small_for_the_store_is_named_and_the_others_go_on() 
 #[tokio::test]
 async fn a_lack_of_inodes_is_named() {
     let mut cluster = Cluster::new();
+    // The one that is left lets the member get as far as the files of its log.
     let script = r#"mount -t tmpfs -o size=400m,nr_inodes=64 none "$1" && "$0" store init &&
-        mkdir -p "$1/store/raft/log" && ! seq -f "$1/%g" 64 | xargs touch && exec "$0" store"#;
+        mkdir -p "$1/store/raft/log" && ! seq -f "$1/%g" 64 | xargs touch && rm "$1/1" &&
+        exec "$0" store"#;
     let data = cluster.config(ALL[0]).data_dir.clone();
     fs::create_dir_all(&data).unwrap();
     let mut command = Command::new("unshare");

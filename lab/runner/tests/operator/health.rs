@@ -98,9 +98,10 @@ fn a_hung_worker_makes_way_for_a_standby() {
         let scenario = Scenario::with_peers(2);
         let before = scenario.testbed.epoch();
         with_hung_thread(&scenario, before.host, "worker", || {
-            wait_for_reason(&scenario, before.host, "a worker has been stuck");
             wait_for_successor(&scenario, before.epoch);
         });
+        let has_told = || scenario.testbed.log(before.host, Service::Node).contains("is unhealthy");
+        scenario.eventually("it to have said so first", || has_told().then_some(()));
         scenario.pay(0, 1, 10_000);
         scenario.assert_safe();
     });
