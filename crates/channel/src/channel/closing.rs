@@ -17,14 +17,16 @@ use crate::{Effects, Env, Event, Feerate, Msat, Side, Violation, curve};
 /// The witness of a spend of the funding output, with signatures of the largest size.
 const WITNESS_WEIGHT: u64 = 224;
 
-/// The last message of the peer's that our first `closing_signed` waits for. It changes no balance,
-/// and some peers never send it.
+/// What our first `closing_signed` waits for from the peer, which may never send it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Awaited {
     /// The revocation that ends our last HTLCs. LND does not repeat it once it is closing.
     Revocation,
     /// The signature for our new fee rate. Core Lightning signs nothing after its `shutdown`.
     Signature,
+    /// Updates that were lost with the last connection, if there are any. LDK repeats them after its
+    /// `shutdown`, and force-closes on a proposal that crosses them.
+    Repetition,
 }
 
 /// Whether BOLT 2 lets a `shutdown` name this script.
@@ -45,9 +47,12 @@ impl Channel {
         }
     }
 
-    /// BOLT 2 allows no `shutdown` while an update of ours is unsigned.
+    /// BOLT 2 allows no `shutdown` while an update of ours is unsigned. It also waits until the peer
+    /// has taken our HTLCs: in LND it can overtake one, which is then refused for good.
     pub(super) fn send_shutdown(&mut self, effects: &mut Effects) {
-        self.session.owes_shutdown = !self.session.revealed.is_empty();
+        let is_adding = self.outgoing.iter().any(|htlc| htlc.stage == OutgoingStage::Signed);
+        self.session.owes_shutdown =
+            !self.session.revealed.is_empty() || is_adding && self.shutdown.is_some();
         if self.session.owes_shutdown {
             return;
         }
@@ -121,12 +126,18 @@ impl Channel {
         let is_agreed = self.local.feerate == self.remote.feerate;
         match self.remote.signed_feerate {
             _ if !self.owes_proposal() => None,
-            None => (!is_agreed).then_some(Awaited::Signature),
+            None if is_agreed => self.session.may_repeat.then_some(Awaited::Repetition),
+            None => Some(Awaited::Signature),
             // LDK force-closes on a proposal that overtakes a fee update.
             Some(signed) => {
                 (is_agreed && signed == self.local.feerate).then_some(Awaited::Revocation)
             }
         }
+    }
+
+    /// Makes a close [await](Awaited::Repetition) what the peer may repeat on this connection.
+    pub fn expect_repetition(&mut self) {
+        self.session.may_repeat = true;
     }
 
     /// Proposes the close without what it [awaits](Self::close_awaits), once that is overdue.

@@ -102,10 +102,12 @@ struct Session {
     offers: Vec<NewHtlc>,
     /// The HTLCs whose preimages have gone ahead of our next signature.
     revealed: BTreeSet<HtlcId>,
-    /// Whether our `shutdown` waits for that signature.
+    /// Whether our `shutdown` waits for that signature, or for the peer to take our HTLCs.
     owes_shutdown: bool,
     /// Whether the peer has sent `shutdown` on this connection.
     peer_shutdown: bool,
+    /// Whether the peer may still repeat a signature that was lost with the last connection.
+    may_repeat: bool,
     /// The fee in our last `closing_signed`.
     closing_fee: Option<Amount>,
     /// Our per-commitment point that the peer was last sent, which its next signature uses.

@@ -233,7 +233,7 @@ impl Channel {
         }
 
         let adds = mem::take(&mut self.session.adds);
-        self.session.feerate = None;
+        (self.session.feerate, self.session.may_repeat) = (None, false);
         let event = Event::Accepted {
             number: contents.number,
             feerate: contents.feerate,

@@ -16,6 +16,8 @@ impl Channel {
             owes_shutdown,
             peer_shutdown,
             closing_fee,
+            // It only delays a close, and a channel that is closing is not at rest.
+            may_repeat: _,
             // These only save work.
             next_point: _,
             peer_point: _,

@@ -85,6 +85,7 @@ impl Shard {
         });
         match handled {
             Some(Ok(())) if is_reestablish => {
+                self.decide(key, |channel, _, _| channel.expect_repetition());
                 self.peer_agreed(key);
                 self.channel_reestablished(key);
             }

@@ -136,7 +136,7 @@ impl Shard {
             let ticks = known.map_or(1, |(_, ticks)| ticks + 1);
             self.peers.stalls.closing.insert(key, (awaited, ticks));
             let patience = match awaited {
-                Awaited::Revocation => 3,
+                Awaited::Revocation | Awaited::Repetition => 3,
                 // Many round trips, as LDK force-closes if its signature is still on its way.
                 Awaited::Signature => 10,
             };

@@ -9,6 +9,7 @@ use crate::fixture::*;
 use crate::take_over_and_reconnect;
 
 const CHANNEL_READY: u16 = 36;
+const SHUTDOWN: u16 = 38;
 const CLOSING_SIGNED: u16 = 39;
 const COMMITMENT_SIGNED: u16 = 132;
 const REVOKE_AND_ACK: u16 = 133;
@@ -113,6 +114,41 @@ fn a_close_is_not_agreed_while_the_peer_has_yet_to_sign_for_what_it_owes() {
     node.send_raw(PAYER, proposal);
     node.settle();
     assert!(!node.channel(PAYER).is_closed() && !node.is_connected(PAYER));
+}
+
+/// LDK repeats its `shutdown` ahead of the updates that were lost, and force-closes on a proposal
+/// that crosses them.
+#[test]
+fn a_close_is_not_proposed_ahead_of_updates_that_the_peer_may_repeat() {
+    let mut node = funded_by_node();
+    node.hang_up(RECEIVER);
+    node.as_peer(RECEIVER, Channel::shutdown);
+    node.connect(RECEIVER);
+    node.settle();
+    node.wait(2);
+    assert!(node.heard(RECEIVER, CLOSING_SIGNED).is_empty());
+    node.wait(1);
+    assert!(is_agreed(node.channel(RECEIVER)));
+}
+
+/// In LND a `shutdown` can overtake an HTLC, which it then refuses for good.
+#[test]
+fn a_shutdown_waits_until_the_peer_has_taken_our_htlcs() {
+    let mut node = Fixture::new();
+    node.pay(Payment::new(2));
+    while !node.channel(RECEIVER).awaits_revocation() {
+        assert!(node.step());
+    }
+    let key = node.key(RECEIVER);
+    node.turn(RECEIVER, |shard| shard.close(key));
+    assert!(!node.coming_to(RECEIVER).contains(&SHUTDOWN));
+    take_over_and_reconnect(&mut node);
+    while !node.coming_to(RECEIVER).contains(&COMMITMENT_SIGNED) {
+        assert!(node.step());
+    }
+    assert!(!node.coming_to(RECEIVER).contains(&SHUTDOWN));
+    node.settle();
+    assert!(is_agreed(node.channel(RECEIVER)) && node.ledger().len() == 1);
 }
 
 /// LND reestablishes such a channel only after our `channel_ready`.
