@@ -12,7 +12,8 @@ thread had real-time priority, and the run had 11 takeovers for a limit of 10. W
 published view, the gate's lists, the lock inside its wake-up, the pool of the HTTP client that it shared, and at parking for each sender's pass. Which of
 these killed that one run of `rolling_trouble` is not known.
 
-A stalled virtual core was the other suspect. But a real-time thread that woke every 5 ms was never 20 ms late in 50 minutes, at load averages of 30 to 240.
+A stall of the machine itself can do the same, and no lock cures that. A real-time thread that shared nothing and woke every 5 ms was over 20 ms late twice in
+64 minutes, at load averages of 30 to 240: by about 0.29 s and 0.12 s. The first is longer than the default lease. Their cause is not known.
 
 **Fix.** Those locks and the passes are futexes with priority inheritance (`crates/log/src/priority.rs`), so their holder runs as soon as the lease waits for it.
 The wake-up is an `eventfd`, and the thread has an HTTP client to itself. An earlier attempt only made workers take the queue's lock less often, and did not suffice.
