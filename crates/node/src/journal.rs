@@ -85,7 +85,17 @@ impl Journal {
 
     /// The same for an answer that came with a record of its own, which is then the later write.
     pub async fn confirm_change<T>(&self, answer: T) -> T {
-        let position = self.log.tail();
+        self.confirm_at(self.log.tail(), answer).await
+    }
+
+    /// The same for a change that protects funds, and so may use the room that a full store keeps
+    /// back. It does not wait for what is appended afterwards, which may not.
+    pub async fn confirm_vital(&self) {
+        self.log.append(&[]);
+        self.confirm_at(self.log.insist(), ()).await;
+    }
+
+    async fn confirm_at<T>(&self, position: Position, answer: T) -> T {
         self.log.hurry();
         let (gate, woken) = (self.log.gate(), Arc::new(Notify::new()));
         let wake = woken.clone();

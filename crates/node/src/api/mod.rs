@@ -66,12 +66,8 @@ impl Ties {
         Ok(self.0.runtime.block_on(workers.ask(owner, job)))
     }
 
-    /// Waits for a change that protects funds, and so may use the room that a full store keeps back.
     fn insist(&self) -> Result<(), Failure> {
-        let journal = &self.active().journal;
-        journal.log.append(&[]);
-        journal.log.insist();
-        self.in_time(journal.confirm_change(()))
+        self.in_time(self.active().journal.confirm_vital())
     }
 
     fn ledger<T>(
