@@ -12,7 +12,8 @@ Rank 2. Partly fixed.
 
 **Test.** `a_slow_disk_keeps_dead_log_only_while_it_has_ample_room`, whose first case is the old behaviour. The script is still wrong, at a load average of 136. Dead files
 are now freed, but two periods of live log (156 MB) and an image that a backlog had swollen to 59 MB filled its 220 MB. The first fix
-took the lab's file system, which counts no space, for an ample one.
+took the lab's file system, which counts no space, for an ample one. A later run, also on a busy machine, was right. Nothing had been done about the live log,
+so a volume of that size can still fill.
 
 **Cost.** On such a disk, appends wait for three syncs after each snapshot. The log still takes about 130 MB. A volume that is
 already full needs 16 MB freed.
