@@ -73,13 +73,13 @@ impl Api {
         let grpc = Port {
             tls: Some(server_tls(&tls)?),
             router: Router::new().fallback(dispatch).with_state(dispatcher.clone()),
-            welcomes: Arc::new(move |headers| dispatcher.tokens.access(headers).is_some()),
+            welcomes: Arc::new(move |headers| dispatcher.tokens.access(headers).map(|it| it as u8)),
             door: instance.door.clone(),
         };
         let health = Port {
             tls: None,
             router: watch::routes(instance.clone()),
-            welcomes: Arc::new(|_| true),
+            welcomes: Arc::new(|_| Some(0)),
             door: Door::default(),
         };
         for (service, port) in [(Service::Api, grpc), (Service::Health, health)] {

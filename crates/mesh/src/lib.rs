@@ -34,7 +34,7 @@ pub fn serve(
         tls: Some(tls.mutual_server.clone()),
         router: router.layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES)),
         // Only a host gets through the handshake.
-        welcomes: Arc::new(|_| true),
+        welcomes: Arc::new(|_| Some(0)),
         door: Door::default(),
     };
     let accepting = listener::serve(address, port)?;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, Request};
 use axum::{BoxError, Router};
+use http_body_util::BodyExt;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
@@ -26,6 +27,8 @@ use tower::ServiceExt;
 const MAX_CONNECTIONS: usize = 256;
 /// How long a new connection is safe from making room, so that a burst of callers takes turns.
 const GRACE: Duration = Duration::from_millis(100);
+/// With no call for this long, a connection makes room before any other, whatever its rank.
+const IDLE_AFTER: Duration = Duration::from_secs(10);
 /// For a TLS handshake, or a request's headers without TLS.
 const SPEAK_WITHIN: Duration = Duration::from_secs(10);
 /// A caller's machine is probed this often, and given up after this long without an answer.
@@ -37,6 +40,9 @@ const LAST_REQUEST_WITHIN: Duration = Duration::from_millis(25);
 /// and a connection's latest request is waited for until it is this old.
 const FINISH_WITHIN: Duration = Duration::from_millis(500);
 
+/// The rank of a request with these headers, if it is welcome. The lowest make room first.
+pub type Welcomes = dyn Fn(&HeaderMap) -> Option<u8> + Send + Sync;
+
 /// What a port serves.
 #[derive(Clone)]
 pub struct Port {
@@ -44,8 +50,8 @@ pub struct Port {
     pub tls: Option<Arc<ServerConfig>>,
     /// Answers every request, welcome or not.
     pub router: Router,
-    /// Whether a request with these headers is welcome. Until it sends one, a caller is a stranger.
-    pub welcomes: Arc<dyn Fn(&HeaderMap) -> bool + Send + Sync>,
+    /// Until it sends a request that is welcome, a caller is a stranger.
+    pub welcomes: Arc<Welcomes>,
     /// For whoever may close the port.
     pub door: Door,
 }
@@ -63,8 +69,14 @@ impl Door {
     }
 }
 
-/// When a connection last made a welcome request.
-type Welcomed = Arc<Mutex<Option<Instant>>>;
+/// What a connection's welcome requests have been. Each call in progress holds a reference.
+struct Calls {
+    latest: Instant,
+    highest_rank: u8,
+    in_progress: Arc<()>,
+}
+
+type Welcomed = Arc<Mutex<Option<Calls>>>;
 
 struct Connection {
     accepted: Instant,
@@ -140,7 +152,7 @@ async fn closing(door: &mut watch::Receiver<bool>) {
 async fn out_of_time(mut door: watch::Receiver<bool>, accepted: Instant, last_welcomed: Welcomed) {
     closing(&mut door).await;
     sleep(LAST_REQUEST_WITHIN).await;
-    let latest = last_welcomed.lock().unwrap_or(accepted);
+    let latest = last_welcomed.lock().as_ref().map_or(accepted, |calls| calls.latest);
     sleep_until(latest + FINISH_WITHIN).await;
 }
 
@@ -159,11 +171,16 @@ async fn make_room(connections: &mut Vec<Connection>) {
     }
 }
 
-/// The oldest stranger, while strangers hold half the places, and otherwise the welcome caller that
-/// has been idle longest. So neither kind can crowd out the other.
+/// The oldest stranger, while strangers hold half the places, and otherwise a welcome caller. So
+/// neither kind can crowd out the other, and streams cannot crowd out a caller of higher rank.
 fn least_needed(oldest_first: &[Connection]) -> usize {
-    let callers = oldest_first.iter().map(|connection| *connection.last_welcomed.lock()).zip(0..);
-    let (strangers, welcome): (Vec<_>, Vec<_>) = callers.partition(|(last, _)| last.is_none());
+    let need = |calls: &Calls| {
+        let is_busy = Arc::strong_count(&calls.in_progress) > 1;
+        let rank = (is_busy || calls.latest.elapsed() < IDLE_AFTER).then_some(calls.highest_rank);
+        (rank, is_busy, calls.latest)
+    };
+    let callers = oldest_first.iter().map(|it| it.last_welcomed.lock().as_ref().map(need)).zip(0..);
+    let (strangers, welcome): (Vec<_>, Vec<_>) = callers.partition(|(need, _)| need.is_none());
     let larger = if strangers.len() >= welcome.len() { strangers } else { welcome };
     larger.into_iter().min().expect("a full listener has connections").1
 }
@@ -174,11 +191,20 @@ async fn converse(
     last_welcomed: Welcomed,
 ) -> Result<(), BoxError> {
     stream.set_nodelay(true)?;
-    let service = TowerToHyperService::new(router.map_request(move |request: Request<_>| {
-        if welcomes(request.headers()) {
-            *last_welcomed.lock() = Some(Instant::now());
-        }
-        request
+    let service = TowerToHyperService::new(tower::service_fn(move |request: Request<_>| {
+        let call = welcomes(request.headers()).map(|rank| {
+            let (latest, mut calls) = (Instant::now(), last_welcomed.lock());
+            let calls = calls.get_or_insert(Calls {
+                latest,
+                highest_rank: rank,
+                in_progress: Arc::default(),
+            });
+            (calls.latest, calls.highest_rank) = (latest, rank.max(calls.highest_rank));
+            calls.in_progress.clone()
+        });
+        let answer = router.clone().oneshot(request);
+        // The call lasts as long as the body of its answer.
+        async move { answer.await.map(|it| it.map(|body| body.map_err(move |error| (error, &call).0))) }
     }));
     let mut http = auto::Builder::new(TokioExecutor::new());
     let Some(tls) = tls else {

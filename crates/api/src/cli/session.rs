@@ -91,7 +91,12 @@ impl Session {
     ) -> Result<T> {
         let mut resends = 0..MAX_RESENDS;
         loop {
-            let answer = self.operator.get_epoch(Empty {}).await?;
+            let answer = match self.operator.get_epoch(Empty {}).await {
+                Err(status) if is_cut_off(&status) => {
+                    bail!("nothing was spent: {}", status.message())
+                }
+                answer => answer?,
+            };
             let mut stamped = Request::new(request.clone());
             if let Some(stamp) = answer.metadata().get(CALLERS_STAMP) {
                 stamped.metadata_mut().insert(CALLERS_STAMP, stamp.clone());

@@ -110,3 +110,18 @@ fn readers_of_the_health_port_share_their_questions_to_the_store() {
     let questions = std::sync::Arc::strong_count(&asked) as u128 - 2;
     assert!((1..=2 + began.elapsed().as_millis() / 20).contains(&questions), "{questions}");
 }
+
+#[test]
+fn idle_callers_do_not_evict_the_channel_acceptor() {
+    let cluster = Cluster::start(&[]);
+    let mut tool = cluster.lnd(0);
+    let _questions = cluster.wait(tool.channel_acceptor(futures_util::stream::pending())).unwrap();
+    let call_once = |_| {
+        let mut lnd = cluster.lnd(0);
+        cluster.wait(lnd.get_info(GetInfoRequest {})).unwrap();
+        lnd
+    };
+    let _crowd: Vec<_> = (0..CROWD).map(call_once).collect();
+    let rival = cluster.wait(cluster.lnd(0).channel_acceptor(futures_util::stream::pending()));
+    assert_eq!(rival.unwrap_err().code(), Code::AlreadyExists);
+}
