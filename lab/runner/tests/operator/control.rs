@@ -3,10 +3,11 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use picket_lab::{Scenario, Setup};
-use picket_peers::{Event, Outcome, PeerIndex, PeerSpec};
+use picket_peers::{Event, Outcome, PeerIndex, PeerSpec, Wait};
 use picket_testbed::{Action, Fault, Target, isolated};
 
 use crate::shared::wait_for_checkpoint;
@@ -80,7 +81,9 @@ fn the_fees_token_sets_fees_and_nothing_else() {
 fn a_stranger_is_connected_and_disconnected_and_a_channel_peer_comes_back() {
     isolated(|| {
         let mut setup = Setup::with_peers(2);
-        setup.peers.push(PeerSpec::default());
+        // One that called again would be missing from the list for only a moment.
+        let redial: Wait = Arc::new(|_| Duration::from_secs(3_600));
+        setup.peers.push(PeerSpec { redial, ..PeerSpec::default() });
         let scenario = Scenario::start(setup);
         let (stranger, address) = scenario.swarm.identity(PeerIndex(2));
         let is_listed =
