@@ -104,8 +104,16 @@ impl Prepared {
 impl Shared {
     /// Workers that ask at the same moment may each take the last one.
     pub fn has_spare_socket(&self) -> bool {
+        self.sockets_in_use() < self.sockets
+    }
+
+    pub fn is_short_of_sockets(&self) -> bool {
+        self.sockets_in_use() >= self.sockets - self.sockets / 16
+    }
+
+    fn sockets_in_use(&self) -> usize {
         let of = |worker: &Worker| worker.sockets.load(Ordering::Relaxed) + worker.arrivals.len();
-        self.workers.iter().map(of).sum::<usize>() < self.sockets
+        self.workers.iter().map(of).sum()
     }
 
     pub fn ephemeral_key(&self) -> KeyPair {

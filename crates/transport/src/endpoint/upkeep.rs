@@ -21,11 +21,17 @@ pub(super) struct Sweep {
     pub due: Instant,
     remaining: Vec<ConnId>,
     ticks_left: u32,
+    is_short_of_sockets: bool,
 }
 
 impl Sweep {
     pub fn new() -> Self {
-        Self { due: Instant::now(), remaining: Vec::new(), ticks_left: 0 }
+        Self {
+            due: Instant::now(),
+            remaining: Vec::new(),
+            ticks_left: 0,
+            is_short_of_sockets: false,
+        }
     }
 }
 
@@ -108,6 +114,7 @@ impl Endpoint {
         }
         self.sweep.remaining = self.connections.keys().collect();
         self.sweep.ticks_left = TICKS_PER_SWEEP;
+        self.sweep.is_short_of_sockets = self.shared.is_short_of_sockets();
     }
 
     fn check_vitals(&mut self, conn: ConnId, elapsed: Duration) -> Result<(), Ended> {
@@ -127,6 +134,10 @@ impl Endpoint {
         }
         if connection.input != Input::Queued {
             vitals.silent_for += elapsed;
+        }
+        // Dead connections must not keep callers waiting, so a peer is asked sooner, with less time.
+        if vitals.silent_for > limits.silence / 3 && self.sweep.is_short_of_sockets {
+            vitals.silent_for = vitals.silent_for.max(2 * limits.silence - limits.silence / 6);
         }
         if vitals.silent_for > 2 * limits.silence {
             return Err(Ended::Silent);

@@ -125,17 +125,33 @@ fn an_unfinished_handshake_times_out() {
     expect_end(&caller);
 }
 
+/// A node whose open files, beyond its reserve, are all taken by kept peers.
+fn full_node(limits: Limits) -> (Node, Vec<Peer>) {
+    const RESERVED: u64 = 512;
+    const ROOM: u64 = 32;
+    let (usual, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, RESERVED + ROOM, most).unwrap();
+    let node = Node::with(2, limits);
+    setrlimit(Resource::RLIMIT_NOFILE, usual, most).unwrap();
+    let peers = (0..ROOM).map(|_| node.connect_kept().0).collect();
+    (node, peers)
+}
+
+#[test]
+fn a_full_node_is_quick_to_drop_a_peer_that_answers_no_ping() {
+    picket_testbed::isolated(|| {
+        // Twice this is longer than the fixture waits.
+        let silence = Duration::from_secs(12);
+        let (node, mut peers) = full_node(Limits { silence, ..Limits::default() });
+        assert!(matches!(node.next(), Event::Disconnected { .. }));
+        assert_eq!(peers.iter_mut().find_map(|peer| peer.receive().ok()).unwrap()[..2], [0, 18]);
+    });
+}
+
 #[test]
 fn kept_peers_leave_the_node_its_reserve_of_open_files() {
     picket_testbed::isolated(|| {
-        const RESERVED: u64 = 512;
-        const ROOM: u64 = 32;
-        let (usual, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
-        setrlimit(Resource::RLIMIT_NOFILE, RESERVED + ROOM, most).unwrap();
-        let node = Node::start();
-        setrlimit(Resource::RLIMIT_NOFILE, usual, most).unwrap();
-        let mut peers: Vec<_> = (0..ROOM).map(|_| node.connect_kept()).collect();
-
+        let (node, mut peers) = full_node(Limits::default());
         let (key, (listener, address)) = (KeyPair::random(), listener());
         listener.set_nonblocking(true).unwrap();
         node.keep(key.public(), &[address]);
