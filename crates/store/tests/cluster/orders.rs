@@ -110,7 +110,8 @@ async fn a_member_that_cannot_load_its_disk_is_not_taken_for_one_that_is_off() {
 #[tokio::test]
 async fn a_frozen_host_that_only_the_other_reaches_is_not_taken_for_one_that_is_off() {
     let mut cluster = Cluster::running().await;
-    let [frozen, restarted, other] = ALL;
+    // The test calls as the first host, which the changed file must still name.
+    let [other, restarted, frozen] = ALL;
     cluster.signal(frozen, Signal::SIGSTOP);
     cluster.kill_host(restarted).await;
     let Config { path, .. } = cluster.config(restarted);
