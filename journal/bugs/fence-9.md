@@ -15,5 +15,8 @@ and dropped the peer's segments as invalid.
 **Test.** `sessions_return_to_a_host_whose_firewall_has_seen_them_before`. Its first form passed without the fix, because
 only the peer had sent anything in between. With traffic both ways it failed.
 
+With `--freeze` the tester's script still says wrong, because it wants four sessions resumed, and none is. Its control says the same,
+on 0.5.0 too: under load, sessions are reset after a freeze. The firewall dropped nothing, and no channel was inactive.
+
 **Cost.** On a host that tracks connections, a takeover waits for one listing of the table and a request for each old entry.
 Not measured.

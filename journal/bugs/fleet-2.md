@@ -10,10 +10,13 @@ credentials, and handed over.
 **Cause.** Only handshakes and strangers were held to the peers' share of the files.
 
 **Fix.** The workers count their connections together, and neither accept nor dial beyond that share. Near it, a peer is pinged
-after 10 s of silence and has 5 s to answer. The bound alone was not enough: dead connections kept their places for 60 s, and
-the script's channels did not open in time.
+after 10 s of silence and has 5 s to answer.
 
 **Test.** `kept_peers_leave_the_node_its_reserve_of_open_files`, which failed without the fix, and
 `a_full_node_is_quick_to_drop_a_peer_that_answers_no_ping`.
+
+The tester's script no longer gets through its set-up at 2,048 files, probably because that has more live peers at once than their
+share holds. Dead connections were a wrong guess at the cause: finding them sooner changed nothing there. At 2,304 files the script
+is wrong without the fix and right with it.
 
 **Cost.** At the limit a caller waits for a connection to end, and a peer that takes over 5 s to answer a ping is dropped.
