@@ -1,6 +1,6 @@
 # books 2: after one segment is lost, no later one leaves the store
 
-Rank 2. Partly fixed.
+Rank 2. Fixed.
 
 **Found.** By an independent tester, a model.
 
@@ -15,7 +15,11 @@ which assumes that the clock did not go back across it. A penalty uses every seg
 **Test.** `a_lost_segment_costs_only_what_needs_it` failed when a penalty's read stopped at the gap, and
 `a_gap_in_the_history_spares_only_its_own_htlcs_and_only_while_it_lasts` when a partial answer was dropped. The script is right.
 
-**Cost.** None.
+**The way on.** `picket write-off-history` gives up the segments that all three hosts say they lack. Its record is an action, which
+0.5.0 reads and passes over; it names the hash of the segment before the gap, and the amount that makes the books add up. From
+then on only invoices made later, and the node's own, are paid. `after_a_write_off_the_books_add_up_and_nothing_is_paid_twice` and
+`a_write_off_costs_only_the_lost_segments_and_outlasts_the_process` cover it. Opening the books anew was rejected: it would drop
+every earlier line.
 
-**Left.** Until the file is restored, the books and the lists of payments fail, and no new own payment starts: the node cannot
-tell whether it has paid that hash. No command accepts the loss.
+**Cost.** After a write-off, a payment to another node without an invoice is refused for good. A host with 0.5.0 still stops at the
+gap.

@@ -17,3 +17,5 @@ rolling restart the new active has finished it.
 
 **Left.** A host that takes over before its check has ended still reads and hashes the rest for its first query. Summaries are not
 kept on disk.
+`the_first_report_after_a_start_reads_only_the_segments_of_its_period` is expected to fail. Stopping at the first segment
+that is older than the period was rejected: history that 0.5.0 dated by a slow clock would then hide what came before it.

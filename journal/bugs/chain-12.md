@@ -16,7 +16,11 @@ funding's 2,016 blocks then begin.
 
 **Cost.** None.
 
-**Still open** if a takeover comes between the reorganisation and that sixth block, or 0.5.0 followed it:
-`a_successor_ends_a_payment_whose_only_coin_is_gone_for_good` is expected to fail. The payment then raises the alert for refused
-transactions for good. The log would have to keep the displaced inputs, in a record that 0.5.0 cannot read. Ending it after a time
-alone is unsafe, as the deposit may yet confirm.
+**After a takeover.** Every instance now notes the displaced transactions as it follows the log, and a successor looks for their
+rivals among the wallet's transactions, where a sender's fee bump is. `a_successor_ends_a_payment_whose_only_coin_is_gone_for_good`
+was expected to fail until then.
+
+**Still open** if the takeover comes before that sixth block, and either the rival had confirmed and pays us nothing, or the
+successor started after the next checkpoint, or it runs 0.5.0. `a_successor_ends_a_payment_whose_only_coin_went_to_somebody_else` is
+expected to fail. The payment then raises the alert for refused transactions for good. The log would have to keep the displaced
+inputs, in a record that 0.5.0 cannot read. Ending it after a time alone is unsafe, as the deposit may yet confirm.

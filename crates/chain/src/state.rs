@@ -52,6 +52,10 @@ pub struct State {
     /// What that was when each live attempt lost its block.
     #[serde(skip)]
     pub(crate) revived: BTreeMap<Txid, Height>,
+    /// The last block and the inputs of each of the wallet's transactions that has lately left the
+    /// chain. No checkpoint holds them.
+    #[serde(skip)]
+    pub(crate) undone: BTreeMap<Txid, (Height, Vec<OutPoint>)>,
 }
 
 /// The wallet's money.
@@ -245,8 +249,8 @@ impl State {
             Record::Image(image) => *self = *image,
             Record::Checkpoint(image, awaited) => {
                 let (books, revived) = (take(&mut self.books), take(&mut self.revived));
-                let highest_undone = self.highest_undone;
-                *self = State { awaited, books, highest_undone, revived, ..*image };
+                let (highest_undone, undone) = (self.highest_undone, take(&mut self.undone));
+                *self = State { awaited, books, highest_undone, revived, undone, ..*image };
             }
             // A load that starts at a checkpoint meets these before the image that includes them.
             _ if self.recent.is_empty() => {}
@@ -305,6 +309,10 @@ impl State {
                 }
             }
         }
+        self.undone.retain(|_, (at, _)| !is_buried(*at, REORG + 1, height));
+        for tx in wallet.iter().flat_map(|block| &block.txdata) {
+            self.undone.remove(&tx.compute_txid());
+        }
         self.wallet.extend(wallet.map(|block| (height, block)));
         for txid in ended {
             self.attempts.entry(txid).and_modify(|attempt| attempt.ended = Some(height));
@@ -317,7 +325,11 @@ impl State {
     fn disconnect(&mut self) {
         let (height, _) = self.recent.pop_back().expect("only a connected block is disconnected");
         self.fundings.retain(|_, scid| scid.block() < height);
-        self.wallet.pop_if(|(mined, _)| *mined == height);
+        let block = self.wallet.pop_if(|(mined, _)| *mined == height);
+        for tx in block.into_iter().flat_map(|(_, block)| block.txdata) {
+            let inputs = tx.input.iter().map(|input| input.previous_output).collect();
+            self.undone.insert(tx.compute_txid(), (height, inputs));
+        }
         for (key, trail) in self.trails.extract_if(.., |_, trail| trail.height == height) {
             // They are made anew for whichever close confirms, unless a later transaction spends one.
             let live = self.attempts.values().filter(|it| it.ended.is_none());

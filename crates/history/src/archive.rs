@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use crate::disk::Disk;
 use crate::entry;
 use crate::keeping::Kept;
+use crate::loss;
 use crate::segment::{Segment, Tip};
 use crate::state::History;
 use crate::summary::Summary;
@@ -34,15 +35,14 @@ pub enum Error {
     /// Every host has answered, and none has a good copy.
     #[error(
         "history segment {0} is missing or damaged on all three hosts; \
-         put a copy of its file in `node/history` on any of them"
+         put a copy of its file in `node/history` on any of them, or see \
+         `picket write-off-history --help`"
     )]
     Lost(u64),
     /// This host has a file that it cannot read, and no other in reach has a good copy.
     #[error("cannot read {path}: {source}; it must belong to the user that runs `picket node`")]
     Unreadable {
-        /// The segment's number.
-        number: u64,
-        /// Its file.
+        /// The segment's file.
         path: PathBuf,
         /// What the system said.
         source: io::Error,
@@ -56,6 +56,8 @@ pub enum Error {
         source: io::Error,
     },
 }
+
+pub(crate) type Step = Result<(Arc<Summary>, Option<Found>), Error>;
 
 /// A segment that has just been read.
 pub(crate) struct Found {
@@ -120,25 +122,37 @@ impl Archive {
 
     /// Each segment's summary, newest first, with the segment if it had to be read. A hash is known
     /// only from the segment after it, so **nothing vouches for what comes after an error**.
-    pub(crate) fn walk(
-        &self,
-        history: &History,
-    ) -> impl Iterator<Item = Result<(Arc<Summary>, Option<Found>), Error>> {
-        let mut next = Some(history.tip);
+    pub(crate) fn walk(&self, history: &History) -> impl Iterator<Item = Step> {
+        self.steps(history).filter_map(|(_, step)| step)
+    }
+
+    /// The same with each segment's number, and with no step for one that is written off.
+    pub(crate) fn steps(&self, history: &History) -> impl Iterator<Item = (u64, Option<Step>)> {
+        let (mut next, mut losses) =
+            (Some(history.tip), Vec::from_iter(loss::losses(&history.open)));
         (1..=history.tip.number).rev().map(move |number| {
-            let (tip, known) = (next.take(), self.summaries.lock().get(&number).cloned());
-            let step = match known.filter(|known| tip.is_none_or(|tip| tip == known.tip)) {
-                Some(known) => (known, None),
-                None => {
-                    let found = self.find(number, tip, history)?;
-                    let summary = Arc::new(Summary::of(&found.segment));
-                    self.summaries.lock().insert(number, summary.clone());
-                    (summary, Some(found))
-                }
-            };
-            next = Some(step.0.previous);
-            Ok(step)
+            if let Some(loss) = losses.iter().find(|loss| loss.segment == number) {
+                next = loss.previous.map(|hash| Tip { number: number - 1, hash });
+                return (number, None);
+            }
+            let step = self.step(number, next.take(), history);
+            if let Ok((summary, _)) = &step {
+                next = Some(summary.previous);
+                losses.extend(&summary.losses);
+            }
+            (number, Some(step))
         })
+    }
+
+    fn step(&self, number: u64, tip: Option<Tip>, history: &History) -> Step {
+        let known = self.summaries.lock().get(&number).cloned();
+        if let Some(known) = known.filter(|known| tip.is_none_or(|tip| tip == known.tip)) {
+            return Ok((known, None));
+        }
+        let found = self.find(number, tip, history)?;
+        let summary = Arc::new(Summary::of(&found.segment));
+        self.summaries.lock().insert(number, summary.clone());
+        Ok((summary, Some(found)))
     }
 
     pub(crate) fn read(&self, tip: Tip, history: &History) -> Result<Segment, Error> {
@@ -171,7 +185,7 @@ impl Archive {
         match (aside.or_else(|| self.others.copies(number).find_map(fetched)), unreadable) {
             (Some(segment), _) => Ok(Found { segment, is_on_disk: false }),
             (None, Some(source)) if source.kind() != ErrorKind::TimedOut => {
-                Err(Error::Unreadable { number, path: self.disk.path(number), source })
+                Err(Error::Unreadable { path: self.disk.path(number), source })
             }
             (None, None) if have_all_answered => Err(Error::Lost(number)),
             (None, _) => Err(Error::Unavailable(number)),

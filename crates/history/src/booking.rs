@@ -61,12 +61,14 @@ pub enum Kind {
     Rebalance,
     /// Its routing fee.
     RebalanceFee,
+    /// The sum of the lines in segments that are written off. It is never stored.
+    LostHistory,
 }
 
 /// One line of the books.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Line {
-    /// When the node booked it, by the active host's wall clock.
+    /// When the node booked it, by the [`clock`](crate::clock).
     pub unix_ms: u64,
     /// What happened.
     pub kind: Kind,

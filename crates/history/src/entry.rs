@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Answer, Booking};
+use crate::{Action, Answer, Booking, Loss};
 
 /// One settled forward: a line of the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Forward {
-    /// When the preimage reached the incoming channel, by the active host's wall clock.
+    /// When the preimage reached the incoming channel, by the [`clock`](crate::clock).
     pub unix_ms: u64,
     /// Short channel id of the incoming channel.
     #[serde(with = "postcard::fixint::be")]
@@ -77,6 +77,7 @@ pub(crate) fn forwards(bytes: &[u8]) -> impl Iterator<Item = Forward> {
 pub(crate) fn bookings(bytes: &[u8]) -> impl Iterator<Item = Booking> {
     decode(bytes).filter_map(|entry| match entry {
         Entry::Booking(booking) => Some(booking),
+        Entry::Action(action) => Some(Booking::Line(Loss::of(&action)?.line())),
         _ => None,
     })
 }

@@ -54,6 +54,7 @@ pub(crate) struct Kept {
     written: Vec<Tip>,
     held: Tip,
     lost: Vec<u64>,
+    written_off: u64,
     saving_fault: Option<String>,
     mending_fault: Option<String>,
 }
@@ -73,7 +74,12 @@ impl Archive {
             format!("the disk under {} hangs, so it keeps no history", self.disk.folder.display())
         });
         let fault = hung.or(kept.saving_fault.clone()).or(kept.mending_fault.clone());
-        Holding { segments, missing: segments.saturating_sub(sound + lost), lost, fault }
+        Holding {
+            segments,
+            missing: segments.saturating_sub(sound + lost + kept.written_off),
+            lost,
+            fault,
+        }
     }
 
     /// Writes the segments that the log carries. A file that an earlier process left proves nothing,
@@ -109,33 +115,45 @@ impl Archive {
         self.check(history, true)
     }
 
+    /// Whether the last check took that segment for lost.
+    pub(crate) fn is_lost(&self, number: u64) -> bool {
+        self.kept.lock().lost.contains(&number)
+    }
+
     fn check(&self, history: &History, reads_all: bool) -> Result<(), Error> {
         let (mut lost, mut outcome, mut fault) = (Vec::new(), Ok(()), None);
-        let lost_before = self.kept.lock().lost.clone();
-        for step in self.walk(history) {
+        let (mut written_off, mut has_seen_all) = (Vec::new(), true);
+        for (number, step) in self.steps(history) {
+            let Some(step) = step else {
+                written_off.push(number);
+                continue;
+            };
             let checked = step.and_then(|step| self.check_one(history, step, reads_all));
             let Err(error) = checked else { continue };
             if matches!(error, Error::Disk { .. } | Error::Unreadable { .. }) {
                 fault = Some(error.to_string());
             }
             // A segment stays lost until a good copy has been seen.
-            let gone = match error {
-                Error::Lost(number) => Some(number),
-                Error::Unavailable(number) | Error::Unreadable { number, .. } => {
-                    Some(number).filter(|number| lost_before.contains(number))
-                }
-                Error::Disk { .. } => None,
+            let is_lost = match error {
+                Error::Lost(_) => true,
+                Error::Unavailable(_) | Error::Unreadable { .. } => self.is_lost(number),
+                Error::Disk { .. } => false,
             };
-            let Some(number) = gone else {
-                outcome = Err(error);
+            if !is_lost {
+                (outcome, has_seen_all) = (Err(error), false);
                 break;
-            };
+            }
             lost.push(number);
             outcome = outcome.and(Err(error));
         }
         let mut kept = self.kept.lock();
-        lost.iter().for_each(|number| _ = kept.sound.remove(number));
-        (kept.lost, kept.mending_fault) = (lost, fault);
+        lost.iter().chain(&written_off).for_each(|number| _ = kept.sound.remove(number));
+        if !has_seen_all {
+            let earlier = kept.lost.iter().filter(|it| !kept.sound.contains_key(it));
+            let earlier = earlier.filter(|it| !lost.contains(it) && !written_off.contains(it));
+            lost.extend(Vec::from_iter(earlier.copied()));
+        }
+        (kept.lost, kept.written_off, kept.mending_fault) = (lost, written_off.len() as u64, fault);
         outcome
     }
 

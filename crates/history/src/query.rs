@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::archive::{Archive, Error};
+use crate::archive::{Archive, Error, Step};
 use crate::entry::{self, Entry, Forward};
 use crate::state::History;
 
@@ -72,11 +72,17 @@ impl Archive {
                 }
             }
         };
-        let steps: Vec<_> = self.walk(history).map(|step| Ok(step?.0.tip)).collect();
+        let tip = |step: Step| Ok(step?.0.tip);
+        let steps = self.steps(history).map(|(number, step)| (number, step.map(tip)));
         let mut outcome = Ok(());
-        for tip in steps.into_iter().rev() {
-            match tip.and_then(|tip| self.read(tip, history)) {
-                Ok(segment) => take(segment.entries()),
+        for (number, tip) in Vec::from_iter(steps).into_iter().rev() {
+            let segment = match tip {
+                Some(tip) => tip.and_then(|tip| self.read(tip, history)).map(Some),
+                // It is written off, but a copy may have turned up since.
+                None => Ok(self.find(number, None, history).ok().map(|found| found.segment)),
+            };
+            match segment {
+                Ok(segment) => segment.iter().for_each(|segment| take(segment.entries())),
                 Err(gap) => outcome = Err(gap),
             }
         }

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use crate::entry::{self, Entry};
+use crate::loss::{self, Loss};
 use crate::own::{self, OwnMark};
 use crate::segment::{Segment, Tip};
 use crate::{Action, Answer, Booking};
@@ -16,6 +17,7 @@ pub(crate) struct Summary {
     pub(crate) fees_msat: u64,
     pub(crate) unix_ms: RangeInclusive<u64>,
     pub(crate) first_unix_ms: Option<u64>,
+    pub(crate) losses: Box<[Loss]>,
     pub(crate) own: Box<[OwnMark]>,
     pub(crate) rebalances: Box<[[u8; 32]]>,
     pub(crate) actions_unix_ms: RangeInclusive<u64>,
@@ -25,7 +27,7 @@ pub(crate) struct Summary {
 
 impl Summary {
     pub(crate) fn of(segment: &Segment) -> Self {
-        let (mut forwards, mut fees_msat, mut bookings) = (0, 0, Vec::new());
+        let (mut forwards, mut fees_msat) = (0, 0);
         let (mut times, mut action_times) = ((u64::MAX, 0), (u64::MAX, 0));
         let widen =
             |span: &mut (u64, u64), unix_ms| *span = (span.0.min(unix_ms), span.1.max(unix_ms));
@@ -39,12 +41,11 @@ impl Summary {
                 Entry::Action(Action { unix_ms, .. }) | Entry::Answer(Answer { unix_ms, .. }) => {
                     widen(&mut action_times, unix_ms);
                 }
-                Entry::Booking(booking) => bookings.push(booking),
                 _ => {}
             }
         }
         let (unix_ms, actions_unix_ms) = (times.0..=times.1, action_times.0..=action_times.1);
-        let (tip, bookings) = (segment.tip(), bookings.into());
+        let (tip, bookings) = (segment.tip(), entry::bookings(segment.entries()).collect());
         let own = own::marks(segment.entries(), tip.number).collect();
         let rebalances = own::rebalances(segment.entries()).collect();
         let (previous, bytes) = (segment.previous(), segment.bytes().len());
@@ -53,6 +54,7 @@ impl Summary {
             previous,
             bytes,
             first_unix_ms: entry::first_unix_ms(segment.entries()),
+            losses: loss::losses(segment.entries()).collect(),
             own,
             rebalances,
             forwards,

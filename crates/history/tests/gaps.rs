@@ -2,7 +2,9 @@
 
 use std::{fs, io};
 
-use picket_history::{Action, Answer, Archive, Change, Entry, Error, Forward, History, OtherHosts};
+use picket_history::{
+    Action, Answer, Archive, Change, Entry, Error, Forward, History, Kind, Loss, OtherHosts,
+};
 use tempfile::TempDir;
 
 /// Two hosts that have no segment.
@@ -99,4 +101,45 @@ fn a_restored_file_that_cannot_be_read_is_named_and_still_counts_as_lost() {
     fs::write(&path, copy).unwrap();
     archive.mend(&history).unwrap();
     assert_eq!(archive.holding(&history).remarks().count(), 0);
+}
+
+#[test]
+fn a_write_off_costs_only_the_lost_segments_and_outlasts_the_process() {
+    let folder = TempDir::new().unwrap();
+    let history = saved(&folder, forwards(0..250_000, 1));
+    [2, 3].into_iter().for_each(|number| fs::remove_file(file(&folder, number)).unwrap());
+    assert!(archive(&folder).written_off_unix_ms(&history).is_err());
+    let losses = archive(&folder).write_off(&history, 250_000, |_| 250_000).unwrap();
+    assert_eq!(Vec::from_iter(losses.iter().map(|loss| loss.segment)), [2, 3]);
+    let open = grown(history, losses.iter().flat_map(Loss::entries));
+    let sealed = grown(open.clone(), forwards(250_000..300_000, 0));
+    for history in [&open, &sealed] {
+        let archive = archive(&folder);
+        let books = archive.books(history, 0..u64::MAX).unwrap();
+        let lost = books.lines.iter().filter(|line| line.kind == Kind::LostHistory);
+        assert_eq!((books.total_msat(), lost.count()), (250_000, 2));
+        assert_eq!(archive.forwards(history, 0..10, 0, 99).unwrap().len(), 10);
+        assert_eq!(archive.written_off_unix_ms(history).unwrap(), Some(250_000));
+        archive.visit_retired_htlcs(history, |_, _| {}).unwrap();
+        archive.mend(history).unwrap();
+        assert_eq!(archive.holding(history).remarks().count(), 0);
+    }
+    // The segment before the gap is still verified.
+    fs::copy(file(&folder, 4), file(&folder, 1)).unwrap();
+    assert!(matches!(archive(&folder).mend(&open), Err(Error::Lost(1))));
+}
+
+#[test]
+fn a_segment_that_a_silent_host_may_have_is_not_written_off() {
+    struct Silent;
+    impl OtherHosts for Silent {
+        fn copies(&self, _: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+            Box::new([Err(io::ErrorKind::TimedOut.into())].into_iter())
+        }
+    }
+    let folder = TempDir::new().unwrap();
+    let history = saved(&folder, forwards(0..100_000, 1));
+    fs::remove_file(file(&folder, 1)).unwrap();
+    let losses = Archive::new(folder.path().into(), Box::new(Silent)).write_off(&history, 0, |_| 0);
+    assert!(matches!(losses, Err(Error::Unavailable(1))));
 }

@@ -1,45 +1,44 @@
 //! Bugs that are still open. Each test asserts what is right, and is expected to fail.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use picket_history::{Archive, Booking, Change, Entry, History, Kind, Line, OtherHosts};
+use picket_history::{Archive, Change, Entry, Forward, History, OtherHosts};
 use tempfile::TempDir;
 
-/// Two hosts that answer every request with this error.
-struct Failing(io::ErrorKind);
+/// A host that counts the segments that it is asked for.
+struct Counting(Archive, Arc<AtomicUsize>);
 
-impl OtherHosts for Failing {
-    fn copies(&self, _: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
-        Box::new((0..2).map(|_| Err(self.0.into())))
+impl OtherHosts for Counting {
+    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        Box::new([self.0.file(number)].into_iter())
     }
 }
 
-fn archive(others: io::ErrorKind) -> (TempDir, Archive) {
-    let folder = TempDir::new().unwrap();
-    let archive = Archive::new(folder.path().into(), Box::new(Failing(others)));
-    (folder, archive)
-}
+struct Nobody;
 
-fn changed(history: History, changes: impl IntoIterator<Item = Change>) -> History {
-    let mut history = Some(history);
-    changes.into_iter().for_each(|change| History::apply(&mut history, change));
-    history.unwrap()
+impl OtherHosts for Nobody {
+    fn copies(&self, _: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+        Box::new(std::iter::empty())
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug books 14")]
-fn a_slow_clock_adds_no_line_to_a_period_that_is_over() {
-    let (_folder, archive) = archive(io::ErrorKind::NotFound);
-    let book = |booking| Change::Add(Entry::Booking(booking));
-    let period = 0..2_000;
-    let exported = |history: &History| {
-        let lines = archive.books(history, period.clone()).unwrap().lines.into_iter();
-        Vec::from_iter(lines.filter(|line| period.contains(&line.unix_ms)).map(|line| line.kind))
-    };
-    let opening = Booking::Opening(Line::new(1_000, Kind::OpeningBalance, 50));
-    let next_period = Booking::Line(Line::new(3_000, Kind::Deposit, 7));
-    let history = changed(History::default(), [opening, next_period].map(book));
-    assert_eq!(exported(&history), [Kind::OpeningBalance]);
-    let history = changed(history, [book(Booking::Line(Line::new(500, Kind::Withdrawal, -40)))]);
-    assert_eq!(exported(&history), [Kind::OpeningBalance], "known bug books 14");
+#[should_panic(expected = "known bug books 5")]
+fn the_first_report_after_a_start_reads_only_the_segments_of_its_period() {
+    let (root, mut history) = (TempDir::new().unwrap(), Some(History::default()));
+    for unix_ms in 0..250_000 {
+        let (incoming_scid, outgoing_scid, amount_msat, fee_msat) = (1, 2, 50_000, 1);
+        let forward = Forward { unix_ms, incoming_scid, outgoing_scid, amount_msat, fee_msat };
+        History::apply(&mut history, Change::Add(Entry::Forward(forward)));
+    }
+    let other = Archive::new(root.path().join("other"), Box::new(Nobody));
+    other.save(history.as_ref().unwrap()).unwrap();
+    History::apply(&mut history, Change::Saved(other.held().number));
+    let reads = Arc::<AtomicUsize>::default();
+    let archive = Archive::new(root.path().join("own"), Box::new(Counting(other, reads.clone())));
+    assert_eq!(archive.earned_msat(&history.unwrap(), 249_990).unwrap(), 10);
+    assert!(reads.load(Ordering::Relaxed) <= 1, "known bug books 5");
 }

@@ -102,6 +102,7 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("feed", duties::feed::keep);
     instance.spawn("shared", duties::shared::keep);
     instance.spawn("outages", duties::outages::keep);
+    duties::clocks::start(&instance);
     duties::conditions::start(&instance);
     duties::disks::start(&instance, &mesh);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));

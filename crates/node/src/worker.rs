@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use picket_log::{Gate, GateState, Held, Log, Position};
 use picket_router::{Connection, Now, Output, Shard, Store};
@@ -111,8 +111,7 @@ impl Worker {
         if self.gate.state() == GateState::Open {
             self.online += self.last_turn - previous;
         }
-        let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.shard.advance(Now { online: self.online, unix_ms: unix.as_millis() as u64 });
+        self.shard.advance(Now { online: self.online, unix_ms: picket_history::clock::unix_ms() });
     }
 
     fn handle_event(&mut self, event: Event) {

@@ -1,9 +1,8 @@
 //! Records each call that changes something, whatever the call is.
 
 use std::sync::{Arc, LazyLock};
-use std::time::SystemTime;
 
-use picket_history::{Action, Answer, Entry};
+use picket_history::{Action, Answer, Entry, clock};
 use prost_reflect::{DescriptorPool, DynamicMessage, FieldDescriptor, Value};
 use tonic::{Code, Status};
 
@@ -48,7 +47,7 @@ impl Begun {
     pub fn new(node: Arc<dyn Node>, token: String, path: &str, body: &[u8]) -> Self {
         let (service, call) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
         let request = shorten(describe(service, call, body).unwrap_or_default());
-        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let unix_ms = clock::unix_ms();
         let (id, call) = (rand::random(), call.to_owned());
         node.accounts().remember(Entry::Action(Action { id, unix_ms, token, call, request }));
         Self { node, id, unix_ms, is_pricing: PRICING.contains(&path) }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use picket_chain::{Purse, Worth};
-use picket_history::{Action, Answer, Block, Books, Entry, Failed};
+use picket_history::{Action, Answer, Block, Books, Entry, Failed, Loss};
 use picket_router::{Directory, HtlcEvent, HtlcStep};
 use tokio::sync::broadcast;
 
@@ -19,6 +19,8 @@ use crate::Failure;
 pub trait Accounts: Send + Sync {
     /// All the books, and a count made at their last line. No line spans an end of `unix_ms`.
     fn statement(&self, unix_ms: Range<u64>) -> Result<Statement, Failure>;
+    /// Writes off the segments of the history that all three hosts lack.
+    fn write_off(&self) -> Result<Vec<Loss>, Failure>;
     /// The blocks with the wallet's transactions, oldest first.
     fn blocks(&self) -> Result<Vec<Block>, Failure>;
     /// The wallet's coins and unconfirmed transactions.

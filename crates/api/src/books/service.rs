@@ -98,6 +98,12 @@ impl Books for Bookkeeper {
         Ok(list.into())
     }
 
+    async fn write_off_history(&self, _: Request<WriteOffRequest>) -> Answer<WriteOff> {
+        let losses = self.instance.active()?.change(|node| node.accounts().write_off()).await?;
+        let segments = losses.iter().map(|loss| loss.segment).collect();
+        Ok(WriteOff { segments, change_msat: losses.iter().map(|it| it.change_msat).sum() }.into())
+    }
+
     async fn list_coins(&self, _: Request<CoinQuery>) -> Answer<CoinList> {
         let mut purse = self.instance.active()?.read(|node| node.accounts().purse()).await?;
         purse.coins.sort_by_key(|coin| (Reverse(coin.output.value), coin.outpoint));

@@ -32,6 +32,13 @@ pub struct Export {
 }
 
 #[derive(clap::Args)]
+pub struct WriteOff {
+    /// Declare that no copy of the lost segments is to be had
+    #[arg(long, required = true)]
+    accept_data_loss: bool,
+}
+
+#[derive(clap::Args)]
 pub struct Actions {
     #[command(flatten)]
     span: Span,
@@ -189,6 +196,12 @@ pub async fn transactions(span: Span, mut session: Session, printer: Printer<'_>
         row![time, height, tx.label, tx.amount, fee, tx.tx_hash]
     });
     printer.print(["time", "height", "kind", "amount_sat", "fee_sat", "txid"], rows)
+}
+
+pub async fn write_off(mut session: Session, printer: Printer<'_>) -> Result<()> {
+    let done = session.books.write_off_history(WriteOffRequest {}).await?.into_inner();
+    let segments = Vec::from_iter(done.segments.iter().map(u64::to_string)).join(" ");
+    printer.print(["segments", "change_msat"], [row![segments, done.change_msat]])
 }
 
 pub async fn coins(mut session: Session, printer: Printer<'_>) -> Result<()> {

@@ -75,6 +75,11 @@ pub enum Command {
     Coins(Common),
     /// List what operators and their tools have done
     Actions(With<books::Actions>),
+    /// Go on without the history that all three hosts have lost. This cannot be undone
+    ///
+    /// Reports then leave out what was in it, and one line makes the books add up. As the node cannot
+    /// tell what it paid there, it pays only later invoices from then on, and its own.
+    WriteOffHistory(With<books::WriteOff>),
     /// Show or change the settings that all hosts share. picket.toml gives only their first values
     Settings(With<shared::Settings>),
     /// List, replace or revoke the API's tokens. Editing a token file does none of that. Needs the seed
@@ -153,6 +158,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         | Command::Disconnect(With { common, .. })
         | Command::Open(With { common, .. })
         | Command::Vouch(With { common, .. })
+        | Command::WriteOffHistory(With { common, .. })
         | Command::Close(With { common, .. }) => (common, Access::Admin),
         Command::Graph(common) => (common, Access::Read),
         Command::Pay(With { common, .. })
@@ -193,6 +199,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Balance(_) => books::balance(session, printer).await,
         Command::Export(with) => with.own.run(session, printer).await,
         Command::Transactions(with) => books::transactions(with.own, session, printer).await,
+        Command::WriteOffHistory(_) => books::write_off(session, printer).await,
         Command::Coins(_) => books::coins(session, printer).await,
         Command::Actions(with) => with.own.run(session, printer).await,
         Command::Settings(with) => with.own.run(session, printer).await,

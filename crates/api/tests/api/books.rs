@@ -48,6 +48,10 @@ impl Accounts for Scripted {
         Ok(Statement { books, worth, in_transit_msat: 0 })
     }
 
+    fn write_off(&self) -> Result<Vec<picket_history::Loss>, Failure> {
+        Ok(Vec::new())
+    }
+
     fn blocks(&self) -> Result<Vec<Block>, Failure> {
         Ok(Vec::new())
     }

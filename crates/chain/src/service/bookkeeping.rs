@@ -1,10 +1,11 @@
 //! Opens the books, books closed channels, and counts what the node owns.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bitcoin::Amount;
 use picket_channel::ChannelKey;
+use picket_history::clock::unix_ms;
 use picket_history::{Booking, Kind, Line};
 use picket_onchain::Holdings;
 
@@ -17,10 +18,6 @@ use crate::{Coin, Purse, Worth};
 
 /// A node whose workers are too busy to be counted is not asked again sooner.
 const OPEN_AGAIN_AFTER: Duration = Duration::from_secs(5);
-
-fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
 
 impl Running {
     /// Books the opening balance, once in the node's life.

@@ -220,7 +220,7 @@ fn a_sweep_that_is_reorganised_out_with_its_close_is_not_made_anew_under_a_withd
 }
 
 /// The sender of our only deposit replaces it after a withdrawal has spent it.
-fn lose_the_only_coin(takes_over: bool) {
+fn lose_the_only_coin(takes_over: bool, still_pays_us: bool) {
     let mut world = World::new(false);
     let script_pubkey = world.hosts[US].service().new_address().unwrap().script_pubkey();
     let output = bitcoin::TxOut { value: Amount::ONE_BTC, script_pubkey };
@@ -228,6 +228,9 @@ fn lose_the_only_coin(takes_over: bool) {
     world.mine(1);
     world.withdraw(2 * DEPOSIT, None).unwrap();
     deposit.output[0].value -= Amount::from_sat(500);
+    if !still_pays_us {
+        deposit.output[0].script_pubkey = bitcoin::ScriptBuf::new().to_p2wsh();
+    }
     world.chain.reorg(1, vec![deposit]).unwrap();
     world.mine(0);
     let is_listed =
@@ -242,13 +245,19 @@ fn lose_the_only_coin(takes_over: bool) {
 
 #[test]
 fn a_payment_whose_only_coin_is_gone_for_good_ends() {
-    lose_the_only_coin(false);
+    lose_the_only_coin(false, true);
+    lose_the_only_coin(false, false);
+}
+
+#[test]
+fn a_successor_ends_a_payment_whose_only_coin_is_gone_for_good() {
+    lose_the_only_coin(true, true);
 }
 
 #[test]
 #[should_panic(expected = "known bug chain-12")]
-fn a_successor_ends_a_payment_whose_only_coin_is_gone_for_good() {
-    lose_the_only_coin(true);
+fn a_successor_ends_a_payment_whose_only_coin_went_to_somebody_else() {
+    lose_the_only_coin(true, false);
 }
 
 #[test]

@@ -3,28 +3,56 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use picket_api::Failure;
 use picket_api::books::{Accounts, Observed, Statement};
-use picket_chain::Purse;
+use picket_chain::{Purse, Worth};
 use picket_channel::Source;
-use picket_history::{Action, Answer, Block, Entry, Failed};
+use picket_history::{Action, Answer, Block, Books, Entry, Failed, History, Loss, clock};
+use picket_onchain::Holdings;
 use picket_router::Record;
 use tokio::sync::broadcast;
 
 use super::{Ties, refused};
 
-impl Accounts for Ties {
-    fn statement(&self, unix_ms: Range<u64>) -> Result<Statement, Failure> {
+impl Ties {
+    /// What the node owns, and the history, at one committed position in the log.
+    fn count(&self) -> Result<(Worth, Holdings, History), Failure> {
         let historian = self.0.history.clone();
         let audit =
             self.active().chain.audit(move |worth, all| (worth, all.clone(), historian.snapshot()));
         let audit = audit.ok_or(refused(
             "the node is too busy to be counted, or has never reached a chain source; try again",
         ))?;
-        let (worth, holdings, history) = self.committed(async { audit })?;
+        self.committed(async { audit })
+    }
+}
+
+fn in_transit_msat(holdings: &Holdings, books: &Books) -> i64 {
+    holdings.in_transit_msat(|it: Source| books.stranded.contains(&(it.channel.0, it.htlc.0)))
+}
+
+impl Accounts for Ties {
+    fn statement(&self, unix_ms: Range<u64>) -> Result<Statement, Failure> {
+        let (worth, holdings, history) = self.count()?;
         let books = self.0.history.archive.books(&history, unix_ms).map_err(refused)?;
-        let is_stranded = |it: Source| books.stranded.contains(&(it.channel.0, it.htlc.0));
-        Ok(Statement { worth, in_transit_msat: holdings.in_transit_msat(is_stranded), books })
+        Ok(Statement { worth, in_transit_msat: in_transit_msat(&holdings, &books), books })
+    }
+
+    fn write_off(&self) -> Result<Vec<Loss>, Failure> {
+        // A call goes on after its caller has hung up, and two would book the difference twice.
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock();
+        let (worth, holdings, history) = self.count()?;
+        let owned_msat = |books: &Books| worth.total_msat() + in_transit_msat(&holdings, books);
+        let losses = self.0.history.archive.write_off(&history, clock::unix_ms(), owned_msat);
+        let losses = losses.map_err(refused)?;
+        if losses.is_empty() {
+            return Err(refused("no segment of the history is lost on all three hosts"));
+        }
+        let entries = losses.iter().flat_map(Loss::entries).collect();
+        self.active().journal.append_with(Record::default(), entries);
+        self.committed(async { losses })
     }
 
     fn blocks(&self) -> Result<Vec<Block>, Failure> {

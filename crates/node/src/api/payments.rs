@@ -3,11 +3,11 @@
 //! history misses none.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use picket_api::{Changes, Failure, Only, Page, PaymentError, Payments};
 use picket_channel::{Keys, PaymentHash};
-use picket_history::{Archive, History, Own, OwnKind, OwnMark};
+use picket_history::{Archive, History, Own, OwnKind, OwnMark, clock};
 use picket_router::Shard;
 use picket_router::own::{
     Attempt, HOME, Invoice, InvoiceState, NewInvoice, Order, Path, Payment, Reason, Refused,
@@ -120,7 +120,7 @@ impl Cashier {
     /// it gives that payment.
     async fn unless_ended<T: Send + 'static>(
         &self,
-        hash: PaymentHash,
+        (hash, order): (PaymentHash, Option<&Order>),
         is_answer: impl Fn(&Payment) -> bool,
         job: impl FnOnce(&mut Shard) -> T + Clone + Send + 'static,
     ) -> Result<Result<T, Payment>, Failure> {
@@ -133,7 +133,32 @@ impl Cashier {
         // Nothing follows a payment that succeeded, so it is the last.
         match self.ended::<Payment>(OwnKind::Payment, hash, None).await? {
             Some(last) if last.preimage().is_some() || is_answer(&last) => Ok(Err(last)),
-            _ => Ok(Ok(self.home(job).await)),
+            _ => {
+                self.ensure_newer_than_losses(hash, order).await?;
+                Ok(Ok(self.home(job).await))
+            }
+        }
+    }
+
+    /// Refuses a hash whose payment may have been in history that is written off.
+    async fn ensure_newer_than_losses(
+        &self,
+        hash: PaymentHash,
+        order: Option<&Order>,
+    ) -> Result<(), Failure> {
+        let lost = self.past(|archive, past| archive.written_off_unix_ms(past));
+        let Some(lost_unix_ms) = lost.await? else { return Ok(()) };
+        let is_ours_and_unpaid = move |shard: &mut Shard| {
+            shard.state().own().invoices.get(&hash).is_some_and(|it| it.state == InvoiceState::Open)
+        };
+        let is_newer =
+            order.is_some_and(|order| order.is_dated_within(lost_unix_ms..clock::unix_ms()));
+        match is_newer || self.home(is_ours_and_unpaid).await {
+            true => Ok(()),
+            false => Err(refused(
+                "this may have been paid already, in history that is written off; \
+                 ask the payee for a new invoice",
+            )),
         }
     }
 }
@@ -141,7 +166,7 @@ impl Cashier {
 #[tonic::async_trait]
 impl Payments for Cashier {
     async fn add_invoice(&self, invoice: NewInvoice) -> Result<Invoice, PaymentError> {
-        let unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let unix_s = clock::unix_ms() / 1000;
         let may_be_old = invoice.preimage.is_some();
         let invoice = invoice.sign(&self.keys, self.network, unix_s, rand::random())?;
         let turn = self.turn(invoice.hash).await;
@@ -177,9 +202,12 @@ impl Payments for Cashier {
     }
 
     async fn begin(&self, order: Order, patience: Duration) -> Result<u64, PaymentError> {
-        let hash = order.hash;
-        let begun =
-            self.unless_ended(hash, |_| false, move |shard| shard.begin_payment(order, patience));
+        let (hash, copy) = (order.hash, order.clone());
+        let begun = self.unless_ended(
+            (hash, Some(&order)),
+            |_| false,
+            move |shard| shard.begin_payment(copy, patience),
+        );
         let begun = begun.await?.unwrap_or(Err(Refused::Paid));
         let confirmed = self.confirmed(begun.clone()).await;
         if let (Ok(index), Err(_)) = (begun, &confirmed) {
@@ -202,7 +230,7 @@ impl Payments for Cashier {
         } else {
             let is_answer = |last: &Payment| last.made_by(call, &path).is_some();
             let send = move |shard: &mut Shard| shard.send_attempt(hash, call, route, sealed);
-            self.unless_ended(hash, is_answer, send).await?.unwrap_or_else(|last| {
+            self.unless_ended((hash, None), is_answer, send).await?.unwrap_or_else(|last| {
                 Ok((last.index, last.admit(call, &path)?.expect("it is paid, or has this call")))
             })
         };

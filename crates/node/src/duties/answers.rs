@@ -52,6 +52,7 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
                 file.map_err(|error| (StatusCode::NOT_FOUND, error.to_string()))
             }),
         )
+        .route("/clock", get(async || Json(picket_history::clock::own_unix_ms())))
         .route("/history", get(async |State(node): Shared| Json(node.history.archive.held())))
         .route(
             "/history/{number}",

@@ -4,6 +4,7 @@
 pub mod answers;
 pub mod backup;
 pub mod checkpoints;
+pub mod clocks;
 pub mod conditions;
 pub mod disks;
 pub mod feed;

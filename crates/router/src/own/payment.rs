@@ -1,5 +1,8 @@
 //! A payment of this node's, and its attempts.
 
+use std::ops::Range;
+
+use lightning::bolt11_invoice::Bolt11Invoice;
 use picket_channel::{Fault, Msat, NodeId, Onion, Path, PaymentHash, Preimage};
 use picket_history::{Own, OwnKind};
 use serde::{Deserialize, Serialize};
@@ -17,6 +20,21 @@ pub struct Order {
     pub amount: Msat,
     /// The invoice, or nothing if the caller gave only routes.
     pub request: String,
+}
+
+impl Order {
+    /// Whether it has an invoice that was made within `unix_ms`. The payee's clock may be a little fast.
+    pub fn is_dated_within(&self, unix_ms: Range<u64>) -> bool {
+        const SKEW_MS: u64 = 60_000;
+        self.request
+            .to_ascii_lowercase()
+            .trim_start_matches("lightning:")
+            .parse::<Bolt11Invoice>()
+            .is_ok_and(|it| {
+                let made_unix_ms = it.duration_since_epoch().as_millis() as u64;
+                (unix_ms.start..unix_ms.end + SKEW_MS).contains(&made_unix_ms)
+            })
+    }
 }
 
 /// A payment: the attempts for one hash from when none was pending until none is again.

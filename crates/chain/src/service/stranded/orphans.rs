@@ -1,11 +1,11 @@
 //! Payments that have lost a coin for good, and have no other with which to cancel them.
 //!
-//! The coin is gone once a rival of the transaction that made it is final. The log does not keep
-//! what a reorganisation took out, so only the instance that followed it can tell.
+//! The coin is gone once a rival of the transaction that made it is final. No checkpoint keeps
+//! what a reorganisation took out, so only an instance that was running at the time can tell.
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::{Block, OutPoint, Txid};
+use bitcoin::{Block, OutPoint, Transaction, Txid};
 use picket_channel::Height;
 use picket_onchain::deadlines::{FINAL, is_buried};
 
@@ -17,9 +17,21 @@ pub(in crate::service) struct Orphans {
     displaced: HashMap<Txid, Vec<OutPoint>>,
     /// The block that holds a rival of each.
     beaten: HashMap<Txid, Height>,
+    has_resumed: bool,
 }
 
 impl Orphans {
+    /// Takes what a predecessor followed. Of the rivals that it saw, the log has only the wallet's.
+    fn resume(&mut self, state: &State) {
+        for (txid, (_, inputs)) in &state.undone {
+            let is_rival =
+                |tx: &Transaction| tx.input.iter().any(|it| inputs.contains(&it.previous_output));
+            let rival = state.wallet.iter().find(|(_, block)| block.txdata.iter().any(is_rival));
+            self.beaten.extend(rival.map(|(height, _)| (*txid, *height)));
+            self.displaced.insert(*txid, inputs.clone());
+        }
+    }
+
     /// Call it before the blocks after `fork` are undone.
     pub fn rewind(&mut self, state: &State, fork: Height) {
         self.beaten.retain(|_, at| *at <= fork);
@@ -32,6 +44,9 @@ impl Orphans {
 
     /// The live attempts that can never confirm, once `block` has been connected at `height`.
     pub fn connect(&mut self, state: &State, block: &Block, height: Height) -> Vec<Txid> {
+        if !std::mem::replace(&mut self.has_resumed, true) {
+            self.resume(state);
+        }
         if self.displaced.is_empty() {
             return Vec::new();
         }

@@ -1,0 +1,111 @@
+//! Segments that no host has, and that the operator has given up.
+//!
+//! The record of that is an [`Action`], because every release can read one.
+
+use std::collections::BTreeMap;
+
+use crate::archive::{Archive, Error};
+use crate::entry::{self, Entry};
+use crate::state::{Change, History};
+use crate::{Action, Answer, Books, Kind, Line};
+
+/// No call of the API has this name.
+const CALL: &str = "SegmentWrittenOff";
+
+/// A segment that is written off. Only a penalty ever looks for it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Loss {
+    /// Its number.
+    pub segment: u64,
+    /// When it was written off.
+    pub unix_ms: u64,
+    /// What makes the books add up without it.
+    pub change_msat: i64,
+    /// The hash of the segment before it, for which nothing else vouches any more.
+    pub(crate) previous: Option<[u8; 32]>,
+}
+
+impl Loss {
+    /// What to log.
+    pub fn entries(&self) -> [Entry; 2] {
+        let Self { segment, unix_ms, change_msat, previous } = *self;
+        let previous = previous.map(hex::encode).unwrap_or_default();
+        let request = format!("segment={segment} change_msat={change_msat} previous={previous}");
+        let (id, token, call) = (segment, String::new(), CALL.into());
+        let action = Action { id, unix_ms, token, call, request };
+        [Entry::Action(action), Entry::Answer(Answer { id, unix_ms, error: None })]
+    }
+
+    pub(crate) fn of(action: &Action) -> Option<Self> {
+        let fields = (action.call == CALL).then_some(&action.request)?.split(' ');
+        let field = |name| fields.clone().find_map(|it| it.strip_prefix(name)?.strip_prefix('='));
+        Some(Self {
+            segment: field("segment")?.parse().ok()?,
+            unix_ms: action.unix_ms,
+            change_msat: field("change_msat")?.parse().ok()?,
+            previous: hex::decode(field("previous")?).ok().and_then(|hash| hash.try_into().ok()),
+        })
+    }
+
+    pub(crate) fn line(&self) -> Line {
+        let note = format!("segment {}", self.segment);
+        Line { note, ..Line::new(self.unix_ms, Kind::LostHistory, self.change_msat) }
+    }
+}
+
+pub(crate) fn losses(bytes: &[u8]) -> impl Iterator<Item = Loss> {
+    entry::decode(bytes).filter_map(|entry| match entry {
+        Entry::Action(action) => Loss::of(&action),
+        _ => None,
+    })
+}
+
+impl Archive {
+    /// The losses that would write off every segment of which each host now says that it has no good
+    /// copy. `owned_msat` gives what the books must add up to as of `history`.
+    pub fn write_off(
+        &self,
+        history: &History,
+        unix_ms: u64,
+        owned_msat: impl FnOnce(&Books) -> i64,
+    ) -> Result<Vec<Loss>, Error> {
+        let (mut lost, mut hashes) = (Vec::new(), BTreeMap::new());
+        for step in self.walk(history) {
+            // A summary outlives its segment.
+            let checked = step.and_then(|(summary, _)| {
+                let (tip, was_lost) = (summary.tip, self.is_lost(summary.tip.number));
+                if was_lost || !self.disk.has(tip.number, summary.bytes) {
+                    self.read(tip, history)?;
+                }
+                Ok(tip)
+            });
+            match checked {
+                Ok(tip) => _ = hashes.insert(tip.number, tip.hash),
+                Err(Error::Lost(segment)) => lost.push(segment),
+                Err(error) => return Err(error),
+            }
+        }
+        let loss = |segment: u64| {
+            let previous = hashes.get(&(segment - 1)).copied();
+            Loss { segment, unix_ms, change_msat: 0, previous }
+        };
+        let (mut losses, mut after) =
+            (Vec::from_iter(lost.into_iter().rev().map(loss)), Some(history.clone()));
+        for entry in losses.iter().flat_map(Loss::entries) {
+            History::apply(&mut after, Change::Add(entry));
+        }
+        let books = self.books(&after.unwrap_or_default(), 0..u64::MAX)?;
+        if let Some(last) = losses.last_mut() {
+            last.change_msat = owned_msat(&books) - books.total_msat();
+        }
+        Ok(losses)
+    }
+
+    /// When a segment was last written off. **A hash that was known by then may have been paid**,
+    /// whatever [`find_own`](Self::find_own) says.
+    pub fn written_off_unix_ms(&self, history: &History) -> Result<Option<u64>, Error> {
+        let catalog = self.catalog(history)?;
+        let sealed = catalog.iter().flat_map(|summary| summary.losses.iter().copied());
+        Ok(sealed.chain(losses(&history.open)).map(|loss| loss.unix_ms).max())
+    }
+}

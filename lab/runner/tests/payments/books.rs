@@ -1,0 +1,74 @@
+//! The books, when a segment of their history is lost or a host's clock is wrong.
+
+use picket_api::proto::lnrpc::Invoice;
+use picket_api::proto::lnrpc::htlc_attempt::HtlcStatus;
+use picket_config::Config;
+use picket_testbed::{Action, Fault, Host, Service, Target};
+
+use crate::client::AMOUNT_SAT;
+use crate::{picket, round, standby, with_loops};
+
+#[test]
+fn after_a_write_off_the_books_add_up_and_nothing_is_paid_twice() {
+    with_loops(1, |scenario, runtime| {
+        let client = standby(scenario, 0);
+        let pay = |invoice| {
+            let route = round(scenario, 0, &invoice, AMOUNT_SAT);
+            runtime.block_on(client.clone().send(invoice.r_hash, route))
+        };
+        let old = runtime.block_on(client.invoice());
+        assert_eq!(pay(old.clone()).unwrap().status(), HtlcStatus::Succeeded);
+
+        let files = Host::ALL.map(|host| {
+            let config = Config::load(&scenario.testbed.config_path(host)).unwrap();
+            config.node_dir().join("history/0000000001.segment")
+        });
+        scenario.eventually("refused calls to fill a segment", || {
+            let refused = |_| {
+                let (mut lnd, memo) = (client.lnd(), "x".repeat(2_000));
+                tokio::spawn(async move {
+                    lnd.add_invoice(Invoice { memo, ..Invoice::default() }).await
+                })
+            };
+            let calls = Vec::from_iter((0..32).map(refused));
+            calls.into_iter().for_each(|call| _ = runtime.block_on(call));
+            files.iter().all(|file| file.exists()).then_some(())
+        });
+        let ask = |line| scenario.ask(scenario.testbed.active(), line);
+        scenario.eventually("the segment to be lost, and written off", || {
+            files.iter().for_each(|file| _ = std::fs::remove_file(file));
+            ask("write-off-history --accept-data-loss").ok()
+        });
+
+        let before = picket(scenario, "export");
+        assert_eq!(before.last().unwrap()["kind"], "lost-history");
+        let again = runtime.block_on(client.search(old.payment_request.clone()));
+        for refusal in [pay(old).unwrap_err(), again.unwrap_err()] {
+            assert!(refusal.message().contains("written off"), "{refusal}");
+        }
+        let new = runtime.block_on(client.invoice());
+        assert_eq!(pay(new).unwrap().status(), HtlcStatus::Succeeded);
+        scenario.eventually("the books to add up", || ask("balance").ok());
+    });
+}
+
+#[test]
+fn a_slow_clock_adds_no_line_to_a_period_that_is_over() {
+    with_loops(1, |scenario, runtime| {
+        let (active, client) = (scenario.testbed.active(), standby(scenario, 0));
+        let over = picket(scenario, "export");
+        // Another host's clock is known only to within a second.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let step =
+            Fault::new(Target::Instance(active), Action::ClockStep { step_s: -600.0 }, 300.0);
+        assert_eq!(scenario.testbed.inject(&[step])[0].no_effect, None);
+        scenario.eventually("the host to notice", || {
+            scenario.testbed.log(active, Service::Node).contains("clock differs").then_some(())
+        });
+        let invoice = runtime.block_on(client.invoice());
+        let route = round(scenario, 0, &invoice, AMOUNT_SAT);
+        runtime.block_on(client.send(invoice.r_hash, route)).unwrap();
+        let now = picket(scenario, "export");
+        assert!(now.len() > over.len() && now.starts_with(&over), "{now:#?}");
+    });
+}
