@@ -22,5 +22,5 @@ There is one yield to nobody in particular. An active that serves nobody and hea
 virtual time. They are tests of new code, so the tester's scripts are what showed the old code wrong. The simulation drives the same function.
 `an_ineligible_holder_stays_until_a_standby_is_eligible` went with the code that it tested.
 
-**Cost.** A real cut now waits out the back-off too: a minute, if it follows two yields in a row. Each host asks the others for their tests 2.5 times a second,
+**Cost.** A real cut waits out the back-off too, if it comes within seconds of two yields in a row: see [votes 1](votes-1.md). Each host asks the others for their tests 2.5 times a second,
 at the new path `/seen`. A host of 0.5.0 is judged by what its `/condition` says, and an active of 0.5.0 keeps its own rules.

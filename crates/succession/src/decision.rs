@@ -24,6 +24,8 @@ const LINK_ADVANTAGE: u32 = 4;
 const CPU_ADVANTAGE: f64 = 5.0;
 /// and at least this share of a core each.
 const LEAST_CPU_SHARE: f64 = 0.1;
+/// Serving well for this fraction of a hold ends it: 5 s of the first, and 80 s of the longest.
+const HOLD_PER_GOOD_SERVICE: u32 = 12;
 
 /// A count on which the active can be at fault, the worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,9 +86,7 @@ pub struct Yield {
 /// Whether the active should give up the lease now. Ask only while its gate is open.
 pub fn decide(now: &Situation) -> Option<Yield> {
     use Count::*;
-    if now.held_for < now.hold {
-        return None;
-    }
+    let is_free = now.held_for >= now.hold;
     let to_better =
         [Peers, Source, Chain, Progress, Flapping, Links, Cpu].into_iter().find_map(|count| {
             let is_fit = |index: &usize| {
@@ -95,9 +95,22 @@ pub fn decide(now: &Situation) -> Option<Yield> {
                     && is_no_worse(&now.own, other) == Some(true)
             };
             let best = (0..2).filter(is_fit).min_by_key(|&index| shortcomings(now, index))?;
-            Some(Yield { count, to: Some(best) })
+            (is_free || is_new(now, count)).then_some(Yield { count, to: Some(best) })
         });
-    to_better.or_else(|| alone(now))
+    to_better.or_else(|| alone(now).filter(|_| is_free))
+}
+
+/// Whether the active passed its own test of `count` well into its turn, so that the fault did not
+/// come with the lease.
+fn is_new(now: &Situation, count: Count) -> bool {
+    let present = now.own.tests.first().and_then(|(_, test)| test.reach());
+    let was_better = |test: &Test| match count {
+        Count::Peers => test.reach() > present.map(|share| PEERS_ADVANTAGE * share),
+        Count::Source => test.has_source,
+        _ => false,
+    };
+    let is_late = |age: Duration| now.held_for >= age + now.hold / HOLD_PER_GOOD_SERVICE;
+    now.own.tests.iter().any(|(age, test)| is_late(*age) && was_better(test))
 }
 
 /// `None` if the active is not at fault, or too little is known.

@@ -11,7 +11,7 @@ const MOST_DOUBLINGS: usize = 4;
 /// Yields that are further apart have different causes. It is over three of the longest holds.
 const APART_MS: u64 = 3_600_000;
 
-/// For how long the latest of `takeovers` keeps the lease, whatever is wrong with it.
+/// For how long the latest of `takeovers` keeps the lease, if its fault may have come with it.
 pub fn hold(takeovers: &[Takeover]) -> Duration {
     let yields = takeovers.iter().rev().take_while(|it| it.cause == Cause::Unreachable);
     let times: Vec<u64> = yields.map(|it| it.at_unix_ms).collect();

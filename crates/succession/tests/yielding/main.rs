@@ -176,6 +176,27 @@ fn any_fault_that_follows_the_lease_slows_to_one_yield_in_16_minutes_whatever_th
 }
 
 #[test]
+fn a_new_fault_on_a_host_that_has_served_well_waits_for_no_back_off() {
+    for fault in [CUT_OFF, NO_SOURCE] {
+        let fate = |at: At| {
+            let is_struck = at.host as u64 == [0, 1, 0][at.ms as usize / 30_000 % 3]
+                && at.ms % 30_000 >= 20_000;
+            if at.host == 2 {
+                GONE
+            } else if is_struck {
+                fault
+            } else {
+                WELL
+            }
+        };
+        let yields = yields(90, fate);
+        let rounds: Vec<_> =
+            yields.iter().map(|(ms, _)| (ms / 30_000, ms % 30_000 < 25_000)).collect();
+        assert_eq!(rounds, [(0, true), (1, true), (2, true)], "{yields:?}");
+    }
+}
+
+#[test]
 fn the_lease_is_held_longer_each_time_once_every_host_has_tried() {
     let mut takeovers = vec![takeover(Cause::Unreachable, 0); 9];
     let holds_s = [0, 1, 2, 3, 9].map(|count| hold(&takeovers[..count]).as_secs());
