@@ -110,7 +110,7 @@ impl Call {
     }
 }
 
-/// What a token allows.
+/// What a token allows, from the least trusted to the most.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
     Read,
