@@ -9,4 +9,4 @@ Rank 3. Fixed. The fault was the test's.
 **Cause,** by reading. The test let the first call end 200 ms after it had *started* `picket handover`. If that command took longer to reach
 the active, no handover had begun, and the old active rightly answered.
 
-**Fix.** The first call stays in progress until the handover has been accepted and the old active's port has closed. The assertions are the same.
+**Fix.** The first call stays in progress until the handover has been accepted and the old active's port has closed. A handover waits for a call for only 500 ms, so an attempt that the machine held up for 450 ms is set up anew, if it made no second withdrawal. The assertions are the same.

@@ -141,7 +141,11 @@ fn a_handover_to_a_host_without_that_floating_address_frees_the_peers() {
             let has_heard = || testbed.log(active, Service::Node).contains(&said).then_some(());
             scenario.eventually("the active to hear of it", has_heard);
         }
-        scenario.take_over_by(Fault::new(Target::Active, Action::Handover, 0.0));
+        let epoch = testbed.epoch().epoch;
+        // It is refused until a standby is ready again.
+        let hand_over = || testbed.command(active, &["handover"]).output().unwrap().status;
+        scenario.eventually("a handover", || hand_over().success().then_some(()));
+        testbed.wait_for_epoch_after(epoch, Scenario::PATIENCE).unwrap();
         scenario.pay(0, 1, 10_000);
     });
 }

@@ -37,9 +37,9 @@ fn across_a_handover(
     let mut operator = OperatorClient::new(cluster.connect(2, cluster.admin_token()));
     cluster.world.lock().stuck = Some(OLD);
     scope(|scope| {
+        let started = Instant::now();
         let calling = scope.spawn(|| cluster.picket(line));
         wait_until(cluster, |world| !world.calls.is_empty());
-        let started = Instant::now();
         let request = HandoverRequest { epoch: 1, to: Some("host-3".into()) };
         cluster.wait(operator.handover(request)).unwrap();
         while TcpStream::connect(cluster.configs[0].listen(Service::Api)).is_ok() {
@@ -48,11 +48,11 @@ fn across_a_handover(
         }
         let closed = Instant::now();
         wait_until(cluster, |world| world.takeovers.len() > 1 || closed.elapsed() >= goes_on);
-        let held = started.elapsed();
         if cluster.world.lock().takeovers.len() == 1 {
             cluster.world.lock().stuck = None;
             wait_until(cluster, |world| world.takeovers.len() > 1);
         }
+        let held = started.elapsed();
         scope.spawn(|| cluster.stop_api(0));
         let outcome = calling.join().unwrap();
         cluster.world.lock().stuck = None;
@@ -61,12 +61,13 @@ fn across_a_handover(
 }
 
 /// A handover waits for a call until it is 500 ms old. So this is set up anew, whatever the outcome,
-/// if a busy machine has held the call up for half of that.
+/// if a busy machine has held the call up for nearly that.
 fn finish_across_a_handover(set_up: impl Fn() -> (Cluster, String)) -> Cluster {
     let attempt = |_| {
         let (cluster, line) = set_up();
-        let (outcome, held) = across_a_handover(&cluster, &line, Duration::from_millis(100));
-        (held < Duration::from_millis(250)).then_some((cluster, outcome))
+        let (outcome, held) = across_a_handover(&cluster, &line, Duration::from_millis(200));
+        assert!(cluster.world.lock().count("withdraw") <= 1);
+        (held < Duration::from_millis(450)).then_some((cluster, outcome))
     };
     let (cluster, outcome) = (0..100).find_map(attempt).expect("every handover was slow");
     outcome.unwrap();

@@ -80,14 +80,14 @@ fn a_hung_chain_thread_stops_forwards_and_a_standby_takes_over() {
             let payment =
                 picket_peers::Payment { expiry_blocks: 300, ..scenario.payment(0, 1, 10_000) };
             let payment = scenario.send(payment);
-            thread::sleep(Duration::from_secs(2));
-            assert!(
-                !has_ended(&scenario, payment) || scenario.testbed.epoch().epoch > before.epoch
-            );
             wait_for_successor(&scenario, before.epoch);
             payment
         });
         assert_eq!(scenario.outcome(payment), Outcome::Settled);
+        let settled = Event::Payment(payment, Step::Ended(Outcome::Settled));
+        let at = scenario.wait_for("its end", |seen| (seen.event == settled).then_some(seen.at));
+        let successor = scenario.testbed.epochs().into_iter().find(|it| it.epoch > before.epoch);
+        assert!(at >= successor.unwrap().committed_after, "the stalled active forwarded it");
         scenario.assert_safe();
     });
 }
