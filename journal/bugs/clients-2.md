@@ -9,9 +9,10 @@ Rank 2. Fixed.
 
 **Cause.** A channel whose signature is unanswered counted as usable in `check_usable`, in its stage and in the search.
 
-**Fix.** After 35 s without an answer, and with no backlog, it is `inactive`, and its forwards fail as `peer-offline`.
+**Fix.** After 70 s without an answer, and with no backlog, it is `inactive`, and its forwards fail as `peer-offline`.
 It stays so across connections, until the answer comes, and the node hangs up over it ever more rarely. A shorter time
-would fail payments in an outage of our own uplink, which the transport takes 30 s to notice.
+would fail payments in an outage of our own uplink, which the transport takes 60 s to notice. The first fix waited 35 s,
+and did that: see [links 1](links-1.md).
 
 **Test.** `a_forward_does_not_wait_long_behind_a_signature_that_gets_no_answer`, in `crates/router`. It failed without
 the fix.

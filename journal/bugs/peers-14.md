@@ -1,6 +1,6 @@
 # peers 14: a channel whose funder starts under its reserve can carry nothing
 
-Rank 3. Fixed.
+Rank 3. Open.
 
 **Found** by an independent tester, a model.
 
@@ -8,10 +8,11 @@ Rank 3. Fixed.
 
 **Cause.** The node wanted the funder above its reserve and fee even for an HTLC that adds no fee.
 
-**Fix.** A funder that began under its reserve is offered dust, which lifts it over that in time. Any other is not: LDK
-force-closes on an HTLC that finds it under its reserve.
+**Failed attempt.** A funder that began under its reserve was offered dust, to lift it over that in time. That let anyone
+make an LDK funder force-close, so it was taken back: see [links 2](links-2.md).
 
-**Test.** `a_funder_that_starts_under_its_reserve_can_be_paid_dust`, in `crates/router`. It failed without the fix.
+**Fix.** None. Refusing such an `open_channel` would spare the peer a useless channel.
 
-**Cost.** By its code, an LDK funder that began so closes at the first dust. That channel could carry nothing before,
-either.
+**Test.** `a_funder_that_starts_under_its_reserve_is_offered_not_even_dust`, in `crates/router`, holds the node to the refusal.
+
+**Cost.** The channel carries nothing. No money is at risk.

@@ -104,13 +104,8 @@ impl Channel {
             left >= (terms.local.reserve + funder_cost(spike, outputs + 1)).into()
         } else {
             let funder_floor = terms.remote.reserve + funder_cost(contents.feerate, outputs);
-            // Only a payment can lift a funder that began under its reserve, and dust costs it no fee.
-            let began_under = Msat::from(terms.capacity) - terms.pushed < funder_floor.into();
-            let is_free = outputs == 0
-                && began_under
-                && contents.remote >= funder_cost(contents.feerate, 0).into();
-            left >= terms.local.reserve.into()
-                && (is_free || contents.remote >= funder_floor.into())
+            // Also for dust, which costs it no fee: LDK force-closes over any HTLC that finds it short.
+            left >= terms.local.reserve.into() && contents.remote >= funder_floor.into()
         }
     }
 

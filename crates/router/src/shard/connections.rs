@@ -117,6 +117,7 @@ impl Shard {
     /// not hang up by themselves.
     pub fn handle_uplink_returned(&mut self) {
         self.scheduler.note_outage();
+        self.peers.stalls.excuse_silence();
         let until = self.now.online + self.settings.reconnect_wait;
         self.peers.awaited.values_mut().for_each(|awaited| *awaited = until);
     }

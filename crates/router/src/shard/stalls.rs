@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::time::Duration;
 
 use picket_channel::{Awaited, Channel, ChannelKey, CommitmentNumber};
 
@@ -18,9 +19,9 @@ const DEAD_TICKS: u32 = 40;
 /// The wait doubles up to this multiple of the first, which makes about an hour.
 const LONGEST_UNANSWERED: u32 = 32;
 const LONGEST_DEAD: u32 = 128;
-/// A connection that carries nothing ends after 30 s. One that lasts longer shows that the trouble
-/// is the channel's, and not an outage that payments should wait out.
-const SILENT_TICKS: u32 = 35;
+/// A connection that carries nothing is pinged after 30 s and ends after 60 s. One that lasts longer
+/// shows that the trouble is the channel's, and not an outage that payments should wait out.
+const SILENT_TICKS: u32 = 70;
 /// A channel that is not reestablished has had its first new connection by then.
 const HOPELESS_TICKS: u32 = DEAD_TICKS + 5;
 
@@ -40,8 +41,19 @@ struct Unanswered {
     number: CommitmentNumber,
     /// Counted while the channel is live, over all connections.
     ticks: u32,
-    /// Counted in a row, while the node keeps up with its input. It stays once it is full.
+    /// Counted in a row on one connection, while the node keeps up with its input. It stays once
+    /// it is full.
     silent_ticks: u32,
+    /// When that connection began.
+    since: Duration,
+}
+
+impl Stalls {
+    /// Silence during an outage of our own says nothing about a channel.
+    pub(super) fn excuse_silence(&mut self) {
+        self.unanswered.values_mut().for_each(|it| it.silent_ticks = 0);
+        self.dead.clear();
+    }
 }
 
 /// Whether `ticks` is `first` times a power of two, or a multiple of the `longest` of those.
@@ -90,9 +102,12 @@ impl Shard {
         for channel in channels.filter(|it| it.awaits_revocation() && !it.is_closed()) {
             let (key, number) = (channel.key(), channel.remote_number());
             let known = before.get(&key).copied().filter(|it| it.number == number);
-            let mut count = known.unwrap_or(Unanswered { number, ticks: 0, silent_ticks: 0 });
+            let since = self.away_at(channel.peer());
+            let mut count =
+                known.unwrap_or(Unanswered { number, ticks: 0, silent_ticks: 0, since });
             if count.silent_ticks < SILENT_TICKS {
-                let is_silent = channel.is_live() && keeps_up;
+                let is_silent = channel.is_live() && keeps_up && count.since == since;
+                count.since = since;
                 count.silent_ticks = if is_silent { count.silent_ticks + 1 } else { 0 };
             }
             if channel.is_live() {

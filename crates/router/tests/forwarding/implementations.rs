@@ -232,8 +232,9 @@ fn a_peer_that_missed_our_last_closing_signed_gets_it_again() {
     assert_eq!(theirs.closure(), node.channel(RECEIVER).closure());
 }
 
+/// LDK force-closes over any HTLC that finds it under its reserve, and anyone can send one.
 #[test]
-fn a_funder_that_starts_under_its_reserve_can_be_paid_dust() {
+fn a_funder_that_starts_under_its_reserve_is_offered_not_even_dust() {
     let mut node = with_payer_alone();
     let push = (CAPACITY - CAPACITY / 100).into();
     node.open_by_peer(RECEIVER, Proposal { push, ..halved() });
@@ -242,8 +243,9 @@ fn a_funder_that_starts_under_its_reserve_can_be_paid_dust() {
         node.pay(Payment { amount: Amount::from_sat(sat).into(), ..Payment::new(number) });
         node.settle();
     }
-    assert_eq!(node.peers[RECEIVER].received, [Payment::new(4).preimage.hash()]);
-    assert_eq!(node.ledger().len(), 1);
+    assert_eq!(node.peers[RECEIVER].received, []);
+    assert_eq!(node.ledger().len(), 0);
+    assert!(node.channel(RECEIVER).is_live());
 }
 
 /// LND, as funder, may at the same moment spend all but the fee of one more HTLC at twice the rate.

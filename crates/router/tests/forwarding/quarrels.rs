@@ -186,12 +186,12 @@ fn a_forward_does_not_wait_long_behind_a_signature_that_gets_no_answer() {
     node.overlook_messages(RECEIVER);
     node.pay(Payment::new(4));
     // So long can an outage last that has not yet ended the connection.
-    node.wait(30);
+    node.wait(65);
     assert_eq!(reasons(&node), []);
     node.wait(5);
     assert_eq!(reasons(&node), [Reason::PeerOffline]);
 
-    for quiet_s in [85, 120, 240] {
+    for quiet_s in [50, 120, 240] {
         node.wait(quiet_s - 1);
         assert!(node.is_connected(RECEIVER));
         node.wait(1);
@@ -207,6 +207,32 @@ fn a_forward_does_not_wait_long_behind_a_signature_that_gets_no_answer() {
     assert!(is_named_on_connecting(&mut node));
     node.settle();
     assert!(is_paid(&mut node, 8));
+}
+
+/// The transport pings after 30 s of silence, and ends the connection after 60 s.
+#[test]
+fn forwards_behind_a_signature_outlast_a_dead_connection() {
+    let mut node = Fixture::new();
+    node.pay(Payment::new(2));
+    while !node.channel(RECEIVER).awaits_revocation() {
+        assert!(node.step());
+    }
+    node.overlook_messages(RECEIVER);
+    node.pay(Payment::new(4));
+    node.wait(62);
+    // The next connection comes between two ticks, and its answer is slow.
+    node.hang_up(RECEIVER);
+    node.connect(RECEIVER);
+    while !node.coming_to(RECEIVER).contains(&COMMITMENT_SIGNED) {
+        assert!(node.step());
+    }
+    node.overlook_messages(RECEIVER);
+    node.wait(10);
+    assert_eq!(reasons(&node), []);
+    node.hang_up(RECEIVER);
+    node.connect(RECEIVER);
+    node.settle();
+    assert_eq!(node.ledger().len(), 2);
 }
 
 /// What the receiver says of a channel that the node does not have.
