@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
-use bitcoin::{Amount, BlockHash, Network, OutPoint, Transaction};
+use bitcoin::{Amount, BlockHash, Network, OutPoint, Transaction, Txid};
 use parking_lot::Mutex;
 use picket_channel::{ChannelKey, Height, Keys};
 use picket_config::ChainEndpoint;
@@ -72,6 +72,9 @@ struct Running {
     reviewed: Option<BlockHash>,
     /// The tip at which all live attempts were last broadcast.
     rebroadcast: Option<BlockHash>,
+    /// The attempts that have come due since the last review. Sending all again for each of them
+    /// would queue up repeats faster than a source takes them.
+    unsent: HashSet<Txid>,
     /// Whether it has yet to reach a source's tip since a reorganisation, or since a takeover,
     /// which may have come in the middle of one.
     may_be_rewound: bool,
@@ -152,6 +155,7 @@ impl Service {
             shown: None,
             reviewed: None,
             rebroadcast: None,
+            unsent: HashSet::new(),
             may_be_rewound: true,
             vacated: HashSet::new(),
             needs,
@@ -235,14 +239,16 @@ impl Running {
                 }
             }
             Command::Withdraw { output, feerate, reply } => {
-                (self.reviewed, self.rebroadcast) = (None, None);
-                let paid = self.pay(None, &[output], feerate);
+                self.reviewed = None;
+                let paid = self.pay(None, &[output], feerate).map(|paid| paid[0].txid);
+                self.unsent.extend(paid.as_ref().ok());
                 self.refresh_balance();
-                reply.send(paid.map(|paid| paid[0].txid)).ok();
+                reply.send(paid).ok();
             }
             Command::Bump { txid, feerate, reply } => {
-                (self.reviewed, self.rebroadcast) = (None, None);
+                self.reviewed = None;
                 let child = self.bump(txid, feerate);
+                self.unsent.extend(child.as_ref().ok());
                 self.refresh_balance();
                 reply.send(child).ok();
             }
@@ -270,7 +276,7 @@ impl Running {
         match message {
             ToChain::Watch(watch) => {
                 if self.journal.state().attempts.contains_key(&watch.outpoint.txid) {
-                    self.rebroadcast = None;
+                    self.unsent.insert(watch.outpoint.txid);
                 }
                 self.batches.note_watched(watch.key);
                 self.fundings.watch(*watch);
@@ -333,9 +339,10 @@ impl Running {
         }
     }
 
-    /// Watches our unconfirmed transactions, and sends each again at a new tip or once it has gone.
+    /// Watches our unconfirmed transactions. Each is sent when due, at a new tip, and once it has gone.
     fn add_live_attempts(&mut self, review: &mut Review, tip: BlockHash) {
         let is_new_tip = self.rebroadcast.replace(tip) != Some(tip);
+        let unsent = std::mem::take(&mut self.unsent);
         let sent = review.broadcasts.iter().filter_map(|package| package.last());
         let sent: HashSet<_> = sent.map(Transaction::compute_txid).collect();
         let urgent = review.claims.iter().filter(|wanted| wanted.claim.deadline.is_some());
@@ -349,7 +356,7 @@ impl Running {
         for (txid, attempt) in due {
             review.watched.extend(attempt.inputs().next());
             let has_gone = attempt.inputs().any(|outpoint| review.vacated.contains(&outpoint));
-            if (is_new_tip || has_gone) && !sent.contains(txid) {
+            if (is_new_tip || has_gone || unsent.contains(txid)) && !sent.contains(txid) {
                 let mut package = attempt.package.clone();
                 let tx = package.last_mut().expect("a package is never empty");
                 if let Some(input) = urgent.get(&tx.input[0].previous_output) {

@@ -7,7 +7,7 @@ use bitcoin::{Address, Amount, FeeRate, Network, ScriptBuf, Transaction, TxIn, T
 use picket_chain::Node;
 use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, FINAL, GRACE};
 
-use crate::world::{DEPOSIT, PEER, US, World};
+use crate::world::{DEPOSIT, PEER, US, World, eventually};
 
 impl World {
     pub fn withdraw(&self, sat: u64, sat_vb: Option<u32>) -> anyhow::Result<Txid> {
@@ -53,6 +53,43 @@ fn a_withdrawal_too_large_to_relay_is_refused_with_an_amount_that_is_not() {
     let txid = world.withdraw(most.expect(&refusal), None).unwrap();
     world.block();
     assert!(world.is_paid(txid) && most > Some(130_000_000));
+}
+
+/// A source is sent one at a time, so repeats would hold up all that comes later, claims too.
+#[test]
+fn a_new_payment_or_child_does_not_send_the_earlier_ones_again() {
+    let mut world = World::new(false);
+    world.scatter(4, 1_000_000);
+    let mut txids = Vec::new();
+    for _ in 0..3 {
+        txids.push(world.withdraw(10_000, None).unwrap());
+        world.settle();
+    }
+    let rate = FeeRate::from_sat_per_vb_u32(20);
+    txids.push(world.hosts[US].service().bump(txids[2], rate).unwrap());
+    world.fund();
+    txids.push(world.funding.txid);
+    world.until("all to go out", |world| {
+        txids.iter().all(|txid| world.chain.transaction(*txid).unwrap().is_some())
+    });
+    world.settle();
+    let sent = world.chain.broadcasts().unwrap();
+    let copies = sent.iter().filter(|sent| sent.tx.compute_txid() == txids[0]).count();
+    assert!(copies <= world.hosts[US].options.endpoints.len(), "it was sent {copies} times");
+}
+
+#[test]
+fn a_bump_pays_its_rate_however_little_that_is_above_the_last() {
+    let world = World::new(false);
+    let txid = world.withdraw(10_000, Some(1)).unwrap();
+    let found = |txid| eventually("the broadcast", || world.chain.transaction(txid).unwrap());
+    let parent = found(txid);
+    for sat_kwu in [500, 502, 750, 5_000, 5_002, 250_000, 250_002] {
+        let rate = FeeRate::from_sat_per_kwu(sat_kwu);
+        let child = found(world.hosts[US].service().bump(txid, rate).unwrap());
+        let paid = (parent.fee + child.fee) / (parent.tx.weight() + child.tx.weight());
+        assert!(paid >= rate, "it pays {paid:?}, not {rate:?}");
+    }
 }
 
 #[test]
