@@ -146,9 +146,12 @@ impl Export {
                 let sum = kinds.entry(&line.kind).or_default();
                 *sum = (sum.0 + 1, sum.1 + line.change_msat, sum.2 + line.moved_msat);
             }
+            let last = kinds.keys().next_back().copied();
             let rows = kinds.into_iter().map(|(kind, (lines, change_msat, moved_msat))| {
                 balance_msat += change_msat;
-                row![kind, lines, change_msat, moved_msat, balance_msat]
+                // The node never owned the sum of only some kinds.
+                let at_the_end = (Some(kind) == last).then_some(balance_msat);
+                row![kind, lines, change_msat, moved_msat, at_the_end]
             });
             printer.print(["kind", "lines", "change_msat", "moved_msat", "balance_msat"], rows)?;
         } else {

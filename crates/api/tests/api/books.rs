@@ -108,7 +108,11 @@ fn an_export_runs_on_from_the_balance_before_it_and_fails_if_the_books_are_wrong
         "time,kind,change_msat,moved_msat,balance_msat,channel,reference,note\n\
          1970-01-02T00:00:00.000Z,withdrawal,-2000,0,7000,,,\n"
     );
-    assert_eq!(cluster.json("export --summary")[2]["balance_msat"], 6_000);
+    let summary = cluster.json("export --summary");
+    assert_eq!(
+        [0, 1, 2].map(|row| summary[row]["balance_msat"].as_i64()),
+        [None, None, Some(6_000)]
+    );
 
     cluster.world.lock().accounts.wallet_msat += 1;
     for command in ["export --until 1970-01-02", "balance"] {
