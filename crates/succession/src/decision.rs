@@ -13,7 +13,7 @@ const CONVINCING_TESTS: usize = 4;
 /// A fault that has no dates, or that comes and goes, needs a standby that was well for this long.
 const WELL_FOR: Duration = Duration::from_secs(5);
 /// A better host reaches more than so many times the share of the peers.
-const PEERS_ADVANTAGE: f32 = 2.0;
+pub(crate) const PEERS_ADVANTAGE: f32 = 2.0;
 /// Sources hear of a block at different moments, so this many behind another's means nothing.
 const NEAR_BLOCKS: u32 = 2;
 /// A payment takes about ten commits in turn.

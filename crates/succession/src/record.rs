@@ -6,11 +6,14 @@ use std::time::Duration;
 use picket_log::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::Seen;
+use crate::decision::PEERS_ADVANTAGE;
+use crate::{Other, Seen};
 
 const KEPT_FOR: Duration = Duration::from_secs(15);
 /// Tests in a row that make an active unfit, or a standby fit again.
 const CONVINCING_TESTS: u32 = 6;
+/// While more than this share answered the last time, one peer stands for all.
+const MOST_PEERS: f32 = 0.5;
 
 /// What a host found at one time, on each count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -87,6 +90,18 @@ impl Record {
     /// The test that began last.
     pub fn latest(&self) -> Option<Test> {
         self.tests.back().map(|(_, test)| *test)
+    }
+
+    /// The share that a test may repeat if its first peer answers, without trying the rest.
+    ///
+    /// A standby must not win the lease with a share that it has not measured. Against a host that
+    /// reaches no peer at all, the one answer is proof enough.
+    pub fn presumed_share(&self, is_active: bool, others: &[Other]) -> Option<f32> {
+        let last = self.latest()?.peers.filter(|last| *last > MOST_PEERS)?;
+        let counted = others.iter().filter_map(Other::answer).filter(|seen| seen.counts_peers);
+        let mut shares = counted.filter_map(|seen| seen.tests.first()?.1.peers);
+        let would_win = shares.any(|share| share > 0.0 && last > PEERS_ADVANTAGE * share);
+        (is_active || !would_win).then_some(last)
     }
 
     /// What this host tells the others. A hot one is a standby that could take over now.

@@ -20,8 +20,6 @@ use crate::reach::{LANES, Targets, sample};
 const ROUND: Duration = Duration::from_secs(1);
 /// It ends before TCP would send its first packet again, and before the next round.
 const ANSWER_WITHIN: Duration = Duration::from_millis(950);
-/// While more than this share answered the last time, one peer stands for all.
-const MOST_PEERS: f32 = 0.5;
 
 pub fn start(instance: &Arc<Instance>, targets: Targets) {
     let origin = Instant::now();
@@ -134,9 +132,11 @@ fn test_peers(
         answers.fold(0.0, |share, index| share + peers[index].1)
     };
     let mut share = answers(&peers[..1], HEAD_START);
-    let last = instance.health.reach.lock().tests.latest().and_then(|test| test.peers);
-    if let Some(last) = last.filter(|last| share > 0.0 && *last > MOST_PEERS) {
-        return last;
+    let record = instance.health.reach.lock();
+    let presumed = record.tests.presumed_share(gate.is_some(), &record.others());
+    drop(record);
+    if let Some(presumed) = presumed.filter(|_| share > 0.0) {
+        return presumed;
     }
     share += answers(&peers[1..], ANSWER_WITHIN - HEAD_START);
     if share == 0.0 {

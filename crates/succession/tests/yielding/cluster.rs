@@ -13,6 +13,8 @@ const CALM_MS: u64 = 20_000;
 #[derive(Clone, Copy)]
 pub struct Fate {
     pub test: Test,
+    /// Whether the peer whose turn it is answers, so that the rest may go untried.
+    pub does_first_answer: bool,
     pub complaints: Complaints,
     pub cpu_share: f64,
     pub is_running: bool,
@@ -32,6 +34,7 @@ pub const WELL: Fate = Fate {
         round_trip_ms: Some(1),
         commit_ms: 2,
     },
+    does_first_answer: false,
     complaints: Complaints { is_behind: false, is_stuck: false, cpu_share: None },
     cpu_share: 1.0,
     is_running: true,
@@ -68,6 +71,8 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
             Some(ms) => fate(At { ms, host, is_active: host == active }),
             None => WELL,
         });
+        let told =
+            hosts.each_ref().map(|host| Other { seen: host.told.0.clone(), ..Other::default() });
         for (index, (host, fate)) in hosts.iter_mut().zip(fates).enumerate() {
             if !fate.is_running || now_ms < host.starts_at_ms {
                 (host.record, host.under_way, host.told.0) = Default::default();
@@ -75,8 +80,12 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
             }
             let own_ms = now_ms + 150 * index as u64;
             if own_ms.is_multiple_of(500) {
-                let is_quick = fate.test.has_source && fate.test.peers.is_none_or(|it| it == 1.0);
-                host.under_way.push((now_ms + if is_quick { 0 } else { 950 }, now_ms, fate.test));
+                let others = [1, 2].map(|step| told[(index + step) % 3].clone());
+                let presumed = host.record.presumed_share(index == active, &others);
+                let peers = presumed.filter(|_| fate.does_first_answer).or(fate.test.peers);
+                let test = Test { peers, ..fate.test };
+                let is_quick = test.has_source && test.peers.is_none_or(|it| it == 1.0);
+                host.under_way.push((now_ms + if is_quick { 0 } else { 950 }, now_ms, test));
             }
             host.under_way.retain(|_| !(fate.is_parked && index == active));
             for (_, began, test) in host.under_way.extract_if(.., |it| it.0 <= now_ms) {

@@ -47,6 +47,26 @@ fn each_fault_moves_the_lease_once_to_the_one_host_that_is_free_of_it() {
 }
 
 #[test]
+fn large_peers_that_leave_all_hosts_move_nothing_whichever_host_tries_them_first() {
+    for lag in 0..16 {
+        // Of the 16 peers that take turns, three neighbours are away.
+        let fate = |at: At| {
+            let turn = at.ms / 500 + if at.is_active { 0 } else { lag };
+            Fate { does_first_answer: turn % 16 >= 3, ..reaching(0.18) }
+        };
+        assert_eq!(yields(20, fate), [], "{lag} turns apart");
+    }
+}
+
+#[test]
+fn a_standby_that_is_made_to_try_all_peers_still_wins_if_they_answer() {
+    let standby = Fate { does_first_answer: true, ..reaching(0.9) };
+    for fault in [CUT_OFF, reaching(0.18)] {
+        assert_one(yields(20, |at| if at.host == 1 { standby } else { fault }), 1, 0..5_000);
+    }
+}
+
+#[test]
 fn a_fault_that_all_hosts_share_moves_nothing_as_it_comes_and_goes() {
     let slow_disks = testing(Test { commit_ms: 2_000, ..WELL.test });
     for fault in [CUT_OFF, reaching(0.2), NO_SOURCE, STARVED, FAR, slow_disks] {
