@@ -31,3 +31,4 @@ record. Each of six rules, removed, fails one of these. The rule for appends is 
 
 That costs one entry for each election, 12 kB of the store, and up to 20 bytes a frame. A member that has missed over 256 leaders sets its disk aside. A disk with no
 reign, which 0.5.0 wrote last, takes any snapshot as before, or every upgrade could set a disk aside. A member that is still loading can append another history's entries before it stops.
+One that needs a snapshot helps no commit until it has loaded: [votes 2](votes-2.md).

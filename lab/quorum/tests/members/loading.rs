@@ -67,6 +67,37 @@ fn an_empty_disk_waits_for_an_image_until_its_leader_has_one() {
     });
 }
 
+/// Whether a member that has missed more than the log keeps helps to commit soon after it returns.
+fn stands_in_after_a_long_absence(load: std::time::Duration) -> bool {
+    let store = &mut Store::new(0, |settings| settings.kept_log_bytes = 500);
+    let leader = store.leader();
+    let [lagging, gone] = leader.others();
+    (0..6).for_each(|_| store.commits_within(leader, ms(300)));
+    store.wait(ms(100));
+    store.quorum.stop(lagging, Stop::Reboot, Disk::Sound, FOR_GOOD);
+    store.wait(A_WHILE);
+    (0..200).for_each(|_| store.commits_within(leader, ms(300)));
+    store.quorum.slow_load(lagging, load, 3);
+    store.quorum.restart(lagging);
+    store.wait(ms(5_000));
+    store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+    let stands_in = store.time_to_commit(leader, ms(2_000)).is_some();
+    store.wait(load);
+    store.commits_within(leader, ms(2_000));
+    stands_in
+}
+
+#[test]
+fn a_member_that_needs_an_image_helps_to_commit_once_it_has_read_its_disk() {
+    assert!(stands_in_after_a_long_absence(ms(3_000)));
+}
+
+#[test]
+#[should_panic(expected = "known bug votes 2")]
+fn a_member_that_needs_an_image_helps_to_commit_while_it_reads_its_disk() {
+    assert!(stands_in_after_a_long_absence(LOAD), "known bug votes 2");
+}
+
 #[test]
 fn a_member_that_is_loading_can_witness_a_goodbye() {
     after_some_writes(|store, [gone, loading, other]| {
