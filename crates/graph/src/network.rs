@@ -7,7 +7,7 @@ use std::time::Duration;
 use bitcoin::constants::ChainHash;
 use parking_lot::{Mutex, RwLock};
 use picket_channel::{Fault, Hop};
-use picket_channel::{NodeId, Preimage, ShortChannelId};
+use picket_channel::{NodeId, Preimage};
 
 use crate::scores::{OUTDATED_POLICY, Scores};
 use crate::search::Search;
@@ -91,7 +91,7 @@ impl Network {
 
     /// Learns from how an attempt along `hops` ended.
     pub fn learn(&self, hops: &[Hop], result: &Result<Preimage, Fault>, now: Duration) {
-        let mut is_news = result.as_ref().err().and_then(Fault::update).is_some_and(|update| {
+        let is_news = result.as_ref().err().and_then(Fault::update).is_some_and(|update| {
             let before = self.read(Graph::revision);
             self.learn_update(&update, now.as_secs() as u32).is_ok()
                 && self.read(Graph::revision) != before
@@ -99,11 +99,19 @@ impl Network {
         let mut scores = self.loaded().scores.lock();
         scores.advance(now);
         self.read(|graph| {
-            if let Some((from, scid, policy)) = result.as_ref().err().and_then(|it| terms(hops, it))
-            {
-                is_news |= scores.amend(from, scid, policy) && graph.channel(scid).is_none();
-            }
-            scores.learn(graph, (self.node_id, hops), result.as_ref().err(), is_news)
+            let terms = result.as_ref().err().and_then(|fault| terms(hops, fault));
+            let is_excused = terms.is_some_and(|(refused @ [into, out], policy)| {
+                let (from, scid) = (into.node, out.scid);
+                let is_amended = scores.amend(from, scid, policy) && graph.channel(scid).is_none();
+                let public = graph.channel(scid).and_then(|channel| {
+                    channel.policies[channel.ends.iter().position(|end| *end == from)?]
+                });
+                // Another attempt, or gossip, may have brought the terms first.
+                let was_outdated = misses(refused, &policy)
+                    && public.is_none_or(|public| misses(refused, &public));
+                (is_news || is_amended || was_outdated) && scores.excuse(from, scid)
+            });
+            scores.learn(graph, (self.node_id, hops), result.as_ref().err(), is_excused)
         });
     }
 
@@ -118,11 +126,19 @@ impl Network {
     }
 }
 
-/// The node that refused a forward for its terms, the channel, and the terms that it signed.
-fn terms(hops: &[Hop], fault: &Fault) -> Option<(NodeId, ShortChannelId, Policy)> {
+/// The HTLCs into and out of the node that refused a forward for its terms, and the terms that it
+/// signed.
+fn terms<'a>(hops: &'a [Hop], fault: &Fault) -> Option<([&'a Hop; 2], Policy)> {
     let at = fault.from.filter(|_| OUTDATED_POLICY.contains(&fault.code))?;
-    let (from, scid) = (hops.get(at.checked_sub(1)?)?.node, hops.get(at)?.scid);
+    let (into, out) = (hops.get(at.checked_sub(1)?)?, hops.get(at)?);
     let update = fault.update()?;
-    let is_signed = picket_gossip::verify(&update.contents, &update.signature, &from);
-    is_signed.then(|| (from, scid, Policy::of(&update.contents)))
+    let is_signed = picket_gossip::verify(&update.contents, &update.signature, &into.node);
+    is_signed.then(|| ([into, out], Policy::of(&update.contents)))
+}
+
+/// Whether a forward falls short of `policy`, inbound fees aside.
+fn misses([into, out]: [&Hop; 2], policy: &Policy) -> bool {
+    out.amount < policy.min_htlc
+        || into.amount.saturating_sub(out.amount) < policy.fee(out.amount)
+        || into.expiry < out.expiry.plus(policy.expiry_delta.into())
 }

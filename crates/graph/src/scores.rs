@@ -32,6 +32,8 @@ const SHUN_FOR: Duration = Duration::from_secs(60);
 const SHUN_OWN_FOR: Duration = Duration::from_secs(2);
 /// For this long, what a failure said of a channel's terms overrules route hints.
 const AMEND_FOR: Duration = Duration::from_secs(60);
+/// So many failures are put down to a channel's amended terms. Then its sender is shunned.
+const MAX_EXCUSES: u32 = 64;
 const DECAY_EVERY: Duration = Duration::from_secs(300);
 const PRIOR_STEPS: usize = 1_000;
 /// Stands for every channel that has not been tried. No channel is in the genesis block.
@@ -79,10 +81,17 @@ pub(crate) struct Scores {
     pairs: HashMap<[NodeId; 2], PairHistory>,
     /// What our own channels have just refused. It says nothing of others to the same peer.
     refusals: HashMap<ShortChannelId, Mark>,
-    /// Terms that senders have signed in failures, and when they came.
-    amendments: HashMap<(NodeId, ShortChannelId), (Policy, Duration)>,
+    /// Terms that senders have signed in failures.
+    amendments: HashMap<(NodeId, ShortChannelId), Amendment>,
     now: Duration,
     decayed_at: Duration,
+}
+
+struct Amendment {
+    policy: Policy,
+    at: Duration,
+    /// The failures put down to these terms, and to those that they replaced.
+    excuses: u32,
 }
 
 enum Outcome {
@@ -118,7 +127,7 @@ impl Scores {
     pub fn advance(&mut self, now: Duration) {
         self.now = now;
         self.refusals.retain(|_, mark| now.abs_diff(mark.at) < SHUN_OWN_FOR);
-        self.amendments.retain(|_, (_, at)| now.abs_diff(*at) < AMEND_FOR);
+        self.amendments.retain(|_, amendment| now.abs_diff(amendment.at) < AMEND_FOR);
         if now.abs_diff(self.decayed_at) >= DECAY_EVERY {
             self.decayed_at = now;
             self.scorer.time_passed(now);
@@ -146,18 +155,25 @@ impl Scores {
     /// Keeps the terms that `from` has signed for a channel, and says whether they are news.
     pub fn amend(&mut self, from: NodeId, scid: ShortChannelId, policy: Policy) -> bool {
         let known = self.amendments.get(&(from, scid));
-        let is_news = known.is_none_or(|(old, _)| old.timestamp < policy.timestamp);
+        let is_news = known.is_none_or(|old| old.policy.timestamp < policy.timestamp);
         if is_news {
-            self.amendments.insert((from, scid), (policy, self.now));
+            let excuses = known.map_or(0, |old| old.excuses);
+            self.amendments.insert((from, scid), Amendment { policy, at: self.now, excuses });
         }
         is_news
+    }
+
+    /// Puts one more failure down to a channel's amended terms, unless too many have been.
+    pub fn excuse(&mut self, from: NodeId, scid: ShortChannelId) -> bool {
+        let amendment = self.amendments.get_mut(&(from, scid));
+        amendment.filter(|it| it.excuses < MAX_EXCUSES).map(|it| it.excuses += 1).is_some()
     }
 
     /// `edge`, at the price that its sender has named since.
     pub fn amended(&self, edge: Edge) -> Edge {
         let Edge { pair: [from, _], scid, policy: given, .. } = edge;
         match self.amendments.get(&(from, scid)) {
-            Some(&(newer, _)) if newer.timestamp > given.timestamp => {
+            Some(&Amendment { policy: newer, .. }) if newer.timestamp > given.timestamp => {
                 Edge { policy: Policy { max_htlc: given.max_htlc, ..newer }, ..edge }
             }
             _ => edge,
@@ -183,13 +199,13 @@ impl Scores {
         self.prior[(step as usize).min(PRIOR_STEPS - 1)]
     }
 
-    /// `is_news` says that the fault brought a newer policy, which searches now use.
+    /// `is_excused` says that the attempt went by terms that searches no longer use.
     pub fn learn(
         &mut self,
         graph: &Graph,
         (payer, hops): (NodeId, &[Hop]),
         fault: Option<&Fault>,
-        is_news: bool,
+        is_excused: bool,
     ) {
         if self.tried.len() >= MAX_TRIED || self.pairs.len() >= MAX_PAIRS {
             *self = Self { now: self.now, ..Self::new() };
@@ -213,7 +229,7 @@ impl Scores {
                 }
                 Some((Some(at), _)) if index < at => Outcome::Passed,
                 Some((Some(at), _)) if index > at => break,
-                Some((_, code)) if is_news && OUTDATED_POLICY.contains(&code) => break,
+                Some(_) if is_excused => break,
                 Some((_, code)) if code == TEMPORARY_CHANNEL_FAILURE => Outcome::Failed(hop.amount),
                 Some(_) => Outcome::Failed(Msat::ZERO),
             };

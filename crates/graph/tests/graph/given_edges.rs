@@ -56,17 +56,59 @@ fn a_hinted_channel_that_has_raised_its_fee_is_used_at_the_new_fee() {
     let hinted = |base_msat| query(2, [edge(0, [US, 1], 0), edge(1, [1, 2], base_msat)]);
     assert!(instance.network.find_route(&hinted(2_000), now).is_some());
     let first = instance.network.find_route(&hinted(1_000), now).unwrap();
-    let (mut listing, end) = (Listing::new(1, [1, 2]), usize::from(id(1) > id(2)));
-    listing.change(end, |it| (it.fee_base_msat, it.fee_proportional_millionths) = (2_000, 0));
-    let update = listing.updates[end].encode();
-    let data = [AMOUNT.0.encode(), (update.len() as u16).encode(), update].concat();
-    let fault = Fault { from: Some(1), code: FEE_INSUFFICIENT, data };
+    let fault = raise_fee(&mut Listing::new(1, [1, 2]));
     instance.network.learn(&first.hops, &Err(fault.clone()), now);
     for base_msat in [1_000, 2_000] {
         let route = instance.network.find_route(&hinted(base_msat), now).unwrap();
         assert_eq!(route.hops[0].amount - AMOUNT, Msat(2_000));
     }
-    // The same terms again explain nothing.
-    instance.network.learn(&first.hops, &Err(fault), now);
+    // Another part was sent at the old fee.
+    instance.network.learn(&first.hops, &Err(fault.clone()), now);
+    let second = instance.network.find_route(&hinted(1_000), now).unwrap();
+    // Terms that were met explain nothing.
+    instance.network.learn(&second.hops, &Err(fault), now);
     assert_eq!(instance.network.find_route(&hinted(1_000), now), None);
+}
+
+/// Node 1 asks 2 sat for the channel to node 2, in a later update.
+fn raise_fee(listing: &mut Listing) -> Fault {
+    let end = usize::from(id(1) > id(2));
+    listing.change(end, |it| (it.fee_base_msat, it.fee_proportional_millionths) = (2_000, 0));
+    let update = listing.updates[end].encode();
+    let data = [AMOUNT.0.encode(), (update.len() as u16).encode(), update].concat();
+    Fault { from: Some(1), code: FEE_INSUFFICIENT, data }
+}
+
+#[test]
+fn a_hint_is_overruled_by_a_fee_that_gossip_has_already_brought() {
+    let (mut world, mut instance, now) = (World::new(4, &[Program::Lnd]), Instance::new(), now());
+    let fault = raise_fee(world.listing(0));
+    instance.run(&world, 5);
+    let query = query(2, [edge(100, [US, 1], 0), edge(0, [1, 2], 1_000)]);
+    let query = Query { last_hop: Some(id(1)), ..query };
+    let first = instance.network.find_route(&query, now).unwrap();
+    assert_eq!(first.hops[0].amount - AMOUNT, Msat(1_000));
+    instance.network.learn(&first.hops, &Err(fault), now);
+    let second = instance.network.find_route(&query, now).unwrap();
+    assert_eq!(second.hops[0].amount - AMOUNT, Msat(2_000));
+}
+
+#[test]
+fn a_hop_that_always_blames_its_terms_is_shunned_in_the_end() {
+    for signs_anew in [false, true] {
+        let (instance, now, mut listing) = (Instance::new(), now(), Listing::new(1, [1, 2]));
+        // With the discount, no attempt seems to pay the fee.
+        let discounted = Edge { inbound: (-500, 0), ..edge(0, [US, 1], 0) };
+        let query = query(2, [discounted, edge(1, [1, 2], 1_000)]);
+        let mut fault = raise_fee(&mut listing);
+        let is_shunned = (0..100).any(|_| {
+            let Some(route) = instance.network.find_route(&query, now) else { return true };
+            instance.network.learn(&route.hops, &Err(fault.clone()), now);
+            if signs_anew {
+                fault = raise_fee(&mut listing);
+            }
+            false
+        });
+        assert!(is_shunned, "signs anew: {signs_anew}");
+    }
 }
