@@ -22,6 +22,7 @@ pub struct Records {
     wallet_msat: i64,
     pub entries: Vec<Entry>,
     pub is_pressed_for_room: bool,
+    pub unconfirmed: Vec<picket_history::Transaction>,
     failures: Vec<Failed>,
     events: broadcast::Sender<Arc<[Observed]>>,
 }
@@ -34,6 +35,7 @@ impl Default for Records {
             wallet_msat,
             entries,
             is_pressed_for_room,
+            unconfirmed: Vec::new(),
             failures,
             events: broadcast::Sender::new(4),
         }
@@ -57,7 +59,9 @@ impl Accounts for Scripted {
     }
 
     fn purse(&self) -> Result<Purse, Failure> {
-        Ok(Purse { height: Height(0), coins: Vec::new(), unconfirmed: Vec::new() })
+        let unconfirmed = self.1.lock().accounts.unconfirmed.clone();
+        let raised_closes = bitcoin::Amount::ZERO;
+        Ok(Purse { height: Height(0), coins: Vec::new(), unconfirmed, raised_closes })
     }
 
     fn is_pressed_for_room(&self) -> bool {

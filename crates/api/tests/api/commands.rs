@@ -3,7 +3,7 @@
 use picket_api::model::{Fees, Stage};
 use picket_channel::ChannelKey;
 use picket_config::HostId;
-use picket_history::Forward;
+use picket_history::{Forward, Kind, Transaction};
 use picket_log::Offline;
 
 use crate::fixture::*;
@@ -114,6 +114,22 @@ fn the_wallet_shows_the_money_in_every_stage_and_its_reserve() {
         assert_eq!(wallet[column], 599_000, "{column}");
     }
     assert_eq!(wallet["reserve_sat"], 156_100);
+}
+
+#[test]
+fn the_wallet_takes_an_unconfirmed_sweep_off_what_is_closing() {
+    let cluster = Cluster::start(&[Stage::Closed]);
+    for (amount_sat, closing_sat) in [(400_000, 198_500), (600_000, 0)] {
+        cluster.world.lock().accounts.unconfirmed = vec![Transaction {
+            raw: Vec::new(),
+            kind: Kind::Sweep,
+            amount_sat,
+            fee_sat: Some(500),
+            own_inputs: Vec::new(),
+            own_outputs: vec![0],
+        }];
+        assert_eq!(cluster.json("wallet")[0]["closing_sat"], closing_sat);
+    }
 }
 
 #[test]

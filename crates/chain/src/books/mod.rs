@@ -86,14 +86,17 @@ pub struct Purse {
     pub coins: Vec<Coin>,
     /// Our transactions that have been broadcast, and are not confirmed.
     pub unconfirmed: Vec<picket_history::Transaction>,
+    /// Our outputs of unconfirmed cooperative closes that a child of ours spends.
+    pub raised_closes: Amount,
 }
 
 impl Purse {
-    /// The outputs of closed channels that unconfirmed sweeps bring to the wallet, before fees.
+    /// The outputs of closed channels that unconfirmed sweeps and children bring to the wallet,
+    /// before fees.
     pub fn sweeping(&self) -> Amount {
         let sweeps = self.unconfirmed.iter().filter(|tx| tx.kind == Kind::Sweep);
         let sat = sweeps.map(|tx| tx.fee_sat.unwrap_or(0).saturating_add_signed(tx.amount_sat));
-        Amount::from_sat(sat.sum())
+        Amount::from_sat(sat.sum()) + self.raised_closes
     }
 }
 

@@ -11,7 +11,7 @@ use picket_onchain::Holdings;
 
 use super::Running;
 use crate::books::pruning::{self, Pruning};
-use crate::books::{Classifier, Step, msat, outputs, swept, written};
+use crate::books::{Classifier, Step, msat, outputs, swept, total, written};
 use crate::node::Audit;
 use crate::state::{Digest, Record};
 use crate::{Coin, Purse, Worth};
@@ -192,6 +192,16 @@ impl Running {
             self.wallet.unspent().chain(change.map(|(at, output)| (at, output.clone(), None)));
         let classifier = Classifier::new(&state, &self.fundings, &self.wallet, unix_ms());
         let (coins, unconfirmed) = (all.map(coin).collect(), classifier.unconfirmed(&due));
-        Some(Purse { height: state.tip()?.0, coins, unconfirmed })
+        let raised = due.iter().filter_map(|attempt| {
+            let key = attempt.key.filter(|key| {
+                state.closes.get(key).is_some_and(|close| close.confirmed.is_none())
+            })?;
+            let [close, _] = &attempt.package[..] else { return None };
+            let ours = close.output.iter().filter(|output| self.wallet.owns(output));
+            Some((key, total(ours)))
+        });
+        // Of a channel's rival closes, only one can confirm.
+        let raised_closes = BTreeMap::from_iter(raised).into_values().sum();
+        Some(Purse { height: state.tip()?.0, coins, unconfirmed, raised_closes })
     }
 }

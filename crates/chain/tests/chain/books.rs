@@ -164,3 +164,31 @@ fn the_wallet_says_how_much_of_a_close_its_unconfirmed_sweeps_hold() {
     let limbo = world.hosts[US].service().with_state(|it| it.closes()[&KEY].progress.limbo);
     assert_eq!(purse(&world).sweeping(), limbo);
 }
+
+#[test]
+fn the_wallet_says_how_much_of_a_cooperative_close_its_child_holds() {
+    let mut world = World::open(false);
+    world.hosts[PEER].act(|channel, env, effects| channel.shutdown(env, effects));
+    world.set_fees(1, 20, 1);
+    world.exchange();
+    world.hosts[PEER].crash();
+    world.until_closing();
+    world.until("the close", |world| world.spender(world.funding).is_some());
+    let purse = |world: &World| world.hosts[US].service().purse().unwrap();
+    assert_eq!(purse(&world).sweeping(), Amount::ZERO);
+
+    world.set_fees(1, 20, 20);
+    world.mine(picket_onchain::deadlines::COOPERATIVE + 1);
+    world.until("the child", |world| !purse(world).unconfirmed.is_empty());
+    let (close, raised) = (world.spender(world.funding).unwrap().tx, purse(&world));
+    let child: bitcoin::Transaction =
+        bitcoin::consensus::deserialize(&raised.unconfirmed[0].raw).unwrap();
+    let mut spent = child.input.iter().map(|input| input.previous_output);
+    let ours = spent.find(|spent| spent.txid == close.compute_txid()).unwrap();
+    assert_eq!(raised.sweeping(), close.output[ours.vout as usize].value);
+
+    // Once the close has confirmed, its output is a coin like any other.
+    world.chain.mine_with(vec![close]).unwrap();
+    world.mine(0);
+    world.until("the end of the close", |world| purse(world).sweeping() == Amount::ZERO);
+}
