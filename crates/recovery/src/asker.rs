@@ -142,15 +142,20 @@ fn serve(
     keys: &Keys,
     inbox: Receiver<Vec<ChannelKey>>,
 ) -> ! {
+    let listed = list.channels.keys().flat_map(|key| list.peers(*key));
     let mut peers: HashMap<PublicKey, Turns> =
-        list.channels.values().map(|listed| (listed.peer.key(), Turns::default())).collect();
+        listed.map(|peer| (peer.key(), Turns::default())).collect();
     let (mut events, mut connected) = (Vec::new(), HashMap::new());
     loop {
         if let Some(wanted) = inbox.try_iter().last() {
             let mut requests = HashMap::<_, Requests>::new();
-            for listed in wanted.iter().map(|key| &list.channels[key]) {
-                let id = ChannelId::of_funding(listed.terms.funding);
-                requests.entry(listed.peer.key()).or_default().add(id, listed.terms.funder, keys);
+            for key in wanted {
+                let id = ChannelId::of_funding(list.channels[&key].terms.funding);
+                let may_be_ours = list.may_be_funded_by(key, Side::Local);
+                let funder = if may_be_ours { Side::Local } else { Side::Remote };
+                for peer in list.peers(key) {
+                    requests.entry(peer.key()).or_default().add(id, funder, keys);
+                }
             }
             for (peer, turns) in &mut peers {
                 let was_idle = turns.requests.is_empty();

@@ -77,7 +77,7 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     for path in &args.channels {
         damaged.extend(list.merge_own(path, &config.cluster.id, Some(&keys))?);
     }
-    damaged.retain(|entry| entry.key.is_none_or(|key| !list.channels.contains_key(&key)));
+    damaged.retain(|entry| !list.makes_up_for(entry));
     damaged.iter().for_each(|entry| eprintln!("Left out: {}", entry.text));
     ensure!(!list.channels.is_empty(), "the lists hold no channel");
     guard::ensure_stopped(config, args.silent_hosts_are_off)?;
@@ -97,11 +97,18 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     loop {
         if let Some(standing) = scan.advance()? {
             if standing.is_done {
-                print!("{}", last_words(&list, &scan.sweeper, damaged.is_empty()));
+                let mismatched = scan.sweeper.mismatched_channels().count();
+                let is_whole = damaged.is_empty() && mismatched == 0;
+                print!("{}", last_words(&list, &scan.sweeper, is_whole));
                 ensure!(
                     damaged.is_empty(),
                     "{} damaged entries were left out; run this again with a copy that has them",
                     damaged.len()
+                );
+                ensure!(
+                    mismatched == 0,
+                    "{mismatched} entries do not match the chain; run this again with a sound \
+                     copy, or once their peers have force-closed"
                 );
                 return Ok(());
             }
@@ -128,9 +135,10 @@ fn progress(list: &ChannelList, sweeper: &Sweeper, standing: &Standing, has_prox
         let sat = standing.awaiting_lower_fees.to_sat();
         text += &format!("  {sat} sat wait for lower fees: a sweep would take over half\n");
     }
-    for listed in sweeper.open_channels().map(|key| &list.channels[&key]) {
-        let mut addresses = list.addresses.get(&listed.peer).into_iter().flatten();
-        let (peer, funding) = (listed.peer, listed.terms.funding);
+    let ends = |key| list.peers(key).into_iter().map(move |peer| (key, peer));
+    for (key, peer) in sweeper.open_channels().flat_map(ends) {
+        let mut addresses = list.addresses.get(&peer).into_iter().flatten();
+        let funding = list.channels[&key].terms.funding;
         if !addresses.any(|it| has_proxy || it.is_name() || it.ip().is_some()) {
             text += &format!(
                 "  {peer} must dial in to close {funding}: it has no address, or only an onion \
@@ -160,6 +168,13 @@ fn last_words(list: &ChannelList, sweeper: &Sweeper, is_whole: bool) -> String {
     if progress.unswept > Amount::ZERO {
         let sat = progress.unswept.to_sat();
         text += &format!("{sat} sat are left in outputs too small to pay for their sweep.\n");
+    }
+    for listed in sweeper.mismatched_channels().map(|key| &list.channels[&key]) {
+        text += &format!(
+            "{} with {} is unspent, but is not the output that its entry describes. Either the \
+             entry is damaged, or that peer never funded the channel.\n",
+            listed.terms.funding, listed.peer
+        );
     }
     let mut unmined = Vec::from_iter(sweeper.unmined_channels().map(|key| &list.channels[&key]));
     if !unmined.is_empty() {

@@ -1,6 +1,6 @@
 //! The static list of channels, and its file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
 use std::net::SocketAddr;
@@ -8,7 +8,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::OutPoint;
-use picket_channel::{ChannelKey, Height, Keys, NodeId, PeerAddress, Point, Terms};
+use picket_channel::{
+    Basepoints, ChannelKey, Height, Keys, NodeId, PeerAddress, Point, Side, Terms,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tempfile::NamedTempFile;
@@ -24,6 +26,9 @@ const FORMAT: u32 = 1;
 pub struct ChannelList {
     /// The channels, closed ones too.
     pub channels: BTreeMap<ChannelKey, Listed>,
+    /// What other copies say of a channel, where they differ. Any version may be the sound one, so
+    /// a recovery tries them all. They name the same output, and are not saved.
+    pub(crate) rivals: BTreeMap<ChannelKey, Vec<Listed>>,
     /// Where each peer was last known to listen.
     pub addresses: BTreeMap<NodeId, Vec<PeerAddress>>,
 }
@@ -42,8 +47,9 @@ pub struct Listed {
 /// An entry of a file that could not be used.
 #[derive(Debug)]
 pub struct Damaged {
-    /// Its channel, if that much can be read.
-    pub key: Option<ChannelKey>,
+    key: Option<ChannelKey>,
+    funding: Option<OutPoint>,
+    terms: Option<Terms>,
     /// Which entry it is, and what is wrong with it.
     pub text: String,
 }
@@ -100,7 +106,10 @@ impl ChannelList {
             let why = self.merge_row(row, keys).err()?;
             let key = row["key"].as_str().and_then(|key| u64::from_str_radix(key, 16).ok());
             let text = format!("the entry of {} in {path} is damaged: {why}", row["funding"]);
-            Some(Damaged { key: key.map(ChannelKey), text })
+            let funding = row["funding"].as_str().and_then(|at| at.parse().ok());
+            let terms = row["terms"].as_str().and_then(|terms| hex::decode(terms).ok());
+            let terms = terms.and_then(|terms| postcard::from_bytes(&terms).ok());
+            Some(Damaged { key: key.map(ChannelKey), funding, terms, text })
         };
         Ok(rows.iter().filter_map(merge).collect())
     }
@@ -118,14 +127,51 @@ impl ChannelList {
         ensure!(peer.parse().is_some(), "its peer is no public key");
         let is_ours = keys.is_none_or(|keys| keys.channel(key).basepoints() == terms.local.keys);
         ensure!(is_ours, "its keys are not the seed's");
-        self.add(key, Listed { peer, since: Height(row.since), terms });
+        let Basepoints { funding, revocation, payment, delayed_payment, htlc } = terms.remote.keys;
+        let bases = [funding, revocation, payment, delayed_payment, htlc];
+        let is_usable = keys.is_none() || bases.iter().all(|base| base.parse().is_some());
+        ensure!(is_usable, "one of the peer's keys is no public key");
+        self.add_version(key, Listed { peer, since: Height(row.since), terms })?;
         let known = self.addresses.entry(peer).or_default();
         known.retain(|address| !addresses.contains(address));
         known.extend(addresses);
         Ok(())
     }
 
-    /// Returns whether that is news.
+    fn add_version(&mut self, key: ChannelKey, listed: Listed) -> Result<()> {
+        let first = self.channels.get(&key).unwrap_or(&listed).clone();
+        ensure!(first.terms.funding == listed.terms.funding, "its key is also another output's");
+        self.add(key, Listed { since: listed.since, ..first });
+        if !self.versions(key).any(|it| it.peer == listed.peer && it.terms == listed.terms) {
+            self.rivals.entry(key).or_default().push(listed);
+        }
+        Ok(())
+    }
+
+    /// All that the copies say of a listed channel.
+    pub(crate) fn versions(&self, key: ChannelKey) -> impl Iterator<Item = &Listed> {
+        [&self.channels[&key]].into_iter().chain(self.rivals.get(&key).into_iter().flatten())
+    }
+
+    /// Everybody whom a copy names as the channel's peer.
+    pub(crate) fn peers(&self, key: ChannelKey) -> BTreeSet<NodeId> {
+        self.versions(key).map(|it| it.peer).collect()
+    }
+
+    /// Whether any copy says that `side` funded the channel.
+    pub(crate) fn may_be_funded_by(&self, key: ChannelKey, side: Side) -> bool {
+        self.versions(key).any(|it| it.terms.funder == side)
+    }
+
+    /// Whether another copy had the entry. Its key or its output alone may be the damaged part.
+    pub(crate) fn makes_up_for(&self, entry: &Damaged) -> bool {
+        let listed = entry.key.and_then(|key| self.channels.get(&key));
+        let mut all = self.channels.values().chain(self.rivals.values().flatten());
+        listed.is_some_and(|it| Some(it.terms.funding) == entry.funding)
+            || all.any(|it| Some(&it.terms) == entry.terms.as_ref())
+    }
+
+    /// Takes the log's word over any file's. Returns whether that is news.
     pub(crate) fn add(&mut self, key: ChannelKey, mut listed: Listed) -> bool {
         let heights = self.channels.get(&key).into_iter().chain([&listed]).map(|it| it.since);
         listed.since = heights.filter(|since| since.0 > 0).min().unwrap_or(Height(0));

@@ -153,18 +153,20 @@ impl<'a> Scan<'a> {
             self.look_up_unmined(rpc)?;
         }
         self.swept_at = Some(hash);
+        let unsure = self.sweeper.mismatched_channels().chain(young);
         Ok(Some(Standing {
             is_done: self.sweeper.is_done(tip) && confirming.is_empty(),
-            closable: self.sweeper.open_channels().chain(young).collect(),
+            closable: self.sweeper.open_channels().chain(unsure).collect(),
             confirming,
             awaiting_lower_fees: self.sweeper.awaiting_lower_fees(tip, rate),
         }))
     }
 
     fn is_in_mempool(&self, key: ChannelKey, rpc: &Rpc) -> bool {
-        let terms = &self.list.channels[&key].terms;
-        rpc.unconfirmed(terms.funding.txid).is_ok_and(|tx| {
-            tx.output.get(terms.funding.vout as usize) == Some(&terms.funding_output())
+        let funding = self.list.channels[&key].terms.funding;
+        rpc.unconfirmed(funding.txid).is_ok_and(|tx| {
+            let output = tx.output.get(funding.vout as usize);
+            self.list.versions(key).any(|it| output == Some(&it.terms.funding_output()))
         })
     }
 

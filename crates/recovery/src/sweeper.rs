@@ -1,11 +1,11 @@
 //! Finds each channel's close in the blocks, and builds the transactions that take our balances.
 //! No I/O. All of it follows from the list and the chain, so a recovery can be stopped and rerun.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bitcoin::transaction::predict_weight;
 use bitcoin::{Amount, Block, FeeRate, OutPoint, Script, Transaction, TxOut, Txid};
-use picket_channel::{ChannelKey, Height, Keys};
+use picket_channel::{ChannelKey, Height, Keys, Side};
 use picket_onchain::deadlines::FINAL;
 use picket_onchain::{Claim, Input};
 
@@ -20,8 +20,10 @@ pub struct Sweeper<'a> {
     /// Channels whose funding output no block has spent. Anybody can have a channel listed that
     /// names any output, also another channel's.
     unspent: BTreeMap<OutPoint, Vec<ChannelKey>>,
-    /// Channels whose funding output has been in a block, with the agreed script and amount.
+    /// Channels whose funding output has been in a block, and is known to be theirs.
     funded: HashSet<ChannelKey>,
+    /// Channels whose output is not as listed. Either the entry is damaged, or the peer lied.
+    mismatched: BTreeSet<ChannelKey>,
     /// The transaction that closed each channel.
     closes: HashMap<Txid, Vec<(ChannelKey, Transaction)>>,
     /// Our unspent balances, each with the height of its transaction.
@@ -49,9 +51,21 @@ impl<'a> Sweeper<'a> {
         for (key, listed) in &list.channels {
             unspent.entry(listed.terms.funding).or_default().push(*key);
         }
-        let (funded, closes, balances, swept, elsewhere) = Default::default();
+        let (funded, mismatched, closes, balances, swept, elsewhere) = Default::default();
         let last_change = Height(0);
-        Sweeper { list, keys, unspent, funded, closes, balances, to, swept, elsewhere, last_change }
+        Sweeper {
+            list,
+            keys,
+            unspent,
+            funded,
+            mismatched,
+            closes,
+            balances,
+            to,
+            swept,
+            elsewhere,
+            last_change,
+        }
     }
 
     /// The first block to show it. A reorganisation may have moved a funding a little lower.
@@ -74,14 +88,14 @@ impl<'a> Sweeper<'a> {
                 }
                 // An HTLC transaction of ours pays to the script of our balance on its commitment.
                 for (key, close) in self.closes.get(&spent.txid).into_iter().flatten() {
-                    let terms = &self.list.channels[key].terms;
-                    found.extend(Input::delayed(terms, &self.keys.channel(*key), close, tx));
+                    found.extend(self.delayed(*key, close, tx));
                 }
                 for key in self.unspent.remove(&spent).into_iter().flatten() {
                     let (terms, secrets) =
                         (&self.list.channels[&key].terms, self.keys.channel(key));
                     found.extend(Input::remote_balance(terms, &secrets, tx));
-                    found.extend(Input::delayed(terms, &secrets, tx, tx));
+                    found.extend(self.delayed(key, tx, tx));
+                    self.mismatched.remove(&key);
                     self.closes.entry(txid).or_default().push((key, tx.clone()));
                     if self.funded.contains(&key) {
                         self.last_change = height;
@@ -98,10 +112,26 @@ impl<'a> Sweeper<'a> {
 
     /// Takes in a confirmed output, which may fund a channel or show that a listed one is false.
     pub fn note_output(&mut self, at: OutPoint, output: &TxOut) {
-        if let Some(keys) = self.unspent.get_mut(&at) {
-            keys.retain(|key| self.list.channels[key].terms.funding_output() == *output);
+        let Some(keys) = self.unspent.get_mut(&at) else { return };
+        let list = self.list;
+        // If we chose the output, it is the channel's whatever else the entry says.
+        let is_real = |key: &ChannelKey| {
+            list.versions(*key).any(|it| it.terms.funding_output() == *output)
+                || !list.may_be_funded_by(*key, Side::Remote)
+        };
+        if keys.iter().any(is_real) || !output.script_pubkey.is_p2wsh() {
+            keys.retain(is_real);
             self.funded.extend(&*keys);
+        } else {
+            self.mismatched.extend(&*keys);
         }
+    }
+
+    /// The outputs of `tx` that any version of the channel shows to be ours after a delay.
+    fn delayed(&self, key: ChannelKey, close: &Transaction, tx: &Transaction) -> Vec<Input> {
+        let secrets = self.keys.channel(key);
+        let versions = self.list.versions(key);
+        versions.flat_map(|it| Input::delayed(&it.terms, &secrets, close, tx)).collect()
     }
 
     /// Transactions that sweep every balance that the next block may spend and that is worth its fee.
@@ -135,12 +165,19 @@ impl<'a> Sweeper<'a> {
 
     /// The channels whose funding transaction has been in no block.
     pub fn unmined_channels(&self) -> impl Iterator<Item = ChannelKey> {
-        self.unspent.values().flatten().copied().filter(|key| !self.funded.contains(key))
+        let is_unmined = |key: &_| !self.funded.contains(key) && !self.mismatched.contains(key);
+        self.unspent.values().flatten().copied().filter(is_unmined)
     }
 
-    /// Whether the blocks have funded any listed channel.
+    /// The channels whose output is unspent, and is not what any copy says. Nothing waits for them,
+    /// since a stranger can make one, but a close of theirs is swept.
+    pub fn mismatched_channels(&self) -> impl Iterator<Item = ChannelKey> {
+        self.mismatched.iter().copied()
+    }
+
+    /// Whether the blocks hold the output of any listed channel.
     pub fn has_found_any(&self) -> bool {
-        !self.funded.is_empty()
+        !self.funded.is_empty() || !self.mismatched.is_empty() || !self.closes.is_empty()
     }
 
     pub fn progress(&self) -> Progress {

@@ -222,3 +222,100 @@ fn a_known_first_height_replaces_an_unknown_one() {
     files.iter().for_each(|file| _ = read.merge_file(file.path(), "cluster").unwrap());
     assert_eq!(read.channels[&ChannelKey(1)].since, Height(70));
 }
+
+/// What `close-all` makes of these copies.
+fn merged(copies: &[&ChannelList]) -> (ChannelList, Vec<crate::Damaged>) {
+    let (mut list, mut damaged) = (ChannelList::default(), Vec::new());
+    for copy in copies {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        copy.save(file.path(), "cluster").unwrap();
+        damaged.extend(list.merge_own(file.path(), "cluster", Some(&keys())).unwrap());
+    }
+    (list, damaged)
+}
+
+fn damaged(list: &ChannelList, damage: fn(&mut Listed)) -> ChannelList {
+    let mut copy = list.clone();
+    damage(copy.channels.get_mut(&KEY).unwrap());
+    copy
+}
+
+#[test]
+fn a_damaged_copy_never_overrules_a_sound_one() {
+    let ((sound, funding), keys, to) = (one_channel(), keys(), to());
+    let (terms, secrets) = (&sound.channels[&KEY].terms, keys.channel(KEY));
+    let number = terms.commitment_number(&spend(terms.funding, Vec::new())).unwrap();
+    let point = curve::public_key(&secrets.commitment_secret(number));
+    let local = CommitmentKeys::local(&Keyring::new(terms, &secrets), number, point, false);
+    let ours = spend(terms.funding, vec![paying(500_000, &to_local_script(&local, DELAY))]);
+    let damages: [fn(&mut Listed); 8] = [
+        |it| it.terms.remote.keys.funding.0[0] ^= 4,
+        |it| it.terms.remote.keys.payment.0[0] ^= 4,
+        |it| it.terms.remote.keys.funding.0[0] ^= 1,
+        |it| it.terms.remote.keys.payment.0[0] ^= 1,
+        |it| it.terms.remote.keys.revocation.0[0] ^= 4,
+        |it| it.terms.capacity += Amount::ONE_SAT,
+        |it| it.terms.local.delay ^= 1,
+        |it| it.terms.funder = Side::Local,
+    ];
+    for bad in damages.map(|damage| damaged(&sound, damage)) {
+        for (list, _) in [merged(&[&sound, &bad]), merged(&[&bad, &sound])] {
+            let mut sweeper = Sweeper::new(&list, &keys, &to);
+            mine(&mut sweeper, 1, vec![funding.clone()]);
+            assert_eq!(Vec::from_iter(sweeper.open_channels()), [KEY]);
+            mine(&mut sweeper, 2, vec![ours.clone()]);
+            assert_eq!(sweeper.progress().unswept.to_sat(), 500_000);
+        }
+    }
+}
+
+#[test]
+fn every_peer_that_a_copy_names_is_asked() {
+    let (sound, _) = one_channel();
+    let bad = damaged(&sound, |it| it.peer.0[0] ^= 1);
+    let both = [&sound, &bad].map(|list| list.channels[&KEY].peer);
+    assert_eq!(merged(&[&sound, &bad, &sound]).0.peers(KEY), both.into());
+}
+
+#[test]
+fn an_only_entry_that_does_not_match_its_output_is_named_or_awaited_and_its_close_is_swept() {
+    let ((sound, funding), keys, to) = (one_channel(), keys(), to());
+    for funder in [Side::Local, Side::Remote] {
+        let mut list = damaged(&sound, |it| it.terms.remote.keys.funding.0[0] ^= 1);
+        list.channels.get_mut(&KEY).unwrap().terms.funder = funder;
+        let mut sweeper = Sweeper::new(&list, &keys, &to);
+        mine(&mut sweeper, 1, vec![funding.clone()]);
+        let counts = (sweeper.open_channels().count(), sweeper.mismatched_channels().count());
+        assert_eq!(counts, if funder == Side::Local { (1, 0) } else { (0, 1) });
+        mine(&mut sweeper, 2, vec![peers_commitment(&list, 500_000)]);
+        assert_eq!(sweeper.progress().unswept.to_sat(), 500_000);
+        assert!(sweeper.mismatched_channels().next().is_none() && sweeper.has_found_any());
+    }
+}
+
+#[test]
+fn only_a_sound_copy_of_the_same_entry_makes_up_for_a_damaged_one() {
+    let elsewhere = format!("{}:7", "11".repeat(32));
+    let damages = [
+        ("key", "0000000000000003"),
+        ("key", "1000000000000002"),
+        ("funding", &elsewhere),
+        ("terms", "00"),
+    ];
+    let mut sound = ChannelList::default();
+    for n in 1..=3 {
+        let (key, at) = (ChannelKey(n.into()), OutPoint { vout: n, ..OutPoint::null() });
+        sound.channels.insert(key, listed(key, at));
+    }
+    for (field, value) in damages {
+        let path = tempfile::NamedTempFile::new().unwrap();
+        sound.save(path.path(), "cluster").unwrap();
+        let mut file: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        file["channels"][1][field] = value.into();
+        std::fs::write(&path, file.to_string()).unwrap();
+        let mut alone = ChannelList::default();
+        let damaged = alone.merge_own(path.path(), "cluster", Some(&keys())).unwrap();
+        assert!(sound.makes_up_for(&damaged[0]) && !alone.makes_up_for(&damaged[0]), "{field}");
+    }
+}
