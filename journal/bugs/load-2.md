@@ -14,6 +14,7 @@ refused by the wall clock, which is reversible.
 
 **Test.** `an_invoice_outlives_a_wall_clock_that_is_briefly_ahead` fails without the fix.
 
-**Cost.** After a true step, or time spent parked, an expired invoice may be listed as open for up to an hour.
+**Cost.** After a true step, an expired invoice may be listed as open for up to an hour. Time spent parked did the same, until
+[tills 5](tills-5.md).
 
 **Left.** A host whose clock is already wrong when it takes over is believed.

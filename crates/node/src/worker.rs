@@ -27,7 +27,7 @@ pub struct Worker {
     gate: Gate,
     /// This shard's latest record. All that the shard says follows from records up to it.
     logged: Position,
-    online: Duration,
+    now: Now,
     last_turn: Instant,
 }
 
@@ -40,8 +40,8 @@ impl Worker {
         feed: Arc<Feed>,
     ) -> Self {
         let gate = active.journal.log.gate();
-        let (logged, online, last_turn) = (Position::default(), Duration::ZERO, Instant::now());
-        Self { shard, endpoint, inbox, active, feed, gate, logged, online, last_turn }
+        let (logged, now, last_turn) = (Position::default(), Now::default(), Instant::now());
+        Self { shard, endpoint, inbox, active, feed, gate, logged, now, last_turn }
     }
 
     pub fn run(mut self) -> ! {
@@ -109,9 +109,12 @@ impl Worker {
     fn advance_time(&mut self) {
         let previous = std::mem::replace(&mut self.last_turn, Instant::now());
         if self.gate.state() == GateState::Open {
-            self.online += self.last_turn - previous;
+            self.now.online += self.last_turn - previous;
+        } else {
+            self.now.parked += self.last_turn - previous;
         }
-        self.shard.advance(Now { online: self.online, unix_ms: picket_history::clock::unix_ms() });
+        self.now.unix_ms = picket_history::clock::unix_ms();
+        self.shard.advance(self.now);
     }
 
     fn handle_event(&mut self, event: Event) {

@@ -110,6 +110,8 @@ pub fn features() -> InitFeatures {
 pub struct Now {
     /// For how long this instance's gate has been open. Waits do not run while the node is parked.
     pub online: Duration,
+    /// For how long it has not. With `online`, that is all the time that has passed.
+    pub parked: Duration,
     /// The wall clock, for the ledger and for gossip.
     pub unix_ms: u64,
 }

@@ -31,7 +31,7 @@ pub(super) struct Receiving {
     clock: Option<SteadyClock>,
 }
 
-/// The wall clock without its recent steps. It goes by the clock's lead over the time online.
+/// The wall clock without its recent steps. It goes by the clock's lead over a monotonic one.
 #[derive(Clone, Copy)]
 struct SteadyClock {
     believed_lead_s: u64,
@@ -42,16 +42,16 @@ struct SteadyClock {
 impl SteadyClock {
     /// The Unix time that both it and the wall clock have reached.
     fn read(clock: &mut Option<Self>, now: Now) -> u64 {
-        let (unix_s, online_s) = (now.unix_ms / 1000, now.online.as_secs());
-        let lead_s = now.unix_ms.saturating_sub(now.online.as_millis() as u64).div_ceil(1000);
-        let first = Self { believed_lead_s: lead_s, latest_lead_s: lead_s, stepped_at: now.online };
+        let (unix_s, elapsed) = (now.unix_ms / 1000, now.online + now.parked);
+        let lead_s = now.unix_ms.saturating_sub(elapsed.as_millis() as u64).div_ceil(1000);
+        let first = Self { believed_lead_s: lead_s, latest_lead_s: lead_s, stepped_at: elapsed };
         let clock = clock.get_or_insert(first);
         if lead_s.abs_diff(clock.latest_lead_s) >= SMALLEST_STEP_S {
-            (clock.latest_lead_s, clock.stepped_at) = (lead_s, now.online);
-        } else if now.online >= clock.stepped_at + BELIEVE_STEP_AFTER {
+            (clock.latest_lead_s, clock.stepped_at) = (lead_s, elapsed);
+        } else if elapsed >= clock.stepped_at + BELIEVE_STEP_AFTER {
             clock.believed_lead_s = lead_s;
         }
-        unix_s.min(clock.believed_lead_s + online_s + 1)
+        unix_s.min(clock.believed_lead_s + elapsed.as_secs() + 1)
     }
 }
 

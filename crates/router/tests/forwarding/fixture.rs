@@ -255,7 +255,7 @@ impl Fixture {
             directory,
             mail: VecDeque::new(),
             connections: 0,
-            now: Now { online: Duration::ZERO, unix_ms: 1_800_000_000_000 },
+            now: Now { unix_ms: 1_800_000_000_000, ..Now::default() },
             rng: ChaCha20Rng::seed_from_u64(1),
         };
         this.take_over();
@@ -525,6 +525,12 @@ impl Fixture {
             self.mail.retain(|(_, mail)| !mail.can_wait());
         }
         left_out
+    }
+
+    /// Time passes with the gate shut.
+    pub fn park(&mut self, seconds: u64) {
+        self.now.parked += Duration::from_secs(seconds);
+        self.now.unix_ms += seconds * 1000;
     }
 
     pub fn wait(&mut self, seconds: u64) {

@@ -252,6 +252,19 @@ fn an_invoice_outlives_a_wall_clock_that_is_briefly_ahead() {
 }
 
 #[test]
+fn an_outage_is_not_taken_for_a_step_of_the_wall_clock() {
+    let mut node = Fixture::new();
+    let hash = node.invoice(Some(AMOUNT)).hash;
+    let is_open = |node: &Fixture| node.shards[HOME].state().own().invoices.contains_key(&hash);
+    node.wait(1);
+    node.park(590);
+    node.wait_with_clock_ahead(2, Duration::from_secs(2 * 3600));
+    assert!(is_open(&node));
+    node.wait(10);
+    assert!(!is_open(&node));
+}
+
+#[test]
 fn a_failure_names_the_node_that_made_it() {
     let mut node = Fixture::new();
     let mut unknown_channel = to_receiver(&node, AMOUNT);

@@ -139,7 +139,7 @@ fn an_idle_channel_that_we_funded_follows_a_rise_in_fees() {
         spike.feerates.normal = bitcoin::FeeRate::from_sat_per_kwu(12_500);
         let sent = answer(shard, |shard| {
             shard.set_chain(spike);
-            shard.advance(Now { online: Duration::from_secs(1), unix_ms: 0 });
+            shard.advance(Now { online: Duration::from_secs(1), ..Now::default() });
         });
         let rate = sent.iter().find_map(|bytes| match decode(bytes) {
             Ok(Message::UpdateFee(update)) => Some(update.feerate_per_kw),

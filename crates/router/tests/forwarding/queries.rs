@@ -26,7 +26,11 @@ fn a_flood_of_queries_is_answered_in_turn_at_a_fixed_pace_and_holds_up_no_paymen
     // Sends 1,500 queries, and returns who is answered in that turn.
     let flood = |node: &mut Fixture, ms| {
         let shard = &mut node.shards[PAYER];
-        shard.advance(Now { online: Duration::from_millis(ms), unix_ms: 1_800_000_000_000 });
+        shard.advance(Now {
+            online: Duration::from_millis(ms),
+            unix_ms: 1_800_000_000_000,
+            ..Now::default()
+        });
         for stranger in &strangers {
             queries.iter().cycle().take(15).for_each(|it| shard.handle_message(*stranger, it));
         }

@@ -319,9 +319,11 @@ impl App for Payments {
         let worker = &mut node.workers[index];
         if std::mem::take(&mut worker.wants_turn) {
             let now = io.schedule.now;
-            worker
-                .shard
-                .advance(Now { online: now, unix_ms: 1_800_000_000_000 + now.as_millis() as u64 });
+            worker.shard.advance(Now {
+                online: now,
+                parked: Duration::ZERO,
+                unix_ms: 1_800_000_000_000 + now.as_millis() as u64,
+            });
             worker.mail.drain(..).for_each(|mail| worker.shard.handle_mail(mail));
             if index == HOME && !node.calls.borrow().is_empty() {
                 own::make_calls(&node.calls, &mut worker.shard, io.schedule)?;
