@@ -20,6 +20,7 @@ const KEEP_ACTIVITY: Duration = Duration::from_millis(250);
 const READS: usize = 16;
 const CHANGES: usize = 16;
 const WAITS_FOR_PEERS: usize = 128;
+const SPENDS: usize = 64;
 
 pub struct Active {
     pub node: Arc<dyn Node>,
@@ -27,6 +28,7 @@ pub struct Active {
     reading: Arc<Semaphore>,
     changing: Arc<Semaphore>,
     waiting: Arc<Semaphore>,
+    spending: Arc<Semaphore>,
     /// Counts changes made through the API. A caller always reads its own.
     changes: Arc<AtomicU64>,
     view: Kept<View>,
@@ -44,14 +46,15 @@ type Kept<T> = Arc<Mutex<Option<(Arc<T>, Instant, u64)>>>;
 impl Active {
     pub fn new(node: Arc<dyn Node>) -> Self {
         let (changes, view, measuring, activity, acceptor) = Default::default();
-        let [reading, changing, waiting] =
-            [READS, CHANGES, WAITS_FOR_PEERS].map(|threads| Arc::new(Semaphore::new(threads)));
+        let [reading, changing, waiting, spending] = [READS, CHANGES, WAITS_FOR_PEERS, SPENDS]
+            .map(|threads| Arc::new(Semaphore::new(threads)));
         Self {
             node,
             since: Instant::now(),
             reading,
             changing,
             waiting,
+            spending,
             changes,
             view,
             measuring,
@@ -123,7 +126,7 @@ impl Active {
         &self,
         call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
-        self.change_in(&self.changing, call).await
+        self.run_in(&self.changing, self.counted(call)).await
     }
 
     /// A change that waits for a peer.
@@ -131,7 +134,22 @@ impl Active {
         &self,
         call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
-        self.change_in(&self.waiting, call).await
+        self.run_in(&self.waiting, self.counted(call)).await
+    }
+
+    /// An opening or a withdrawal. It never queues, since a caller that lost its answer is told by
+    /// when it must have begun.
+    pub async fn spend<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let place = self.spending.clone().try_acquire_owned().map_err(|_| {
+            Failure::Refused(format!(
+                "{SPENDS} openings and withdrawals are under way; nothing was done"
+            ))
+        })?;
+        let call = self.counted(call);
+        self.run(move |node| (call(node), place).0).await
     }
 
     /// Makes the next read show what has happened so far.
@@ -139,18 +157,16 @@ impl Active {
         self.changes.fetch_add(1, SeqCst);
     }
 
-    async fn change_in<T: Send + 'static>(
+    fn counted<T, F: FnOnce(&dyn Node) -> T>(
         &self,
-        lane: &Arc<Semaphore>,
-        call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
-    ) -> Result<T, Failure> {
+        call: F,
+    ) -> impl FnOnce(&dyn Node) -> T + use<T, F> {
         let changes = self.changes.clone();
-        self.run_in(lane, move |node| {
+        move |node| {
             let outcome = call(node);
             changes.fetch_add(1, SeqCst);
             outcome
-        })
-        .await
+        }
     }
 
     /// Amends the kept view instead of dropping it. Tools change one channel at a time, and read
@@ -182,7 +198,7 @@ impl Active {
         // This future is then dropped, and `waiting` with it.
         let waiting = Arc::new(());
         let caller = Arc::downgrade(&waiting);
-        self.change_with_peer(move |node| node.open(requests, &|| caller.strong_count() > 0)).await
+        self.spend(move |node| node.open(requests, &|| caller.strong_count() > 0)).await
     }
 
     /// The lock travels with the blocking call, so callers that give up cannot pile up reads.

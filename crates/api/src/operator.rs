@@ -172,7 +172,7 @@ impl Operator for Operations {
         let WithdrawRequest { address, amount_sat, sat_per_vb } = request.into_inner();
         let (to, amount) = (parse_address(&address, &self.0.config)?, parse_amount(amount_sat)?);
         let rate = sat_per_vb.map(parse_fee_rate).transpose()?;
-        let txid = self.0.active()?.change(move |node| node.withdraw(to, amount, rate)).await?;
+        let txid = self.0.active()?.spend(move |node| node.withdraw(to, amount, rate)).await?;
         Ok(Response::new(Withdrawn { txid: txid.to_string() }))
     }
 

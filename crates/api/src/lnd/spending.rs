@@ -51,7 +51,7 @@ impl Lnd {
         let amount = parse_amount(request.amount as u64)?;
         let rates = [signed(request.sat_per_vbyte), request.sat_per_byte];
         let rate = self.rate(request.target_conf.into(), rates).await?;
-        let txid = self.0.active()?.change(move |node| node.withdraw(to, amount, rate)).await?;
+        let txid = self.0.active()?.spend(move |node| node.withdraw(to, amount, rate)).await?;
         Ok(SendCoinsResponse { txid: txid.to_string() }.into())
     }
 

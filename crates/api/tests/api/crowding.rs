@@ -125,3 +125,33 @@ fn idle_callers_do_not_evict_the_channel_acceptor() {
     let rival = cluster.wait(cluster.lnd(0).channel_acceptor(futures_util::stream::pending()));
     assert_eq!(rival.unwrap_err().code(), Code::AlreadyExists);
 }
+
+#[test]
+fn an_opening_or_a_withdrawal_starts_at_once_or_is_refused() {
+    let cluster = Cluster::start(&[]);
+    let addr = cluster.json("wallet address")[0]["address"].as_str().unwrap().to_owned();
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    let peer = LightningAddress { pubkey: node_id(1).to_string(), host: "127.0.0.1:1".into() };
+    for mut lnd in (0..128).map(|_| cluster.lnd(0)) {
+        let request = ConnectPeerRequest { addr: Some(peer.clone()), timeout: 0 };
+        cluster.runtime.spawn(async move { lnd.connect_peer(request).await });
+    }
+    cluster.await_calls(128);
+    let open = || {
+        let node_pubkey = hex::decode(&peer.pubkey).unwrap();
+        let channel =
+            BatchOpenChannel { node_pubkey, local_funding_amount: 1_000_000, ..Default::default() };
+        let request = BatchOpenChannelRequest { channels: vec![channel], ..Default::default() };
+        let mut lnd = cluster.lnd(0);
+        let answer = async { tokio::time::timeout(SOON, lnd.batch_open_channel(request)).await };
+        cluster.runtime.block_on(answer).expect("it waits for no place").unwrap_err()
+    };
+    assert!(open().message().contains("the peer said"), "{}", open());
+
+    for mut lnd in (0..64).map(|_| cluster.lnd(0)) {
+        let request = SendCoinsRequest { addr: addr.clone(), amount: 5_000, ..Default::default() };
+        cluster.runtime.spawn(async move { lnd.send_coins(request).await });
+    }
+    cluster.await_calls(128 + 64);
+    assert!(open().message().contains("nothing was done"), "{}", open());
+}
