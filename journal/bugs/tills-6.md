@@ -8,4 +8,6 @@ Rank 3. Open.
 
 **Cause,** as the tester read it. The search keeps one way on from each node. Each peer's best is its own channel back to us, and a loop may not leave by that one.
 
+**Test.** `a_loop_that_names_neither_end_is_found` is expected to fail.
+
 **No fix has been tried.** The search could be run once for each first channel.

@@ -228,3 +228,10 @@ fn no_route_that_ldk_finds_is_missed() {
     }
     assert!(found > 200 && equal > found * 9 / 10, "{equal} of {found} cost the same");
 }
+
+#[test]
+#[should_panic(expected = "known bug tills 6")]
+fn a_loop_that_names_neither_end_is_found() {
+    let query = Query { first_hops: [].into(), last_hop: None, ..rebalance() };
+    assert!(diamond().network.find_route(&query, NOW).is_some(), "known bug tills 6");
+}
