@@ -19,6 +19,5 @@ has offered on that channel, and the rest [waits](record-9.md).
 **Cost.** Dust past the bound fails after 10 s, not at once, and is listed as `exposure`. If 0.5.0 takes over, it forwards the dust that was
 waiting at that moment, within the outgoing channels' bounds only.
 
-**What stays.** The bound is shared by both directions. Two channels that each fill it with dust for the other block each other until 10 s
-fail some.
-Keeping a share for each direction would mend that, and lower what one direction may carry. The test that says `known bug load 1` is expected to fail.
+**What stays.** The bound is shared by both directions. This fix let two channels that each fill it with dust for the other block each
+other for 10 s at a time: [links 3](links-3.md). They now fail a few forwards and go on. The test that says `known bug load 1` is expected to fail.

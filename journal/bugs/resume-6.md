@@ -15,4 +15,4 @@ output is the same, and LDK force-closes a negotiation that does not end.
 **Test.** `a_peer_that_missed_our_last_closing_signed_gets_it_again` in `crates/router`, which failed without the fix,
 and `a_peer_that_missed_our_last_closing_signed_finishes_the_close`, against LDK in `crates/channel`.
 
-**Cost.** None.
+**Cost.** Thought to be none, but it made LDK force-close after a rise in fees: [links 4](links-4.md).

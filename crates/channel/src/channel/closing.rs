@@ -7,7 +7,7 @@ use bitcoin::{Amount, Script, Transaction, WitnessVersion};
 use lightning::ln::chan_utils::build_closing_transaction;
 use lightning::ln::msgs::{ClosingSigned, ClosingSignedFeeRange, Shutdown};
 
-use super::{Channel, Closure};
+use super::{Channel, Closure, Link};
 use crate::commitment::{funding_digest, with_signatures};
 use crate::effects::require;
 use crate::htlc::OutgoingStage;
@@ -174,6 +174,21 @@ impl Channel {
             if let Some(fee) = self.share(Side::Local).checked_sub(payout) {
                 self.send_closing_signed(env, fee, fee..=fee, &agreed, effects);
             }
+        }
+    }
+
+    /// Answers a warning from a peer that is going through the close again, with the most that we
+    /// would pay today. LDK refuses the agreed fee once its estimate is higher, and force-closes if
+    /// it gets no other. The close on record stays the agreed one, and either may confirm.
+    pub fn raise_recounted_close(&mut self, env: &Env, effects: &mut Effects) {
+        if self.session.link != Link::Recounting || self.terms.funder == Side::Remote {
+            return;
+        }
+        let Some(last) = self.session.closing_fee else { return };
+        let fee = *self.closing_fees(env).end();
+        let transaction = self.closing_transaction(fee);
+        if fee > last && self.can_hurry(&transaction) {
+            self.send_closing_signed(env, fee, fee..=fee, &transaction, effects);
         }
     }
 

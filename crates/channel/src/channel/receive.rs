@@ -30,7 +30,10 @@ impl Channel {
         effects: &mut Effects,
     ) -> Result<(), Violation> {
         match message {
-            Message::Warning(_) => Ok(()),
+            Message::Warning(_) => {
+                self.raise_recounted_close(env, effects);
+                Ok(())
+            }
             Message::Reestablish(reestablish) => self.on_reestablish(env, &reestablish, effects),
             // A preimage is worth money whatever has become of the channel.
             Message::RemoveHtlc { id, outcome, .. } if self.is_deaf() => {

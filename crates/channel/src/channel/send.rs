@@ -39,6 +39,17 @@ impl Channel {
     /// Queues an HTLC for [`Channel::sign`], which must follow before anything else is done to
     /// the channel.
     pub fn offer(&mut self, env: &Env, htlc: NewHtlc) -> Result<(), Refusal> {
+        self.offer_beside(env, htlc, Msat::ZERO)
+    }
+
+    /// As [`Channel::offer`], on a channel with so much incoming dust that is locked in but
+    /// `unrouted`. Losing that costs us nothing. The caller must count our offers before it routes any.
+    pub fn offer_beside(
+        &mut self,
+        env: &Env,
+        htlc: NewHtlc,
+        unrouted: Msat,
+    ) -> Result<(), Refusal> {
         if self.is_closed() || self.is_shutting_down() {
             return Err(Refusal::Closing);
         }
@@ -62,7 +73,7 @@ impl Channel {
         }
         let most_dust = env.limits.dust_for(self.terms.capacity);
         if self.is_dust(htlc.amount)
-            && self.dust_exposure(&contents.htlcs) + htlc.amount > most_dust
+            && self.dust_exposure(&contents.htlcs) + htlc.amount > most_dust + unrouted
             || !self.bears(env, contents.feerate.max(self.local.feerate), Some(htlc.amount))
         {
             return Err(Refusal::DustExposure);

@@ -1,11 +1,14 @@
 //! Cooperative and forced closes.
 
+use std::sync::atomic::Ordering;
+
 use bitcoin::Transaction;
 use picket_channel::*;
 
 use crate::network::{ACCEPTED, LINKS, Network, OPENED, Setup, Status};
 use crate::peer::SIGNED;
 
+const WARNING: u16 = 1;
 const SHUTDOWN: u16 = 38;
 const CLOSING_SIGNED: u16 = 39;
 
@@ -100,6 +103,42 @@ fn a_peer_that_missed_our_last_closing_signed_finishes_the_close() {
         network.finish();
         assert_eq!(our_close(&network, link), their_close(&network, link));
     }
+}
+
+/// LDK misses our last word as funder, the estimates rise, and it refuses the fee that was agreed.
+/// Gives the fee of the close that it then broadcasts.
+fn fee_after_a_rise(ours: u32, theirs: u32) -> Option<u64> {
+    let mut network = Network::new();
+    network.hub.settings.feerate = Feerate(280);
+    start_close(&mut network, OPENED, Side::Local);
+    network.step_until(|network| our_close(network, OPENED).is_some());
+    let agreed = our_close(&network, OPENED);
+    network.disconnect(OPENED);
+    network.hub.settings.feerate = Feerate(ours);
+    network.peers[OPENED].host.least_close_feerate.store(theirs, Ordering::Relaxed);
+    network.connect(OPENED);
+    let warning = network.intercept(OPENED, WARNING);
+    for offers in [1, 0] {
+        network.hub.receive(OPENED, decode(&warning).unwrap()).unwrap();
+        assert_eq!(network.hub.ends[OPENED].outbox.len(), offers);
+        network.deliver_to_peer(OPENED);
+    }
+    assert_eq!(our_close(&network, OPENED), agreed);
+    let paid = their_close(&network, OPENED)?.output.iter().map(|it| it.value).sum();
+    Some((network.channel(OPENED).terms().capacity - paid).to_sat())
+}
+
+/// LDK force-closes a negotiation that does not end.
+#[test]
+fn a_peer_that_refuses_the_agreed_fee_after_a_rise_is_offered_twice_the_estimate() {
+    let fee = fee_after_a_rise(5_000, 5_000).unwrap();
+    assert!((6_700..=7_800).contains(&fee), "{fee}");
+}
+
+#[test]
+#[should_panic(expected = "known bug links 4")]
+fn a_peer_that_wants_over_twice_our_estimate_after_a_rise_finishes_the_close() {
+    assert!(fee_after_a_rise(1_000, 5_000).is_some(), "known bug links 4");
 }
 
 #[test]

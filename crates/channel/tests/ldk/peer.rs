@@ -30,6 +30,7 @@ pub const START: Height = Height(1_000);
 #[derive(Default)]
 pub struct Host {
     pub feerate: AtomicU32,
+    pub least_close_feerate: AtomicU32,
     pub broadcasts: Mutex<Vec<Transaction>>,
     pub log: Mutex<Vec<String>>,
 }
@@ -223,6 +224,9 @@ impl FeeEstimator for Host {
     fn get_est_sat_per_1000_weight(&self, target: ConfirmationTarget) -> u32 {
         match target {
             ConfirmationTarget::AnchorChannelFee => self.feerate.load(Ordering::Relaxed),
+            ConfirmationTarget::ChannelCloseMinimum => {
+                self.least_close_feerate.load(Ordering::Relaxed).max(253)
+            }
             ConfirmationTarget::MaximumFeeEstimate => 100_000,
             _ => 253,
         }

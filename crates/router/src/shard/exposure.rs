@@ -22,6 +22,8 @@ use crate::{Directory, State};
 const DIRECTIONS: [Direction; 2] = [Direction::Incoming, Direction::Outgoing];
 /// For how long a forward that failed for want of funds is reported.
 const REPORTED_FOR: Duration = Duration::from_secs(600);
+/// For how long after dust was to leave over a channel room is kept there for more.
+const SHARED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Exposures {
@@ -31,6 +33,8 @@ pub(super) struct Exposures {
     unrouted: BTreeMap<ChannelKey, VecDeque<(Duration, HtlcId)>>,
     /// The outgoing channels on which forwards have been waiting for room.
     full: BTreeSet<ChannelKey>,
+    /// When dust was last to leave over each channel, if that was lately.
+    pub(super) dust_sent_at: HashMap<ChannelKey, Duration>,
     /// The forwards that have failed for want of funds, and when the last did.
     unfunded: (usize, Duration),
     /// The incoming HTLCs of closed channels that the chain has settled, in order of id.
@@ -70,11 +74,25 @@ struct Dust {
     below: Msat,
     held: Msat,
     most: Msat,
+    /// The part of what is held that came in.
+    routed: Msat,
+    /// Whether dust also leaves over the channel. Half of the limit is then kept for it, or two
+    /// channels could each fill up with dust that waits for the other.
+    is_shared: bool,
 }
 
 impl Dust {
     fn of(&self, amount: Msat) -> Msat {
         if amount < self.below { amount } else { Msat::ZERO }
+    }
+
+    fn room(&self) -> Msat {
+        let room = self.most.saturating_sub(self.held);
+        if self.is_shared && self.routed > Msat::ZERO {
+            room.min(Msat(self.most.0 / 2).saturating_sub(self.routed))
+        } else {
+            room
+        }
     }
 }
 
@@ -83,7 +101,7 @@ impl Gauge {
     /// [`add`](Self::add) it, or the cover is given back.
     pub(super) fn admit(&mut self, amount: Msat, since: Duration) -> Admission {
         if let Some(dust) = &self.dust
-            && dust.of(amount) > dust.most.saturating_sub(dust.held)
+            && dust.of(amount) > dust.room()
         {
             let waits = amount <= dust.most && self.wait.for_room(since, Duration::ZERO);
             return if waits { Admission::Wait } else { Admission::Fail };
@@ -117,6 +135,7 @@ impl Gauge {
         self.exposure.add(amount.floor());
         if let Some(dust) = &mut self.dust {
             dust.held += dust.of(amount);
+            dust.routed += dust.of(amount);
         }
         self.wait.went(since);
     }
@@ -176,7 +195,8 @@ impl Shard {
 
     /// Time passes, and other channels and the wallet change.
     pub(super) fn retry_unrouted(&mut self) {
-        let Exposures { changed, unrouted, full, claimed, .. } = &mut self.exposures;
+        let Exposures { changed, unrouted, full, claimed, dust_sent_at, .. } = &mut self.exposures;
+        dust_sent_at.retain(|_, at| self.now.online < *at + SHARED_FOR);
         claimed.retain(|key, _| self.state.link(*key).is_some());
         changed.extend(unrouted.keys());
         for key in full.extract_if(.., |key| !self.queues.contains_key(key)) {
@@ -268,6 +288,18 @@ impl Shard {
         false
     }
 
+    /// The channel's incoming dust that waits to be routed, and for which nothing can have been paid.
+    pub(super) fn unrouted_dust(&self, channel: &Channel) -> Msat {
+        let (key, below) = (channel.key(), Msat::from(channel.dust_limit()));
+        (self.exposures.unrouted.get(&key).into_iter().flatten())
+            .filter_map(|(_, id)| channel.incoming_htlc(*id))
+            .filter(|it| {
+                it.amount < below && !it.is_settled() && !self.is_held_by_doubt(key, it.id)
+            })
+            .map(|htlc| htlc.amount)
+            .sum()
+    }
+
     /// What the channel holds now, which is nothing if it is gone.
     pub(super) fn gauge(&self, key: ChannelKey, direction: Direction) -> Gauge {
         let (channel, now) = (self.channel(key), self.now.online);
@@ -286,8 +318,11 @@ impl Shard {
         let dust = channel.filter(|_| direction == Direction::Incoming).map(|channel| {
             let (below, offered) =
                 (dust_limit.into(), at_stake(channel, Direction::Outgoing, |_| false));
-            let held = htlcs.into_iter().chain(offered).filter(|amount| *amount < below).sum();
-            Dust { below, held, most: self.settings.limits.dust_for(capacity) }
+            let [routed, offered]: [Msat; 2] =
+                [htlcs, offered].map(|all| all.into_iter().filter(|amount| *amount < below).sum());
+            let is_shared = self.exposures.dust_sent_at.contains_key(&key);
+            let most = self.settings.limits.dust_for(capacity);
+            Dust { below, held: routed + offered, most, routed, is_shared }
         });
         Gauge {
             key,

@@ -43,7 +43,12 @@ impl Shard {
         let id = message.channel_id();
         let key = self.peers.contacts[&peer].channels.get(&id).copied();
         match (message, key) {
-            (Message::Warning(warning), Some(key)) => self.note_warning(peer, key, &warning.data),
+            (Message::Warning(warning), Some(key)) => {
+                self.note_warning(peer, key, &warning.data);
+                if self.channel(key).is_some_and(Channel::is_closed) {
+                    self.decide(key, Channel::raise_recounted_close);
+                }
+            }
             (Message::Warning(warning), None) => {
                 tracing::debug!(%peer, channel = %id, text = ?warning.data, "a peer warned");
             }

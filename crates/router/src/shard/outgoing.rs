@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use picket_channel::{
-    Channel, ChannelKey, Direction, Failure, FailureCode, Outcome, Preimage, Refusal,
+    Channel, ChannelKey, Direction, Failure, FailureCode, IncomingHtlc, Outcome, Preimage, Refusal,
     ShortChannelId, Source,
 };
 use picket_history::Reason;
@@ -22,6 +22,10 @@ const MAX_WAITING: usize = 2 * 483;
 
 /// A peer that has been away for long gets just the time to finish a handshake that it has begun.
 const WAIT_FOR_ABSENT_PEER: Duration = Duration::from_secs(3);
+
+/// Incoming dust that has filled a channel for so long may be waiting for the room that a forward
+/// to this channel takes up on its own. Failing one such forward lets both lines move.
+const GRIDLOCK: Duration = Duration::from_secs(1);
 
 /// So many updates are worth a signature of their own, and a rest would only hold up slots.
 const FULL_BATCH: usize = 32;
@@ -54,6 +58,10 @@ impl Shard {
         };
         match admitted {
             Ok(()) => {
+                if self.channel(key).is_some_and(|it| forward.htlc.amount.floor() < it.dust_limit())
+                {
+                    self.exposures.dust_sent_at.insert(key, self.now.online);
+                }
                 self.queues.entry(key).or_default().push_back((self.now.online, forward));
                 self.scheduler.touch([key]);
             }
@@ -110,6 +118,8 @@ impl Shard {
         let Some(channel) = self.channel(key) else { return };
         let (could_sign, owed) = (channel.can_sign(), channel.unsigned_updates());
         let (outgoing, incoming) = (channel.outgoing().len(), channel.incoming().len());
+        let unrouted = self.unrouted_dust(channel);
+        let mut is_moving = outgoing > 0 || channel.incoming().any(IncomingHtlc::is_settled);
         let queue = if self.has_forwards(channel) { self.queues.remove(&key) } else { None };
         let (mut queue, mut waiting) = (queue.unwrap_or_default(), Queue::new());
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
@@ -142,10 +152,12 @@ impl Shard {
                 }
                 let verdict = check_source(&directory, htlc.source)
                     .and_then(|()| check_expiry(env.height, max_expiry, htlc.expiry, source_expiry))
-                    .map(|()| channel.offer(env, htlc.clone()));
+                    .map(|()| channel.offer_beside(env, htlc.clone(), unrouted));
                 let may_clear = |why| match why {
                     Refusal::NoSlot | Refusal::InFlight => outgoing + offered > 0,
-                    Refusal::DustExposure => outgoing + offered + incoming > 0,
+                    Refusal::DustExposure => {
+                        is_moving || offered > 0 || incoming > 0 && now < since + GRIDLOCK
+                    }
                     _ => false,
                 };
                 match verdict {
@@ -162,6 +174,7 @@ impl Shard {
                         }
                     }
                     Ok(Err(why)) => {
+                        is_moving |= why == Refusal::DustExposure && incoming > 0;
                         refused.push((htlc.source, scid, Grounds::by_channel(why, htlc.amount)))
                     }
                     Err(code) => refused.push((htlc.source, scid, code.into())),

@@ -178,6 +178,31 @@ fn dust_that_fills_a_channel_one_way_leaves_room_for_the_other() {
     assert_eq!(ends(&node), (3, vec![]), "known bug load 1");
 }
 
+/// As above, one channel stands for two.
+#[test]
+fn dust_in_both_directions_keeps_settling() {
+    let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(2_000));
+    node.take_over();
+    (0..20).for_each(|half| node.pay(Payment { scid: scid(PAYER), ..payment(half, 300) }));
+    node.connect(PAYER);
+    node.wait(6);
+    assert_eq!(ends(&node), (19, vec![Reason::Exposure]));
+}
+
+#[test]
+fn dust_that_is_offered_beside_waiting_dust_stays_within_the_limit() {
+    let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(2_000));
+    node.peers[PAYER].holds = true;
+    node.take_over();
+    (0..20).for_each(|half| node.pay(Payment { scid: scid(PAYER), ..payment(half, 300) }));
+    node.connect(PAYER);
+    node.wait(30);
+    // Three that came in and the same three going out are all that fit.
+    let offered = node.channel(PAYER).outgoing().len();
+    assert!((1..=3).contains(&offered), "{offered}");
+    assert_eq!(node.channel(PAYER).incoming().len(), offered);
+}
+
 #[test]
 fn incoming_dust_past_the_limit_is_not_forwarded_also_by_a_successor() {
     let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
