@@ -133,7 +133,8 @@ impl Doubts {
         (self.notice, self.is_notice_due) = (None, false);
     }
 
-    fn covers(&self, peer: MemberId) -> bool {
+    /// Whether the notice of the term that this member leads will clear `peer`.
+    pub fn covers(&self, peer: MemberId) -> bool {
         self.notice.is_some_and(|notice| notice.covers[peer.index()])
     }
 }

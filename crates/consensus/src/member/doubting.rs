@@ -16,9 +16,20 @@ impl Member {
 
     /// What a frame from `peer` says, or stands for if it comes from 0.5.0.
     pub(super) fn hear_word(&mut self, peer: MemberId, word: Option<Word>) -> Word {
-        self.gives_word[peer.index()] = word.is_some();
+        self.words[peer.index()] = word;
         let is_whole = || self.sessions.report(peer).is_some_and(|it| it.phase == Phase::Whole);
         word.unwrap_or_else(|| Word::assumed(is_whole()))
+    }
+
+    /// Whether this leader's notice has yet to clear it, or a member that it covers. A successor
+    /// would count on that one, and give notice again.
+    pub(super) fn is_clearing(&self) -> bool {
+        let awaits = |peer: MemberId| {
+            self.doubts.covers(peer)
+                && self.sessions.is_greeted(peer)
+                && self.words[peer.index()].is_some_and(|word| !word.is_sure)
+        };
+        !self.recovery.is_sure() || self.id().others().into_iter().any(awaits)
     }
 
     /// Comes before `message` is stepped.
@@ -51,7 +62,7 @@ impl Member {
         }
         self.doubts.handle_commit(self.node.raft.raft_log.committed, &mut self.recovery);
 
-        let all_report = self.id().others().iter().all(|peer| self.gives_word[peer.index()]);
+        let all_report = self.id().others().iter().all(|peer| self.words[peer.index()].is_some());
         if all_report && !self.has_declared && !self.is_loading() && self.takes_proposals() {
             self.has_declared = true;
             if !self.image().contains(REPORTS_DOUBT_KEY) {

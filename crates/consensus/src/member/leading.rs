@@ -103,7 +103,12 @@ impl Member {
         // Both followers of a distant leader are far from the end of its log.
         let is_close = progress.state == ProgressState::Replicate
             && progress.matched + 16 >= self.node.raft.raft_log.committed;
-        if is_fit && (is_quick || gets_round) && is_close && self.leading.since_passing > SECOND {
+        let is_convenient = is_quick && !self.is_clearing();
+        if is_fit
+            && (is_convenient || gets_round)
+            && is_close
+            && self.leading.since_passing > SECOND
+        {
             self.pass_lead(peer);
         }
     }

@@ -21,7 +21,7 @@ use self::syncing::Syncing;
 use crate::clients::Clients;
 use crate::comparison::Comparison;
 use crate::disk::{member_id, raft_id};
-use crate::doubt::Doubts;
+use crate::doubt::{Doubts, Word};
 use crate::election::Election;
 use crate::frame::Body;
 use crate::lineage::Origin;
@@ -40,8 +40,8 @@ pub struct Member {
     recovery: Recovery,
     pacts: Pacts,
     doubts: Doubts,
-    /// Which members were last heard to run a release that reports doubt.
-    gives_word: [bool; 3],
+    /// Each member's latest. One of 0.5.0 gives none.
+    words: [Option<Word>; 3],
     /// Whether this leader has seen to it that the store says so.
     has_declared: bool,
     /// The last term that this process has led.
@@ -95,7 +95,7 @@ impl Member {
             recovery: Recovery::new(id, standing.last, memory),
             pacts: Pacts::new(id, memory.pact()),
             doubts: Doubts::default(),
-            gives_word: [false; 3],
+            words: [None; 3],
             has_declared: false,
             recorded_term: 0,
             sessions: Sessions::new(settings.missing_ticks()),

@@ -52,6 +52,33 @@ fn two_disks_that_go_back_behind_a_member_that_was_cut_off_are_reported_once() {
     });
 }
 
+/// A second notice would end the epoch that began with the first.
+#[test]
+fn the_lead_follows_the_writer_only_once_one_notice_has_cleared_every_member() {
+    for lag_ms in [0, 5, 20, 150] {
+        on_a_sure_store(|store, [_, writer, wiped]| {
+            store.wait(ms(2_000));
+            store.quorum.stop(wiped, Stop::PowerLoss, Disk::Wiped, ms(3_000));
+            store.quorum.stop(writer, Stop::PowerLoss, Disk::Sound, ms(3_000 + lag_ms));
+            store.quorum.slow_disk(wiped, ms(20), ms(10_000));
+            store.wait(ms(3_000 + lag_ms));
+            let delete = Some(DOUBT_KEY.into()..format!("{DOUBT_KEY}\0"));
+            let take_over = Txn { delete, ..put("state", "in doubt") };
+            while store.write(writer, take_over.clone()) != Response::Committed {
+                assert!(store.quorum.now() < ms(60_000), "there is no quorum");
+            }
+            let careful = Txn { absent: vec![DOUBT_KEY.into()], ..put("state", "acted on") };
+            let until = store.quorum.now() + ms(3_000);
+            while store.quorum.now() < until {
+                store.send(writer, Request::Lead);
+                let response = store.write(writer, careful.clone());
+                assert!(matches!(response, Response::Committed | Response::Failed), "{response:?}");
+            }
+            assert_eq!(store.leader(), writer);
+        });
+    }
+}
+
 #[test]
 fn an_operators_word_is_reported() {
     for order in [Order::DiskNotRestored, Order::AcceptDataLoss] {
