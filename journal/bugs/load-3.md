@@ -19,6 +19,20 @@ are flushed. A cluster on loopback has no filter.
 would make the lease wait for whoever reloads the firewall; a datagram that the rules swallow takes no lock. A mark in place of the
 priority would meet the host's routing rules. No option of an unprivileged socket ends its retransmissions at a set time.
 
+**Without privileges** we found no fix, and believe that there is none. When a freezer holds the instance and its parent, only the kernel runs, so the
+silence must have been arranged beforehand on the socket. These are all the means that we know of:
+
+| Means | Why it fails |
+|---|---|
+| `TCP_USER_TIMEOUT` | It counts from the last progress, and is no deadline: a peer that reads slowly keeps the socket sending. At a lease's length it would end every connection that loses a packet |
+| A socket filter | It sees only what comes in |
+| `SO_TXTIME`, a cgroup's BPF program | They need a queueing discipline, or a privilege |
+| A user namespace | It gives the capability only in a network of its own, which reaches nobody |
+| The parent resets the sockets | Done for a hung disk, in [fence 11](fence-11.md). It takes time for each socket, and the parent may be frozen too |
+| Refusing to start | A node that followed the manual of 0.5.0 would stop at its upgrade |
+
+That is from reading the kernel's interfaces; only the fifth was built. `known_bug_load_3_a_socket_falls_silent_without_privileges_too` is expected to fail.
+
 **Test.** `crates/transport/tests/endpoint/filter.rs`; both tests failed with the sockets left untagged. The lease's model now has sockets
 that outlive their process, and breaks the promise without the filter. The tester's script is right in five freezes.
 

@@ -1,6 +1,6 @@
 # quota 4: frozen by cgroup v1, a superseded instance keeps the floating address
 
-Rank 1. Partly fixed.
+Rank 1. Fixed where the host has `nft`. Without it, see [load 3](load-3.md).
 
 **Found** by an independent tester, a model.
 
@@ -19,13 +19,19 @@ Only the instance answers ARP for the address, through its gate. The table `arp 
 that a holder has named in the last 5 s, by an ARP packet on the loopback. A plain rule would outlive the cluster, and the filter's
 tags are of no use here, because a set belongs to one table.
 
-**What stays.** The address outlasts a lease of 200 ms by up to about a second. A neighbour that missed the takeover can be sent a reset or a
-SYN-ACK meanwhile, and the kernel can name the address in an ARP request of its own. The successor's next announcement, within a second,
-puts that right. Without `CAP_NET_ADMIN` and `nft` there is no filter.
+The address still outlasted a lease of 200 ms by up to a second, in which a neighbour that had missed the takeover could be sent a reset or a
+SYN-ACK, and before that an ARP request from the address. So each renewal of the filter now names the address too, and the table `ip picket` drops
+whatever comes in for it once that renewal has run out. The host has nothing to answer.
+
+**Not taken.** Dropping what leaves from the address. A dying instance's resets and last bytes tell the API's callers that it has gone.
+
+**What stays.** `ip address` shows the address for that second. An answer to an API caller can still be resent from it, and if the next hop is
+not resolved just then, cause an ARP request. The successor's next announcement, within a second, puts that right.
 
 **Test.** `the_address_of_a_frozen_holder_lapses_by_itself`, in `crates/transport`, which failed without the lifetime. So did
 `a_host_answers_no_arp_request_past_its_holders_deadline` without the ARP rules. The script is right, also with `--loss`.
-`known_bug_quota_4_the_address_of_a_frozen_holder_goes_with_its_lease` is expected to fail.
+`a_host_answers_nothing_at_the_floating_address_past_its_holders_deadline` takes the place of an expected failure that asked for the
+address itself to go within a lease, which Linux cannot do.
 
-**Cost.** Five netlink requests a second, which `ip monitor` shows. An active whose address thread stands still for
+**Cost.** One more table, and a lookup for each incoming IPv4 packet. Five netlink requests a second, which `ip monitor` shows. An active whose address thread stands still for
 800 ms lacks the address until it runs again.

@@ -51,7 +51,7 @@ pub use format::keys;
 pub use format::takeover::{Cause, Takeover, Takeovers};
 pub use gate::{
     Callback, Filter, Gate, GateState, Gatekeeper, Held, Kernel, KernelTimer, Pass, Registration,
-    Released, Subscription,
+    Released, Subscription, abort_connection,
 };
 pub use ids::{Epoch, HolderId, Position, Sequence};
 pub use log::{Checkpoint, Log};

@@ -1,6 +1,6 @@
 //! Ties the floating address to the configuration and the log.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, bail};
 use picket_config::{Config, Service};
@@ -35,11 +35,15 @@ pub fn check(config: &Config) -> Result<()> {
 
 /// For the parent: sees that its `instance` falls silent as it dies.
 pub fn watch(config: &Config, instance: u32) -> Result<Deathwatch> {
-    let floating = match config.cluster.floating_address.map(|floating| floating.ip) {
-        Some(IpAddr::V4(ip)) => Some(ip),
-        _ => None,
-    };
-    Ok(Deathwatch::start(instance, floating, config.node.resume_sessions)?)
+    Ok(Deathwatch::start(instance, address(config), config.node.resume_sessions)?)
+}
+
+/// The floating address, if it is one that [`prepare`] takes.
+pub fn address(config: &Config) -> Option<Ipv4Addr> {
+    match config.cluster.floating_address?.ip {
+        IpAddr::V4(ip) => Some(ip),
+        IpAddr::V6(_) => None,
+    }
 }
 
 impl RouteLog for Journal {

@@ -134,7 +134,7 @@ fn packet_filter(config: &Config) -> Option<Filter> {
              give the node CAP_NET_ADMIN, and install nftables"
         );
     };
-    (!is_local).then(Filter::install)?.inspect_err(warn).ok()
+    (!is_local).then(|| Filter::install(crate::floating::address(config)))?.inspect_err(warn).ok()
 }
 
 /// Finishes the API's calls. An active instance then hands over, and waits only so long for a store

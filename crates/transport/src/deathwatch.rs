@@ -58,11 +58,8 @@ impl Deathwatch {
 /// Waits until `process` has ended, or is found unable to. Returns true for the latter.
 fn reset_if_held(process: u32, has_ended: &Receiver<()>) -> bool {
     while has_ended.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
-        let sockets = remains::held_open_by(process);
-        if sockets.is_empty() {
-            continue;
-        }
-        match remains::reset(&sockets) {
+        let Some(remains) = remains::held_open_by(process) else { continue };
+        match remains.reset() {
             Ok(()) => tracing::warn!("the instance is slow to end, so its connections were reset"),
             Err(error) => tracing::error!(
                 %error,

@@ -3,8 +3,14 @@
 //! A thread that waits for a hung disk does not act on `SIGKILL`, and the process's files stay open
 //! until its last thread has gone. The kernel meanwhile goes on sending what the sockets hold.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
+use std::os::fd::{AsFd, RawFd};
+use std::os::unix::fs::MetadataExt;
 use std::{fs, io};
+
+use picket_log::abort_connection;
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::netlink::{Netlink, field};
 
@@ -21,42 +27,74 @@ struct Listed {
     unsent_bytes: u32,
 }
 
-/// The inodes of the sockets that `process` has open, if one of its threads is held in the kernel.
-pub(crate) fn held_open_by(process: u32) -> HashSet<u64> {
+/// The sockets of a thread that is held in the kernel.
+pub(crate) struct Remains {
+    thread: Pid,
+    /// Their descriptors, by inode.
+    sockets: HashMap<u64, RawFd>,
+}
+
+/// What `process` has open, if one of its threads is held in the kernel.
+pub(crate) fn held_open_by(process: u32) -> Option<Remains> {
     let is_held = |thread: &fs::DirEntry| {
         let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
         stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('D'))
     };
-    let inode = |file: fs::DirEntry| {
+    let number = |entry: &fs::DirEntry| entry.file_name().to_str()?.parse::<i32>().ok();
+    let socket = |file: fs::DirEntry| {
         let target = fs::read_link(file.path()).ok()?;
-        target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
+        let inode = target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()?;
+        Some((inode, number(&file)?))
     };
     // Threads and files that go while they are read need no help.
     let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten();
-    let held = entries(format!("/proc/{process}/task").into()).filter(is_held);
-    held.map(|thread| entries(thread.path().join("fd")).filter_map(inode).collect::<HashSet<_>>())
-        .find(|sockets| !sockets.is_empty())
-        .unwrap_or_default()
+    entries(format!("/proc/{process}/task").into()).filter(is_held).find_map(|thread| {
+        let sockets: HashMap<_, _> = entries(thread.path().join("fd")).filter_map(socket).collect();
+        let thread = Pid::from_raw(number(&thread)?)?;
+        (!sockets.is_empty()).then_some(Remains { thread, sockets })
+    })
 }
 
-/// Resets the TCP sockets among `inodes`, first those that have most to send. It needs
-/// `CAP_NET_ADMIN`.
-pub(crate) fn reset(inodes: &HashSet<u64>) -> io::Result<()> {
-    let kernel = Netlink::open(libc::NETLINK_SOCK_DIAG)?;
-    let mut sockets = Vec::new();
-    for family in [libc::AF_INET, libc::AF_INET6] {
-        sockets.extend(ask(&kernel, SOCK_DIAG_BY_FAMILY, libc::NLM_F_DUMP, family as u8, [0; 48])?);
+impl Remains {
+    /// Resets the TCP sockets, first those that have most to send.
+    pub fn reset(&self) -> io::Result<()> {
+        let kernel = Netlink::open(libc::NETLINK_SOCK_DIAG)?;
+        let mut sockets = Vec::new();
+        for family in [libc::AF_INET, libc::AF_INET6] {
+            sockets.extend(ask(
+                &kernel,
+                SOCK_DIAG_BY_FAMILY,
+                libc::NLM_F_DUMP,
+                family as u8,
+                [0; 48],
+            )?);
+        }
+        sockets.retain(|socket| self.sockets.contains_key(&socket.inode));
+        sockets.sort_by_key(|socket| std::cmp::Reverse(socket.unsent_bytes));
+        for Listed { family, id, inode, .. } in sockets {
+            match ask(&kernel, SOCK_DESTROY, libc::NLM_F_ACK, family, id) {
+                Ok(_) => {}
+                // Its peer was quicker.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(_) => self.reset_copy(inode)?,
+            }
+        }
+        Ok(())
     }
-    sockets.retain(|socket| inodes.contains(&socket.inode));
-    sockets.sort_by_key(|socket| std::cmp::Reverse(socket.unsent_bytes));
-    for Listed { family, id, .. } in sockets {
-        match ask(&kernel, SOCK_DESTROY, libc::NLM_F_ACK, family, id) {
-            // Its peer was quicker.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            outcome => drop(outcome?),
+
+    /// A parent may copy its child's descriptors without `CAP_NET_ADMIN`. It takes Linux 6.9, and a
+    /// sandbox that allows `pidfd_getfd`.
+    fn reset_copy(&self, inode: u64) -> io::Result<()> {
+        let of_thread = PidfdFlags::from_bits_retain(libc::PIDFD_THREAD);
+        let copy = pidfd_open(self.thread, of_thread)
+            .and_then(|thread| pidfd_getfd(thread, self.sockets[&inode], PidfdGetfdFlags::empty()));
+        match copy.map(fs::File::from) {
+            Ok(copy) if copy.metadata()?.ino() == inode => abort_connection(copy.as_fd()),
+            // The thread has ended after all.
+            Ok(_) | Err(Errno::SRCH | Errno::BADF) => Ok(()),
+            Err(error) => Err(error.into()),
         }
     }
-    Ok(())
 }
 
 /// Sends a `struct inet_diag_req_v2`, and reads each `struct inet_diag_msg` of the answer.

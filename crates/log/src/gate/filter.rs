@@ -6,6 +6,9 @@
 //! Each socket carries this process's tag as its priority, and nftables passes its packets only while
 //! the tag is in a set with timeouts. A datagram renews the tag, so that the lease never waits for the
 //! lock on the host's rules. Its length chooses the timeout, and the filter swallows it.
+//!
+//! The datagram also names the floating address, which the kernel removes up to a second late. Past
+//! the same timeout the host takes in nothing for that address, and so has nothing to answer.
 
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, UdpSocket};
@@ -26,6 +29,9 @@ const SHORTEST: Duration = Duration::from_millis(10);
 /// Each timeout is a tenth longer than the one before, and the last is over a minute.
 const TIMEOUTS: usize = 96;
 const UDP_HEADER_BYTES: usize = 8;
+const ADDRESS_BYTES: usize = 4;
+/// How long a floating address that nobody renews can stay on its host, with room to spare.
+const ADDRESS_LINGERS: Duration = Duration::from_secs(3);
 const RESTORE_EVERY: Duration = Duration::from_secs(1);
 
 /// One process's place in its host's packet filter.
@@ -36,19 +42,23 @@ struct Shared {
     tag: u32,
     /// Connected to itself.
     renewals: UdpSocket,
+    /// The floating address or zeros, and then padding.
+    renewal: [u8; ADDRESS_BYTES + TIMEOUTS],
     until: Mutex<Time>,
 }
 
 impl Filter {
     /// Adds the table `inet picket`, which must outlive the process, and restores it if the host's
     /// rules are flushed. It needs `CAP_NET_ADMIN` and the program `nft`.
-    pub fn install() -> io::Result<Self> {
+    pub fn install(floating: Option<Ipv4Addr>) -> io::Result<Self> {
         let tag = FIRST_TAG | (rand::random::<u32>() & TAG_BITS);
         let renewals = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
         renewals.connect(renewals.local_addr()?)?;
         SockRef::from(&renewals).set_priority(tag)?;
         load_rules()?;
-        let filter = Self(Arc::new(Shared { tag, renewals, until: Mutex::default() }));
+        let mut renewal = [0; ADDRESS_BYTES + TIMEOUTS];
+        renewal[..ADDRESS_BYTES].copy_from_slice(&floating.map_or([0; 4], |it| it.octets()));
+        let filter = Self(Arc::new(Shared { tag, renewals, renewal, until: Mutex::default() }));
         let restorer = filter.clone();
         std::thread::Builder::new().name("filter".into()).spawn(move || restorer.restore())?;
         Ok(filter)
@@ -67,7 +77,7 @@ impl Filter {
         let longer = timeouts().skip(1).take_while(|timeout| *timeout <= left).count();
         // The filter's drop comes back as an error.
         _ = SockRef::from(&self.0.renewals)
-            .send_with_flags(&[0; TIMEOUTS][..longer], libc::MSG_DONTWAIT);
+            .send_with_flags(&self.0.renewal[..ADDRESS_BYTES + longer], libc::MSG_DONTWAIT);
     }
 
     /// A renewal arrives only if the rules are gone.
@@ -96,18 +106,28 @@ fn timeouts() -> impl Iterator<Item = Duration> {
     std::iter::successors(Some(SHORTEST), |last| Some(*last + *last / 10)).take(TIMEOUTS)
 }
 
+/// A rule for each length of a renewal, given that and its timeout in milliseconds.
+fn for_each_timeout(rule: impl Fn(usize, u128) -> String) -> String {
+    let lengths = UDP_HEADER_BYTES + ADDRESS_BYTES..;
+    lengths.zip(timeouts()).map(|(length, timeout)| rule(length, timeout.as_millis())).collect()
+}
+
+fn is_tagged() -> String {
+    format!("meta priority & {} == {FIRST_TAG}", !TAG_BITS)
+}
+
+/// A tunnel's own datagrams carry the tag too, so a renewal is known by its address.
+const IS_RENEWAL: &str = "ip daddr 127.0.0.1 meta l4proto udp";
+
 /// One transaction, which leaves the tags of other processes as they are.
 fn rules() -> String {
-    let is_tagged = format!("meta priority & {} == {FIRST_TAG}", !TAG_BITS);
-    let renew = |(longer, timeout): (usize, Duration)| {
-        let (length, ms) = (UDP_HEADER_BYTES + longer, timeout.as_millis());
+    let is_tagged = is_tagged();
+    let renewals = for_each_timeout(|length, ms| {
         format!(
             "add rule inet picket renew udp length {length} \
              update @alive {{ meta priority timeout {ms}ms }} drop\n"
         )
-    };
-    let renewals: String = timeouts().enumerate().map(renew).collect();
-    // A tunnel's own datagrams carry the tag too, so a renewal is known by its address.
+    });
     format!(
         "add table inet picket
 add set inet picket alive {{ typeof meta priority; size 4096; flags dynamic, timeout; }}
@@ -115,9 +135,37 @@ add chain inet picket renew
 add chain inet picket gate {{ type filter hook output priority raw; }}
 flush chain inet picket gate
 flush chain inet picket renew
-add rule inet picket gate {is_tagged} ip daddr 127.0.0.1 meta l4proto udp jump renew
+add rule inet picket gate {is_tagged} {IS_RENEWAL} jump renew
 add rule inet picket gate {is_tagged} tcp flags & rst == 0 meta priority != @alive drop
 {renewals}"
+    )
+}
+
+/// A renewal's first four bytes are `@th,64,32`, and a packet's destination is `@nh,128,32`. Both sets
+/// empty themselves, so the rules do nothing once the cluster is gone.
+fn address_rules() -> String {
+    let renewals = for_each_timeout(|length, ms| {
+        let lingers_ms = ms + ADDRESS_LINGERS.as_millis();
+        format!(
+            "add rule ip picket renew udp length {length} \
+             update @held {{ @th,64,32 timeout {ms}ms }} \
+             update @floating {{ @th,64,32 timeout {lingers_ms}ms }} accept\n"
+        )
+    });
+    format!(
+        "add table ip picket
+add set ip picket held {{ typeof @th,64,32; size 4096; flags dynamic, timeout; }}
+add set ip picket floating {{ typeof @th,64,32; size 4096; flags dynamic, timeout; }}
+add chain ip picket renew
+add chain ip picket name {{ type filter hook output priority raw - 1; }}
+add chain ip picket deaf {{ type filter hook input priority raw; }}
+flush chain ip picket name
+flush chain ip picket deaf
+flush chain ip picket renew
+add rule ip picket name {} {IS_RENEWAL} @th,64,32 != 0 jump renew
+add rule ip picket deaf @nh,128,32 @floating @nh,128,32 != @held drop
+{renewals}",
+        is_tagged()
     )
 }
 
@@ -135,8 +183,8 @@ add rule arp picket hush arp operation reply arp saddr ip @floating drop
 
 fn load_rules() -> io::Result<()> {
     load(&rules())?;
-    if let Err(error) = load(ARP_RULES) {
-        tracing::warn!(%error, "if frozen, this host may answer ARP for a floating address for 1 s");
+    for error in [ARP_RULES, &address_rules()].into_iter().filter_map(|it| load(it).err()) {
+        tracing::warn!(%error, "if frozen, this host may answer for a floating address for 1 s");
     }
     Ok(())
 }

@@ -22,7 +22,7 @@ pub use self::keeper::Gatekeeper;
 pub use self::kernel::{Kernel, KernelTimer};
 pub use self::passes::Pass;
 use self::passes::Passes;
-pub use self::sockets::Registration;
+pub use self::sockets::{Registration, abort_connection};
 pub use self::wake::Subscription;
 use crate::priority::Mutex;
 use crate::{Position, Time};

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::{Deref, DerefMut};
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::time::Duration;
 
 use socket2::SockRef;
@@ -82,13 +82,23 @@ fn is_unsettled(socket: RawFd) -> bool {
     unacknowledged > 0 || state == TCP_SYN_SENT
 }
 
-/// Aborts the connection and discards its queues, leaving the descriptor to its owner.
 fn reset(socket: RawFd) {
-    let nowhere = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };
-    // SAFETY: the descriptor is open while it is listed, and the length is that of the address.
-    if unsafe { libc::connect(socket, &raw const nowhere, size_of_val(&nowhere) as _) } != 0 {
+    // SAFETY: the descriptor is open while it is listed.
+    if let Err(error) = abort_connection(unsafe { BorrowedFd::borrow_raw(socket) }) {
         // Dying closes the socket, and the lease must not pass on while it can still send.
-        tracing::error!(error = %io::Error::last_os_error(), "cannot reset a socket; aborting");
+        tracing::error!(%error, "cannot reset a socket; aborting");
         std::process::abort();
+    }
+}
+
+/// Resets a TCP connection and discards its queues, leaving the descriptor to its owner.
+pub fn abort_connection(socket: BorrowedFd<'_>) -> io::Result<()> {
+    let nowhere = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };
+    // SAFETY: the length is that of the address.
+    match unsafe {
+        libc::connect(socket.as_raw_fd(), &raw const nowhere, size_of_val(&nowhere) as _)
+    } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }

@@ -161,12 +161,4 @@ mod tests {
             assert!(UdpSocket::bind((address, 0)).is_err());
         });
     }
-
-    #[test]
-    fn known_bug_quota_4_the_address_of_a_frozen_holder_goes_with_its_lease() {
-        picket_testbed::isolated(|| {
-            let is_right = time_to_lapse() <= picket_log::Timings::SHORTEST_LEASE;
-            assert!(!is_right, "this is expected to fail, and has passed");
-        });
-    }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use picket_testbed::isolated;
 use picket_transport::Deathwatch;
+use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities, set_no_new_privs};
 
 use crate::hosts::{ADDRESS, ip};
 
@@ -22,33 +23,51 @@ threading.Thread(target=wait).start()
 ctypes.CDLL(None).syscall(int(sys.argv[2]), 0)
 ";
 
+/// Takes all capabilities from this thread, and from the threads and programs that it starts.
+pub fn drop_privileges() {
+    let none = CapabilitySet::empty();
+    set_no_new_privs(true).unwrap();
+    set_capabilities(None, CapabilitySets { effective: none, permitted: none, inheritable: none })
+        .unwrap();
+}
+
 #[test]
 fn the_connections_of_a_process_that_cannot_end_are_reset_and_no_others() {
-    isolated(|| {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let [(ours, mut peer), (_bystander, mut its_peer)] = [(); 2].map(|()| {
-            let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            (near, listener.accept().unwrap().0)
-        });
-        let folder = tempfile::tempdir().unwrap();
-        let pipe = folder.path().join("pipe");
-        nix::unistd::mkfifo(&pipe, nix::sys::stat::Mode::S_IRWXU).unwrap();
-        let mut process = Command::new("python3")
-            .args(["-c", HELD_PROCESS, pipe.to_str().unwrap(), &libc::SYS_exit.to_string()])
-            .stdin(OwnedFd::from(ours))
-            .spawn()
-            .unwrap();
-        let watch = Deathwatch::start(process.id(), None, true).unwrap();
+    isolated(outlast_a_held_process);
+}
 
-        peer.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
-        let (heard, status) = (peer.read(&mut [0]), process.try_wait().unwrap());
-        std::fs::write(pipe, "").unwrap();
-        process.wait().unwrap();
-        watch.finish();
-        assert_eq!((heard.unwrap_err().kind(), status), (ErrorKind::ConnectionReset, None));
-        its_peer.set_nonblocking(true).unwrap();
-        assert_eq!(its_peer.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+#[test]
+fn a_parent_without_privileges_resets_them_too() {
+    isolated(|| {
+        drop_privileges();
+        outlast_a_held_process();
     });
+}
+
+fn outlast_a_held_process() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let [(ours, mut peer), (_bystander, mut its_peer)] = [(); 2].map(|()| {
+        let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        (near, listener.accept().unwrap().0)
+    });
+    let folder = tempfile::tempdir().unwrap();
+    let pipe = folder.path().join("pipe");
+    nix::unistd::mkfifo(&pipe, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let mut process = Command::new("python3")
+        .args(["-c", HELD_PROCESS, pipe.to_str().unwrap(), &libc::SYS_exit.to_string()])
+        .stdin(OwnedFd::from(ours))
+        .spawn()
+        .unwrap();
+    let watch = Deathwatch::start(process.id(), None, true).unwrap();
+
+    peer.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    let (heard, status) = (peer.read(&mut [0]), process.try_wait().unwrap());
+    std::fs::write(pipe, "").unwrap();
+    process.wait().unwrap();
+    watch.finish();
+    assert_eq!((heard.unwrap_err().kind(), status), (ErrorKind::ConnectionReset, None));
+    its_peer.set_nonblocking(true).unwrap();
+    assert_eq!(its_peer.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
 }
 
 #[test]

@@ -9,16 +9,17 @@ use std::time::Duration;
 use picket_log::{Filter, Gatekeeper, Kernel, KernelTimer, Registration, Time};
 use picket_testbed::isolated;
 
+use crate::deathwatch::drop_privileges;
 use crate::fixture::wait_until;
 
 const LEASE: Duration = Duration::from_millis(200);
 
 /// A socket under a gate whose process is never killed, and its peer.
-fn connect(filter: &Filter) -> (Registration<TcpStream>, TcpStream) {
+fn connect(filter: Option<&Filter>) -> (Registration<TcpStream>, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let peer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     peer.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
-    let keeper = Gatekeeper::new(Box::new(KernelTimer::new().unwrap().with(Some(filter.clone()))));
+    let keeper = Gatekeeper::new(Box::new(KernelTimer::new().unwrap().with(filter.cloned())));
     (keeper.gate().register(listener.accept().unwrap().0).unwrap(), peer)
 }
 
@@ -32,16 +33,16 @@ fn passes(ours: &mut TcpStream, peer: &mut TcpStream) -> bool {
 #[test]
 fn a_socket_falls_silent_when_its_process_is_due_to_die_and_can_still_reset_its_peer() {
     isolated(|| {
-        let filter = Filter::install().unwrap();
-        let (mut ours, mut peer) = connect(&filter);
+        let filter = Filter::install(None).unwrap();
+        let (mut ours, mut peer) = connect(Some(&filter));
         filter.pass_until(Time::NEVER);
         assert!(passes(&mut ours, &mut peer));
         filter.pass_until(Time::now() + LEASE);
         sleep(LEASE + Duration::from_millis(20));
 
         // Another instance on the same host has a tag of its own, which its timer renews.
-        let successor = Filter::install().unwrap();
-        let (mut its, mut its_peer) = connect(&successor);
+        let successor = Filter::install(None).unwrap();
+        let (mut its, mut its_peer) = connect(Some(&successor));
         successor.pass_until(Time::default());
         sleep(LEASE);
         let timer = KernelTimer::new().unwrap().with(Some(successor));
@@ -58,8 +59,8 @@ fn a_socket_falls_silent_when_its_process_is_due_to_die_and_can_still_reset_its_
 fn the_filter_outlasts_a_flush_of_the_hosts_rules() {
     isolated(|| {
         let nft = |line: &str| Command::new("nft").args(line.split(' ')).output().unwrap().stdout;
-        let filter = Filter::install().unwrap();
-        let (mut ours, mut peer) = connect(&filter);
+        let filter = Filter::install(None).unwrap();
+        let (mut ours, mut peer) = connect(Some(&filter));
         nft("flush ruleset");
         filter.pass_until(Time::NEVER);
         let has_tag = || String::from_utf8(nft("list ruleset")).unwrap().contains("elements");
@@ -68,5 +69,18 @@ fn the_filter_outlasts_a_flush_of_the_hosts_rules() {
         filter.pass_until(Time::default());
         sleep(LEASE);
         assert!(!passes(&mut ours, &mut peer));
+    });
+}
+
+#[test]
+fn known_bug_load_3_a_socket_falls_silent_without_privileges_too() {
+    isolated(|| {
+        drop_privileges();
+        let filter = Filter::install(None).ok();
+        let (mut ours, mut peer) = connect(filter.as_ref());
+        filter.iter().for_each(|filter| filter.pass_until(Time::now()));
+        sleep(LEASE);
+        let is_right = !(0..20).any(|_| passes(&mut ours, &mut peer));
+        assert!(!is_right, "this is expected to fail, and has passed");
     });
 }

@@ -249,7 +249,7 @@ fn a_host_answers_no_arp_request_past_its_holders_deadline() {
         let mut node = start_host(1, &MemoryLog::default());
         on_host(&node, || {
             std::fs::write("/proc/sys/net/ipv4/conf/all/arp_ignore", "0").unwrap();
-            picket_log::Filter::install().unwrap();
+            picket_log::Filter::install(None).unwrap();
         });
         activate(&mut node);
         node.keeper.open_until(Time::now());
@@ -259,5 +259,31 @@ fn a_host_answers_no_arp_request_past_its_holders_deadline() {
         assert!(!host_has(ADDRESS));
         assert!(!ip(&format!("neighbour show {ADDRESS}")).contains("lladdr"));
         activate(&mut node);
+    });
+}
+
+/// A neighbour that has missed the takeover would have its connection to the successor reset.
+#[test]
+fn a_host_answers_nothing_at_the_floating_address_past_its_holders_deadline() {
+    isolated(|| {
+        make_network();
+        let mut node = start_host(1, &MemoryLog::default());
+        let filter = on_host(&node, || picket_log::Filter::install(Some(ADDRESS)).unwrap());
+        filter.pass_until(Time::NEVER);
+        activate(&mut node);
+
+        // The address stays all through this, as a frozen holder's does for a second.
+        let is_silent = || {
+            filter.pass_until(Time::now());
+            std::thread::sleep(QUIET);
+            !host_has(ADDRESS)
+        };
+        wait_until("the host is silent", is_silent);
+        wait_until("its own address answers", || host_has([192, 0, 2, 1].into()));
+        assert!(on_host(&node, || ip("address")).contains(&ADDRESS.to_string()));
+
+        let next = on_host(&node, || picket_log::Filter::install(Some(ADDRESS)).unwrap());
+        next.pass_until(Time::NEVER);
+        assert!((0..10).any(|_| host_has(ADDRESS)), "the next instance on this host is not heard");
     });
 }
