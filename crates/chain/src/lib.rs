@@ -22,6 +22,6 @@ pub use books::{Coin, Purse, Worth};
 pub use node::{Breaches, Handle, Needs, Node, PartlyRetired, Retired};
 pub use pulse::Pulse;
 pub use service::{Options, Service};
-pub use source::{ChainInfo, Landmark, Rpc, probe};
+pub use source::{ChainInfo, Landmark, Rpc, addresses, probe};
 pub use state::{Balance, Close, State};
 pub use wallet::descriptors;

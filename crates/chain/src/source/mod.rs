@@ -3,6 +3,7 @@
 
 mod landmark;
 mod mempool;
+mod names;
 mod poller;
 mod recency;
 mod rpc;
@@ -26,6 +27,7 @@ pub use self::landmark::Landmark;
 pub(crate) use self::landmark::another_chain;
 use self::mempool::Lookout;
 pub(crate) use self::mempool::{Mempools, News};
+pub use self::names::addresses;
 use self::poller::Poller;
 use self::recency::Recency;
 pub use self::rpc::{ChainInfo, Rpc};

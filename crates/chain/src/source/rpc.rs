@@ -15,8 +15,9 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use ureq::Agent;
 use ureq::http::StatusCode;
-use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::DefaultConnector;
 
+use super::names::Remembering;
 use super::socket::GatedConnector;
 
 const IN_WARMUP: i32 = -28;
@@ -74,13 +75,16 @@ pub struct Rpc {
 impl Rpc {
     /// The active's client.
     pub fn gated(endpoint: ChainEndpoint, gate: Gate) -> Rpc {
-        let agent = Agent::with_parts(config(), GatedConnector(gate), DefaultResolver::default());
+        let agent = Agent::with_parts(config(), GatedConnector(gate), Remembering);
         Rpc { agent, endpoint }
     }
 
     /// The client of an instance without an epoch, which may only ask where the chain is.
     pub(super) fn ungated(endpoint: ChainEndpoint) -> Rpc {
-        Rpc { agent: config().into(), endpoint }
+        Rpc {
+            agent: Agent::with_parts(config(), DefaultConnector::default(), Remembering),
+            endpoint,
+        }
     }
 
     /// Where it listens.

@@ -153,8 +153,7 @@ fn test_chain(
     gate: Option<&Gate>,
 ) -> (bool, Option<Height>) {
     let config = &instance.config;
-    let resolved = config.chain.iter().map(|chain| chain.url.socket_addrs(|| None));
-    let addresses: Vec<_> = resolved.flatten().flatten().collect();
+    let addresses = picket_chain::addresses(&config.chain, HEAD_START);
     let accepts = any_answers(&addresses, gate, ANSWER_WITHIN).unwrap_or(false);
     if let Some(active) = instance.active.get() {
         return (accepts && active.chain.has_good_source(), active.chain.pulse().tip);
