@@ -45,7 +45,8 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let row = |host: &Host| {
         let known = Some(host).filter(|host| !host.version.is_empty());
         let alerts = host.activity.iter().flat_map(|activity| activity.alerts.clone());
-        let notes = [host.reason.clone()].into_iter().chain(alerts).chain(host.warnings.clone());
+        let notes =
+            [reason_of(host).to_owned()].into_iter().chain(alerts).chain(host.warnings.clone());
         let (store, detail) = host.store.split_once([':', ';']).unwrap_or((&host.store, ""));
         let detail = (!detail.is_empty()).then(|| format!("its store member:{detail}"));
         let notes = notes.chain(detail).filter(|note| !note.is_empty());
@@ -66,9 +67,16 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
         "host", "address", "role", "epoch", "lag", "quorum", "reach", "store", "version", "reason",
     ];
     printer.print(columns, cluster.hosts.iter().map(row))?;
-    let Host { name, reason, .. } = active_of(&cluster)?;
+    let active = active_of(&cluster)?;
+    let (name, reason) = (&active.name, reason_of(active));
     ensure!(reason.is_empty(), "{name} is active, but {}", printable(reason));
     Ok(())
+}
+
+/// Why it is unhealthy, or else why it serves nobody although it is active.
+fn reason_of(host: &Host) -> &str {
+    let is_cut_off = host.role == "active" && !host.eligible && host.reason.is_empty();
+    if is_cut_off { "it reaches no peer or no chain source" } else { &host.reason }
 }
 
 pub async fn history(mut session: Session, printer: Printer<'_>) -> Result<()> {

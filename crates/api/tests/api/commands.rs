@@ -47,6 +47,15 @@ fn status_works_without_this_hosts_instance_and_fails_with_the_reason_when_offli
 }
 
 #[test]
+fn status_fails_with_the_reason_when_the_active_is_cut_off() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().out_of_reach = vec![HostId::ALL[2]];
+    cluster.picket("status").unwrap();
+    cluster.world.lock().out_of_reach = HostId::ALL.into();
+    assert_fails(cluster.picket("status"), "host-1 is active, but it reaches no peer");
+}
+
+#[test]
 fn a_handover_goes_to_the_named_standby_and_shows_in_the_history() {
     let cluster = Cluster::start(&[]);
     // Host 1 is active already, so nothing happens.
