@@ -12,7 +12,11 @@ Rank 2. Fixed.
 so a tool that has left a question unanswered for its 15 s also gives way to the next that calls. Letting any newcomer take the
 seat was rejected: two tools would then bypass each other.
 
-**Test.** The script is right. `a_tool_that_leaves_a_question_unanswered_gives_way_to_another` covers the frozen process.
+That alone left the seat with a frozen standby until one channel had been refused. So a newcomer now has the holder's connection
+[pinged](edge-24.md), and takes the seat if its process does not answer in 2 s.
 
-**Cost.** A caller that is cut off for 15 s loses its connection. Behind a frozen process, channels are refused until one has gone
-unanswered and a tool calls again.
+**Test.** The script is right. `a_tool_that_leaves_a_question_unanswered_gives_way_to_another` and
+`a_frozen_process_gives_way_before_any_channel_is_offered` cover the frozen process.
+
+**Cost.** A caller that is cut off for 15 s loses its connection. A second tool waits 2.5 s for its refusal. A standby answers the ping for a tool that is
+frozen behind it, which then keeps its seat until it has left a question unanswered.

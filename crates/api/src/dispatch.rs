@@ -14,6 +14,7 @@ use axum::response::Response;
 use http_body_util::BodyExt;
 use picket_config::{Config, HostId, Service};
 use picket_log::{Epoch, Head, Offline, Role};
+use picket_mesh::Caller;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, sleep};
 use tonic::service::Routes;
@@ -41,6 +42,8 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const NEW_TOKEN_WITHIN: Duration = Duration::from_millis(500);
 /// The news of a handover may overtake an answer that was sent before it.
 const LAST_ANSWER_WITHIN: Duration = Duration::from_millis(250);
+/// A call that spends and has no stamp starts only while its caller has answered within this time.
+const CALLER_WITHIN: Duration = Duration::from_secs(5);
 const LOOK_FIRST: &str = "it may have taken effect, so look before you repeat it";
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 /// An eighth of what the smallest quota keeps for claims.
@@ -159,6 +162,9 @@ impl Dispatcher {
         let stamps = passed_on.iter().chain(parts.headers.get(CALLERS_STAMP));
         let stamps =
             Vec::from_iter(stamps.filter_map(Stamp::from_header).filter(|_| !call.is_read()));
+        let is_undated = call == Call::Spend && stamps.is_empty();
+        let caller = parts.extensions.get::<Caller>().filter(|_| is_undated);
+        let mut wanted_until = Instant::now();
         let mut copy = || match stream.take() {
             Some(stream) => rebuild(&parts, &body).map(|_| tonic::body::Body::new(stream)),
             None => rebuild(&parts, &body),
@@ -182,6 +188,13 @@ impl Dispatcher {
             let head = status.head.as_ref();
             if head.is_some_and(|head| stamps.iter().any(|stamp| stamp.has_expired(head))) {
                 return Err(unstarted(TOO_LATE));
+            }
+            if let Some(caller) = caller.filter(|_| Instant::now() >= wanted_until) {
+                wanted_until = Instant::now() + CALLER_WITHIN;
+                if !caller.answers_within(CALLER_WITHIN).await {
+                    return Err(unstarted("the caller did not answer an HTTP/2 PING in time"));
+                }
+                continue;
             }
             let is_serving = self.instance.is_serving(&status);
             if is_serving && self.lacks_room_for(call, parts.uri.path()) {

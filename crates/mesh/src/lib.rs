@@ -3,6 +3,7 @@
 //! A server is an [`axum::Router`]. Every call has a deadline, because a lost host says nothing.
 //! The [`listener`] also serves the operators' ports.
 
+mod caller;
 pub mod listener;
 
 use std::error::Error as _;
@@ -19,6 +20,7 @@ use reqwest::RequestBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use crate::caller::Caller;
 use crate::listener::{Door, Port};
 
 /// The largest request body that a server reads.

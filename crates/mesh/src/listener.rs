@@ -16,6 +16,7 @@ use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustls::ServerConfig;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::select;
 use tokio::sync::watch;
@@ -23,6 +24,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
+
+use crate::caller::{Caller, Questioned};
 
 const MAX_CONNECTIONS: usize = 256;
 /// How long a new connection is safe from making room, so that a burst of callers takes turns.
@@ -75,6 +78,10 @@ struct Calls {
     highest_rank: u8,
     in_progress: Arc<()>,
 }
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 type Welcomed = Arc<Mutex<Option<Calls>>>;
 
@@ -191,7 +198,11 @@ async fn converse(
     last_welcomed: Welcomed,
 ) -> Result<(), BoxError> {
     stream.set_nodelay(true)?;
-    let service = TowerToHyperService::new(tower::service_fn(move |request: Request<_>| {
+    let is_http2 = tls.as_ref().is_some_and(|tls| tls.alpn_protocols.contains(&b"h2".to_vec()));
+    let caller = Caller::default();
+    let extension = is_http2.then(|| caller.clone());
+    let service = TowerToHyperService::new(tower::service_fn(move |mut request: Request<_>| {
+        extension.clone().map(|caller| request.extensions_mut().insert(caller));
         let call = welcomes(request.headers()).map(|rank| {
             let (latest, mut calls) = (Instant::now(), last_welcomed.lock());
             let calls = calls.get_or_insert(Calls {
@@ -213,12 +224,13 @@ async fn converse(
     };
     // gRPC clients may go minutes without reading, so only a long silence counts.
     http.http2().timer(TokioTimer::new()).keep_alive_interval(SPEAK_WITHIN * 60);
-    let is_http2 = tls.alpn_protocols.contains(&b"h2".to_vec());
     if is_http2 {
         notice_dead_machine(&stream)?;
     }
     let http = if is_http2 { http.http2_only() } else { http.http1_only() };
     let stream = timeout(SPEAK_WITHIN, TlsAcceptor::from(tls).accept(stream)).await??;
+    let stream: Box<dyn Stream> =
+        if is_http2 { Box::new(Questioned::new(stream, caller)) } else { Box::new(stream) };
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
     let mut watched = door.0.subscribe();
     select! {

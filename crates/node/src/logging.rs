@@ -44,6 +44,8 @@ pub fn start() {
         print(format!("picket: ignoring PICKET_LOG: {error}"));
         EnvFilter::new("info")
     });
+    // It warns of each answer to a `picket_mesh::Caller`'s question.
+    let filter = filter.add_directive("h2::proto::ping_pong=error".parse().expect("it is valid"));
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Queued);
     let logs = logs.log_internal_errors(false);
     if stderr().is_terminal() {

@@ -6,22 +6,28 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::{BoxStream, StreamExt, unfold};
 use picket_channel::NodeId;
+use picket_mesh::Caller;
 use picket_router::{Applicant, SCREENING_WITHIN};
 use tokio::sync::mpsc::{self, Sender};
-use tonic::{Status, Streaming};
+use tonic::{Request, Status, Streaming};
 
 use crate::instance::Instance;
 use crate::proto::lnrpc::{ChannelAcceptRequest, ChannelAcceptResponse, CommitmentType};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-const GIVE_WAY_WITHIN: Duration = Duration::from_millis(500);
+/// When another wants the seat, its holder's process has this long to show that it runs.
+const SIGN_OF_LIFE_WITHIN: Duration = Duration::from_secs(2);
+const GIVE_WAY_WITHIN: Duration = SIGN_OF_LIFE_WITHIN.saturating_add(Duration::from_millis(500));
+const UNSEATED: &str = "this tool did not answer, and another has its seat";
 
 pub type Questions = BoxStream<'static, Result<ChannelAcceptRequest, Status>>;
 
 pub async fn start(
     instance: Arc<Instance>,
-    answers: Streaming<ChannelAcceptResponse>,
+    request: Request<Streaming<ChannelAcceptResponse>>,
 ) -> Result<Questions, Status> {
+    let (_, mut extensions, answers) = request.into_parts();
+    let caller = extensions.remove::<Caller>().expect("the listener adds it");
     let active = instance.active()?;
     active.rival_acceptor.notify_waiters();
     let seat = tokio::time::timeout(GIVE_WAY_WITHIN, active.acceptor.clone().lock_owned()).await;
@@ -30,6 +36,7 @@ pub async fn start(
     tokio::spawn(async move {
         let outcome = tokio::select! {
             outcome = converse(&instance, answers, &questions) => outcome,
+            outcome = unseat_if_frozen(&instance, &caller) => outcome,
             () = questions.closed() => Ok(()),
         };
         drop(seat);
@@ -38,6 +45,17 @@ pub async fn start(
         }
     });
     Ok(unfold(asked, async |mut asked| Some((asked.recv().await?, asked))).boxed())
+}
+
+/// A frozen process keeps its connection, be it the tool or a standby in between.
+async fn unseat_if_frozen(instance: &Instance, caller: &Caller) -> Result<(), Status> {
+    let active = instance.active()?;
+    loop {
+        active.rival_acceptor.notified().await;
+        if !caller.answers_within(SIGN_OF_LIFE_WITHIN).await {
+            return Err(Status::aborted(UNSEATED));
+        }
+    }
 }
 
 async fn converse(
@@ -54,9 +72,9 @@ async fn converse(
     loop {
         tokio::select! {
             () = &mut rival => {
-                // A frozen process keeps its connection, be it the tool or a standby in between.
+                // A standby answers for a tool that is frozen behind it.
                 if silent_since.is_some_and(|since| since.elapsed() >= SCREENING_WITHIN) {
-                    return Err(Status::aborted("this tool did not answer, and another has its seat"));
+                    return Err(Status::aborted(UNSEATED));
                 }
                 rival.set(active.rival_acceptor.notified());
             }

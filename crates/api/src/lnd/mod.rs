@@ -172,7 +172,7 @@ impl Lightning for Lnd {
         &self,
         request: Request<Streaming<ChannelAcceptResponse>>,
     ) -> Answer<acceptor::Questions> {
-        Ok(acceptor::start(self.0.clone(), request.into_inner()).await?.into())
+        Ok(acceptor::start(self.0.clone(), request).await?.into())
     }
 
     async fn list_peers(&self, _: Request<ListPeersRequest>) -> Answer<ListPeersResponse> {

@@ -10,6 +10,7 @@ use picket_router::{Applicant, SCREENING_WITHIN};
 use tonic::Code;
 
 use crate::fixture::*;
+use crate::relay::Relay;
 
 #[test]
 fn a_tool_that_leaves_a_question_unanswered_gives_way_to_another() {
@@ -27,4 +28,17 @@ fn a_tool_that_leaves_a_question_unanswered_gives_way_to_another() {
     }
     assert!(began.elapsed() >= SCREENING_WITHIN, "the tool had time left to answer");
     assert_eq!(cluster.runtime.block_on(silent.message()).unwrap_err().code(), Code::Aborted);
+}
+
+#[test]
+fn a_frozen_process_gives_way_before_any_channel_is_offered() {
+    let cluster = Cluster::start(&[]);
+    let (relay, mut lnd) = Relay::to(&cluster, 0);
+    let mut frozen = cluster.wait(lnd.channel_acceptor(pending())).unwrap();
+    relay.pass_only(relay.received());
+    let began = Instant::now();
+    while let Err(refusal) = cluster.wait(cluster.lnd(2).channel_acceptor(pending())) {
+        assert!(began.elapsed() < SCREENING_WITHIN * 2, "{refusal}");
+    }
+    assert_eq!(cluster.runtime.block_on(frozen.message()).unwrap_err().code(), Code::Aborted);
 }

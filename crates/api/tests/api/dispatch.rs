@@ -15,6 +15,7 @@ use picket_log::{Cause, Offline};
 use tonic::Code;
 
 use crate::fixture::*;
+use crate::relay::Relay;
 
 #[test]
 fn a_call_needs_a_token_and_a_change_the_admins() {
@@ -130,6 +131,33 @@ fn a_withdrawal_that_arrives_after_its_callers_stamp_has_expired_spends_nothing(
         assert_eq!(cluster.wait(operator.withdraw(request)).is_ok(), host == 2);
     }
     assert_eq!(cluster.world.lock().count("withdraw"), 1);
+}
+
+#[test]
+fn a_withdrawal_that_arrives_after_an_lnd_client_has_given_up_spends_nothing() {
+    let cluster = Cluster::start(&[]);
+    let addr = cluster.json("wallet address")[0]["address"].as_str().unwrap().to_owned();
+    let request = SendCoinsRequest { addr, amount: 5_000, ..Default::default() };
+    for host in [0, 1] {
+        let (mut relay, mut lnd) = Relay::to(&cluster, host);
+        cluster.wait(lnd.get_info(GetInfoRequest {})).unwrap();
+        let before = relay.received();
+        relay.pass_only(before);
+        let (mut caller, late) = (lnd.clone(), request.clone());
+        let call = cluster.runtime.spawn(async move { caller.send_coins(late).await });
+        cluster.runtime.block_on(relay.until_received(before + request.addr.len()));
+        std::thread::sleep(Duration::from_millis(300));
+        let with_request = relay.received();
+        call.abort();
+        cluster.runtime.block_on(relay.until_received(with_request + 1));
+
+        // The request arrives, and the news that its caller has given up is slower still.
+        relay.pass_only(with_request);
+        std::thread::sleep(Duration::from_millis(300));
+        relay.pass_only(usize::MAX);
+        cluster.wait(lnd.send_coins(request.clone())).unwrap();
+        assert_eq!(cluster.world.lock().count("withdraw"), host + 1);
+    }
 }
 
 #[test]

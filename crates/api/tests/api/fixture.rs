@@ -195,8 +195,19 @@ impl Cluster {
         macaroon: Vec<u8>,
     ) -> InterceptedService<transport::Channel, Macaroon> {
         let config = &self.configs[host];
+        self.connect_at(config.url(config.host, Service::Api), host, macaroon)
+    }
+
+    /// The same by way of another port.
+    pub fn connect_at(
+        &self,
+        url: String,
+        host: usize,
+        macaroon: Vec<u8>,
+    ) -> InterceptedService<transport::Channel, Macaroon> {
+        let config = &self.configs[host];
         let ca = Certificate::from_pem(config.tls().unwrap().ca_pem);
-        let endpoint = Endpoint::from_shared(config.url(config.host, Service::Api)).unwrap();
+        let endpoint = Endpoint::from_shared(url).unwrap();
         let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(ca)).unwrap();
         InterceptedService::new(
             self.runtime.block_on(endpoint.connect()).unwrap(),

@@ -11,4 +11,5 @@ mod graph;
 mod handover;
 mod lnd;
 mod paying;
+mod relay;
 mod watch;
