@@ -18,5 +18,6 @@ from a busy one, and gets 5 s without forwards.
 
 **Cost.** A worker whose turn takes 5 s now costs a handover.
 
-**Left.** A chain thread that keeps running in one turn still stops forwards for 20 s before the active yields. A successor would
-repeat honest work.
+**A chain thread that keeps running** in one turn stopped forwards for 20 s, because a successor would repeat honest work. The wait is now 8 s. Honest work is
+protected by the [back-off](fence-12.md) instead: the third host to meet it keeps the lease. So an honest turn of over 18 s, where it was 30 s, can cost two
+handovers. `a_long_turn_stops_forwards_at_the_end_of_its_grace_and_yields_later` has the new time.

@@ -14,3 +14,7 @@ Rank 2. Fixed, unless no peer has an IP address.
 
 **Cost.** A node whose peers are all really away shows `reach` as no. If no peer has an IP address there is still nothing to compare, so a cut from the peers
 alone moves nothing: `a_cut_from_peers_that_cannot_be_dialled_moves_the_lease` is expected to fail.
+
+**Why that stays.** With nobody to dial, the hosts see the same whether the active is cut off or the peers have left: its connections fall silent, and no standby has any. An idle
+connection shows that only after 60 s, with a ping at 30 s, so even a handover on the off chance would miss the 10 s. It would also let a sole peer move the lease by leaving.
+Trying the addresses from which peers have called gives no answer behind NAT or Tor, which is where such peers are. This is reasoning; nothing was built.

@@ -13,4 +13,7 @@ never does, and one that comes later still slows down, to a handover in 80 s.
 
 **Test.** `a_new_fault_on_a_host_that_has_served_well_waits_for_no_back_off`, which failed first.
 
-**Left.** A third stuck thread, stale source, slow link or starved CPU within the hour still waits out the hold.
+**The other counts.** A third stuck thread, stale source or starved CPU, or flapping, is new if the turn has had an unbroken calm of that twelfth and 12 s more, which is the
+longest that such a fault can go without a sign. Slow links are new if commits were quick that far into the turn. `nor_does_a_third_fault_of_its_threads_or_links` failed first.
+
+**Left.** A third fault within 17 s of the second handover cannot be told from one that follows the lease, and waits out the hold.

@@ -15,9 +15,20 @@ of the load got through for 16 to 20 s. Every run ended with an expired lease, a
 
 These are few runs on a busy machine. They suggest that a fix since then has made it longer, and do not prove it.
 
-**Likely cause**, from reading only. `Count::Links` needs a slow round trip as well as slow commits, and a short queue drops packets without delaying them much. And
-`handle_progress` lets the thin host keep the store's lead, through which the standbys' own writes must go.
+It was reproduced at `4dbe479`, in steps down to 1 Mbit/s: 23 s under a quarter of the load, at a load average of about 200. The active's own tests showed commits of
+1.1 to 2.0 s, and round trips of only 33 to 92 ms. It parked for 1.1 s and for 6.4 s, and then its lease expired.
 
-**Fix.** None was tried. Slow commits alone must not move the lease, since slow disks on all hosts cause them too.
+**Cause.** `Count::Links` needs a round trip of 300 ms as well as slow commits, and a short queue drops packets without delaying them much. The thin host also
+kept the store's lead until the takeover.
 
-**Test.** None yet.
+**Attempt.** With that bound at 30 ms, the hosts in virtual time hand over in time. But `neither_a_short_cut_nor_a_busy_host_moves_the_lease` then fails: a busy host
+beside slow disks shows the same two figures, and a handover there only adds to the backlog. Nor would it have been enough in the real run. No test counts while the
+active is parked, the 5 s of evidence were barely there before the long parking, and a release must commit over the same link.
+
+The share of resent bytes looked like a better sign, and is not. Where the host's own queue drops a packet, TCP counts no retransmission: in a milder run, 471 drops showed
+as under 0.5% resent.
+
+**Left to try.** Have the store's members report how long their syncs take, so that the rest of a commit's time is known to be the links', and have a leader whose
+followers wait for its bytes pass the lead on.
+
+**Test.** `a_link_that_is_too_thin_for_the_load_moves_the_lease` is expected to fail.

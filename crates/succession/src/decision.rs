@@ -26,6 +26,8 @@ const CPU_ADVANTAGE: f64 = 5.0;
 const LEAST_CPU_SHARE: f64 = 0.1;
 /// Serving well for this fraction of a hold ends it: 5 s of the first, and 80 s of the longest.
 const HOLD_PER_GOOD_SERVICE: u32 = 12;
+/// A fault of the active's threads can last this long before its watch sees a sign of it.
+const SIGNS_LAG: Duration = Duration::from_secs(12);
 
 /// A count on which the active can be at fault, the worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +57,15 @@ pub struct Complaints {
     pub is_stuck: bool,
     /// The workers are starved, and get this share of a core.
     pub cpu_share: Option<f64>,
+    /// The longest stretch of this turn with no sign of any of these, or of flapping.
+    pub longest_calm: Duration,
+}
+
+impl Complaints {
+    /// Whether the active has served so well that they did not come with the lease.
+    pub fn are_new(&self, hold: Duration) -> bool {
+        self.longest_calm >= SIGNS_LAG + hold / HOLD_PER_GOOD_SERVICE
+    }
 }
 
 /// All that the decision rests on.
@@ -107,7 +118,8 @@ fn is_new(now: &Situation, count: Count) -> bool {
     let was_better = |test: &Test| match count {
         Count::Peers => test.reach() > present.map(|share| PEERS_ADVANTAGE * share),
         Count::Source => test.has_source,
-        _ => false,
+        Count::Links => test.commit_ms < SLOW_MS,
+        _ => now.complaints.are_new(now.hold),
     };
     let is_late = |age: Duration| now.held_for >= age + now.hold / HOLD_PER_GOOD_SERVICE;
     now.own.tests.iter().any(|(age, test)| is_late(*age) && was_better(test))

@@ -70,7 +70,7 @@ pub(super) fn keep(instance: &Arc<Instance>, complaints: &Mutex<Complaints>) {
         sleep(LOOK_EVERY);
         let complaints = *complaints.lock();
         if let Some(ours) = complaints.cpu_share
-            && began.elapsed() >= hold
+            && (began.elapsed() >= hold || complaints.are_new(hold))
             && trial.is_none_or(|(at, _)| at.elapsed() >= TRIALS_APART)
         {
             let ask = |other| instance.hosts.ask(other, "/cpu-trial");

@@ -37,6 +37,7 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
     let mut watch = Watch::new(&active.workers);
     let (gate, mut stop, mut was_troubled) = (active.journal.log.gate(), None, false);
     let mut chain_thread = Stillness::default();
+    let (mut calm, mut longest_calm) = (Duration::ZERO, Duration::ZERO);
     loop {
         sleep(TICK);
         following.stillness = chain_thread.tick(TICK, health.threads.cpu_time("chain"));
@@ -60,7 +61,10 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         let (stuck, starved) = (watch.stuck_for(), watch.starved_share());
         let flaps = health.reach.lock().own().flaps();
         let (is_behind, is_stuck) = (verdict.should_yield, watch.is_hung());
-        let found = Complaints { is_behind, is_stuck, cpu_share: starved };
+        let is_calm = verdict.trouble.is_none() && stuck.is_none() && starved.is_none() && !flaps;
+        calm = if is_calm { calm + TICK } else { Duration::ZERO };
+        longest_calm = longest_calm.max(calm);
+        let found = Complaints { is_behind, is_stuck, cpu_share: starved, longest_calm };
         let stuck = stuck.map(|wait| format!("a worker has been stuck for {} s", wait.as_secs()));
         let flapping = flaps.then(|| "it keeps losing its peers or its chain source".into());
         let starved = starved.map(|share| {

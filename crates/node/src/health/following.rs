@@ -20,8 +20,9 @@ const CATCH_UP_WITHIN: Duration = Duration::from_secs(10);
 const FIRST_READING_WITHIN: Duration = Duration::from_millis(500);
 /// How long forwards have been stopped, with no new block, before a standby should try.
 const YIELD_AFTER: Duration = Duration::from_secs(5);
-/// The same during one long turn, which may be honest work that a successor would only repeat.
-const YIELD_IN_TURN_AFTER: Duration = Duration::from_secs(20);
+/// The same during one long turn, which may be honest work: as long as leaves time to resume within
+/// 10 s. If successors only repeat it, the third keeps the lease for long enough to finish.
+const YIELD_IN_TURN_AFTER: Duration = Duration::from_secs(8);
 /// A thread that has not run for this long is worth telling of, though forwards still go on.
 const STILL_AFTER: Duration = Duration::from_secs(2);
 /// No call to a source takes this long, so the thread is at no work.
@@ -172,7 +173,7 @@ mod tests {
     fn a_long_turn_stops_forwards_at_the_end_of_its_grace_and_yields_later() {
         let clock = Clock(Instant::now());
         let mut following = Following::new(clock.at(0), None);
-        let verdicts = [9, 11, 30, 31].map(|second| {
+        let verdicts = [9, 11, 18, 19].map(|second| {
             let verdict = following.judge(clock.at(second), &clock.healthy(0, 100), None);
             (verdict.overruled, verdict.trouble.is_some(), verdict.should_yield)
         });

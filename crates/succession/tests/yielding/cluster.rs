@@ -35,7 +35,12 @@ pub const WELL: Fate = Fate {
         commit_ms: 2,
     },
     does_first_answer: false,
-    complaints: Complaints { is_behind: false, is_stuck: false, cpu_share: None },
+    complaints: Complaints {
+        is_behind: false,
+        is_stuck: false,
+        cpu_share: None,
+        longest_calm: Duration::ZERO,
+    },
     cpu_share: 1.0,
     is_running: true,
     is_parked: false,
@@ -65,6 +70,7 @@ struct Host {
 pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
     let time = |ms| Time::default() + Duration::from_millis(ms);
     let (mut hosts, mut active, mut since_ms) = (<[Host; 3]>::default(), 0, 0);
+    let (mut calm_since_ms, mut longest_calm_ms) = (0, 0);
     let (mut takeovers, mut yields) = (Vec::new(), Vec::new());
     for now_ms in (0..CALM_MS + 1_000 * seconds).step_by(STEP_MS as usize) {
         let fates = [0, 1, 2].map(|host| match now_ms.checked_sub(CALM_MS) {
@@ -98,9 +104,17 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
             }
         }
         let (own, ids) = (fates[active], [1, 2].map(|step| (active + step) % 3));
+        let (seen, found) = (hosts[active].record.seen(time(now_ms), false), own.complaints);
+        if found.is_behind || found.is_stuck || found.cpu_share.is_some() || seen.flaps() {
+            calm_since_ms = now_ms;
+        }
+        longest_calm_ms = longest_calm_ms.max(now_ms - calm_since_ms);
         let situation = Situation {
-            own: hosts[active].record.seen(time(now_ms), false),
-            complaints: own.complaints,
+            own: seen,
+            complaints: Complaints {
+                longest_calm: Duration::from_millis(longest_calm_ms),
+                ..found
+            },
             others: ids.map(|id| Other {
                 seen: hosts[id].told.0.clone(),
                 silent_for: Duration::from_millis(now_ms - hosts[id].told.1),
@@ -114,6 +128,7 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
         if let Some(decision) = decide(&situation).filter(|_| !own.is_parked) {
             hosts[active].starts_at_ms = now_ms + 500;
             (active, since_ms) = (decision.to.map_or(active, |to| ids[to]), now_ms);
+            (calm_since_ms, longest_calm_ms) = (now_ms, 0);
             takeovers.push(takeover(Cause::Unreachable, now_ms + fates[active].clock_error_ms));
             yields.push((now_ms - CALM_MS, active));
         }

@@ -217,6 +217,18 @@ fn a_new_fault_on_a_host_that_has_served_well_waits_for_no_back_off() {
 }
 
 #[test]
+fn nor_does_a_third_fault_of_its_threads_or_links() {
+    for fault in [STUCK, BEHIND, STARVED, FAR] {
+        let fate = |at: At| {
+            let is_struck = at.host as u64 == at.ms / 40_000 && at.ms % 40_000 >= 30_000;
+            if is_struck { fault } else { WELL }
+        };
+        let rounds = Vec::from_iter(yields(120, fate).iter().map(|(ms, _)| ms / 40_000));
+        assert_eq!(rounds, [0, 1, 2]);
+    }
+}
+
+#[test]
 fn the_lease_is_held_longer_each_time_once_every_host_has_tried() {
     let mut takeovers = vec![takeover(Cause::Unreachable, 0); 9];
     let holds_s = [0, 1, 2, 3, 9].map(|count| hold(&takeovers[..count]).as_secs());
@@ -264,4 +276,21 @@ fn a_cut_from_peers_that_cannot_be_dialled_moves_the_lease() {
         testing(Test { peers: None, has_heard, ..WELL.test })
     };
     assert_eq!(yields(60, fate).len(), 1, "known bug fence 3");
+}
+
+/// The figures are those of a host that could send 1 Mbit/s, through a queue of 50 ms.
+#[test]
+#[should_panic(expected = "known bug votes 4")]
+fn a_link_that_is_too_thin_for_the_load_moves_the_lease() {
+    let thin = testing(Test { round_trip_ms: Some(80), commit_ms: 1_500, ..WELL.test });
+    let yields = yields(10, |at| if at.host == 0 { thin } else { WELL });
+    assert_eq!(yields.len(), 1, "known bug votes 4");
+}
+
+/// The largest backlog that is promised to fit into 10 s takes 9 of them.
+#[test]
+#[should_panic(expected = "known bug core 3")]
+fn a_cut_is_noticed_soon_enough_to_leave_time_for_a_backlog() {
+    let yields = yields(10, |at| if at.host == 0 { CUT_OFF } else { WELL });
+    assert!(yields[0].0 <= 1_000, "known bug core 3: {yields:?}");
 }
