@@ -1,7 +1,7 @@
 //! Takeovers that keep the connections at rest. A peer of the fixture panics at any broken rule.
 
 use bitcoin::constants::ChainHash;
-use lightning::ln::msgs::{GossipTimestampFilter, QueryChannelRange, RevokeAndACK};
+use lightning::ln::msgs::{GossipTimestampFilter, QueryChannelRange, RevokeAndACK, UpdateFee};
 use picket_channel::{Msat, encode};
 use picket_router::{Backlog, Store};
 use rand::{Rng, SeedableRng};
@@ -31,6 +31,30 @@ fn a_takeover_at_any_message_boundary_finishes_each_payment_once() {
         assert_each_ended_once(&node);
     }
     assert!(resumed > 60 && replaced > 3, "{resumed} were resumed and {replaced} replaced");
+}
+
+#[test]
+#[should_panic(expected = "known bug core 15")]
+fn a_takeover_at_any_message_boundary_keeps_every_connection() {
+    for mut node in (0..).map_while(two_payments_after) {
+        assert_eq!(node.take_over_resuming(), [true; 2], "known bug core 15");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug seats 2")]
+fn a_channel_that_is_set_aside_leaves_its_peers_connection_to_be_resumed() {
+    let mut node = Fixture::new();
+    let channel_id = node.channel(RECEIVER).id().into();
+    let malformed = encode(&UpdateFee { channel_id, feerate_per_kw: 300 })[..36].to_vec();
+    node.hang_up(RECEIVER);
+    for _ in 0..2 {
+        node.connect(RECEIVER);
+        node.send_raw(RECEIVER, malformed.clone());
+        node.settle();
+    }
+    assert!(node.is_connected(RECEIVER) && node.channel(RECEIVER).is_parked());
+    assert!(node.take_over_resuming()[RECEIVER], "known bug seats 2");
 }
 
 /// Each takeover repeats up to two pieces of mail, so one at every step would leave no progress.

@@ -1,0 +1,28 @@
+# core 15: some channels wait 15 to 90 s after a takeover
+
+Rank 2. Open. The wait that nobody had explained is traced, and is the peer's own.
+
+**Found** by the benchmarks of 0.5.0, which a model ran.
+
+**Showed.** In `internet.toml` the slowest channel took 37 s after the crash at 45 s, and 15 s after the handover at 75 s, which ended no connection.
+
+**Trace.** One run at `4dbe479` with `--transcript`, unchanged, at a load average of about 200, so the lab called it invalid for timing. The handover again ended no connection.
+
+| | |
+|---|---|
+| Connections that the crash ended | 37 |
+| Peers that can be dialled | All had a new connection by 48.2 s |
+| Wallets, which cannot, and call again after 1 to 60 s | 9 were back by 71 s. 7 came after the handover: at 76.6, 79.5, 82.6, 86.5, 91.2, 100.0 and 105.1 s |
+| The last message on those seven's old connections | 44.9 to 45.6 s |
+| Other new connections after the handover | None |
+
+So a channel that is slow after the handover is still waiting for its peer's call after the crash, 30 s earlier. The 15 s of the benchmark fit that, though its own run was
+not kept. The waits of 17 to 50 s with takeovers 3 s apart were not traced.
+
+**Cause.** A session that is not at rest in the log is reset, and only its peer can end the wait if we cannot dial it. Five of the seven had just sent a ping.
+
+**What bounds it.** The peer's wait before it calls again: 60 s in that workload, and 1 s to over 5 minutes for [real peers](../../docs/interop.md). Without a floating address see [edge 12](edge-12.md).
+
+**Fix.** None. Keeping every session means logging each byte before the kernel acknowledges it, in a format that 0.5.0 could not take over from.
+
+**Test.** `a_takeover_at_any_message_boundary_keeps_every_connection` is expected to fail.
