@@ -22,7 +22,7 @@ instance has been active for a minute. It sends again only a call that a host ha
 given up and looked. A host now starts such a call only within 5 s of sending an HTTP/2 `PING` that the caller has answered. The answer comes behind
 any cancellation, so the call was still wanted then. A standby's copy has its own stamp of 2 s. `crates/mesh/src/caller.rs` puts the `PING` between
 the frames of the HTTP library, which has no call for it. TCP's own probes would not do, since a tunnel answers those.
-`a_withdrawal_that_arrives_after_an_lnd_client_has_given_up_spends_nothing` tests it. It costs `SendCoins`, `BatchOpenChannel` and `ConnectPeer` one
+`a_withdrawal_that_arrives_after_an_lnd_client_has_given_up_spends_nothing` tests it, and the same relay now shows no late call. It costs `SendCoins`, `BatchOpenChannel` and `ConnectPeer` one
 round trip, and a client that takes 5 s to answer a `PING` gets `UNAVAILABLE`.
 
 **Left.** A proxy that speaks HTTP/2 answers for its client, and is the caller. A host of 0.5.0 has neither check.

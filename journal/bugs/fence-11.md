@@ -27,5 +27,6 @@ rests on the packet filter of [load 3](load-3.md), and the reset frees the peers
 
 **Test.** `the_connections_of_a_process_that_cannot_end_are_reset_and_no_others`, in `crates/transport`. It failed with
 the reset left out. `a_parent_without_privileges_resets_them_too` drops every capability. The script is right, also with `--floating`.
+With the node stripped of all capabilities it was wrong before the copies (11 packets of data, 20 connections kept), and is right with them.
 
 **Cost.** None while a dying instance ends by itself.
