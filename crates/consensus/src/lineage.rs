@@ -2,13 +2,16 @@
 //!
 //! An image has no log, and once old disks have run, a term and an index can name two entries. So each
 //! leader first puts a record of its *reign*. The entries of one reign have one order, and the next
-//! reign's record says how many of them it kept.
+//! reign's record says how many of them it kept. A leader also signs each write that it appends, so the
+//! end of a log tells as much to a member that has read no more.
 
+use bytes::Bytes;
 use picket_kv::Txn;
 use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::clients::Command;
 use crate::{Damage, Image};
 
 /// Sorts after all that the node's log watches.
@@ -47,8 +50,32 @@ pub enum Descent {
     Direct,
     /// It lacks some.
     Forked,
-    /// It keeps no reign that is old enough to tell.
+    /// Nothing that both have can tell.
     Unknown,
+}
+
+impl Descent {
+    /// What two kinds of evidence say together.
+    pub(crate) fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Forked, _) | (_, Self::Forked) => Self::Forked,
+            (Self::Unknown, known) | (known, _) => known,
+        }
+    }
+}
+
+/// Puts the leader's number after a command, where 0.5.0 keeps it and reads past it.
+pub(crate) fn signed(command: Bytes, leader: u64) -> Bytes {
+    let mut data = Vec::from(command);
+    data.reserve_exact(size_of_val(&leader));
+    data.extend(leader.to_be_bytes());
+    data.into()
+}
+
+/// The leader that appended an entry's data, unless that ran 0.5.0.
+pub(crate) fn signer(data: &[u8]) -> Option<u64> {
+    let (_, rest) = postcard::take_from_bytes::<Command>(data).ok()?;
+    Some(u64::from_be_bytes(rest.try_into().ok()?))
 }
 
 /// What a member says of its history with a frame.
@@ -105,28 +132,43 @@ impl Lineage {
         Ok(Self { reigns: reigns(image)?, last_put: image.last_put(), term: image.at().term })
     }
 
-    /// What this state knows of `earlier`, whose index is lower. Only a leader of 0.5.0 records no
-    /// reign, and a state that none has recorded one in passes for an ancestor, as it did then.
+    /// What this state knows of `earlier`, whose index is lower. Only a leader of 0.5.0 records no reign.
     pub fn descent_from(&self, earlier: &Self, reigns_kept: usize) -> Descent {
-        let Some(last) = earlier.reigns.last() else { return Descent::Direct };
-        let is_same = |it: &Reign| it == last || it.term == last.term && sabotaged("terms_tell");
-        let Some(place) = self.reigns.iter().position(is_same) else {
-            let is_forgotten = self.reigns.len() >= reigns_kept && last.term < self.reigns[0].term;
-            return match is_forgotten {
-                true if sabotaged("forgotten_is_kept") => Descent::Direct,
-                true => Descent::Unknown,
-                false => Descent::Forked,
-            };
+        let Some((last, before)) = earlier.reigns.split_last() else {
+            let is_direct = earlier.last_put == 0 || sabotaged("no_reign_is_kept");
+            return if is_direct { Descent::Direct } else { Descent::Unknown };
         };
+        let is_forgotten =
+            |it: &Reign| self.reigns.len() >= reigns_kept && it.term < self.reigns[0].term;
+        // A log that has taken another history's entries on top of its own ends in that one's reign.
+        let is_lacking =
+            |it: &Reign| self.place_of(it.term, it.leader).is_none() && !is_forgotten(it);
+        if before.iter().any(is_lacking) && !sabotaged("last_reign_tells") {
+            return Descent::Forked;
+        }
+        match is_forgotten(last) {
+            true if sabotaged("forgotten_is_kept") => Descent::Direct,
+            true => Descent::Unknown,
+            false if self.keeps(last.term, last.leader, earlier.last_put) => Descent::Direct,
+            false => Descent::Forked,
+        }
+    }
+
+    /// Whether it has what `leader` wrote in `term`, as far as the entry `index`, which is below its own.
+    pub fn keeps(&self, term: u64, leader: u64, index: u64) -> bool {
+        let Some(place) = self.place_of(term, leader) else { return false };
         let kept = match self.reigns.get(place + 1) {
             Some(next) => next.after,
             // A leader's first entry is empty, and can commit before its record does.
-            None if self.term > last.term => self.last_put,
-            None => return Descent::Direct,
+            None if self.term > term => self.last_put,
+            None => return true,
         };
-        match kept >= earlier.last_put || sabotaged("reign_is_kept_whole") {
-            true => Descent::Direct,
-            false => Descent::Forked,
-        }
+        kept >= index || sabotaged("reign_is_kept_whole")
+    }
+
+    fn place_of(&self, term: u64, leader: u64) -> Option<usize> {
+        let is_same =
+            |it: &Reign| it.term == term && (it.leader == leader || sabotaged("terms_tell"));
+        self.reigns.iter().position(is_same)
     }
 }

@@ -105,11 +105,13 @@ impl Image {
         self.size_bytes
     }
 
-    pub(crate) fn contains(&self, key: &str) -> bool {
-        self.records.contains_key(key)
+    /// The index of the entry that last put `key`.
+    pub(crate) fn put_at(&self, key: &str) -> Option<u64> {
+        self.records.get(key).map(|record| record.put_at.0)
     }
 
-    pub(crate) fn pairs<'a>(
+    /// The keys in `range` and their values, each checked as it is taken.
+    pub fn pairs<'a>(
         &'a self,
         range: &'a Range<String>,
     ) -> impl Iterator<Item = Result<(&'a str, &'a [u8]), Damage>> {

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use picket_kv::MemberId;
 
+use crate::lineage::Descent;
+use crate::{Damage, Image};
+
 /// How often a member must be told that time has passed. Ticks that a stalled process has missed
 /// must be skipped, or it would blame its own stall on the others.
 pub const TICK: Duration = Duration::from_millis(10);
@@ -16,7 +19,7 @@ pub(crate) const HEARTBEAT: Ticks = 2;
 pub(crate) const REPORT: Ticks = 5;
 pub(crate) const SECOND: Ticks = 100;
 
-/// A member's settings. None of them bears on safety, and members need not agree on them.
+/// A member's settings. Only the last bears on safety, and members need not agree on them.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Which member this is.
@@ -34,10 +37,15 @@ pub struct Settings {
     pub kept_log_bytes: u64,
     /// An image is saved when the log has grown by this, or by the image's size if that is more.
     pub save_every_bytes: u64,
+    /// It is saved after this at the latest, whatever its size.
+    pub save_within_bytes: u64,
     /// The usual size of a full frame of entries, or of a part of an image.
     pub frame_bytes: u64,
     /// A member whose disk is this far behind takes no more entries.
     pub unsynced_bytes: u64,
+    /// What the client's own keys in a later state say of an earlier one. They can tell where the
+    /// [reigns](crate::lineage) cannot.
+    pub descent_by_keys: fn(later: &Image, earlier: &Image) -> Result<Descent, Damage>,
 }
 
 impl Settings {
@@ -51,8 +59,10 @@ impl Settings {
             quota_bytes: 2 << 30,
             kept_log_bytes: 32 << 20,
             save_every_bytes: 64 << 20,
+            save_within_bytes: u64::MAX,
             frame_bytes: 1 << 20,
             unsynced_bytes: 128 << 20,
+            descent_by_keys: |_, _| Ok(Descent::Unknown),
         }
     }
 

@@ -6,7 +6,7 @@ use crate::entry::Entry;
 use crate::segment::{SEGMENT_BYTES, Segment, Tip};
 
 /// Every checkpoint repeats the unsaved segments. Past this many, a majority of hosts is enough.
-const MAX_UNSAVED_SEGMENTS: usize = 32;
+pub(crate) const MAX_UNSAVED_SEGMENTS: usize = 32;
 
 /// A step of [`History`], as the log records it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

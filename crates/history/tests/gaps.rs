@@ -143,3 +143,28 @@ fn a_segment_that_a_silent_host_may_have_is_not_written_off() {
     let losses = Archive::new(folder.path().into(), Box::new(Silent)).write_off(&history, 0, |_| 0);
     assert!(matches!(losses, Err(Error::Unavailable(1))));
 }
+
+/// Two hosts, of which one has a file that it cannot read.
+struct Unread;
+
+impl OtherHosts for Unread {
+    fn copies(&self, _: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+        let kinds = [io::ErrorKind::NotFound, io::ErrorKind::Other];
+        Box::new(kinds.into_iter().map(|kind| Err(kind.into())))
+    }
+}
+
+#[test]
+fn an_unreadable_file_shuts_other_hosts_gates_only_while_it_may_be_the_last_copy() {
+    let folder = TempDir::new().unwrap();
+    let history = saved(&folder, forwards(0..150_000, 1));
+    let is_complete = |others: Box<dyn OtherHosts>| {
+        let archive = Archive::new(folder.path().into(), others);
+        _ = archive.mend(&history);
+        archive.holding(&history).is_complete()
+    };
+    assert!(is_complete(Box::new(Unread)));
+    fs::remove_file(file(&folder, 2)).unwrap();
+    assert!(!is_complete(Box::new(Unread)));
+    assert!(is_complete(Box::new(Empty)));
+}

@@ -76,6 +76,17 @@ impl Hosts {
         client.post(*address, path, body, SMALL_ANSWER).await.ok()
     }
 
+    /// Has the store member beside the first or the second of them keep a packed segment.
+    pub fn hand_over_segment(
+        &self,
+        config: &Config,
+        other: usize,
+        parcel: Vec<u8>,
+    ) -> Result<(), Error> {
+        let (client, host) = (&self.patient[other].client, config.host.others()[other]);
+        self.runtime.block_on(picket_store::hand_over_segment(config, client, host, parcel))
+    }
+
     /// How much history each holds on its disk, if it answers.
     pub fn history_held(&self) -> [Option<Tip>; 2] {
         [0, 1].map(|other| self.runtime.block_on(self.ask(other, "/history")))

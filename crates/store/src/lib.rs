@@ -4,6 +4,7 @@
 //! that outlives it, a `disk`, and its connections.
 
 mod command;
+mod descent;
 mod disk;
 mod log_access;
 mod member;
@@ -13,12 +14,13 @@ mod missing;
 mod parent;
 mod report;
 mod sealed;
+mod segments;
 mod space;
 
 pub use command::{Args, run};
 pub use disk::{check_cluster, found, init, is_founded};
 pub use log_access::store_options;
-pub use mesh::{report_of, reports, space_of};
+pub use mesh::{hand_over_segment, report_of, reports, space_of};
 pub use picket_kv::Waiting;
 pub use report::Report;
 pub use space::DiskSpace;

@@ -10,18 +10,21 @@ use axum::{Json, Router};
 use parking_lot::Mutex;
 use picket_config::{Config, HostId, Service};
 use picket_consensus::Order;
-use picket_mesh::{Client, Error};
+use picket_mesh::{Bytes, Client, Error};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::spawn_blocking;
 
 use crate::member::{Event, Events};
-use crate::{DiskSpace, Report, missing};
+use crate::{DiskSpace, Report, missing, segments};
 
 /// The supervisors of 0.3.0 answer under `/v1` on the same port.
 const REPORT_PATH: &str = "/v2/report";
 const ORDER_PATH: &str = "/v2/order";
 const SPACE_PATH: &str = "/v2/space";
+const SEGMENT_PATH: &str = "/v2/segment";
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+/// A segment takes three syncs.
+const KEEP_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 struct Shared {
@@ -44,6 +47,7 @@ pub fn router(
     Router::new()
         .route(REPORT_PATH, get(report_now))
         .route(SPACE_PATH, get(measure))
+        .route(SEGMENT_PATH, post(keep_segment))
         .route(ORDER_PATH, post(obey))
         .route(missing::REACH_PATH, post(reach))
         .with_state(Shared { config: config.clone().into(), client: client.into(), report, events })
@@ -55,6 +59,18 @@ async fn measure(State(shared): State<Shared>) -> Result<Json<DiskSpace>, Status
     let turn = TURN.acquire().await;
     let measured = spawn_blocking(move || (DiskSpace::under(&shared.config.store_dir()), turn).0);
     measured.await.ok().and_then(Result::ok).map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+}
+
+async fn keep_segment(
+    State(shared): State<Shared>,
+    parcel: Bytes,
+) -> Result<(), (StatusCode, String)> {
+    // Likewise.
+    static TURN: Semaphore = Semaphore::const_new(1);
+    let refuse = |why: &dyn ToString| (StatusCode::SERVICE_UNAVAILABLE, why.to_string());
+    let turn = TURN.try_acquire().map_err(|_| refuse(&"another segment is being written"))?;
+    let kept = spawn_blocking(move || (segments::keep(&shared.config, &parcel), turn).0).await;
+    kept.map_err(|error| refuse(&error))?.map_err(|error| refuse(&error))
 }
 
 async fn obey(
@@ -90,6 +106,17 @@ pub async fn report_of(config: &Config, client: &Client, host: HostId) -> Result
 /// Asks one host's member about the disk under its store. A member of 0.5.0 refuses.
 pub async fn space_of(config: &Config, client: &Client, host: HostId) -> Result<DiskSpace, Error> {
     client.get_json(config.address(host, Service::StoreMesh), SPACE_PATH, ANSWER_WITHIN).await
+}
+
+/// Has one host's member sync a packed segment of history to its instance's folder. A member of 0.5.0 refuses.
+pub async fn hand_over_segment(
+    config: &Config,
+    client: &Client,
+    host: HostId,
+    parcel: Vec<u8>,
+) -> Result<(), Error> {
+    let address = config.address(host, Service::StoreMesh);
+    client.post(address, SEGMENT_PATH, parcel, KEEP_WITHIN).await.map(drop)
 }
 
 /// Gives this host's member an order.

@@ -82,6 +82,14 @@ impl fmt::Display for Report {
 
 fn describe(status: &Status) -> String {
     let state = match (status.waiting, status.phase) {
+        // `confirm` is refused for a disk that has seen no election.
+        (Some(Waiting::Unvouched { missing }), _) if status.term <= 1 => {
+            return format!(
+                "waiting: its disk is empty or new, and nothing vouches for the others' while \
+                 {missing} is missing. Bring {missing} back, with this host's address in its \
+                 `cluster.hosts`. If it is gone for good, see \"Data that is gone\" in the runbooks"
+            );
+        }
         (Some(waiting), _) => return format!("waiting: {}", advice(waiting)),
         (None, Phase::Asking) => "asking the others what its disk must hold",
         (None, Phase::Behind) => "catching up",

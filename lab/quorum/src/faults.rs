@@ -105,6 +105,16 @@ impl Quorum {
         self.hosts[id.index()].disk.forge(from, to);
     }
 
+    /// Leaves a stopped member's log as leaders of 0.5.0 would have: with no reign and no signature.
+    pub fn age(&mut self, id: MemberId) {
+        self.forge(id, b"picket/term/", b"picket/void/");
+        let Backup(_, mut stored) = self.back_up(id);
+        for entry in &mut stored.entries {
+            entry.data.truncate(entry.data.len().saturating_sub(size_of::<u64>()));
+        }
+        self.put_back(Backup(id, stored));
+    }
+
     /// Copies what a member has synced.
     pub fn back_up(&self, id: MemberId) -> Backup {
         Backup(id, self.hosts[id.index()].disk.load())

@@ -65,7 +65,7 @@ impl Member {
         let all_report = self.id().others().iter().all(|peer| self.words[peer.index()].is_some());
         if all_report && !self.has_declared && !self.is_loading() && self.takes_proposals() {
             self.has_declared = true;
-            if !self.image().contains(REPORTS_DOUBT_KEY) {
+            if self.image().put_at(REPORTS_DOUBT_KEY).is_none() {
                 self.put(REPORTS_DOUBT_KEY);
             }
         }

@@ -5,13 +5,13 @@
 //! member stops with its disk as it is. Only an override has settled the matter: the disk is then
 //! set aside, and so kept. So is one of which the leader's image [cannot tell](crate::lineage).
 
-use picket_kv::MemberId;
+use picket_kv::{MemberId, REPORTS_DOUBT_KEY};
 use picket_sabotage::sabotaged;
-use raft::prelude::Message;
 use raft::prelude::MessageType::MsgAppend;
+use raft::prelude::{Entry, Message};
 
 use super::Member;
-use crate::lineage::{Descent, Lineage, Origin, REIGNS_KEPT, Reign};
+use crate::lineage::{Descent, Lineage, Origin, REIGNS_KEPT, Reign, signer};
 use crate::{Damage, Image, LogId};
 
 /// Takes a store that goes on without some of its data past every term that the missing host has seen.
@@ -48,10 +48,26 @@ impl Member {
         if term == self.recorded_term {
             return Some(self.settings.incarnation);
         }
-        Some(self.sound(Reign::of(term, self.image()))??.leader)
+        self.author_of(term)?
     }
 
-    /// A member that is loading takes appends with no look at their author, so reports are compared too.
+    /// Who led `term` in this member's history, if it can tell. A leader of 0.5.0 has no number.
+    fn author_of(&mut self, term: u64) -> Option<Option<u64>> {
+        if let Some(reign) = self.sound(Reign::of(term, self.image()))? {
+            return Some(Some(reign.leader));
+        }
+        let write = self.committed_writes().find(|entry| entry.term <= term)?;
+        (write.term == term && !sabotaged("signatures_unread")).then(|| signer(&write.data))
+    }
+
+    /// Those that the log holds, newest first.
+    fn committed_writes(&self) -> impl Iterator<Item = &Entry> {
+        let log = self.node.store();
+        let indexes = log.base().index + 1..=self.node.raft.raft_log.committed;
+        indexes.rev().filter_map(|index| log.entry(index)).filter(|entry| !entry.data.is_empty())
+    }
+
+    /// The author of an entry is not always known, so reports are compared too.
     pub(super) fn compare_reigns(&mut self, peer: MemberId, theirs: Option<Origin>) {
         let own = self.sound(Origin::of(self.image())).flatten();
         let differs = theirs.is_some() && theirs != own && !sabotaged("reigns_uncompared");
@@ -73,8 +89,8 @@ impl Member {
         origin: Option<Origin>,
     ) -> bool {
         let Some(Origin::Author(author)) = origin else { return false };
-        let own = self.sound(Reign::of(append.log_term, self.image())).flatten();
-        let is_rival = own.is_some_and(|own| own.leader != author) && !sabotaged("any_author");
+        let own = self.author_of(append.log_term);
+        let is_rival = own.is_some_and(|own| own != Some(author)) && !sabotaged("any_author");
         is_rival && append.term >= self.node.raft.term && self.refuse(leader, append.term)
     }
 
@@ -120,10 +136,28 @@ impl Member {
         outvoting.count() == 2
     }
 
-    fn descent_of(&mut self, image: &Image) -> Descent {
-        let both = Lineage::of(image).and_then(|theirs| Ok((theirs, Lineage::of(self.image())?)));
-        let both = self.sound(both);
-        both.map_or(Descent::Unknown, |(theirs, own)| theirs.descent_from(&own, REIGNS_KEPT))
+    pub(super) fn descent_of(&mut self, image: &Image) -> Descent {
+        let descent = Lineage::of(image).and_then(|theirs| {
+            if self.is_loading() {
+                return Ok(self.descent_by_last_write(image, &theirs).unwrap_or(Descent::Unknown));
+            }
+            // Between disks that are only founded, the generation decides.
+            if !self.image().at().is_past_founding() {
+                return Ok(Descent::Direct);
+            }
+            let by_reigns = theirs.descent_from(&Lineage::of(self.image())?, REIGNS_KEPT);
+            Ok(by_reigns.and((self.settings.descent_by_keys)(image, self.image())?))
+        });
+        self.sound(descent).unwrap_or(Descent::Unknown)
+    }
+
+    /// The next reign's record would count what a leader of 0.5.0 wrote in between as this one's. So
+    /// all three members must have had a later release by the time of the write.
+    fn descent_by_last_write(&self, image: &Image, theirs: &Lineage) -> Option<Descent> {
+        let write = self.committed_writes().next()?;
+        let is_kept = image.put_at(REPORTS_DOUBT_KEY)? <= write.index
+            && theirs.keeps(write.term, signer(&write.data)?, write.index);
+        is_kept.then_some(Descent::Direct)
     }
 
     /// Stops for the leader of `term`, which has another history.

@@ -18,11 +18,14 @@ pub(super) enum Loading {
 impl Member {
     /// All that was [unread](crate::Stored::unread) has been read and found sound.
     pub fn handle_loaded(&mut self, image: Image, entries: Vec<Entry>) {
-        let joined = self.node.mut_store().prepend(image, entries);
-        if self.sound(joined).is_none() {
-            return;
+        // A leader may have sent a later image.
+        if self.image().at().index == 0 {
+            let joined = self.node.mut_store().prepend(image, entries);
+            if self.sound(joined).is_none() {
+                return;
+            }
+            self.comparison.note(&self.node.store().applied);
         }
-        self.comparison.note(&self.node.store().applied);
         self.loading = Loading::Replaying;
     }
 

@@ -14,7 +14,7 @@ use super::Member;
 use crate::disk::{member_id, raft_id};
 use crate::election::Awaited;
 use crate::frame::{Body, RaftMessage};
-use crate::lineage::Origin;
+use crate::lineage::{Descent, Origin};
 use crate::log::{size_bytes, snapshot_at};
 use crate::transfer::Part;
 use crate::{Effect, Entry, HardState, Image, LogId, Write, WriteNumber};
@@ -88,7 +88,8 @@ impl Member {
         }
         self.send(peer, Body::NextPart);
         let Some(image) = self.receiving.take(part) else { return };
-        match self.is_loading() {
+        self.early_image = None;
+        match self.is_loading() && self.descent_of(&image) != Descent::Direct {
             true => self.early_image = Some((peer, term, image)),
             false => self.handle_image(peer, term, image),
         }

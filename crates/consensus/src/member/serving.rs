@@ -9,6 +9,7 @@ use raft::prelude::{Entry, Message, MessageType};
 use super::Member;
 use crate::clients::Command;
 use crate::frame::Body;
+use crate::lineage::signed;
 use crate::log::size_bytes;
 use crate::{Call, ClientId, Damage, LogId};
 
@@ -78,6 +79,7 @@ impl Member {
     }
 
     pub(super) fn propose(&mut self, data: Bytes) {
+        let data = signed(data, self.settings.incarnation);
         let entries = vec![Entry { data, ..Entry::default() }].into();
         let (msg_type, from) = (MessageType::MsgPropose, self.node.raft.id);
         let proposal = Message { msg_type, from, entries, ..Message::default() };
@@ -115,7 +117,8 @@ impl Member {
             budget = budget.saturating_sub(size_bytes(&entry));
         }
         let image = self.image();
-        if self.syncing.unsaved_bytes > self.settings.save_every_bytes.max(image.size_bytes()) {
+        let period_bytes = self.settings.save_every_bytes.max(image.size_bytes());
+        if self.syncing.unsaved_bytes > period_bytes.min(self.settings.save_within_bytes) {
             self.syncing.hold_image(image.clone());
         }
         for (call, range) in self.clients.take_ready_reads(self.image().at().index) {

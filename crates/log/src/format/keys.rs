@@ -57,7 +57,7 @@ pub fn only(key: &str) -> Range<String> {
 }
 
 /// Everything but the batches and the probe.
-pub(crate) fn description() -> Range<String> {
+pub fn description() -> Range<String> {
     CLUSTER.into()..BATCHES.into()
 }
 

@@ -23,14 +23,17 @@ pub(crate) struct Description {
 impl Description {
     /// Takes in one key that is not a batch.
     pub fn learn(&mut self, identity: &Identity, key: &str, value: &[u8]) -> Result<(), Error> {
+        if key == keys::CLUSTER { identity.check(value) } else { self.note(key, value) }
+    }
+
+    /// The same, with no look at whose log it is.
+    pub fn note(&mut self, key: &str, value: &[u8]) -> Result<(), Error> {
         let unreadable = || Error::Unreadable(key.to_owned());
         if key == keys::HEAD {
             let head = Head::parse(value).ok_or_else(unreadable)?;
             if self.head.as_ref().is_none_or(|known| head.is_after(known)) {
                 self.head = Some(head);
             }
-        } else if key == keys::CLUSTER {
-            identity.check(value)?;
         } else if key == keys::REPORTS_DOUBT {
             self.reports_doubt = true;
         } else if key.starts_with(keys::EPOCHS) {

@@ -48,21 +48,41 @@ pub struct Remembered {
     pub proof: Option<Proof>,
 }
 
+/// Whether the log in a store with the keys `later` has all of that in one with the keys `earlier`, if
+/// their heads and takeovers can tell. Each must give at least the keys that [describe](crate::keys::description) it.
+pub fn continues(later: &[(&str, &[u8])], earlier: &[(&str, &[u8])]) -> Option<bool> {
+    let describe = |pairs: &[(&str, &[u8])]| {
+        let mut description = Description::default();
+        pairs.iter().try_for_each(|(key, value)| description.note(key, value)).ok()?;
+        Some(description)
+    };
+    let (later, earlier) = (describe(later)?, describe(earlier)?);
+    let Some(head) = &earlier.head else { return Some(true) };
+    match earlier.standing_halts().all(|halt| later.records_halt(halt.by)) {
+        true => later.passes_through(head.into()),
+        false => Some(false),
+    }
+}
+
 impl Description {
-    /// Whether the log as described passes through `mark`.
+    /// Whether the log as described passes through `mark`, or may do.
     pub(super) fn contains(&self, mark: Mark) -> bool {
-        let Some(head) = &self.head else { return false };
+        self.passes_through(mark) != Some(false)
+    }
+
+    fn passes_through(&self, mark: Mark) -> Option<bool> {
+        let Some(head) = &self.head else { return Some(false) };
         if mark.epoch >= head.epoch {
-            return (mark.epoch, mark.holder) == (head.epoch, head.holder)
-                && mark.sequence <= head.sequence;
+            let is_same_epoch = (mark.epoch, mark.holder) == (head.epoch, head.holder);
+            return Some(is_same_epoch && mark.sequence <= head.sequence);
         }
         let next = Epoch(mark.epoch.0 + 1);
         match (self.takeovers.get(&mark.epoch), self.takeovers.get(&next)) {
             (Some(began), Some(ended)) => {
-                began.holder == mark.holder && mark.sequence <= ended.after
+                Some(began.holder == mark.holder && mark.sequence <= ended.after)
             }
             // The mark is older than the oldest takeover that the store keeps.
-            _ => mark.sequence <= head.sequence,
+            _ => (mark.sequence > head.sequence).then_some(false),
         }
     }
 }

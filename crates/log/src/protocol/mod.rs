@@ -34,7 +34,7 @@ pub use self::calls::{Answer, Call, CallId, Pair, Request};
 pub(crate) use self::description::Description;
 pub use self::fence::Txn;
 pub use self::holder::Holder;
-pub use self::marks::{Mark, Remembered};
+pub use self::marks::{Mark, Remembered, continues};
 pub use self::proof::Proof;
 pub use self::reader::Reader;
 pub use self::room::Room;

@@ -15,6 +15,7 @@ use super::image::Pace;
 use super::log::KINDS;
 use super::scan::files_in;
 use super::{SPARE_BYTES, Trouble, image, unless_missing};
+use crate::DiskSpace;
 
 const REASON: &str = "reason";
 
@@ -165,6 +166,12 @@ impl Folder {
         let space = statvfs(&self.store)?;
         let free_bytes = space.blocks_available().saturating_mul(space.fragment_size());
         Ok((space.blocks() > 0).then_some(free_bytes))
+    }
+
+    /// The most log between two images. The disk holds twice that, which a small one must have room for.
+    pub fn log_period_bytes(&self) -> io::Result<u64> {
+        let total_bytes = DiskSpace::under(&self.store)?.total_bytes;
+        Ok(if total_bytes == 0 { u64::MAX } else { total_bytes / 8 })
     }
 
     pub(super) fn check_room(&self, bytes: u64) -> Result<(), Trouble> {

@@ -28,7 +28,7 @@ use self::outbox::Outbox;
 use crate::disk::{Disk, Folder, Threads, Trouble};
 use crate::memory::MemoryFile;
 use crate::parent::{self, Stop};
-use crate::{Report, mesh};
+use crate::{Report, descent, mesh};
 
 const QUEUED_EVENTS: usize = 256;
 /// A disk that takes longer is read while the member already votes.
@@ -72,6 +72,7 @@ pub async fn run(config: &Config) -> Result<()> {
     let settings = Settings {
         failover: config.store.failover(),
         quota_bytes: config.store.quota_mb << 20,
+        descent_by_keys: descent::by_log,
         ..Settings::new(id, rand::random())
     };
     let (disk, member) = loop {
@@ -127,7 +128,9 @@ pub async fn run(config: &Config) -> Result<()> {
 fn load(folder: &Folder, settings: &Settings, memory: Memory) -> Result<(Disk, Member), Trouble> {
     let attempt = || {
         let (disk, stored) = Disk::open(folder.clone(), LOAD_WITHIN)?;
-        Ok((disk, Member::new(settings.clone(), stored, memory)?))
+        let settings =
+            Settings { save_within_bytes: folder.log_period_bytes()?, ..settings.clone() };
+        Ok((disk, Member::new(settings, stored, memory)?))
     };
     match attempt() {
         Err(Trouble::Damaged(reason)) => {

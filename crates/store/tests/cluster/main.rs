@@ -7,6 +7,7 @@ mod history;
 mod load;
 mod orders;
 mod restarts;
+mod rolling;
 mod space;
 mod start_up;
 mod torture;

@@ -172,6 +172,9 @@ async fn an_operator_can_go_on_from_one_disk() {
     for host in [wiped, lags] {
         cluster.waits(host, Waiting::Unvouched { missing: member(gone) }).await;
     }
+    let status = cluster.command(wiped, "status").unwrap_err();
+    let advice = status.lines().find(|line| line.contains("its disk is empty or new"));
+    assert!(advice.is_some_and(|advice| !advice.contains("confirm")), "{status}");
     assert!(cluster.command(wiped, "confirm disk-not-restored").unwrap_err().contains("empty"));
     assert!(cluster.command(wiped, "override").unwrap_err().contains("--accept-data-loss"));
     for host in [wiped, lags] {

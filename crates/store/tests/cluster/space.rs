@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use picket_config::HostId;
+use picket_history::{Change, Entry, History};
 use picket_kv::Response;
 
 use crate::fixture::{ALL, Cluster, ask, eventually, picket, put};
@@ -113,5 +114,44 @@ async fn a_host_that_still_has_an_earlier_quota_works_with_the_largest() {
     cluster.healthy().await;
     for key in 0..17 {
         cluster.commit(replaced, put(&key.to_string(), vec![0; 1 << 20])).await;
+    }
+}
+
+#[tokio::test]
+async fn a_member_keeps_a_sound_segment_of_history_where_its_instance_has_run() {
+    let cluster = Cluster::running().await;
+    let (config, host) = (cluster.config(ALL[0]), ALL[1]);
+    let mut history = Some(History::default());
+    for _ in 0..33 {
+        let entry = Entry::RetiredHtlc { channel: 0, htlc: vec![0; 1 << 20] };
+        History::apply(&mut history, Change::Add(entry));
+    }
+    let (_, parcel) = history.unwrap().overdue().next().unwrap();
+    let client = picket_mesh::Client::new(&config.tls().unwrap());
+    let hand_over = async |parcel| {
+        let outcome = picket_store::hand_over_segment(config, &client, host, parcel).await;
+        outcome.map_err(|error| error.to_string())
+    };
+    assert!(hand_over(parcel.clone()).await.unwrap_err().contains("no instance has run"));
+
+    let node = cluster.config(host).node_dir();
+    fs::create_dir_all(&node).unwrap();
+    fs::write(node.join("mark"), "").unwrap();
+    let mut damaged = parcel.clone();
+    damaged[1_000] ^= 1;
+    assert!(hand_over(damaged).await.unwrap_err().contains("does not match"));
+    assert!(!node.join("history").exists());
+
+    hand_over(parcel.clone()).await.unwrap();
+    let file = fs::read(node.join("history/0000000001.segment")).unwrap();
+    assert!(file.len() > 1 << 20 && parcel.ends_with(&file));
+}
+
+#[tokio::test]
+async fn the_log_of_a_small_state_does_not_fill_a_small_disk() {
+    let mut cluster = Cluster::new();
+    ALL.into_iter().for_each(|host| _ = start_on_small_disk(&mut cluster, host));
+    for _ in 0..200 {
+        cluster.commit(ALL[0], put("key", vec![0; 256 << 10])).await;
     }
 }

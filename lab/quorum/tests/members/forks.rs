@@ -1,6 +1,6 @@
 //! Disks with different histories: none is overwritten, and only an override decides between them.
 
-use picket_consensus::lineage::REIGNS_KEPT;
+use picket_consensus::lineage::{Descent, REIGNS_KEPT};
 use picket_consensus::{Damage, Order};
 use picket_kv::{Freshness, MemberId, Request, Response, Waiting};
 use picket_quorum::{Disk, Stop, ms};
@@ -125,14 +125,67 @@ fn old_disks_from_a_clean_stop_neither_overwrite_the_newest_nor_append_to_it() {
     }
 }
 
-/// While they read their disks, nothing tells the members that those have different entries of one term.
 #[test]
-fn old_disks_from_a_clean_stop_do_not_outvote_the_newest_after_a_slow_start() {
+fn a_member_that_is_loading_appends_nothing_of_another_history() {
     for (seed, newest) in (0..12).zip(MemberId::ALL.into_iter().cycle()) {
         let store = &mut Store::new(seed, |_| ());
         stop_all(store);
-        fork_and(store, &[newest], if seed < 6 { 5 } else { 100 }, |store| {
+        fork_and(store, &[newest], 100, |store| store.quorum.slow_load(newest, ms(500), 3));
+        assert_kept(store, newest);
+    }
+}
+
+#[test]
+fn a_disk_of_0_5_0_is_kept_unless_its_keys_show_that_the_image_has_all_of_it() {
+    let mut set_aside = 0;
+    for (seed, newest) in (0..12).zip(MemberId::ALL.into_iter().cycle()) {
+        let can_tell = seed % 2 == 0;
+        let store = &mut Store::new(seed, |settings| {
+            settings.kept_log_bytes = 500;
+            if can_tell {
+                settings.descent_by_keys = |later, earlier| {
+                    let range = "key".into().."kez".into();
+                    let [later, earlier] = [later, earlier].map(|it| it.pairs(&range).next());
+                    let is_lost = earlier == Some(Ok(("key", b"newest"))) && later != earlier;
+                    Ok(if is_lost { Descent::Forked } else { Descent::Unknown })
+                };
+            }
+        });
+        fork_and(store, &[newest], 100, |store| {
+            store.quorum.age(newest);
+            store.quorum.slow_load(newest, ms(seed / 6 * 500), 3);
+        });
+        // A rival's append can stop it before any image comes.
+        match can_tell || store.quorum.damage.is_empty() {
+            true => assert_kept(store, newest),
+            false => assert_eq!(store.quorum.damage, [(newest, Damage::Unproven)]),
+        }
+        set_aside += store.quorum.damage.len();
+    }
+    assert!(set_aside > 0);
+}
+
+#[test]
+fn old_disks_from_a_clean_stop_do_not_append_to_a_disk_of_0_5_0() {
+    for (seed, newest) in (0..12).zip(MemberId::ALL.into_iter().cycle()) {
+        let store = &mut Store::new(seed, |_| ());
+        stop_all(store);
+        fork_and(store, &[newest], 100, |store| store.quorum.age(newest));
+        assert_kept(store, newest);
+    }
+}
+
+/// In the later runs the newest has read no write, so nothing tells it who made its entries.
+#[test]
+fn old_disks_from_a_clean_stop_do_not_outvote_the_newest_after_a_slow_start() {
+    for (seed, newest) in (0..24).zip(MemberId::ALL.into_iter().cycle()) {
+        let store = &mut Store::new(seed, |_| ());
+        stop_all(store);
+        fork_and(store, &[newest], if seed % 12 < 6 { 5 } else { 100 }, |store| {
             MemberId::ALL.into_iter().for_each(|id| store.quorum.slow_load(id, ms(500), 1_000));
+            if seed >= 12 {
+                store.quorum.slow_load(newest, ms(700), 0);
+            }
         });
         store.wait(ms(2_000));
         assert_eq!(store.quorum.damage, []);

@@ -93,9 +93,8 @@ fn a_member_that_needs_an_image_helps_to_commit_once_it_has_read_its_disk() {
 }
 
 #[test]
-#[should_panic(expected = "known bug votes 2")]
 fn a_member_that_needs_an_image_helps_to_commit_while_it_reads_its_disk() {
-    assert!(stands_in_after_a_long_absence(LOAD), "known bug votes 2");
+    assert!(stands_in_after_a_long_absence(LOAD));
 }
 
 #[test]

@@ -33,6 +33,8 @@ caught! {
     founding_hides_loss: "model::both_copies_of_a_write_are_emptied_or_founded_again", LOST;
     image_overwrites_fork:
         "forks::writes_that_were_given_up_are_set_aside_before_an_image_replaces_them", "left: []";
+    last_reign_tells:
+        "model::forks::a_log_that_has_taken_another_historys_entries_is_not_overwritten", "it is overwritten";
     leader_decides_fork: "forks::one_old_disk_does_not_displace_the_two_newest", "Forked";
     lowered_floor_is_sure: BOTH_COPIES, HIDDEN;
     majority_decides_fork: "forks::two_old_disks_do_not_outvote_the_newest", "Outvoted";
@@ -50,6 +52,8 @@ caught! {
     no_notice: BOTH_COPIES, HIDDEN;
     no_raising_term: "model::an_election", LED_TWICE;
     no_record_checksum: STORM, "panicked";
+    no_reign_is_kept:
+        "forks::a_disk_of_0_5_0_is_kept_unless_its_keys_show_that_the_image_has_all_of_it", "it is overwritten";
     no_spending_vote: "model::an_election", LED_TWICE;
     no_voiding_acks: STORM, "panicked";
     no_waiting_for_sync: STORM, "a quorum could";
@@ -64,6 +68,7 @@ caught! {
     reign_is_kept_whole: FORKS, "it is overwritten";
     reigns_uncompared:
         "forks::old_disks_from_a_clean_stop_do_not_outvote_the_newest_after_a_slow_start", "Outvoted";
+    signatures_unread: "forks::a_member_that_is_loading_appends_nothing_of_another_history", "it is overwritten";
     sure_while_behind: BOTH_COPIES, HIDDEN;
     terms_tell: FORKS, "it is overwritten";
     unripe_pact: "model::a_pact_at_any_moment", LOST;

@@ -134,3 +134,33 @@ fn no_order_is_taken_while_the_third_member_hears_the_missing_one() {
         store.heals();
     });
 }
+
+/// No fix can pass this and lose no write: `journal/bugs/core-9.md`.
+#[test]
+#[should_panic(expected = "known bug core 9")]
+fn two_hosts_go_on_whenever_they_are_up() {
+    in_every_order(|store, [missing, restarted, other]| {
+        store.quorum.stop(missing, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.quorum.stop(restarted, Stop::PowerLoss, Disk::Sound, ms(0));
+        assert!(store.time_to_commit(other, ms(10_000)).is_some(), "known bug core 9");
+    });
+}
+
+/// Nor this: `journal/bugs/store-5.md`.
+#[test]
+#[should_panic(expected = "known bug store 5")]
+fn the_wait_for_two_disks_ends_when_they_are_back() {
+    in_every_order(|store, [a, b, other]| {
+        let volumes = [a, b].map(|id| store.quorum.back_up(id));
+        for id in [a, b] {
+            store.quorum.stop_regardless(id, Stop::PowerLoss, Disk::Wiped, ms(0));
+        }
+        store.waits(a, Waiting::DataMissing);
+        for (id, volume) in [a, b].into_iter().zip(volumes) {
+            store.quorum.stop_regardless(id, Stop::Crash, Disk::Sound, FOR_GOOD);
+            store.quorum.put_back(volume);
+            store.quorum.restart(id);
+        }
+        assert!(store.time_to_commit(other, ms(10_000)).is_some(), "known bug store 5");
+    });
+}

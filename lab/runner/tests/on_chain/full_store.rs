@@ -6,7 +6,29 @@ use std::time::Duration;
 use picket_peers::{Answer, ChannelIndex, Cheat, Event, Outcome, Payment, Presence, Step};
 
 use crate::small_store::{delete_junk, fill_to, shrink};
-use crate::stage::{DELTA, output, with_fee, with_peers};
+use crate::stage::{DELTA, Stage, output, with_fee, with_peers};
+
+fn fill(stage: &Stage) {
+    fill_to(stage, (16 << 10) - 256);
+    stage.eventually("the store to turn a record down", || {
+        stage.mine(1);
+        sleep(Duration::from_millis(300));
+        stage.try_picket(&["status"]).err().filter(|text| text.contains("store is full"))
+    });
+}
+
+/// Expected to fail. A panic does not leave the namespaces, so the failure is asserted.
+#[test]
+fn a_full_store_lists_its_channels() {
+    with_peers(2, |stage| {
+        shrink(stage);
+        fill(stage);
+        // Past the second for which the API keeps a view.
+        sleep(Duration::from_secs(1));
+        let failure = stage.try_picket(&["channels"]).expect_err("known bug quota 6 is fixed");
+        assert!(failure.contains("nothing committed in time"), "{failure}");
+    });
+}
 
 #[test]
 fn a_full_store_stops_no_penalty_no_close_and_no_claim_with_a_preimage() {
@@ -14,12 +36,7 @@ fn a_full_store_stops_no_penalty_no_close_and_no_claim_with_a_preimage() {
         shrink(stage);
         (0..2).for_each(|_| stage.pay(0, 2, 10_000));
         let payment = stage.hold_for(0, 1, 50_000, 60, Answer::Settle);
-        fill_to(stage, (16 << 10) - 256);
-        stage.eventually("the store to turn a record down", || {
-            stage.mine(1);
-            sleep(Duration::from_millis(300));
-            stage.try_picket(&["status"]).err().filter(|text| text.contains("store is full"))
-        });
+        fill(stage);
 
         stage.try_picket(&["close", "--force", &stage.funding(4).to_string()]).unwrap();
         stage.await_spend(stage.funding(4));

@@ -161,3 +161,19 @@ fn a_log_file_that_a_full_disk_left_empty_is_no_damage() {
     fs::write(file.with_file_name(format!("{:016}.raftlog", 2)), "").unwrap();
     assert_eq!(reopened(&root).unwrap().1.len(), 3);
 }
+
+#[test]
+#[should_panic(expected = "known bug tools 6")]
+fn a_newer_folder_that_is_copied_over_an_older_one_opens() {
+    let ((root, disk), old) = (filled(), tempfile::tempdir().unwrap());
+    copy_folder(root.path(), old.path());
+    disk.write(&[write(1, 5..=9)]).unwrap();
+    disk.log.trim(LogId::default(), 0).unwrap();
+    disk.write(&[write(1, 10..=12)]).unwrap();
+    disk.save(&image(11)).unwrap();
+    disk.log.trim(image(11).at(), 0).unwrap();
+    drop(disk);
+    let newest = reopened(&root).unwrap();
+    copy_folder(root.path(), old.path());
+    assert_eq!(reopened(&old).ok(), Some(newest), "known bug tools 6");
+}

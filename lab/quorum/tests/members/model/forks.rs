@@ -63,6 +63,14 @@ fn no_image_replaces_a_write_that_it_lacks_and_none_is_refused_without_cause() {
             assert!(is_kept || descent != Descent::Direct, "it is overwritten: {own:?} {image:?}");
             assert!(!is_kept || descent != Descent::Forked, "it is refused: {own:?} {image:?}");
             seen[descent as usize] = true;
+
+            // A member that is loading knows only its last write.
+            let index = last_write(own);
+            if let Some((term, leader, _)) = own[..index as usize].last() {
+                let keeps = lineage(image).keeps(*term, *leader, index);
+                assert!(is_kept || !keeps, "it is overwritten: {own:?} {image:?}");
+                assert!(keeps || descent != Descent::Direct, "it waits: {own:?} {image:?}");
+            }
         };
         for shared in 0..=first.len() {
             judge(&first[..shared].to_vec(), first);
@@ -73,4 +81,13 @@ fn no_image_replaces_a_write_that_it_lacks_and_none_is_refused_without_cause() {
         }
     });
     assert_eq!(seen, [true; 3]);
+}
+
+#[test]
+fn a_log_that_has_taken_another_historys_entries_is_not_overwritten() {
+    let reign = |term, leader, after| Reign { term, leader, after };
+    let state = |reigns: &[Reign], last_put| Lineage { reigns: reigns.into(), last_put, term: 4 };
+    let own = state(&[reign(2, 1, 0), reign(3, 1, 2), reign(4, 2, 5)], 7);
+    let image = state(&[reign(2, 1, 0), reign(3, 2, 2), reign(4, 2, 5)], 9);
+    assert_eq!(image.descent_from(&own, 3), Descent::Forked, "it is overwritten");
 }
