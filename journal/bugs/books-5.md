@@ -19,3 +19,4 @@ rolling restart the new active has finished it.
 kept on disk.
 `the_first_report_after_a_start_reads_only_the_segments_of_its_period` is expected to fail. Stopping at the first segment
 that is older than the period was rejected: history that 0.5.0 dated by a slow clock would then hide what came before it.
+Summaries on disk would have to be trusted unverified, since the log vouches only for the segments' own bytes, or be named by the log in a record that 0.5.0 cannot read.

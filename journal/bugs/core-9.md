@@ -25,3 +25,4 @@ accepted payment, and a peer could have the node sign a second state at one heig
 
 **Test.** `waits::two_hosts_lost_at_once_wait_for_the_missing_one_or_an_operator` and `waits::a_host_that_was_cut_off_cannot_stand_in_for_a_lost_witness`
 show the waits. The model loses a write if either is removed (`no_asking_both`, `no_letting_go`).
+`waits::two_hosts_go_on_whenever_they_are_up` asks for what the brief does, and is expected to fail.

@@ -1,6 +1,6 @@
 # ops 7: one old disk displaces the two newest
 
-Rank 1. Fixed, for disks that a later release than 0.5.0 has written.
+Rank 1. Fixed.
 
 **Found** by an independent tester, a model.
 
@@ -29,6 +29,19 @@ newest in that way. So each leader first records its *reign*: the term, its proc
 `model::forks` tries the production rule on every pair of histories of up to nine entries. It found that a snapshot can end on a leader's empty first entry, before its
 record. Each of six rules, removed, fails one of these. The rule for appends is checked on the production members only.
 
-That costs one entry for each election, 12 kB of the store, and up to 20 bytes a frame. A member that has missed over 256 leaders sets its disk aside. A disk with no
-reign, which 0.5.0 wrote last, takes any snapshot as before, or every upgrade could set a disk aside. A member that is still loading can append another history's entries before it stops.
-One that needs a snapshot helps no commit until it has loaded: [votes 2](votes-2.md).
+That costs one entry for each election, 12 kB of the store, and up to 20 bytes a frame.
+
+**Disks that 0.5.0 wrote last** have no reign, and at first took any snapshot. Setting each aside would have raised an alert in ordinary upgrades. But the node's log
+names its own history: a holder is a random number, and the takeover records say where each epoch ended. So a member also judges a snapshot as an instance judges a
+store by its mark (`crates/store/src/descent.rs`). If the snapshot's log lacks its head or its halt, it stops. If neither the log nor the reigns can tell, the disk is set aside, and so kept.
+`a_snapshot_replaces_a_disk_of_0_5_0_only_if_it_has_all_of_its_log` runs the real 0.5.0, and ends with "it is overwritten" without this. `no_reign_is_kept` fails the simulated case.
+
+**Two leads, by reading.**
+- *A member that is loading appended another history's entries.* True (`signatures_unread`). It then ended in that history's reign, so a later snapshot passed for its descendant. Each write
+  now names the leader that appended it ([votes 2](votes-2.md)), and a snapshot must have all of the member's reigns, not only the last (`last_reign_tells`). An append is also refused if
+  its leader names an author for entries that here have none.
+- *A member that missed over 256 leaders set a sound disk aside.* True, and it kept the disk. The log's 256 takeovers now decide, so it takes over 256 of both.
+
+**What no disk can tell.** Entries can still be appended to another history if both have the same term at the same index and 0.5.0 led both, or if the part of the log that has been read holds no
+write of that term. The node's writes all compare the head, so they do not apply there, and the checksums then stop the member or set it aside. By reading, such a disk could take a snapshot unchecked if it
+restarted slowly before that. A member's last write, before it hears that this has committed, is replaced as in any Raft.

@@ -1,6 +1,6 @@
 # quota 6: in a full store `close --force` closes nothing
 
-Rank 2. Fixed.
+Rank 2. Partly fixed.
 
 **Found** by an independent tester, a model.
 
@@ -15,5 +15,12 @@ no such channel still waits for a write.
 **Test.** `a_full_store_stops_no_penalty_no_close_and_no_claim_with_a_preimage`, in the lab, now also has the operator
 close a channel.
 
-**Cost.** None. `picket channels` still fails in a full store, so the operator needs the channel's name from the log or
-from `channels.json`.
+**Cost.** None.
+
+**Open.** `picket channels` still fails in a full store, so the operator needs the channel's name from the log or from `channels.json`. The active's memory holds records that the store has
+turned down, and an answer may show only what has committed. Three ways were weighed, and none was built.
+- Letting the read's proof use the room that is kept back: a tool that polls would use up what claims need.
+- Proving it by a renewal of the lease, which takes no room: the waiting records must still commit first, each in a batch of its own, out of the same room.
+- Answering from a standby, which has just the committed state: standbys build no view, so that is a new feature.
+
+`a_full_store_lists_its_channels` asserts the failure, as `known bug quota 6`.

@@ -14,5 +14,9 @@ never for a backup.
 
 **Test.** The script is still wrong, since it wants the wait to end by itself; its control takes the step that is now advised.
 `a_backup_that_is_copied_in_under_a_member_with_an_empty_disk_is_known_to_be_old` holds the reason for the wait.
+`waits::the_wait_for_two_disks_ends_when_they_are_back` is expected to fail.
+
+**Why no fix is possible.** Hosts 1 and 2 start empty, and host 3 has the log up to n. Then folders that end at n appear on both. They are the originals if nothing committed after n. They are backups if
+1 and 2 committed n + 1 while 3 lagged. All three hosts are in the same state in both runs, and going on loses a write in the second.
 
 **Cost.** The manual no longer promises that this wait ends by itself.

@@ -1,6 +1,6 @@
 # surge 3: after hours on one instance, every checkpoint kills the active
 
-Rank 2. Partly fixed.
+Rank 2. Fixed.
 
 **Found** by an independent tester, a model.
 
@@ -15,8 +15,11 @@ queue's buffer grew.
 **Test.** `bytes_leave_in_order_and_no_run_grows_with_a_record_or_a_backlog`, which failed with the cutting left out. The tester's script reached 599 MiB with no
 takeover, at a load average over 100.
 
-**Still open.** That script stays wrong. At about 530 MiB, a quarter of the default quota, the store is short of room and forwards fail until a second instance
-returns; they then went on by themselves. The log may not drop history that only one host has, since one disk would then lose it. The store's members could
-hold the segments in the instances' place, which was not tried. The tester estimates 1.5 to 3 hours for 380 MiB at 400 payments a second. No test shows this.
+**The rest.** At about 530 MiB, a quarter of the default quota, the store was short of room and forwards failed until a second instance returned. The log may not drop history that only one host has.
+But a quorum means that a second host's store member runs. So when over 32 segments wait and too few instances answer, the active hands the oldest to the members of the silent hosts. Each verifies the segment and syncs
+it to `node/history`, and its host then counts as holding it. A member refuses if its disk is short, or if the instance's folder has no mark, as when that volume is not mounted.
 
-**Cost.** A batch that spans two runs is copied once more.
+`with_both_other_instances_away_the_log_forgets_only_what_their_members_have_taken` and `a_member_keeps_a_sound_segment_of_history_where_its_instance_has_run` cover the two ends. On real processes, with a quota of 192 MB and two instances stopped,
+forwards failed at 48 segments before. Now they went on at 64, and a second host then took over with the whole history while the first was off.
+
+**Cost.** A batch that spans two runs is copied once more. A member writes to the instance's folder. One of 0.5.0 refuses, and history then waits as before.

@@ -11,6 +11,9 @@ Rank 2. Partly fixed.
 **Fix.** The runbook now does. Disks that are set aside are kept, and beside one `store status` warns against `store init` (books
 0). Such a mixed folder is still set aside.
 
-**Test.** None of its own, and the script was not rerun.
+**Why that is left.** The old files could be ignored where the later ones lead on from the snapshot. But an old store that has run can have the higher file numbers, and a log file
+does not say which history it has. A wrong guess would serve a mixture of two, while a folder that is set aside loses nothing: the copy's source is untouched.
+
+**Test.** `a_newer_folder_that_is_copied_over_an_older_one_opens` is expected to fail. The script was not rerun.
 
 **Cost.** None.
