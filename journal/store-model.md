@@ -85,7 +85,8 @@ at once; a false `confirm`, and `override`.
 | `no_asking_both`, `no_fence_first` | A lost write, in 6 and 9 steps | The model |
 | `parent_trusts_disk` | A lost write, in 4 steps | The model. For a while it seemed not to: the switch also keeps the store from resuming, and the search reported only one broken promise, in a hash map's order. It now reports all |
 | `terms_tell`, `reign_is_kept_whole`, `forgotten_is_kept` | A snapshot replaces a write that it lacks | The model of [histories](bugs/ops-7.md) |
-| `any_author`, `reigns_uncompared` | Two histories of one term are mixed | A scripted run |
+| `last_reign_tells`, `no_reign_is_kept` | The same | A scripted case |
+| `any_author`, `reigns_uncompared`, `signatures_unread` | Two histories of one term are mixed | A scripted run |
 | `no_ignoring`, `no_letting_go`, `no_inherited_pact` | A lost write, 6, 7 and 10 steps after a pact | The model |
 | `pact_before_whole`, `unripe_pact`, `parent_forgets_pact` | A lost write, in 8, 8 and 10 steps | The model |
 | `no_raising_term`, `no_spending_vote`, `disk_keeps_vote`, `whole_before_term` | Two leaders in a term | The model |
