@@ -24,5 +24,9 @@ the twins.
 **Cost.** A stranger who had a channel listed that names an unspent P2WSH output that is not its own makes the command end with "So far"
 and fail, after all is swept. It cannot make it wait.
 
-**Left.** Entries have no checksum. If the only copy given has a wrong delay or base key that still parses, the delayed outputs of a
-close that the node itself had broadcast are not found.
+**An only copy.** With a wrong delay or base key that still parsed, the delayed outputs of the node's own close were missed, and the
+command said "Done". Each entry now has a checksum, in a field that 0.5.0 ignores. An entry that fails it, and that no other copy makes
+up for, is still tried, is named, and makes the command fail at its end. A host adds checksums to a list of 0.5.0 when it starts, and
+never to an entry that fails its own. `any_changed_digit_of_an_entry_is_noticed_and_the_entry_is_still_tried` tests this.
+
+**Limit.** A checksum shows damage and does not mend it, and a copy that 0.5.0 wrote has none. Give the command every copy.

@@ -73,12 +73,8 @@ pub fn run(args: Args) -> Result<()> {
 fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     let to = args.to.require_network(network).context("--to")?.script_pubkey();
     let keys = Keys::from_seed(config.seed()?.expose());
-    let (mut list, mut damaged) = (ChannelList::default(), Vec::new());
-    for path in &args.channels {
-        damaged.extend(list.merge_own(path, &config.cluster.id, Some(&keys))?);
-    }
-    damaged.retain(|entry| !list.makes_up_for(entry));
-    damaged.iter().for_each(|entry| eprintln!("Left out: {}", entry.text));
+    let (list, damaged) = ChannelList::from_copies(&args.channels, &config.cluster.id, &keys)?;
+    damaged.iter().for_each(|entry| eprintln!("Warning: {}", entry.text));
     ensure!(!list.channels.is_empty(), "the lists hold no channel");
     guard::ensure_stopped(config, args.silent_hosts_are_off)?;
 
@@ -98,11 +94,12 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
         if let Some(standing) = scan.advance()? {
             if standing.is_done {
                 let mismatched = scan.sweeper.mismatched_channels().count();
-                let is_whole = damaged.is_empty() && mismatched == 0;
+                let is_whole = damaged.is_empty() && mismatched == 0 && standing.behind.is_none();
                 print!("{}", last_words(&list, &scan.sweeper, is_whole));
                 ensure!(
                     damaged.is_empty(),
-                    "{} damaged entries were left out; run this again with a copy that has them",
+                    "{} entries are damaged, so money may have been missed; run this again with a \
+                     copy that has them",
                     damaged.len()
                 );
                 ensure!(
@@ -110,7 +107,7 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
                     "{mismatched} entries do not match the chain; run this again with a sound \
                      copy, or once their peers have force-closed"
                 );
-                return Ok(());
+                return standing.behind.map_or(Ok(()), Err);
             }
             let text = progress(&list, &scan.sweeper, &standing, proxy.is_some());
             if text != shown {

@@ -97,6 +97,8 @@ fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
     let stamp = || fs::metadata(&path).ok().map(|file| (file.len(), file.modified().ok()));
     let (mut list, mut seen) = (ChannelList::default(), stamp());
     let mut unsaved = !load(&mut list, &path, cluster);
+    // One that an earlier release wrote has no checksums.
+    unsaved |= fs::read(&path).is_ok_and(|file| file != list.encode(cluster));
     loop {
         let first = match inbox.recv_timeout(if unsaved { Duration::ZERO } else { PAUSE }) {
             Err(RecvTimeoutError::Disconnected) if !unsaved => return,

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::OutPoint;
+use bitcoin::hashes::{Hash, sha256};
 use picket_channel::{
     Basepoints, ChannelKey, Height, Keys, NodeId, PeerAddress, Point, Side, Terms,
 };
@@ -50,6 +51,7 @@ pub struct Damaged {
     key: Option<ChannelKey>,
     funding: Option<OutPoint>,
     terms: Option<Terms>,
+    row: Value,
     /// Which entry it is, and what is wrong with it.
     pub text: String,
 }
@@ -77,6 +79,16 @@ struct Row {
     key: [u8; 8],
     #[serde(with = "hex")]
     terms: Vec<u8>,
+    /// Releases up to 0.5.0 write none, and ignore it.
+    checksum: Option<String>,
+}
+
+impl Row {
+    /// Of all but the addresses, which an operator may correct.
+    fn digest(&self) -> String {
+        let fields = [&self.key[..], &self.peer, &self.since.to_be_bytes(), &self.terms];
+        hex::encode(&sha256::Hash::hash(&fields.concat())[..8])
+    }
 }
 
 impl ChannelList {
@@ -86,7 +98,26 @@ impl ChannelList {
         self.merge_own(path, cluster, None)
     }
 
-    /// The same, but with `keys` an entry that lacks them counts as damaged.
+    /// All that these copies hold, and the damaged entries that none of them makes up for. Those are
+    /// still tried if they can be read, since most of a channel's money needs little of its entry.
+    pub(crate) fn from_copies(
+        paths: &[PathBuf],
+        cluster: &str,
+        keys: &Keys,
+    ) -> Result<(ChannelList, Vec<Damaged>)> {
+        let (mut list, mut damaged) = (ChannelList::default(), Vec::new());
+        for path in paths {
+            damaged.extend(list.merge_own(path, cluster, Some(keys))?);
+        }
+        damaged.retain(|entry| !list.makes_up_for(entry));
+        for mut row in damaged.iter().map(|entry| entry.row.clone()) {
+            row.as_object_mut().map(|fields| fields.remove("checksum"));
+            list.merge_row(&row, Some(keys)).ok();
+        }
+        Ok((list, damaged))
+    }
+
+    /// As [`merge_file`](Self::merge_file), but with `keys` an entry that lacks them is damaged.
     pub(crate) fn merge_own(
         &mut self,
         path: &Path,
@@ -109,7 +140,7 @@ impl ChannelList {
             let funding = row["funding"].as_str().and_then(|at| at.parse().ok());
             let terms = row["terms"].as_str().and_then(|terms| hex::decode(terms).ok());
             let terms = terms.and_then(|terms| postcard::from_bytes(&terms).ok());
-            Some(Damaged { key: key.map(ChannelKey), funding, terms, text })
+            Some(Damaged { key: key.map(ChannelKey), funding, terms, row: row.clone(), text })
         };
         Ok(rows.iter().filter_map(merge).collect())
     }
@@ -121,6 +152,10 @@ impl ChannelList {
         let addresses = Vec::from_iter(addresses.filter_map(|it| it.as_str()?.parse().ok()));
 
         let row = Row::deserialize(row)?;
+        ensure!(
+            row.checksum.as_ref().is_none_or(|it| *it == row.digest()),
+            "its checksum is wrong"
+        );
         let (key, peer) = (ChannelKey(u64::from_be_bytes(row.key)), Point(row.peer));
         let terms: Terms = postcard::from_bytes(&row.terms)?;
         ensure!(terms.funding == row.funding, "its terms name another output");
@@ -178,8 +213,8 @@ impl ChannelList {
         self.channels.insert(key, listed.clone()) != Some(listed)
     }
 
-    /// Replaces the file in one step.
-    pub fn save(&self, path: &Path, cluster: &str) -> Result<()> {
+    /// The file's contents.
+    pub(crate) fn encode(&self, cluster: &str) -> Vec<u8> {
         let addresses = |listed: &Listed| self.addresses.get(&listed.peer).into_iter().flatten();
         let row = |(key, listed): (&ChannelKey, &Listed)| Row {
             funding: listed.terms.funding,
@@ -190,12 +225,19 @@ impl ChannelList {
             since: listed.since.0,
             key: key.0.to_be_bytes(),
             terms: postcard::to_stdvec(&listed.terms).expect("terms are plain data"),
+            checksum: None,
         };
-        let channels = self.channels.iter().map(row).collect();
+        let seal = |row: Row| Row { checksum: Some(row.digest()), ..row };
+        let channels = self.channels.iter().map(row).map(seal).collect();
         let file = File { format: FORMAT, cluster: cluster.to_owned(), channels };
+        serde_json::to_vec_pretty(&file).expect("the list is plain data")
+    }
+
+    /// Replaces the file in one step.
+    pub fn save(&self, path: &Path, cluster: &str) -> Result<()> {
         let folder = path.parent().expect("a file has a folder");
         let mut draft = NamedTempFile::new_in(folder)?;
-        draft.write_all(&serde_json::to_vec_pretty(&file)?)?;
+        draft.write_all(&self.encode(cluster))?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
         Ok(fs::File::open(folder)?.sync_all()?)

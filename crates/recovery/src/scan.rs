@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use bitcoin::{Amount, BlockHash, Network, Script};
 use picket_chain::{Landmark, Rpc};
 use picket_channel::{ChannelKey, Height, Keys};
@@ -25,6 +25,8 @@ pub struct Standing {
     pub closable: Vec<ChannelKey>,
     pub awaiting_lower_fees: Amount,
     pub is_done: bool,
+    /// Names a channel that was not found, and that is listed as newer than the tip.
+    pub behind: Option<anyhow::Error>,
 }
 
 pub struct Scan<'a> {
@@ -54,9 +56,10 @@ impl<'a> Scan<'a> {
             (endpoints.iter().map(source).collect(), Sweeper::new(list, keys, to));
         let scan =
             Scan { list, keys, to, network, gate, sources, sweeper, last: None, swept_at: None };
-        let Height(first) = scan.sweeper.first_height();
+        let ranked = scan.ranked()?;
+        let Height(first) = scan.sweeper.first_height(ranked.first().map_or(Height(0), |it| it.1));
         let mut outcome = None.context("no `[[chain]]` is configured");
-        for (rpc, _) in scan.ranked()? {
+        for (rpc, _) in ranked {
             outcome = outcome.or_else(|_| rpc.blocks(first..=first));
         }
         outcome.with_context(|| {
@@ -65,20 +68,23 @@ impl<'a> Scan<'a> {
         Ok(scan)
     }
 
-    /// The sources that are up to date, each with its tip, the highest first.
+    /// The sources that are up to date, each with its tip, the highest first. One that is lower than
+    /// a listed height counts only if all are, since that height may be damaged.
     fn ranked(&self) -> Result<Vec<(Rpc, Height)>> {
         let newest = self.list.channels.values().map(|listed| listed.since).max();
         let (mut ranked, mut outcome) = (Vec::new(), Ok(()));
         for (endpoint, rpc) in &self.sources {
             let endpoint = std::slice::from_ref(endpoint);
             match picket_chain::probe(endpoint, self.network, &Landmark::default()) {
-                Ok(tip) if Some(tip) >= newest => ranked.push((rpc.clone(), tip)),
-                Ok(_) => outcome = None.context(format!("{} is behind the chain", rpc.url())),
+                Ok(tip) => ranked.push((rpc.clone(), tip)),
                 Err(error) => outcome = Err(error),
             }
         }
         if ranked.is_empty() {
             outcome?;
+        }
+        if ranked.iter().any(|(_, tip)| Some(*tip) >= newest) {
+            ranked.retain(|(_, tip)| Some(*tip) >= newest);
         }
         ranked.sort_by_key(|(_, tip)| Reverse(*tip));
         Ok(ranked)
@@ -91,9 +97,13 @@ impl<'a> Scan<'a> {
         let ranked = self.ranked().inspect_err(warn).unwrap_or_default();
         for (rpc, tip) in &ranked {
             let Ok(standing) = self.follow(rpc, *tip, &ranked).inspect_err(warn) else { continue };
-            let is_stranger = |it: &Standing| it.is_done && !self.sweeper.has_found_any();
+            let is_stranger = |it: &Standing| {
+                (it.is_done || it.behind.is_some()) && !self.sweeper.has_found_any()
+            };
             if !standing.as_ref().is_some_and(is_stranger) {
                 return Ok(standing);
+            } else if let Some(behind) = standing.and_then(|it| it.behind) {
+                return Err(behind);
             }
             tracing::warn!("no listed channel was funded on the chain of {}", rpc.url());
             self.sources.retain(|(_, other)| other.url() != rpc.url());
@@ -119,7 +129,7 @@ impl<'a> Scan<'a> {
         tip: Height,
         all: &[(Rpc, Height)],
     ) -> Result<Option<Standing>> {
-        let next = self.last.map_or(self.sweeper.first_height().0, |(height, _)| height.0 + 1);
+        let next = self.last.map_or(self.sweeper.first_height(tip).0, |(height, _)| height.0 + 1);
         for height in (next..=tip.0).map(Height) {
             let block = rpc.blocks(height.0..=height.0)?.remove(0);
             if self.last.is_some_and(|(_, last)| last != block.header.prev_blockhash) {
@@ -154,7 +164,13 @@ impl<'a> Scan<'a> {
         }
         self.swept_at = Some(hash);
         let unsure = self.sweeper.mismatched_channels().chain(young);
+        let mut unmined = self.sweeper.unmined_channels().map(|key| &self.list.channels[&key]);
+        let behind = unmined.find(|listed| listed.since > tip).map(|listed| {
+            let (url, funding, since) = (rpc.url(), listed.terms.funding, listed.since);
+            anyhow!("{url} is behind the chain, or the `since` of {funding}, {since}, is damaged")
+        });
         Ok(Some(Standing {
+            behind,
             is_done: self.sweeper.is_done(tip) && confirming.is_empty(),
             closable: self.sweeper.open_channels().chain(unsure).collect(),
             confirming,

@@ -69,8 +69,10 @@ impl<'a> Sweeper<'a> {
     }
 
     /// The first block to show it. A reorganisation may have moved a funding a little lower.
-    pub fn first_height(&self) -> Height {
-        let oldest = self.list.channels.values().map(|listed| listed.since.0).min().unwrap_or(0);
+    /// A height past the `tip` may be damaged, and tells nothing.
+    pub fn first_height(&self, tip: Height) -> Height {
+        let heights = self.list.channels.values().map(|listed| listed.since.0);
+        let oldest = heights.filter(|since| *since <= tip.0).min().unwrap_or(0);
         Height(oldest.saturating_sub(FINAL).max(1))
     }
 

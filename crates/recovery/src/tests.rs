@@ -11,7 +11,7 @@ use picket_config::ChainEndpoint;
 use picket_log::Gate;
 use picket_simchain::{Args, Server};
 
-use crate::scan::Scan;
+use crate::scan::{Scan, Standing};
 use crate::sweeper::Sweeper;
 use crate::{ChannelList, Listed};
 
@@ -150,33 +150,59 @@ fn the_file_keeps_names_and_onions_out_of_the_field_for_ip_addresses() {
     assert_eq!(file["channels"][0]["addresses"], serde_json::json!(["127.0.0.1:1"]));
 }
 
-#[test]
-fn the_scan_reads_from_a_source_that_has_the_channels_blocks_or_fails() {
+fn chain(blocks: u32) -> Server {
+    let listen = vec!["127.0.0.1:0".parse().unwrap()];
+    let server = Server::start(Args { listen, block_ms: 0 }).unwrap();
+    server.client().mine(blocks).unwrap();
+    server
+}
+
+fn scan(list: &ChannelList, servers: &[&Server]) -> anyhow::Result<Standing> {
     let credentials = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&credentials, picket_simchain::CREDENTIALS).unwrap();
-    let [stalled, longer, good] = [3, 40, 10].map(|blocks| {
-        let listen = vec!["127.0.0.1:0".parse().unwrap()];
-        let server = Server::start(Args { listen, block_ms: 0 }).unwrap();
-        server.client().mine(blocks).unwrap();
-        server
-    });
-    let ((mut list, _), keys, to) = (one_channel(), keys(), to());
+    let endpoint = |server: &&Server| ChainEndpoint {
+        url: format!("http://{}", server.addresses()[0]).parse().unwrap(),
+        credentials_file: Some(credentials.path().into()),
+    };
+    let endpoints = Vec::from_iter(servers.iter().map(endpoint));
+    let ((gate, _keeper), keys, to) = (Gate::detached(), keys(), to());
+    let mut scan = Scan::new((list, &keys, &to), &endpoints, Network::Regtest, gate)?;
+    Ok(scan.advance()?.expect("a source has a tip"))
+}
+
+/// A list of one channel, which the block after the tenth of `good` funds.
+fn funded_on(good: &Server) -> ChannelList {
+    let (mut list, _) = one_channel();
     let entry = list.channels.get_mut(&KEY).unwrap();
     let funding = good.client().fund(vec![entry.terms.funding_output()]).unwrap();
     (entry.terms.funding, entry.since) = (first_output(&funding), Height(10));
     good.client().mine(1).unwrap();
+    list
+}
 
-    let (gate, _keeper) = Gate::detached();
-    let open_channels = |servers: &[&Server]| {
-        let endpoint = |server: &&Server| ChainEndpoint {
-            url: format!("http://{}", server.addresses()[0]).parse().unwrap(),
-            credentials_file: Some(credentials.path().into()),
-        };
-        let endpoints = Vec::from_iter(servers.iter().map(endpoint));
-        let mut scan = Scan::new((&list, &keys, &to), &endpoints, Network::Regtest, gate.clone())?;
-        let standing = scan.advance()?.expect("a source has a tip");
-        anyhow::Ok((standing.closable, standing.is_done))
-    };
+#[test]
+fn a_first_height_past_the_tip_holds_up_no_channel_and_is_named_if_its_own_is_not_found() {
+    let good = chain(10);
+    let sound = funded_on(&good);
+    good.client().mine(20).unwrap();
+    let mut list = damaged(&sound, |it| it.since = Height(u32::MAX));
+    let standing = scan(&list, &[&good]).unwrap();
+    assert!(standing.closable == [KEY] && standing.behind.is_none());
+
+    let nowhere = OutPoint { vout: 7, ..OutPoint::null() };
+    let missing = Listed { since: Height(90), ..listed(ChannelKey(9), nowhere) };
+    list.channels = sound.channels.into_iter().chain([(ChannelKey(9), missing)]).collect();
+    let standing = scan(&list, &[&good]).unwrap();
+    assert!(standing.closable.contains(&KEY));
+    assert!(standing.behind.unwrap().to_string().contains(&nowhere.to_string()));
+}
+
+#[test]
+fn the_scan_reads_from_a_source_that_has_the_channels_blocks_or_fails() {
+    let [stalled, longer, good] = [3, 40, 10].map(chain);
+    let list = funded_on(&good);
+    let open_channels =
+        |servers: &[&Server]| scan(&list, servers).map(|it| (it.closable, it.is_done));
     assert_eq!(open_channels(&[&stalled, &longer, &good]).unwrap(), (vec![KEY], false));
     assert!(open_channels(&[&stalled]).unwrap_err().to_string().contains("behind"));
     assert!(open_channels(&[&longer]).unwrap_err().to_string().contains("ever funded"));
@@ -192,6 +218,13 @@ fn edited_file(edit: impl FnOnce(&mut serde_json::Value)) -> tempfile::NamedTemp
     edit(&mut file);
     std::fs::write(&path, file.to_string()).unwrap();
     path
+}
+
+/// Makes it a file of 0.5.0.
+fn strip_checksums(file: &mut serde_json::Value) {
+    for row in file["channels"].as_array_mut().unwrap() {
+        row.as_object_mut().unwrap().remove("checksum");
+    }
 }
 
 #[test]
@@ -216,8 +249,12 @@ fn a_damaged_entry_costs_only_that_channel() {
 
 #[test]
 fn a_known_first_height_replaces_an_unknown_one() {
-    let files =
-        [0, 70, 0, 90].map(|at| edited_file(|file| file["channels"][0]["since"] = at.into()));
+    let files = [0, 70, 0, 90].map(|at| {
+        edited_file(|file| {
+            strip_checksums(file);
+            file["channels"][0]["since"] = at.into();
+        })
+    });
     let mut read = ChannelList::default();
     files.iter().for_each(|file| _ = read.merge_file(file.path(), "cluster").unwrap());
     assert_eq!(read.channels[&ChannelKey(1)].since, Height(70));
@@ -317,5 +354,43 @@ fn only_a_sound_copy_of_the_same_entry_makes_up_for_a_damaged_one() {
         let mut alone = ChannelList::default();
         let damaged = alone.merge_own(path.path(), "cluster", Some(&keys())).unwrap();
         assert!(sound.makes_up_for(&damaged[0]) && !alone.makes_up_for(&damaged[0]), "{field}");
+    }
+}
+
+#[test]
+fn any_changed_digit_of_an_entry_is_noticed_and_the_entry_is_still_tried() {
+    let (sound, _) = one_channel();
+    let files = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+    let paths = files.each_ref().map(|file| file.path().to_owned());
+    let text = String::from_utf8(sound.encode("cluster")).unwrap();
+    std::fs::write(&paths[1], &text).unwrap();
+    let read = |paths| ChannelList::from_copies(paths, "cluster", &keys()).unwrap();
+    let entry = text.char_indices().skip(text.find("funding").unwrap());
+    let mut tried = 0;
+    for (at, digit) in entry.filter(|(_, it)| it.is_ascii_digit()) {
+        let mut bad = text.clone();
+        bad.replace_range(at..=at, if digit == '2' { "3" } else { "2" });
+        std::fs::write(&paths[0], bad).unwrap();
+        let (list, damaged) = read(&paths[..1]);
+        assert_eq!(damaged.len(), 1, "digit {at} of {text}");
+        tried += list.channels.len();
+        let (list, damaged) = read(&paths);
+        assert!(damaged.is_empty() && list.channels == sound.channels);
+    }
+    assert!(tried > 100, "{tried}");
+}
+
+#[test]
+fn a_host_gives_checksums_to_a_list_of_0_5_0_and_none_to_a_damaged_entry() {
+    let damage = |file: &mut serde_json::Value| file["channels"][0]["since"] = 7.into();
+    for (file, kept) in [(edited_file(strip_checksums), 3), (edited_file(damage), 2)] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(crate::FILE_NAME);
+        std::fs::copy(&file, &path).unwrap();
+        let _keeper = crate::Keeper::start(folder.path(), "cluster").unwrap();
+        let pause = |_: &u32| std::thread::sleep(std::time::Duration::from_millis(10));
+        let read = |_| std::fs::read_to_string(&path).ok();
+        let mut versions = (0..6_000).inspect(pause).filter_map(read);
+        assert!(versions.any(|text| text.matches("checksum").count() == kept));
     }
 }
