@@ -4,8 +4,11 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::{Amount, FeeRate, Txid};
 use picket_onchain::Feerates;
 
-use super::Bidder;
+use super::{Bidder, parent_weight};
 use crate::fundings::Fundings;
+
+/// How many of the wallet's coins may make up for change that is too small.
+const MORE_COINS: usize = 4;
 
 impl Bidder<'_> {
     /// Logs a child that makes the payment `txid` pay `rate`, for `spare` at most, and returns it.
@@ -31,11 +34,22 @@ impl Bidder<'_> {
             cost.to_sat(),
             spare.to_sat()
         );
+        let outputs = claim.parent.iter().flat_map(|parent| &parent.tx.output);
         ensure!(
-            cost < claim.inputs[0].value / 2,
-            "that costs {} sat, over half of the change that would pay it",
+            cost < outputs.map(|output| output.value).sum::<Amount>() / 2,
+            "that costs {} sat, over half of all that the transaction moves",
             cost.to_sat()
         );
+        if cost >= claim.inputs[0].value / 2 {
+            let with_coins = rate * (self.weight(claim, MORE_COINS, 1) + parent_weight(claim));
+            claim.budget = with_coins.min(spare + paid);
+            let built = self.build(claim, rate, &self.purse.attempts_for(claim));
+            ensure!(
+                built.is_some_and(|built| built.rate >= rate && built.fee <= spare),
+                "that costs {} sat, which its change and the wallet's free coins cannot pay",
+                cost.to_sat()
+            );
+        }
         // The budget is rounded down to a rate again.
         claim.budget += Amount::ONE_SAT;
         self.market = Feerates { normal: rate, urgent: rate, ..self.market };

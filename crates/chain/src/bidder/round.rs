@@ -1,7 +1,7 @@
 //! Decides which claims come first when coins or block space are short, and keeps coins available.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use bitcoin::{Amount, FeeRate, Transaction, Weight};
 use picket_channel::Height;
@@ -9,7 +9,7 @@ use picket_onchain::deadlines::{CONFIRM, COOPERATIVE};
 use picket_onchain::{Claim, Parent};
 
 use super::build::FEW_PIECES;
-use super::{Bidder, Outcome, Wanted, is_oversize};
+use super::{Allowance, Bidder, Outcome, Wanted, is_oversize};
 use crate::fundings::Fundings;
 
 /// Our claims would bid against each other if more were out than a block can hold. It also bounds
@@ -72,7 +72,9 @@ impl Bidder<'_> {
             let is_worth_it = rank.ceiling.0 >= self.market.normal;
             round.overdue +=
                 u32::from(is_worth_it && claim.deadline.is_some_and(|by| by < self.height));
-            let is_a_gamble = !is_worth_it && claim.needs_coin();
+            // Estimates lag, so one that has its coin already offers all that it may.
+            let has_coin = claim.deadline.is_some() && !self.purse.attempts_for(claim).is_empty();
+            let is_a_gamble = !is_worth_it && claim.needs_coin() && !has_coin;
             if weight_out >= MAX_WEIGHT_OUT || is_a_gamble && !self.purse.has_plenty() {
                 continue;
             }
@@ -87,7 +89,7 @@ impl Bidder<'_> {
                 Outcome::Starved | Outcome::Idle => {}
             }
         }
-        if needy == 0 {
+        if needy == 0 && self.replace_a_spent_child().is_none() {
             self.keep_coins_split();
         }
         let state = self.journal.state();
@@ -178,6 +180,32 @@ impl Bidder<'_> {
         // The starved claim needs its own time after this one.
         let claim = source.claim.clone().due_by(self.height, value.min(starved.stake));
         self.pursue(&Wanted { claim, ..*source });
+    }
+
+    /// Replaces with a split a child that its parent has confirmed without. No claim raises it any
+    /// more, so it would hold its coins for as long as fees stay above its own.
+    fn replace_a_spent_child(&mut self) -> Option<FeeRate> {
+        let (mut split, rate, state) = (self.split(), self.market.normal, self.journal.state());
+        let (&txid, _) = state.live_attempts().find(|(txid, child)| {
+            let spent = child.tx().input[0].previous_output;
+            let close = child.key.and_then(|key| state.trails.get(&key)).map(|trail| trail.txid);
+            child.package.len() == 2
+                && (close == Some(spent.txid) || self.wallet.value_of(&spent).is_some())
+                && child.bid.is_some_and(|bid| bid.height.plus(COOPERATIVE) <= self.height)
+                && child.fee < rate * child.tx().weight()
+                && self.purse.serves_no_claim(txid)
+                && !self.lineage.carries_payment(txid)
+                && self.purse.coins_of(&[**txid].into()).next().is_some()
+        })?;
+        drop(state);
+        let own =
+            Some([txid].into()).filter(|_| self.purse.attempts_for(&split.claim).is_empty())?;
+        let coin = self.purse.coins_of(&own).next()?;
+        split.claim.budget = coin.value / 10;
+        let built = self.build(&split.claim, rate, &own)?;
+        let is_rival = built.tx.input.iter().any(|input| input.previous_output == coin.outpoint);
+        let allowance = Allowance { fee: split.claim.limit(), evictions: BTreeSet::new() };
+        (is_rival && built.rate >= rate).then(|| self.record(&split, built, &allowance))?
     }
 
     /// Splits the largest coin once half of those wanted are missing, and raises a split that is out.

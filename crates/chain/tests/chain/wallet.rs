@@ -358,3 +358,63 @@ fn a_padded_commitment_is_paid_for_only_if_its_htlcs_are_worth_a_third_more() {
         assert_eq!(world.is_mined(world.funding), is_worth_it, "{sat}");
     }
 }
+
+#[test]
+fn a_child_that_holds_the_only_coin_is_raised_although_the_estimate_has_passed_its_limit() {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 1_500_000, 20);
+    world.hosts[PEER].crash();
+    world.set_fees(1, 100, 5);
+    world.mine_to(payment.expiry.plus(GRACE));
+    world.hosts[US].force_close();
+    world.block();
+    assert_eq!(world.hosts[US].wallet(), Amount::ZERO, "the child holds the coin");
+    world.set_fees(1, 100, 2_000);
+    world.confirm_by([world.funding], payment.expiry.plus(GRACE + CONFIRM));
+}
+
+#[test]
+fn a_child_whose_commitment_confirmed_without_it_gives_its_coin_to_the_next_claim() {
+    for is_another_channel in [false, true] {
+        let mut world = World::open(false);
+        let payment = world.lock_in(US, 1_500_000, 20);
+        let commitment = world.commitment_of(US);
+        let other = world.open_others(1, Amount::from_sat(4_000_000))[0];
+        world.lock_in(US, 1_500_000, 14);
+        let mut awaited = world.channel(US).terms().funding;
+        world.hosts[PEER].crash();
+        world.set_fees(1, 100, 5);
+        world.mine(1);
+        world.select(payment.key);
+        world.hosts[US].force_close();
+        world.settle();
+        world.chain.mine_with(vec![commitment.clone()]).unwrap();
+        world.set_fees(1, 100, 100);
+        world.block();
+        assert_eq!(world.hosts[US].wallet(), Amount::ZERO, "the child holds the coin");
+        if is_another_channel {
+            world.select(other);
+            world.hosts[US].force_close();
+        } else {
+            world.mine_to(payment.expiry);
+            awaited = World::output(&commitment, 1_500_000);
+        }
+        world.confirm_by([awaited], world.height().plus(3));
+    }
+}
+
+#[test]
+fn a_child_whose_commitment_confirmed_without_it_frees_its_coin_while_fees_stay_high() {
+    let mut world = World::open(false);
+    world.lock_in(US, 1_500_000, 200);
+    world.hosts[PEER].crash();
+    world.set_fees(1, 30, 5);
+    world.mine(1);
+    world.hosts[US].force_close();
+    world.settle();
+    world.chain.mine_with(vec![world.commitment_of(US)]).unwrap();
+    world.set_fees(1, 30, 30);
+    world.mine(COOPERATIVE);
+    (0..2).for_each(|_| world.block());
+    assert!(world.hosts[US].wallet().to_sat() > DEPOSIT / 2);
+}
