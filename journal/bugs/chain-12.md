@@ -1,6 +1,6 @@
 # chain 12: a funding that lost its only coin stays `opening` for ever
 
-Rank 2. Partly fixed.
+Rank 2. Fixed.
 
 **Found** by an independent tester, a model.
 
@@ -20,7 +20,10 @@ funding's 2,016 blocks then begin.
 rivals among the wallet's transactions, where a sender's fee bump is. `a_successor_ends_a_payment_whose_only_coin_is_gone_for_good`
 was expected to fail until then.
 
-**Still open** if the takeover comes before that sixth block, and either the rival had confirmed and pays us nothing, or the
-successor started after the next checkpoint, or it runs 0.5.0. `a_successor_ends_a_payment_whose_only_coin_went_to_somebody_else` is
-expected to fail. The payment then raises the alert for refused transactions for good. The log would have to keep the displaced
-inputs, in a record that 0.5.0 cannot read. Ending it after a time alone is unsafe, as the deposit may yet confirm.
+**A rival that pays us nothing, and a successor that started later.** An earlier note held that these need a record that 0.5.0 cannot
+read. They do not. The rival is now logged among the block's wallet transactions, as strangers' children already were, and the displaced
+inputs follow the checkpoint's record in its bytes, which 0.5.0's decoder leaves unread. Both
+`a_successor_ends_a_payment_whose_only_coin_went_to_somebody_else` and
+`a_successor_that_loads_a_later_checkpoint_ends_a_payment_whose_only_coin_is_gone` were seen to fail without this.
+
+It stays as it was if an instance of 0.5.0 is active at the time. Ending the payment after a time alone is unsafe, as the deposit may yet confirm.

@@ -27,7 +27,7 @@ const BATCH_BYTES: usize = 500_000;
 /// Consecutive blocks, the newest last.
 type Recent = VecDeque<(Height, BlockHash)>;
 
-/// The start of a chain that is longer than the node's.
+/// The start of a chain that is better than the node's.
 pub(crate) struct Branch {
     /// The last block that it shares with the node's: the tip, unless this is a reorganisation.
     pub fork: Height,
@@ -84,11 +84,33 @@ impl Follower {
         })
     }
 
+    /// Whether the sources have left `recent` for a branch that is no longer, as one with more work
+    /// can be. One that never had our tip may only be behind, on a stale fork.
+    pub fn is_abandoned(&self, recent: &Recent) -> bool {
+        self.deserter(recent).is_some()
+    }
+
+    fn deserter(&self, recent: &Recent) -> Option<(&Source, Reading)> {
+        let (ranked, &(_, tip)) = (self.ranked(), recent.back()?);
+        let (source, best) = ranked.first()?;
+        let is_on = |hash, it: &Reading| it.info.bestblockhash == hash;
+        let is_elsewhere = !ranked.iter().any(|(_, it)| is_on(tip, it))
+            && !recent.iter().any(|(_, hash)| is_on(*hash, best));
+        let is_settled = best.is_synced && best.info.headers <= best.info.blocks;
+        (is_elsewhere && is_settled && source.rpc.is_stale(tip).unwrap_or(false))
+            .then(|| (*source, best.clone()))
+    }
+
     /// What follows `recent`, from the best source that has it.
     pub fn next_branch(&mut self, recent: &Recent) -> Result<Branch> {
         let (Height(tip), _) = *recent.back().expect("the node has a tip");
         let mut outcome = None.context("no chain source answers");
-        for (source, reading) in self.ranked().iter().filter(|(_, it)| it.info.blocks > tip) {
+        let mut better = self.ranked();
+        better.retain(|(_, it)| it.info.blocks > tip);
+        if better.is_empty() {
+            better.extend(self.deserter(recent));
+        }
+        for (source, reading) in better {
             outcome = outcome.or_else(|_| self.branch_of(source, reading.info.blocks, recent));
         }
         let is_small =
@@ -101,6 +123,9 @@ impl Follower {
     /// A source may have changed chains since it was last polled, so nothing is taken on trust.
     fn branch_of(&self, Source { rpc, .. }: &Source, best: u32, recent: &Recent) -> Result<Branch> {
         let after = |(fork, hash): (Height, BlockHash)| -> Result<Option<Branch>> {
+            if fork.0 >= best {
+                return Ok(None);
+            }
             let blocks = rpc.blocks(fork.0 + 1..=best.min(fork.0 + self.batch))?;
             Ok((blocks[0].header.prev_blockhash == hash).then_some(Branch { fork, blocks }))
         };
@@ -108,7 +133,7 @@ impl Follower {
         if let Some(branch) = after(tip)? {
             return Ok(branch);
         }
-        let theirs = rpc.hashes(oldest.0.0..=tip.0.0)?;
+        let theirs = rpc.hashes(oldest.0.0..=tip.0.0.min(best).max(oldest.0.0))?;
         let shared = recent.iter().zip(theirs).rfind(|((_, ours), theirs)| ours == theirs);
         let (fork, _) = shared.with_context(|| another_chain(rpc))?;
         after(*fork)?.with_context(|| format!("the chain of {} changed as it was read", rpc.url()))
@@ -163,8 +188,9 @@ impl Follower {
 
     /// Sends `package` to every source, once the log has committed up to `position`.
     pub fn broadcast(&self, package: &[Transaction], position: Position) {
+        let txid = package.last().expect("a package is never empty").compute_txid();
         for source in &*self.sources {
-            source.broadcast(Held::new(position, package.to_vec()));
+            source.broadcast(txid, Held::new(position, package.to_vec()));
         }
     }
 }

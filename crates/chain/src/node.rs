@@ -152,7 +152,7 @@ impl Handle {
     /// Appends an image of the state to the log, and returns its size in bytes.
     pub fn checkpoint(&self) -> u64 {
         let state = self.journal.state();
-        let image = Record::Checkpoint(Box::new(state.clone()), state.awaited.clone()).encode();
+        let image = state.checkpoint();
         self.journal.node.append(&image);
         if state.books.is_open {
             self.journal.node.append(&Record::Books(Step::Image(state.books.clone())).encode());

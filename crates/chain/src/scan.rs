@@ -55,6 +55,7 @@ impl Scanner {
         let (mut funded, mut wallet_txids, mut wallet_txs) =
             (HashSet::new(), HashSet::new(), Vec::new());
         let mut spenders = HashMap::new();
+        let contested: HashSet<_> = state.undone.values().flat_map(|(_, inputs)| inputs).collect();
         // A coinbase can neither fund a channel nor pay a fee for a hundred blocks.
         for (tx, position) in block.txdata.iter().zip(0..).skip(1) {
             let txid = tx.compute_txid();
@@ -86,8 +87,10 @@ impl Scanner {
                     sightings.push((key, Sighting::Spent(spent, spend)));
                 }
             }
-            if touches_wallet {
-                wallet_txids.insert(txid);
+            // The rival of a displaced deposit shows a successor that its coin is gone.
+            let is_rival = tx.input.iter().any(|input| contested.contains(&input.previous_output));
+            if touches_wallet || is_rival {
+                wallet_txids.extend(touches_wallet.then_some(txid));
                 // Witnesses are most of a claim, and the wallet has no use for them.
                 let mut stripped = tx.clone();
                 stripped.input.iter_mut().for_each(|input| input.witness = Witness::new());

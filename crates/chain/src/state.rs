@@ -53,7 +53,8 @@ pub struct State {
     #[serde(skip)]
     pub(crate) revived: BTreeMap<Txid, Height>,
     /// The last block and the inputs of each of the wallet's transactions that has lately left the
-    /// chain. No checkpoint holds them.
+    /// chain, or that a live attempt still spends. They follow [`Record::Checkpoint`] in its bytes,
+    /// where releases up to 0.5.0 do not look.
     #[serde(skip)]
     pub(crate) undone: BTreeMap<Txid, (Height, Vec<OutPoint>)>,
 }
@@ -196,8 +197,21 @@ impl Record {
 impl State {
     /// Applies one record that the service gave to [`Node::append`](crate::Node::append).
     pub fn apply(&mut self, record: &[u8]) -> Result<(), postcard::Error> {
-        self.change(postcard::from_bytes(record)?);
+        let (record, rest) = postcard::take_from_bytes(record)?;
+        if matches!(record, Record::Checkpoint(..)) && !rest.is_empty() {
+            self.undone = postcard::from_bytes(rest)?;
+        }
+        self.change(record);
         Ok(())
+    }
+
+    /// The record from which a load can start.
+    pub(crate) fn checkpoint(&self) -> Vec<u8> {
+        let image = Record::Checkpoint(Box::new(self.clone()), self.awaited.clone()).encode();
+        if self.undone.is_empty() {
+            return image;
+        }
+        postcard::to_extend(&self.undone, image).expect("they are plain data")
     }
 
     /// The newest block examined, if the node has ever reached the chain.
@@ -309,7 +323,12 @@ impl State {
                 }
             }
         }
-        self.undone.retain(|_, (at, _)| !is_buried(*at, REORG + 1, height));
+        if self.undone.values().any(|(at, _)| is_buried(*at, REORG + 1, height)) {
+            let spent = self.live_attempts().flat_map(|(_, it)| it.inputs()).map(|it| it.txid);
+            let spent: BTreeSet<_> = spent.collect();
+            self.undone
+                .retain(|txid, (at, _)| !is_buried(*at, REORG + 1, height) || spent.contains(txid));
+        }
         for tx in wallet.iter().flat_map(|block| &block.txdata) {
             self.undone.remove(&tx.compute_txid());
         }

@@ -144,15 +144,16 @@ impl Chain {
         self.ledger.extend(entries.into_iter().map(|entry| (entry.tx, entry.fee)).collect());
     }
 
-    /// Replaces the newest `depth` blocks with one more than that, the first holding `with` and the
+    /// Replaces the newest `depth` blocks with `length` others, the first holding `with` and the
     /// others empty. What the old blocks held returns to the mempool if it is still valid.
-    pub fn reorg(&mut self, depth: u32, with: &[Transaction]) -> Verdict {
-        let depth = depth.min(self.ledger.tip().height);
+    pub fn reorg(&mut self, depth: u32, length: u32, with: &[Transaction]) -> Verdict {
+        let missing = depth.saturating_sub(self.ledger.tip().height);
+        let (depth, length) = (depth - missing, length.saturating_sub(missing));
         let retracted: Vec<_> = (0..depth).map(|_| self.ledger.retract()).collect();
         let waiting = take(&mut self.mempool);
         self.mempool.room = waiting.room;
         let verdict = self.mine_with(with);
-        (0..depth + u32::from(verdict.is_err())).for_each(|_| self.extend(Vec::new()));
+        (u32::from(verdict.is_ok())..length).for_each(|_| self.extend(Vec::new()));
         let waiting = waiting.in_order().into_iter().map(|entry| &entry.tx);
         for tx in retracted.iter().rev().flatten().chain(waiting) {
             for entry in self.check([tx], &self.mempool).unwrap_or_default() {

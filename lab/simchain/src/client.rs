@@ -123,7 +123,12 @@ impl Client {
     /// Replaces the newest `depth` blocks with `depth + 1` others: the first holds `with`, the rest
     /// are empty. Displaced transactions that are still valid return to the mempool.
     pub fn reorg(&self, depth: u32, with: Vec<Transaction>) -> Result<()> {
-        Ok(self.call::<Result<(), Rejection>>(Call::Reorg { depth, with })??)
+        self.reorg_to(depth, depth + 1, with)
+    }
+
+    /// The same with `length` new blocks, at least one. Where difficulty varies, fewer can win.
+    pub fn reorg_to(&self, depth: u32, length: u32, with: Vec<Transaction>) -> Result<()> {
+        Ok(self.call::<Result<(), Rejection>>(Call::Reorg { depth, length, with })??)
     }
 
     /// Changes the fee market, and returns what it was.

@@ -20,7 +20,7 @@ pub(crate) enum Call {
     Mempool,
     Mine(u32),
     MineWith(Vec<Transaction>),
-    Reorg { depth: u32, with: Vec<Transaction> },
+    Reorg { depth: u32, length: u32, with: Vec<Transaction> },
     SetFees(Fees),
     SetMining(bool),
     SetService(usize, Service),

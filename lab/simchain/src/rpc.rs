@@ -83,11 +83,12 @@ impl Session<'_> {
                 _ => Err(error(INVALID_PARAMETER, "Block height out of range")),
             },
             "getblock" if params[1] == 0 || params[1] == false => {
-                Ok(json!(serialize_hex(self.block(param(params, 0)?, height)?)))
+                Ok(json!(serialize_hex(self.block(param(params, 0)?, height)?.0)))
             }
             "getblock" if params[1] == 1 => {
-                let txs = self.block(param(params, 0)?, height)?.txdata.iter();
-                Ok(json!({ "tx": Vec::from_iter(txs.map(Transaction::compute_txid)) }))
+                let (block, confirmations) = self.block(param(params, 0)?, height)?;
+                let txids = Vec::from_iter(block.txdata.iter().map(Transaction::compute_txid));
+                Ok(json!({ "tx": txids, "confirmations": confirmations }))
             }
             "getblock" => Err(error(INVALID_PARAMETER, "only verbosities 0 and 1 are simulated")),
             "gettxout" => {
@@ -132,10 +133,11 @@ impl Session<'_> {
                 self.send_package(package.iter().map(|tx| decode(tx)).collect::<Result<_, _>>()?)
             }
             // Not one of bitcoind's. It lets a script replace the newest blocks with empty ones.
-            "reorganize" => match self.chain.reorg(param(params, 0)?, &[]) {
-                Ok(()) => Ok(json!(headers)),
-                Err(why) => Err(error(VERIFY_ERROR, why)),
-            },
+            "reorganize" => {
+                let depth: u32 = param(params, 0)?;
+                let verdict = self.chain.reorg(depth, depth.saturating_add(1), &[]);
+                verdict.map(|()| json!(headers)).map_err(|why| error(VERIFY_ERROR, why))
+            }
             _ => Err(error(METHOD_NOT_FOUND, "Method not found")),
         }
     }
@@ -147,9 +149,14 @@ impl Session<'_> {
         }
     }
 
-    fn block(&self, hash: BlockHash, tip: u32) -> Result<&Block, Error> {
-        let found = self.chain.ledger.block(&hash).filter(|(height, _)| *height <= tip);
-        Ok(&found.ok_or(error(INVALID_ADDRESS_OR_KEY, "Block not found"))?.1)
+    /// A block and its confirmations, which are -1 if it has left the chain.
+    fn block(&self, hash: BlockHash, tip: u32) -> Result<(&Block, i64), Error> {
+        let ledger = &self.chain.ledger;
+        match ledger.block(&hash) {
+            Some((height, block)) if ledger.hash_at(*height) != Some(hash) => Ok((block, -1)),
+            Some((height, block)) if *height <= tip => Ok((block, i64::from(tip - height) + 1)),
+            _ => Err(error(INVALID_ADDRESS_OR_KEY, "Block not found")),
+        }
     }
 
     fn with_spender(&self, mut output: Value) -> Result<Value, Error> {

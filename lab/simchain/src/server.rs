@@ -178,7 +178,7 @@ fn answer_lab(chain: &mut Chain, call: Call, at: Uptime) -> Response {
             reply(chain.ledger.tip())
         }
         Call::MineWith(txs) => reply(chain.mine_with(&txs)),
-        Call::Reorg { depth, with } => reply(chain.reorg(depth, &with)),
+        Call::Reorg { depth, length, with } => reply(chain.reorg(depth, length, &with)),
         Call::SetFees(fees) => reply(std::mem::replace(&mut chain.fees, fees)),
         Call::SetRoom(room) => {
             let old = std::mem::replace(&mut chain.mempool.room, room);

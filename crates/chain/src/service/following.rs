@@ -28,14 +28,13 @@ impl Running {
         let until = Instant::now() + TICK;
         while let Some((height, _)) = self.tip().or_else(|| self.begin()) {
             self.landmark.set(&self.journal.state());
-            // A rival branch is followed only once it is longer.
-            if height.0 >= best.info.blocks {
+            let recent = self.journal.state().recent.clone();
+            if height.0 >= best.info.blocks && !self.follower.is_abandoned(&recent) {
                 self.may_be_rewound = false;
                 break;
             } else if Instant::now() > until {
                 return Ok(false);
             }
-            let recent = self.journal.state().recent.clone();
             let Branch { fork, blocks } = self.follower.next_branch(&recent)?;
             // A channel funded in one of these was announced to us before the block was made.
             self.take_commands();

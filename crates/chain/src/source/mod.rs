@@ -5,22 +5,23 @@ mod landmark;
 mod mempool;
 mod names;
 mod poller;
+mod queue;
 mod recency;
 mod rpc;
 mod socket;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{Network, Transaction};
+use bitcoin::{Network, Txid};
 use parking_lot::Mutex;
 use picket_channel::Height;
 use picket_config::ChainEndpoint;
-use picket_log::{Gate, Held};
+use picket_log::Gate;
 use picket_onchain::Feerates;
 
 pub use self::landmark::Landmark;
@@ -29,6 +30,7 @@ use self::mempool::Lookout;
 pub(crate) use self::mempool::{Mempools, News};
 pub use self::names::addresses;
 use self::poller::Poller;
+use self::queue::{Package, Queue};
 use self::recency::Recency;
 pub use self::rpc::{ChainInfo, Rpc};
 
@@ -36,8 +38,6 @@ pub use self::rpc::{ChainInfo, Rpc};
 pub(crate) const NEAR: u32 = 2;
 /// How long a probe waits for sources that are listed before one that has passed.
 const EARLIER_SOURCES_WITHIN: Duration = Duration::from_millis(250);
-/// Packages that may wait for one source. Whatever is dropped is sent again at the next block.
-const MAX_QUEUED: usize = 50_000;
 
 /// The height of the first chain source that answers, is up to date and has the `landmark`. It makes
 /// only read-only calls, so a standby may use it, and to all at once, so a dead one costs little
@@ -96,8 +96,6 @@ pub(crate) struct Reading {
     pub is_synced: bool,
 }
 
-type Package = Held<Vec<Transaction>>;
-
 pub(crate) struct Source {
     pub rpc: Rpc,
     shared: Arc<Shared>,
@@ -111,7 +109,7 @@ struct Shared {
     recency: Mutex<Recency>,
     /// Why the latest call failed.
     error: Mutex<Option<String>>,
-    queue: Mutex<VecDeque<Package>>,
+    queue: Mutex<Queue>,
     mempool: Lookout,
     is_dropped: AtomicBool,
 }
@@ -164,12 +162,9 @@ impl Source {
         &self.shared.mempool
     }
 
-    pub fn broadcast(&self, package: Package) {
-        let mut queue = self.shared.queue.lock();
-        if queue.len() >= MAX_QUEUED {
-            queue.pop_front();
-        }
-        queue.push_back(package);
+    /// Queues `package`, which ends in the transaction `txid`.
+    pub fn broadcast(&self, txid: Txid, package: Package) {
+        self.shared.queue.lock().push(txid, package);
         self.thread.unpark();
     }
 }

@@ -83,13 +83,13 @@ impl Poller {
 
     /// Broadcasts the oldest package if the gate lets it go. Returns whether bitcoind answered.
     fn send_one(&self, subscription: &Subscription) -> bool {
-        let Some(held) = self.shared.queue.lock().pop_front() else { return false };
+        let Some((txid, held)) = self.shared.queue.lock().pop() else { return false };
         let position = held.position();
         let package = match self.gate.release(held) {
             Ok(package) => package,
             Err(held) => {
                 subscription.wake_at(position);
-                self.shared.queue.lock().push_front(held);
+                self.shared.queue.lock().put_back(txid, held, true);
                 return false;
             }
         };
@@ -100,7 +100,8 @@ impl Poller {
             // Parking cuts calls short, and the next block may be an hour away.
             Err(error) => {
                 info!("a broadcast will be tried again: {error:#}");
-                self.shared.queue.lock().push_back(Held::new(position, package.into_inner()));
+                let held = Held::new(position, package.into_inner());
+                self.shared.queue.lock().put_back(txid, held, false);
                 return false;
             }
         }

@@ -171,6 +171,11 @@ impl Rpc {
         }
     }
 
+    /// Whether the block is off its best chain. Fails if it never had that block.
+    pub(crate) fn is_stale(&self, hash: BlockHash) -> Result<bool> {
+        Ok(self.call::<Value>("getblock", json!([hash, 1]))?["confirmations"] == -1)
+    }
+
     /// Each of `outputs` that is in a block and that no block spends. There must be at least one.
     pub fn unspent(&self, outputs: &[OutPoint]) -> Result<Vec<Option<TxOut>>> {
         let params = outputs.iter().map(|output| json!([output.txid, output.vout, false]));

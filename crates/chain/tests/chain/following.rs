@@ -396,3 +396,36 @@ fn a_successor_reports_a_lost_funding_before_it_shows_a_view() {
     world.hosts[US].pump();
     assert_eq!(world.channel(US).closure(), Some(&Closure::Forced));
 }
+
+#[test]
+fn a_reorganisation_to_a_branch_that_is_no_longer_is_followed() {
+    for (length, takes_over) in [(2, false), (2, true), (6, false)] {
+        let mut world = World::new(false);
+        world.mine(3);
+        world.deposit(US, DEPOSIT);
+        world.mine(5);
+        if takes_over {
+            world.hosts[US].crash();
+        }
+        world.chain.reorg_to(6, length, Vec::new()).unwrap();
+        if takes_over {
+            world.hosts[US].take_over();
+        }
+        world.mine(0);
+        world.until("a fresh view", is_fresh);
+        assert_eq!(world.hosts[US].wallet().to_sat(), DEPOSIT);
+        world.mine(1);
+        assert_eq!(world.hosts[US].wallet().to_sat(), 2 * DEPOSIT);
+    }
+}
+
+#[test]
+fn nothing_is_undone_for_a_source_on_a_stale_fork() {
+    let mut world = World::new(false);
+    let (_server, stale) = other_chain(&world, 3);
+    world.hosts[US].options.endpoints = vec![stale];
+    world.hosts[US].take_over();
+    world.until("the source", |world| world.hosts[US].service().pulse().has_source);
+    world.hosts[US].service().wait_for_review();
+    assert_eq!(world.hosts[US].service().pulse().tip, Some(world.height()));
+}

@@ -113,6 +113,8 @@ pub struct Host {
     pub is_in_doubt: bool,
     pub options: Options,
     gate: Gate,
+    /// Where a successor starts to read the log.
+    first_record: usize,
     running: Option<(Handle, JoinHandle<()>)>,
     _credentials: NamedTempFile,
 }
@@ -156,6 +158,7 @@ impl Host {
             is_in_doubt: false,
             options: Options { endpoints, network: Network::Regtest, seed: [seed; 32] },
             gate,
+            first_record: 0,
             running: None,
             _credentials: credentials,
         };
@@ -184,7 +187,9 @@ impl Host {
 
     fn replay(&self) -> State {
         let mut state = State::default();
-        self.ties.log.lock().iter().for_each(|record| state.apply(record).unwrap());
+        self.ties.log.lock()[self.first_record..]
+            .iter()
+            .for_each(|record| state.apply(record).unwrap());
         state
     }
 
@@ -202,6 +207,17 @@ impl Host {
         handle.checkpoint();
         *self.ties.are_shards_busy.lock() = self.has_busy_shards;
         self.running = Some((handle, std::thread::spawn(|| service.run())));
+    }
+
+    /// As [`Host::take_over`], by an instance that has read nothing before a new checkpoint.
+    pub fn take_over_from_a_checkpoint(&mut self) {
+        self.crash();
+        let before = self.ties.log.lock().len();
+        Service::new(self.options.clone(), self.replay(), self.gate.clone(), self.ties.clone())
+            .handle()
+            .checkpoint();
+        self.first_record = before;
+        self.take_over();
     }
 
     /// As [`Host::take_over`], and what waited for a stalled store never leaves.

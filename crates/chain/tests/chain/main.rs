@@ -11,6 +11,7 @@ mod flood;
 mod following;
 mod host;
 mod limits;
+mod open_losses;
 mod payments;
 mod penalties;
 mod pinning;

@@ -7,6 +7,7 @@ use bitcoin::{Address, Amount, FeeRate, Network, ScriptBuf, Transaction, TxIn, T
 use picket_chain::Node;
 use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, FINAL, GRACE};
 
+use crate::host::Host;
 use crate::world::{DEPOSIT, PEER, US, World, eventually};
 
 impl World {
@@ -76,6 +77,36 @@ fn a_new_payment_or_child_does_not_send_the_earlier_ones_again() {
     let sent = world.chain.broadcasts().unwrap();
     let copies = sent.iter().filter(|sent| sent.tx.compute_txid() == txids[0]).count();
     assert!(copies <= world.hosts[US].options.endpoints.len(), "it was sent {copies} times");
+}
+
+#[test]
+fn a_payment_waits_for_a_source_once_however_many_blocks_pass() {
+    let mut world = World::new(false);
+    *world.hosts[US].ties.is_store_stalled.lock() = true;
+    let txid = world.withdraw(10_000, None).unwrap();
+    (0..10).for_each(|_| world.mine(1));
+    *world.hosts[US].ties.is_store_stalled.lock() = false;
+    world.hosts[US].ties.flush();
+    world.until("the payment", |world| world.chain.transaction(txid).unwrap().is_some());
+    world.settle();
+    let sent = world.chain.broadcasts().unwrap();
+    let copies = sent.iter().filter(|sent| sent.tx.compute_txid() == txid).count();
+    assert!(copies <= world.hosts[US].options.endpoints.len(), "it was sent {copies} times");
+}
+
+#[test]
+fn a_payment_with_little_change_is_bumped_with_another_coin() {
+    for has_coin in [true, false] {
+        let mut world = World::new(false);
+        if has_coin {
+            world.scatter(1, 1_000_000);
+        }
+        world.set_fees(1, 50, 1);
+        let txid = world.withdraw(DEPOSIT - 1_000, Some(1)).unwrap();
+        let child = world.hosts[US].service().bump(txid, FeeRate::from_sat_per_vb_u32(50));
+        world.block();
+        assert_eq!((child.is_ok(), world.is_paid(txid)), (has_coin, has_coin), "{child:?}");
+    }
 }
 
 #[test]
@@ -257,7 +288,7 @@ fn a_sweep_that_is_reorganised_out_with_its_close_is_not_made_anew_under_a_withd
 }
 
 /// The sender of our only deposit replaces it after a withdrawal has spent it.
-fn lose_the_only_coin(takes_over: bool, still_pays_us: bool) {
+fn lose_the_only_coin(interrupt: fn(&mut Host), still_pays_us: bool) {
     let mut world = World::new(false);
     let script_pubkey = world.hosts[US].service().new_address().unwrap().script_pubkey();
     let output = bitcoin::TxOut { value: Amount::ONE_BTC, script_pubkey };
@@ -273,28 +304,31 @@ fn lose_the_only_coin(takes_over: bool, still_pays_us: bool) {
     let is_listed =
         |world: &World| !world.hosts[US].service().purse().unwrap().unconfirmed.is_empty();
     assert!(is_listed(&world), "the deposit may come back");
-    if takes_over {
-        world.hosts[US].take_over();
-    }
+    interrupt(&mut world.hosts[US]);
     world.mine(FINAL);
-    assert!(!is_listed(&world), "known bug chain-12");
+    assert!(!is_listed(&world));
 }
 
 #[test]
 fn a_payment_whose_only_coin_is_gone_for_good_ends() {
-    lose_the_only_coin(false, true);
-    lose_the_only_coin(false, false);
+    lose_the_only_coin(|_| (), true);
+    lose_the_only_coin(|_| (), false);
 }
 
 #[test]
 fn a_successor_ends_a_payment_whose_only_coin_is_gone_for_good() {
-    lose_the_only_coin(true, true);
+    lose_the_only_coin(Host::take_over, true);
 }
 
 #[test]
-#[should_panic(expected = "known bug chain-12")]
 fn a_successor_ends_a_payment_whose_only_coin_went_to_somebody_else() {
-    lose_the_only_coin(true, false);
+    lose_the_only_coin(Host::take_over, false);
+}
+
+#[test]
+fn a_successor_that_loads_a_later_checkpoint_ends_a_payment_whose_only_coin_is_gone() {
+    lose_the_only_coin(Host::take_over_from_a_checkpoint, true);
+    lose_the_only_coin(Host::take_over_from_a_checkpoint, false);
 }
 
 #[test]

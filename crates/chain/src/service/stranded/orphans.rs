@@ -1,7 +1,6 @@
 //! Payments that have lost a coin for good, and have no other with which to cancel them.
 //!
-//! The coin is gone once a rival of the transaction that made it is final. No checkpoint keeps
-//! what a reorganisation took out, so only an instance that was running at the time can tell.
+//! The coin is gone once a rival of the transaction that made it is final.
 
 use std::collections::{HashMap, HashSet};
 
@@ -21,7 +20,7 @@ pub(in crate::service) struct Orphans {
 }
 
 impl Orphans {
-    /// Takes what a predecessor followed. Of the rivals that it saw, the log has only the wallet's.
+    /// Takes what a predecessor followed. The log has the rivals among the wallet's transactions.
     fn resume(&mut self, state: &State) {
         for (txid, (_, inputs)) in &state.undone {
             let is_rival =

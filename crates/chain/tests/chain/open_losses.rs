@@ -1,0 +1,46 @@
+//! The losses in a fee spike that `docs/attacks.md` bounds, and that nothing prevents.
+
+use bitcoin::Amount;
+use picket_onchain::deadlines::{CONFIRM, GRACE};
+
+use crate::world::{PEER, US, World};
+
+/// Whether an HTLC of `sat` is taken back in a spike, beside `padding` small ones of the peer's.
+fn is_taken_back(mut world: World, sat: u64, padding: usize, sat_vb: u64) -> bool {
+    let payment = world.lock_in(US, sat, 20);
+    world.offer_all(PEER, &vec![(1_000, 100); padding]);
+    world.exchange();
+    let htlc = World::output(&world.commitment_of(US), sat);
+    world.hosts[PEER].crash();
+    world.set_fees(1, sat_vb, sat_vb);
+    world.mine_to(payment.expiry.plus(GRACE));
+    world.hosts[US].force_close();
+    (0..CONFIRM / 2).for_each(|_| world.block());
+    world.is_mined(htlc)
+}
+
+#[test]
+fn an_htlc_that_is_worth_its_fees_is_taken_back_in_a_spike() {
+    assert!(is_taken_back(World::open(false), 1_000_000, 0, 400));
+}
+
+#[test]
+#[should_panic(expected = "known bug edge 1")]
+fn an_htlc_on_a_padded_commitment_is_taken_back() {
+    assert!(is_taken_back(World::open(false), 1_000_000, 450, 50), "known bug edge 1");
+}
+
+#[test]
+#[should_panic(expected = "known bug edge 2")]
+fn a_small_htlc_is_taken_back() {
+    assert!(is_taken_back(World::open(false), 20_000, 0, 100), "known bug edge 2");
+}
+
+#[test]
+#[should_panic(expected = "known bug edge 5")]
+fn an_htlc_is_taken_back_in_a_spike_that_the_reserve_does_not_cover() {
+    let mut world = World::open(false);
+    world.withdraw((world.hosts[US].wallet() - Amount::from_sat(160_000)).to_sat(), None).unwrap();
+    world.block();
+    assert!(is_taken_back(world, 1_000_000, 0, 400), "known bug edge 5");
+}
