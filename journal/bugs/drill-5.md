@@ -15,4 +15,7 @@ the handshake still counts as this node.
 
 **Cost.** Up to 5 s for each open port.
 
-**Left.** A program that holds only the peers' port, such as an LND, still counts as this node.
+**Left, and not to be fixed.** A program that holds only the peers' port, such as an LND, still counts as this node. That port shows who
+listens only by completing a handshake. One that fails looks the same from a stranger and from this node when it is parked or
+full, and a wrong guess force-closes every channel of a live node. Stop that program while the command starts: it checks only once.
+This is by reading.

@@ -1,0 +1,14 @@
+# edge 6: a commitment that 0.3.0 signed can burn our balance
+
+Rank 1. Open; no fix is possible while the channel stays open.
+
+**Found** by a model's review of 0.5.0.
+
+**Cause.** Releases up to 0.3.0 signed any fee rate, and kept no record. A signature holds until the funding output is spent, and a
+penalty cannot take a commitment's fee.
+
+**What was weighed,** by reading. The stake that later releases demand needs the highest fee ever signed, which is lost. Assuming the worst would
+stop all forwards out of the peer's balance. Closing such channels unasked would cost honest peers their channels, and a dishonest
+one would answer with that very commitment. Close them by agreement, as [the manual](../../docs/attacks.md#what-stays-open) says.
+
+**Test.** None: no release since 0.4.0 can make that state, and the tests have no stored log that holds it.
