@@ -1,5 +1,6 @@
 //! The packages that wait for one source, each once, the oldest first.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 
 use bitcoin::{Transaction, Txid};
@@ -34,8 +35,8 @@ impl Queue {
 
     /// Returns one that could not be sent, unless a repeat has come meanwhile.
     pub fn put_back(&mut self, txid: Txid, package: Package, is_next: bool) {
-        if !self.packages.contains_key(&txid) {
-            self.packages.insert(txid, package);
+        if let Entry::Vacant(place) = self.packages.entry(txid) {
+            place.insert(package);
             self.order.insert(if is_next { 0 } else { self.order.len() }, txid);
         }
     }
