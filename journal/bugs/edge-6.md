@@ -11,4 +11,4 @@ penalty cannot take a commitment's fee.
 stop all forwards out of the peer's balance. Closing such channels unasked would cost honest peers their channels, and a dishonest
 one would answer with that very commitment. Close them by agreement, as [the manual](../../docs/attacks.md#what-stays-open) says.
 
-**Test.** None: no release since 0.4.0 can make that state, and the tests have no stored log that holds it.
+**Test.** `a_funder_cannot_pay_away_what_a_commitment_from_0_3_0_would_burn` is expected to fail.

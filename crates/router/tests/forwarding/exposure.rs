@@ -1,7 +1,7 @@
 //! What a peer can make the node lose to miners, or keep in its store.
 
 use picket_channel::*;
-use picket_router::Shard;
+use picket_router::{Item, Record, Shard};
 
 use crate::fixture::*;
 
@@ -79,6 +79,26 @@ fn a_funder_cannot_pay_away_what_its_revoked_commitment_would_burn() {
         let left = node.channel(PAYER).balances().remote.floor().to_sat();
         assert!(burnt > 140_000 && burnt <= left + 10_000, "{burnt} burnt, {left} left");
         assert_eq!(node.ledger().len(), 2, "the payments that it can cover go through");
+    }
+}
+
+/// Releases up to 0.3.0 logged nothing of such a fee.
+#[test]
+#[should_panic(expected = "known bug edge 6")]
+fn a_funder_cannot_pay_away_what_a_commitment_from_0_3_0_would_burn() {
+    let mut node = Fixture::configured(|settings| settings.limits = Limits::default());
+    let feerate = Feerate(125_000);
+    raise_fee(&mut node, feerate);
+    node.settle();
+    let items = node.items().into_iter().filter(|item| !matches!(item, Item::Burn(..)));
+    node.log = items.map(|item| Record::of(&item).bytes().to_vec()).collect();
+    crate::take_over_and_reconnect(&mut node);
+    node.settle();
+    for (half, sat) in (1..).zip([300_000, 170_000, 60_000, 5_000]) {
+        node.pay(large(2 * half, sat));
+        node.settle();
+        let left = node.channel(PAYER).balances().remote.floor().to_sat();
+        assert!(commitment::funder_cost(feerate, 0).to_sat() <= left + 10_000, "known bug edge 6");
     }
 }
 
