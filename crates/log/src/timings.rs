@@ -104,9 +104,9 @@ impl Timings {
         (2 * self.resend).max(Duration::from_millis(48))
     }
 
-    /// A term must outlast its own `commit` and the next, with one more to spare.
-    pub(crate) fn lease_for(&self, commit: Duration) -> Duration {
-        (3 * commit + self.park_ahead).clamp(self.lease, self.longest_lease)
+    /// The lease that keeps the gate open for the time of these `commits`.
+    pub(crate) fn lease_for(&self, commits: Duration) -> Duration {
+        (commits + self.park_ahead).clamp(self.lease, self.longest_lease)
     }
 
     /// Checks the timings against each other.

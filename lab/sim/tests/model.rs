@@ -3,7 +3,8 @@
 //! This is a model of the design and shares no code with `picket-log`. Any instance may go
 //! unscheduled for any time, which is a freeze. A write that was sent may land at any later time
 //! and any number of times, and a standby may see any head that ever was. Probes and marks are
-//! left out: they only ever hold a takeover back.
+//! left out: they only ever hold a takeover back. A standby may date a head by its sighting of the
+//! one before, however old: the product's limits on that only make it wait longer.
 
 use std::collections::BTreeSet;
 
@@ -24,6 +25,7 @@ enum Flaw {
     ReleaseBeforeSocketsClose,
     DeadlineFromAnswer,
     LeaseShorterThanDeadline,
+    DatedWithoutTheHoldersClock,
     ReleaseBeforeParking,
 }
 
@@ -31,6 +33,8 @@ struct Cluster {
     flaw: Option<Flaw>,
     /// Whether each instance's clock ticks by itself.
     lying_clocks: bool,
+    /// How far the ticks between two heads are counted. With zero, no head is dated back.
+    longest_gap: u8,
     most_writes: usize,
 }
 
@@ -41,6 +45,8 @@ struct Head {
     renewals: u8,
     /// Zero once released.
     lease: u8,
+    /// The holder's ticks since it first sent the head before.
+    gap: u8,
     /// The author of each record. It stands for the hash chain.
     log: Vec<usize>,
 }
@@ -53,6 +59,8 @@ struct Instance {
     head: Head,
     /// A standby's ticks until it may swap, or a holder's until its deadline.
     ticks: u8,
+    /// The ticks since it last saw or sent a head.
+    idle: u8,
     is_open: bool,
     /// The head that is in flight, and the ticks left of the deadline that it would give.
     write: Option<(Head, u8)>,
@@ -118,6 +126,9 @@ impl Cluster {
 
     fn tick(&self, instance: &mut Instance) {
         instance.ticks = instance.ticks.saturating_sub(1);
+        if !instance.is_dead {
+            instance.idle = self.longest_gap.min(instance.idle + 1);
+        }
         if let Some((_, ticks)) = &mut instance.write {
             *ticks = ticks.saturating_sub(1);
         }
@@ -134,10 +145,10 @@ impl Cluster {
     fn step(&self, state: &mut State, id: usize, step: Step) -> Option<()> {
         let (stored, mut me) = (state.head().clone(), state.instances[id].clone());
         let may_write = me.write.is_none() && state.writes.len() < self.most_writes;
-        let renewed = Head { renewals: me.head.renewals + 1, ..me.head.clone() };
+        let renewed = Head { renewals: me.head.renewals + 1, gap: me.idle, ..me.head.clone() };
         let mut write = |me: &mut Instance, next: Head, ticks: u8| {
             state.writes.insert((me.head.clone(), next.clone()));
-            me.write = Some((next, ticks));
+            (me.write, me.idle) = (Some((next, ticks)), 0);
         };
         match step {
             Step::ParentReleases
@@ -154,13 +165,17 @@ impl Cluster {
             _ if me.is_dead => return None,
             Step::Die => me = me.killed(),
             Step::See(head) if !me.is_holder && me.write.is_none() && head != me.head => {
-                (me.ticks, me.head) = (head.lease, head);
+                let is_next = (head.epoch, head.holder, head.renewals)
+                    == (me.head.epoch, me.head.holder, me.head.renewals + 1);
+                let gap = if self.has(Flaw::DatedWithoutTheHoldersClock) { 0 } else { head.gap };
+                let age = if is_next { me.idle.saturating_sub(gap) } else { 0 };
+                (me.ticks, me.idle, me.head) = (head.lease.saturating_sub(age), 0, head);
             }
             Step::Swap if !me.is_holder && may_write && me.ticks == 0 => {
                 let (epoch, log) = (me.head.epoch + 1, me.head.log.clone());
                 write(
                     &mut me,
-                    Head { epoch, holder: id, renewals: 0, lease: LEASES[0], log },
+                    Head { epoch, holder: id, renewals: 0, lease: LEASES[0], gap: 0, log },
                     LEASES[0],
                 );
             }
@@ -275,7 +290,13 @@ const BOTH_WRITE: &str = "a successor continues the log";
 
 fn cluster(flaw: Option<Flaw>, lying_clocks: bool) -> Cluster {
     let most_writes = std::env::var("MODEL_WRITES").map_or(4, |count| count.parse().unwrap());
-    Cluster { flaw, lying_clocks, most_writes }
+    Cluster { flaw, lying_clocks, longest_gap: 0, most_writes }
+}
+
+/// Dating multiplies the states, so it gets one write less.
+fn dating(flaw: Option<Flaw>) -> Cluster {
+    let cluster = cluster(flaw, false);
+    Cluster { longest_gap: LEASES[1], most_writes: cluster.most_writes - 1, ..cluster }
 }
 
 /// Explores every state, and returns the properties that some state breaks.
@@ -296,6 +317,16 @@ fn breaks(flaw: Flaw, property: &'static str) -> bool {
 #[test]
 fn the_design_keeps_every_promise() {
     assert_eq!(broken(cluster(None, false)), [].into());
+}
+
+#[test]
+fn a_head_may_be_dated_by_a_sighting_of_any_age_but_only_with_the_holders_clock() {
+    let breaks_silence = |flaw| {
+        let checker = dating(flaw).checker().spawn_bfs().join();
+        checker.discovery(SUPERSEDED_IS_SILENT).is_some()
+    };
+    assert!(!breaks_silence(None));
+    assert!(breaks_silence(Some(Flaw::DatedWithoutTheHoldersClock)));
 }
 
 #[test]

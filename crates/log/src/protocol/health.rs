@@ -18,29 +18,44 @@ const LARGEST_SURPRISE: Duration = Duration::from_millis(500);
 
 /// From here on commits gather updates by themselves.
 const SLOW_COMMIT: Duration = Duration::from_millis(117);
+/// The commit with which a store turns slow is late, so the standbys probe until the next one shows
+/// them a longer lease. So many writes then wait for a sync of those probes as well as their own.
+const CROWDED_WRITES: u32 = 2;
+/// A first slow commit that takes longer is a stall, or more than the next lease could cover.
+const LONGEST_SYNC: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub(super) struct Health {
     /// The slowest recent commit, faded to the time of the last one.
     expected: Duration,
-    last: Duration,
+    likely: Duration,
     last_at: Time,
+    /// How many of the next writes may wait for two syncs.
+    crowded_writes: u32,
 }
 
 impl Health {
     /// A write that was first sent at `sent` has committed.
     pub fn committed(&mut self, now: Time, sent: Time) {
-        let is_uneven = (UNEVEN_COMMIT..self.expected / 2).contains(&now.since(sent));
+        let (took, was_slow) = (now.since(sent), self.is_slow());
+        let is_uneven = (UNEVEN_COMMIT..self.expected / 2).contains(&took);
         let half_life = if is_uneven { UNEVEN_HALF_LIFE } else { HALF_LIFE };
         let fading = 0.5f64.powf(now.since(self.last_at).div_duration_f64(half_life));
         let faded = self.expected.mul_f64(fading);
-        (self.last, self.last_at) = (now.since(sent), now);
-        self.expected = faded.max(self.last.min(LARGEST_SURPRISE.max(4 * faded)));
+        (self.likely, self.last_at) = (took.min(LARGEST_SURPRISE.max(4 * faded)), now);
+        if self.crowded_writes > 0 && (SLOW_COMMIT..=self.expected * 5 / 2).contains(&took) {
+            self.crowded_writes -= 1;
+            self.expected = faded.max(self.likely.min(self.expected));
+        } else {
+            self.expected = faded.max(self.likely);
+            let turns_slow = !was_slow && (SLOW_COMMIT..=LONGEST_SYNC).contains(&took);
+            self.crowded_writes = if turns_slow { CROWDED_WRITES } else { 0 };
+        }
     }
 
-    /// What the next commit may take.
-    pub fn expected(&self) -> Duration {
-        self.expected
+    /// What the next term must outlast: its own commit and the next, with one more to spare.
+    pub fn term(&self) -> Duration {
+        (3 + self.crowded_writes) * self.expected
     }
 
     pub fn is_slow(&self) -> bool {
@@ -49,7 +64,7 @@ impl Health {
 
     /// What the next commit probably takes.
     pub fn likely(&self) -> Duration {
-        self.last.min(self.expected)
+        self.likely
     }
 }
 
@@ -66,7 +81,7 @@ mod tests {
                 health.committed(now + Duration::from_millis(took_ms), now);
                 now = now + Duration::from_millis(took_ms.saturating_sub(175));
             }
-            health.expected().as_millis()
+            health.expected.as_millis()
         };
         assert!(expected_ms(140) > 500 && expected_ms(2) < 320);
     }

@@ -73,7 +73,7 @@ impl Lease {
     /// The term for a head that is first sent now. It never ends before the current one, which
     /// the holder may still be acting on when a standby sees the new head.
     pub fn next_term(&self, now: Time) -> Term {
-        let length = self.timings.lease_for(self.health.expected());
+        let length = self.timings.lease_for(self.health.term());
         let length =
             if now < self.wary_until { length.max(self.timings.wary_lease) } else { length };
         Term::new(now, self.deadline.max(now + length))
@@ -204,7 +204,7 @@ mod tests {
 
     #[test]
     fn a_successor_keeps_a_long_lease_only_if_its_swap_was_slow_too() {
-        for (swap_ms, next) in [(400, (1_350, true)), (2, (500, false))] {
+        for (swap_ms, next) in [(400, (2_150, true)), (2, (500, false))] {
             let lease = &mut lease();
             lease.renew(at(swap_ms), at(0), Term::new(at(0), at(900)));
             assert_eq!(lease.state(), GateState::Open);
@@ -216,13 +216,33 @@ mod tests {
     fn the_first_slow_commit_lengthens_the_lease_until_the_store_is_fast_again() {
         let lease = &mut lease();
         assert_eq!(write(lease, 0, 400), (500, false));
-        assert_eq!(write(lease, 400, 800), (1_350, true));
-        assert_eq!(write(lease, 800, 1_900), (1_350, true));
+        assert_eq!(write(lease, 400, 800), (2_150, true));
+        assert_eq!(write(lease, 800, 1_900), (1_750, true));
         assert_eq!(write(lease, 1_900, 3_000).0, 2_390);
         assert_eq!(write(lease, 3_000, 4_100), (3_450, true));
         assert_eq!(write(lease, 4_100, 4_102), (3_450, true));
         assert_eq!(renewals(lease, 4_175, 5_100), 2_546, "it covers the last deadline");
         assert_eq!(renewals(lease, 5_150, 7_600), 500);
+    }
+
+    /// While a write is late by the last head, the standbys' probes keep the disk busy, and the next
+    /// write waits for two syncs.
+    #[test]
+    fn a_disk_that_turns_slow_parks_the_holder_once_and_its_probes_do_not_double_the_lease() {
+        for sync_ms in [200, 300, 400, 500] {
+            let timings = Timings::with_lease(Timings::SHORTEST_LEASE);
+            let lease = &mut Lease { timings, ..lease() };
+            write(lease, 0, 2);
+            let (mut sent_ms, mut is_probed, mut lengths_ms) = (2, false, Vec::new());
+            for _ in 0..8 {
+                let answered_ms = sent_ms + if is_probed { 2 * sync_ms + 40 } else { sync_ms };
+                is_probed = at(answered_ms) + timings.probed_before_deadline() >= lease.deadline;
+                lengths_ms.push(u64::from(write(lease, sent_ms, answered_ms).0));
+                sent_ms = answered_ms;
+            }
+            assert_eq!(lease.parkings, 1, "{lengths_ms:?}");
+            assert!(lengths_ms[3..].iter().all(|&ms| ms == 3 * sync_ms + 60), "{lengths_ms:?}");
+        }
     }
 
     #[test]
