@@ -11,6 +11,6 @@ Rank 3. Fixed by [core 6](core-6.md), as far as the lease goes.
 **Cause.** Only the backlog's drain depends on the CPU, but it had under half of the 10 s. The test's slow disks and its stall take a fixed part, and a standby then waited
 about 3 s more for a lengthened lease.
 
-**Fix.** With the same faults and the kernel timer on, the successor comes 0.7 s after the freeze, where it took 3.3 s. That is one run of each, on a busy machine. The test is unchanged.
+**Fix.** With the same faults and the kernel timer on, the successor comes 3.5 s after the first slow write, where it took 6.2 s. That is one run of each, on a busy machine. The test is unchanged.
 
 **Left.** A machine that is busy enough still fails it. `workloads::slow_disks` has no takeover under its slow disks: its time is a dozen commits of 400 ms or more in turn.

@@ -4,7 +4,7 @@ Rank 3. Partly fixed.
 
 **Found** before 0.5.0, in `freeze-even.toml`: 10.9 to 11.0 s on 4-core hosts. It came back as [ci 6](ci-6.md).
 
-**Showed.** With 500 ms syncs the first three commits took 520, 1,014 and 1,058 ms, and asked for leases of 200, 1,560 and 3,030 ms. The active parked twice.
+**Showed.** With 500 ms syncs the first three commits took 520, 1,014 and 1,058 ms, and asked for leases of 200, 1,560 and 3,030 ms. The active parked twice, and now parks once.
 Where the store also froze under the last write, the successor came 2.8 s after the store was quick again, and only because a watchdog killed the old active.
 
 **Cause.** Two.
@@ -32,14 +32,14 @@ in `crates/log`. The model now dates heads, by sightings of any age. The simulat
 
 **Cost.** After one commit of 117 to 600 ms the next lease is five commits and not three: 2.56 s at most, for 1.56. A takeover just then is up to 1 s later.
 
-**Measured.** One run each, on one machine of 32 cores that other work kept at a load of 30 to 90. All but the second were invalid for payments that started late, so only the fixed waits compare.
+**Measured.** One run each, on one machine of 32 cores that other work kept at a load of 30 to 90. The two runs before the fix were invalid for payments that started late, so only the fixed waits compare.
 
-| Case | Freeze to successor | 99% of channels |
+| Case | First slow write to successor | 99% of channels |
 |---|---|---|
-| The faults of ci 6, before | 3.3 s | 15.4 s |
-| After | 0.7 s | 5.3 s |
-| `freeze-even.toml`, all three instances on the same four cores, before | 1.7 s | 19.3 s |
-| After | 1.4 s | 12.0 s |
+| The faults of ci 6, before | 6.2 s | 15.4 s |
+| After | 3.5 s | 5.3 s |
+| `freeze-even.toml`, all three instances on the same four cores, before | 4.8 s | 19.3 s |
+| After | 3.8 s | 12.0 s |
 
 **Left.** `freeze-even.toml` has not been seen under 10 s on four cores, and was not run on an idle machine or with the default limits. Its clock runs for the 3 s of slow disks, then for
 a lease of up to three syncs, and then for a backlog of 18,500 that is bound by the CPU. No test shows the miss.
