@@ -22,3 +22,4 @@ this channel alone.
 **Narrowed** by [record 11](record-11.md): restarting all three instances no longer raises doubt, only two or three store members that start together.
 
 **Test.** `an_expired_htlc_closes_a_channel_only_once_its_peer_or_the_operator_has_vouched` shows the choice that the node makes.
+`a_paid_htlc_of_an_absent_peer_is_claimed_after_a_power_loss` says `known bug edge 3`, and is expected to fail.

@@ -13,10 +13,18 @@ not yet offered was forwarded, or failed, as soon as one of its two peers agreed
 waits while its outgoing channel is, because a later state of that channel may have offered it. That wait ends three
 blocks before the HTLC expires: after that it could not be collected, and would cost the incoming channel too.
 
-**What stays.** If the outgoing peer never returns and claims on chain an HTLC that no disk knows, the amount is lost.
-The node has no record by which to recognise that output. The node's own payments do not wait in this way.
+**The first fix was not enough.** The wait ended when the outgoing channel closed. So an honest peer that went on chain with such an HTLC had the
+forward failed back just as it claimed it. The first entry also said that nothing could recognise that output, which was wrong: the claim shows the
+preimage, and the incoming HTLC has its hash. Now the wait outlasts a close, each preimage on an unknown commitment is reported, and it collects the
+forward. An own attempt that a successor finds not yet offered, and used to fail after 90 s, stays in flight and ends in the same way.
 
-**Test.** The first four tests of `crates/router/tests/forwarding/doubt.rs`. The first two failed without the fix.
+**What stays.** A peer can claim after the incoming HTLC has expired, since we never time out an HTLC that we do not know. No wait helps then, and only
+a broadcast from a state that may be revoked would force it sooner: see [edge 3](edge-3.md). Dust shows no preimage. A close is watched only for 289
+blocks after its last spend. The test that says `known bug edge 4` is expected to fail.
+
+**Test.** The first four tests of `crates/router/tests/forwarding/doubt.rs`. The first two failed without the fix. So did
+`such_a_forward_is_not_failed_when_the_next_peer_closes` and `an_own_payment_that_a_channel_in_doubt_may_have_offered_stays_in_flight`. The two tests of
+the preimage, there and in `crates/chain`, were written with the fix.
 
 **Cost.** After all three instances were down, an accepted payment that was not yet offered waits for both peers, for
-up to its expiry, where it used to fail after 90 s.
+up to its expiry, where it used to fail after 90 s. An own payment stays in flight until its peer agrees, the operator vouches or the close is settled.

@@ -18,3 +18,5 @@ still the agreed one: given a range, LDK takes its top even when the agreed fee 
 
 **What stays.** LDK force-closes if its least fee is higher still, as in a first negotiation. Undoing resume 6 would avoid that, but
 would cut off the peer's other channels after every such lost message. The test that says `known bug links 4` is expected to fail.
+
+**No safe fix is known,** by reading. LDK's least fee is its own choice and comes out of our balance, so meeting it lets any peer give that balance to miners.

@@ -1,6 +1,6 @@
 # load 1: an outage of 4 s fails accepted dust payments
 
-Rank 2. Fixed for dust that goes one way.
+Rank 2. Fixed.
 
 **Found** by an independent tester, a model.
 
@@ -19,5 +19,6 @@ has offered on that channel, and the rest [waits](record-9.md).
 **Cost.** Dust past the bound fails after 10 s, not at once, and is listed as `exposure`. If 0.5.0 takes over, it forwards the dust that was
 waiting at that moment, within the outgoing channels' bounds only.
 
-**What stays.** The bound is shared by both directions. This fix let two channels that each fill it with dust for the other block each
-other for 10 s at a time: [links 3](links-3.md). They now fail a few forwards and go on. The test that says `known bug load 1` is expected to fail.
+**Both directions** share the bound, so two channels could each fill it with dust for the other: [links 3](links-3.md). That cost a few forwards. Now such a
+forward, which was never offered, is handed back once to its incoming channel, and waits there without taking up room.
+`dust_that_fills_a_channel_one_way_leaves_room_for_the_other` was seen to fail. Dust for a channel that is full of held dust fails a second later.

@@ -18,3 +18,4 @@ refused by the wall clock, which is reversible.
 [tills 5](tills-5.md).
 
 **Left.** A host whose clock is already wrong when it takes over is believed.
+Since [books 14](books-14.md) that is so only if it has not heard from both others, or a second clock is wrong too. This is by reading.

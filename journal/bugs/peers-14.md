@@ -1,6 +1,6 @@
 # peers 14: a channel whose funder starts under its reserve can carry nothing
 
-Rank 3. Open.
+Rank 3. Fixed for new channels.
 
 **Found** by an independent tester, a model.
 
@@ -11,8 +11,10 @@ Rank 3. Open.
 **Failed attempt.** A funder that began under its reserve was offered dust, to lift it over that in time. That let anyone
 make an LDK funder force-close, so it was taken back: see [links 2](links-2.md).
 
-**Fix.** None. Refusing such an `open_channel` would spare the peer a useless channel.
+**Fix.** An `open_channel` that leaves the funder less than its reserve and the fee of one HTLC is refused, with that reason. Asking a smaller reserve
+instead would let a peer choose how little it has to lose.
 
-**Test.** `a_funder_that_starts_under_its_reserve_is_offered_not_even_dust`, in `crates/router`, holds the node to the refusal.
+**Test.** `a_funder_that_starts_under_its_reserve_is_offered_not_even_dust`, in `crates/router`, holds the node to the refusal
+on an older channel. `a_funder_that_would_start_under_its_reserve_is_refused` was seen to fail.
 
-**Cost.** The channel carries nothing. No money is at risk.
+**Cost.** A peer must push a little less. Such a channel that is open already still carries nothing. No money is at risk.

@@ -19,3 +19,5 @@ the peer's own update is later, since the clock may then be behind.
 
 **What stays.** A clock that is 1 to 14 days ahead at a takeover, or for over ten minutes, leaves timestamps that LND takes and LDK does
 not. Going back would lose LND instead, so they are kept until time catches up.
+Since [books 14](books-14.md) shards run by the middle of the three hosts' clocks, so by reading this needs two wrong clocks, or a host that has not heard from both
+others. The test that says `known bug peers 4` is expected to fail.

@@ -18,3 +18,8 @@ fix.
 
 **Cost.** A backlog on an idle channel that the peer funded leaves in batches of 6, 12, 24 and so on, a round trip each.
 The mirror case is the peer's to bound: its burst can cross our own largest HTLC on a channel that we funded.
+
+**Failed attempt at that.** As funder the node kept back the fee of all that the peer had slots and funds for, up to a twentieth of the channel. With 30 slots
+at 10 sat/vB that is 8,800 sat more, and it passed the test below. It was taken back unfinished: two tests of other guards spend a funder down to
+BOLT 2's buffer, the API's search for routes has its own copy of that buffer, and 483 slots cost 207,000 sat, over the cap on any channel under 4,000,000.
+`our_largest_htlc_as_funder_leaves_the_fee_of_a_burst_that_crosses_it` is expected to fail.

@@ -1,6 +1,6 @@
 # tills 6: a self-payment that names neither end finds no route round a triangle
 
-Rank 3. Open.
+Rank 3. Fixed.
 
 **Found** by an independent tester, a model.
 
@@ -8,6 +8,8 @@ Rank 3. Open.
 
 **Cause,** as the tester read it. The search keeps one way on from each node. Each peer's best is its own channel back to us, and a loop may not leave by that one.
 
-**Test.** `a_loop_that_names_neither_end_is_found` is expected to fail.
+**Fix.** For such a loop the search keeps the two best ways from each node that come back by different channels. One of them is not the channel to leave by.
 
-**No fix has been tried.** The search could be run once for each first channel.
+**Test.** `a_loop_that_names_neither_end_is_found`, seen to fail.
+
+**Cost.** That search visits each node up to twice.

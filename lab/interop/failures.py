@@ -6,7 +6,6 @@ from contextlib import suppress
 
 from cln import CoreLightning
 from cluster import Cluster
-from ldk import LdkNode
 from lnd import Lnd
 from machines import expect, until
 from network import CAPACITY_SAT
@@ -58,7 +57,7 @@ def provoke(picket: Cluster, a: Peer, b: Peer, close: Callable[[], None]) -> int
     check(across(delta=DELTA - 1), "incorrect_cltv_expiry")
     check(across(expiry=1), "expiry_too_soon")
     picket.ask("settings", "set", "fees.max_expiry=500")
-    check(across(expiry=600), "expiry_too_far")
+    check(across(expiry=600), "temporary_channel_failure")
     picket.ask("settings", "reset", "fees.max_expiry")
     check(across(msat=1000), "amount_below_minimum")
     check(across(msat=CAPACITY_SAT * 600), "temporary_channel_failure")
@@ -69,8 +68,4 @@ def provoke(picket: Cluster, a: Peer, b: Peer, close: Callable[[], None]) -> int
     b.start()
     close()
     check_soon("permanent_channel_failure")
-    if isinstance(a, LdkNode):
-        # After `expiry_too_far` it shuns the node that sent it, for a week or until it restarts.
-        a.stop()
-        a.start()
     return len(seen)

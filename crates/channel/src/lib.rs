@@ -36,7 +36,7 @@ mod vectors;
 
 pub use address::PeerAddress;
 pub use channel::{
-    Awaited, Balances, Channel, Claim, Closure, Counters, LocalCommitment, Signing, Work,
+    Awaited, Balances, Channel, Claim, Closure, Counters, LocalCommitment, Owed, Signing, Work,
 };
 pub use effects::{Effects, Notice, Refusal, Violation};
 pub use env::Env;

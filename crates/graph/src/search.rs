@@ -117,6 +117,8 @@ struct Tail {
     /// Of the HTLC that `node` must be sent.
     expiry: Height,
     hops: usize,
+    /// The channel by which a loop comes back, unless the query names those that it may leave by.
+    home: Option<ShortChannelId>,
     chance: f64,
     /// In msat, what it costs beyond fees.
     penalty: f64,
@@ -141,24 +143,31 @@ impl<'a> Search<'a> {
         let mut queue = BinaryHeap::from([Reverse((0, 0))]);
         // The least cost so far from each node, or zero once it is final.
         let mut costs = HashMap::new();
+        // A loop keeps two ways from each node, since it may not leave by the best one's home.
+        let mut homes = HashMap::<_, usize>::new();
         while let Some(Reverse((_, index))) = queue.pop() {
             let tail = tails[index];
             if index > 0 && tail.node == source {
                 return Some(route(&tails, index));
             }
-            if index > 0 && costs.insert(tail.node, 0) == Some(0) {
+            if index > 0 && costs.insert((tail.node, tail.home), 0) == Some(0) {
+                continue;
+            }
+            if tail.home.is_some()
+                && *homes.entry(tail.node).and_modify(|n| *n += 1).or_insert(1) > 2
+            {
                 continue;
             }
             for way in self.ways_into(tail.node) {
                 let from = way.edge.pair[0];
-                let known = costs.get(&from).copied().unwrap_or(u64::MAX);
+                let known = costs.get(&(from, tail.home)).copied().unwrap_or(u64::MAX);
                 if known == 0 || from == target && from != source {
                     continue;
                 }
                 let Some(longer) = self.extend(&tail, index, &way) else { continue };
                 let cost = longer.total().saturating_add((penalty_weight * longer.penalty) as u64);
                 if cost < known {
-                    costs.insert(from, cost);
+                    costs.insert((from, longer.home), cost);
                     queue.push(Reverse((cost, tails.len())));
                     tails.push(longer);
                 }
@@ -188,6 +197,7 @@ impl<'a> Search<'a> {
             fee: Msat::ZERO,
             expiry,
             hops: 0,
+            home: None,
             chance: 1.0,
             penalty: 0.0,
         }
@@ -218,6 +228,7 @@ impl<'a> Search<'a> {
             false => (policy.fee(amount), policy.expiry_delta),
         };
         let expiry = tail.expiry.plus(delta.into());
+        let is_open_loop = query.source == query.target && query.first_hops.is_empty();
         let is_allowed = policy.carries(amount)
             && way.capacity.is_none_or(|capacity| amount <= capacity)
             // Not yet with `fee`, which the sender's inbound discount may cancel.
@@ -228,6 +239,7 @@ impl<'a> Search<'a> {
             && (!is_last || query.last_hop.is_none_or(|last| last == from))
             // A loop may not come back by a channel that it is to leave by.
             && (query.first_hops.is_empty() || query.first_hops.contains(&scid) == is_first)
+            && tail.home != Some(scid)
             && !query.ignored_nodes.contains(&from)
             && !query.ignored_pairs.contains(&pair)
             && !(query.uses_history && self.scores.shuns(scid, pair, amount, is_first));
@@ -248,6 +260,7 @@ impl<'a> Search<'a> {
             fee,
             expiry,
             hops: tail.hops + 1,
+            home: tail.home.or(is_open_loop.then_some(scid)),
             chance: tail.chance * chance,
             penalty: tail.penalty + penalty,
         })

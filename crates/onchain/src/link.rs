@@ -98,6 +98,8 @@ pub enum Finding {
     /// The funding output is spent. Close the channel and answer with [`ToChain::Enforce`].
     Spent,
     /// The chain has decided an outgoing HTLC: it showed the preimage, or the failure is final.
+    /// A preimage on an unknown commitment also comes under an id that the channel has not used,
+    /// since a lost state may have offered its HTLC.
     HtlcResolved(HtlcId, Outcome),
     /// This commitment of our own has confirmed, and the channel has not come so far. The state is old.
     Ahead(CommitmentNumber),

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bitcoin::secp256k1::PublicKey;
 use parking_lot::{Mutex, RwLock};
-use picket_channel::{Channel, ChannelKey, NodeId, ShortChannelId, Source};
+use picket_channel::{Channel, ChannelKey, NodeId, PaymentHash, Preimage, ShortChannelId, Source};
 use picket_gossip::Catalog;
 
 use crate::schedule::Allowance;
@@ -52,7 +52,8 @@ struct Entries {
     /// Channels whose funding output is gone, whether or not their shards may close them.
     unfunded: HashSet<ChannelKey>,
     /// Channels whose state may be old.
-    doubted: HashSet<ChannelKey>,
+    /// Each has the preimages that its close has shown.
+    doubted: HashMap<ChannelKey, HashMap<PaymentHash, Preimage>>,
 }
 
 impl Default for Entries {
@@ -191,14 +192,26 @@ impl Directory {
         self.entries.read().unfunded.contains(&key)
     }
 
-    /// Whether the channel is open, and its state may be old.
-    pub(crate) fn is_doubted(&self, key: ChannelKey) -> bool {
-        let entries = self.entries.read();
-        entries.doubted.contains(&key) && entries.open.contains(&key)
+    /// Whether the state of the channel that payers know by `scid` may be old. A close does not
+    /// end that: the commitment on the chain may hold HTLCs that the state lacks.
+    pub(crate) fn is_doubted(&self, scid: ShortChannelId) -> bool {
+        self.find(scid).is_some_and(|(_, key)| self.entries.read().doubted.contains_key(&key))
+    }
+
+    /// The preimage with which the peer has claimed an HTLC on that channel, while it is doubted.
+    pub(crate) fn revealed(&self, scid: ShortChannelId, hash: PaymentHash) -> Option<Preimage> {
+        let (_, key) = self.find(scid)?;
+        self.entries.read().doubted.get(&key)?.get(&hash).copied()
+    }
+
+    pub(crate) fn note_revealed(&self, key: ChannelKey, preimage: Preimage) {
+        if let Some(shown) = self.entries.write().doubted.get_mut(&key) {
+            shown.insert(preimage.hash(), preimage);
+        }
     }
 
     pub(crate) fn note_doubted(&self, key: ChannelKey) {
-        self.entries.write().doubted.insert(key);
+        self.entries.write().doubted.entry(key).or_default();
     }
 
     pub(crate) fn lift_doubt(&self, key: ChannelKey) {

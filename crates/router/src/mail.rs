@@ -29,6 +29,9 @@ pub(crate) enum Letter {
     Settle(Settle),
     /// The same for a forward that was never offered, with more of a reason than its payer gets.
     Refuse(Settle, Reason),
+    /// To the incoming side, which has it again: dust that found no room, and has waited so long.
+    /// It is refused if it has come back before.
+    HandBack(Settle, Duration),
     /// To the outgoing side: the outcome that it kept is now logged on the incoming side.
     Acknowledge(ChannelKey, Source),
     /// To the shard with the invoices, which from now on is the only one that may fail the HTLC.

@@ -22,9 +22,6 @@ pub fn keep_old_policy<T>(old: &mut Vec<(T, u32)>, one: Option<(T, u32)>, unix_s
     old.drain(..old.len().saturating_sub(OLD_POLICIES_KEPT));
 }
 
-/// An outgoing HTLC must outlast the tip by more than this, or the next node could only refuse it.
-const MIN_OUTGOING_EXPIRY_BLOCKS: u32 = 3;
-
 /// The terms for forwarding out over one channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
@@ -123,21 +120,5 @@ impl Policies {
             let is_met = old.chain([self.current]).any(|it| it.map_or_else(meets_default, meets));
             is_met.then_some(()).ok_or(code)
         })
-    }
-}
-
-/// Checks a forward's expiries against the chain's tip.
-pub(crate) fn check_expiry(
-    tip: Height,
-    max_blocks: u16,
-    outgoing: Height,
-    incoming: Height,
-) -> Result<(), FailureCode> {
-    if outgoing <= tip.plus(MIN_OUTGOING_EXPIRY_BLOCKS) {
-        Err(FailureCode::ExpiryTooSoon)
-    } else if incoming > tip.plus(max_blocks.into()) {
-        Err(FailureCode::ExpiryTooFar)
-    } else {
-        Ok(())
     }
 }

@@ -117,6 +117,10 @@ pub struct Now {
 }
 
 impl Now {
+    pub(crate) fn elapsed(self) -> Duration {
+        self.online + self.parked
+    }
+
     pub(crate) fn unix_s(self) -> u32 {
         u32::try_from(self.unix_ms / 1000).unwrap_or(u32::MAX)
     }

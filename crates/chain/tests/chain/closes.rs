@@ -198,6 +198,21 @@ fn a_preimage_is_found_for_an_htlc_that_only_the_peers_commitment_has() {
 }
 
 #[test]
+fn a_preimage_is_reported_for_an_htlc_that_only_a_lost_state_offered() {
+    let mut world = World::open(false);
+    let old = world.channel(US).clone();
+    let payment = world.lock_in(US, 50_000, 100);
+    world.hosts[US].channel = Some(old);
+    world.hosts[US].take_over();
+    let paid = Outcome::Fulfilled(payment.preimage);
+    world.hosts[PEER].act(|channel, _, fx| assert!(channel.settle(payment.id, paid.clone(), fx)));
+    world.hosts[PEER].force_close();
+    let commitment = world.confirm(world.funding);
+    world.confirm(World::output(&commitment, 50_000));
+    world.until("the preimage", |world| world.hosts[US].outcomes.values().any(|it| *it == paid));
+}
+
+#[test]
 fn a_later_commitment_of_our_own_proves_the_state_old() {
     let mut world = World::open(false);
     let old = world.channel(US).clone();

@@ -38,7 +38,7 @@ pub use closing::Awaited;
 pub(crate) use closing::is_close_script;
 pub use signatures::Signing;
 pub(crate) use signatures::{sign_commitment, verify_commitment};
-pub use work::Work;
+pub use work::{Owed, Work};
 
 /// One funded channel. Its serialized form is its durable state.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -113,6 +113,12 @@ impl Opening {
                 || first.payout(terms, Side::Remote) > theirs.reserve,
             "neither side would start above its reserve"
         );
+        // It could send nothing, and LDK force-closes over any HTLC that finds it short.
+        require!(
+            terms.funder == Side::Local
+                || first.remote >= (theirs.reserve + funder_cost(self.feerate, 1)).into(),
+            "after the amount pushed, the funder must have its reserve and the fee of one HTLC"
+        );
         Ok(())
     }
 }

@@ -230,8 +230,8 @@ fn no_route_that_ldk_finds_is_missed() {
 }
 
 #[test]
-#[should_panic(expected = "known bug tills 6")]
 fn a_loop_that_names_neither_end_is_found() {
     let query = Query { first_hops: [].into(), last_hop: None, ..rebalance() };
-    assert!(diamond().network.find_route(&query, NOW).is_some(), "known bug tills 6");
+    let found = channels(diamond().network.find_route(&query, NOW)).unwrap();
+    assert!([[101, 0, 1, 104], [104, 1, 0, 101]].iter().any(|it| found == it), "{found:?}");
 }

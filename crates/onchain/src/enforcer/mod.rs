@@ -177,7 +177,7 @@ impl Enforcer {
         let is_paid = |htlc: &OutgoingHtlc| {
             !htlc.source.is_own() || layout.kind == CloseKind::Unknown || taken.contains(&htlc.id)
         };
-        let outcomes: Vec<_> = unresolved()
+        let mut outcomes: Vec<_> = unresolved()
             .filter_map(|htlc| match preimages.get(&htlc.hash).filter(|_| is_paid(htlc)) {
                 Some(preimage) => Some((htlc.id, Outcome::Fulfilled(*preimage))),
                 None => has_failed(htlc, layout, trail, height).then(|| (htlc.id, failed())),
@@ -191,6 +191,16 @@ impl Enforcer {
             && !may_learn_preimage
             && is_explained
             && is_buried(last_event, FORGET, height);
+        if layout.kind == CloseKind::Unknown {
+            let first_unused = self.channel.counters().outgoing_htlcs;
+            outcomes.extend(trail.outputs().filter_map(|(outpoint, _)| {
+                let preimage = trail.spends.get(&outpoint)?.preimage?;
+                Some((
+                    HtlcId(first_unused + u64::from(outpoint.vout)),
+                    Outcome::Fulfilled(preimage),
+                ))
+            }));
+        }
         let is_rivalled =
             |input: &Input| spender(&input.outpoint).is_some_and(|tx| input.is_rivalled_by(tx));
         let claims = rights::batch(rights, trail, height, is_rivalled);

@@ -71,11 +71,11 @@ impl Shard {
     }
 
     fn gossip_time(&self) -> u32 {
-        self.announcing.clock.read(self.now.unix_s(), self.now.online)
+        self.announcing.clock.read(self.now.unix_s(), self.now.elapsed())
     }
 
     pub(super) fn review_announcements(&mut self) {
-        self.announcing.clock.follow(self.now.unix_s(), self.now.online);
+        self.announcing.clock.follow(self.now.unix_s(), self.now.elapsed());
         let after = self.announcing.reviewed.map_or(Unbounded, Excluded);
         let links = self.state.links.range((after, Unbounded)).take(REVIEWED_PER_TICK);
         let keys: Vec<ChannelKey> = links.map(|(key, _)| *key).collect();

@@ -92,14 +92,28 @@ impl Shard {
         let (hash, is_paid) = (htlc.map(|htlc| htlc.hash), htlc.is_some_and(|htlc| htlc.is_paid()));
         let is_fulfilled = matches!(outcome, Outcome::Fulfilled(_));
         if source.is_own() && is_fulfilled {
-            let fee = amount.saturating_sub(delivered);
-            self.book(key, Kind::Payment, -((amount - fee).0 as i64), hash);
-            self.book(key, Kind::PaymentFee, -(fee.0 as i64), hash);
+            self.book_payment(key, hash, (amount, delivered));
         }
         if !is_paid && (is_fulfilled || was_collected && !source.is_own()) {
             let line = self.line(key, Kind::HtlcCredit, amount.0 as i64, hash);
             self.remember(Entry::Booking(Booking::Credit((source.channel.0, source.htlc.0), line)));
         }
+    }
+
+    pub(super) fn book_payment(
+        &mut self,
+        key: ChannelKey,
+        hash: Option<PaymentHash>,
+        (amount, delivered): (Msat, Msat),
+    ) {
+        let fee = amount.saturating_sub(delivered);
+        self.book(key, Kind::Payment, -((amount - fee).0 as i64), hash);
+        self.book(key, Kind::PaymentFee, -(fee.0 as i64), hash);
+    }
+
+    /// The outgoing channel's balance never paid this forward, so its close books the amount as lost.
+    pub(super) fn book_lost_forward(&mut self, key: ChannelKey, amount: Msat, hash: PaymentHash) {
+        self.book(key, Kind::HtlcCredit, amount.0 as i64, Some(hash));
     }
 
     /// Books an incoming HTLC that pays this node, in the turn that gives it its preimage.

@@ -1,6 +1,6 @@
 //! Closing channels, by choice or for an HTLC's deadline, and hearing what the chain decided.
 
-use picket_channel::ChannelKey;
+use picket_channel::{ChannelKey, Outcome};
 use picket_onchain::deadlines::must_close;
 use picket_onchain::{Finding, ToChain, View};
 
@@ -84,6 +84,9 @@ impl Shard {
                 self.enforce(key);
             }
             Finding::HtlcResolved(id, outcome) => {
+                if let Outcome::Fulfilled(preimage) = outcome {
+                    self.directory.note_revealed(key, preimage);
+                }
                 self.decide(key, |channel, _, fx| channel.resolve_on_chain(id, outcome, fx));
             }
             Finding::Ahead(reached) => {

@@ -22,6 +22,8 @@ pub(super) struct Peers {
     pub(super) contacts: BTreeMap<NodeId, Contact>,
     /// Disconnected peers that payments still wait for, and until when.
     pub(super) awaited: BTreeMap<NodeId, Duration>,
+    /// When this instance was last parked.
+    pub(super) parked_at: Option<Duration>,
     pub(super) stalls: Stalls,
 }
 
@@ -107,7 +109,13 @@ impl Shard {
             self.unread.remove(key);
         }
         let longest = self.settings.reconnect_wait;
-        let wait = if by_us { longest } else { longest.min(WAIT_AFTER_HANG_UP) };
+        // One that gave up on a parked instance may be found gone only at the next write.
+        let is_recent = |at| session.began_at <= at && self.now.online < at + WAIT_AFTER_HANG_UP;
+        let wait = if by_us || self.peers.parked_at.is_some_and(is_recent) {
+            longest
+        } else {
+            longest.min(WAIT_AFTER_HANG_UP)
+        };
         // A resumed connection may have ended during the takeover, at which the clock began.
         let at_least = if session.is_resumed { longest } else { Duration::ZERO };
         self.peers.awaited.insert(peer, at_least.max(self.now.online + wait));

@@ -6,12 +6,13 @@
 //! Until then the node could not enforce its HTLCs, so it gives nothing for them. A force close that
 //! [may rest on such a state](crate::State::doubt) waits in the same way.
 
-use picket_channel::{ChannelKey, HtlcId, Route};
+use picket_channel::{ChannelKey, HtlcId, Outcome, Route, Source};
 use picket_onchain::ToChain;
 use picket_onchain::deadlines::must_close;
 
 use super::Shard;
 use super::expiries::is_expiring;
+use crate::mail::Settle;
 use crate::{Item, Link};
 
 /// The operator gets about six hours to reach the peer or to vouch.
@@ -42,9 +43,27 @@ impl Shard {
             let Some(Route::Forward { scid, .. }) = htlc.route() else { return false };
             id.0 < link.doubted_below
                 && !is_expiring(htlc, self.chain.height)
-                && self.directory.find(*scid).is_some_and(|(_, key)| self.directory.is_doubted(key))
+                && self.directory.is_doubted(*scid)
         };
-        !link.channel.is_closed() && (link.in_doubt || may_have_left())
+        link.in_doubt && !link.channel.is_closed() || may_have_left()
+    }
+
+    /// Collects an HTLC that a lost state forwarded, if the next peer has claimed that on chain.
+    pub(super) fn collect_lost_forward(&mut self, key: ChannelKey, id: HtlcId) -> Option<()> {
+        let link = self.state.link(key).filter(|link| id.0 < link.doubted_below)?;
+        let htlc = link.channel.incoming_htlc(id)?;
+        let &Route::Forward { scid, amount, .. } = htlc.route()? else { return None };
+        let (hash, source) = (htlc.hash, Source { channel: key, htlc: id });
+        let outcome = Outcome::Fulfilled(self.directory.revealed(scid, hash)?);
+        let (_, outgoing) = self.directory.find(scid)?;
+        self.settle(Settle {
+            source,
+            outcome,
+            scid: self.directory.scid_of(outgoing),
+            keeper: None,
+        });
+        self.book_lost_forward(key, amount, hash);
+        Some(())
     }
 
     /// The peer's `channel_reestablish` was taken.

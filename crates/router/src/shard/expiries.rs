@@ -61,10 +61,14 @@ impl Shard {
         }
         let due = self.deadlines.expiring.extract_if(.., |_, since| *since + PREIMAGE_WAIT <= now);
         for (source, _) in due.collect::<Vec<_>>() {
-            tracing::warn!(?source, "failing an HTLC that the chain has not decided in time");
             let outcome = Outcome::Failed(FailureCode::PermanentChannelFailure.into());
-            self.book_stranded(source);
             let settle = Settle { source, outcome, scid: None, keeper: None };
+            if self.is_unrouted(source) {
+                self.settle(settle);
+                continue;
+            }
+            tracing::warn!(?source, "failing an HTLC that the chain has not decided in time");
+            self.book_stranded(source);
             self.settle_for(settle, Some(Reason::OnChain));
         }
     }

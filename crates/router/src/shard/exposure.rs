@@ -11,6 +11,7 @@ use bitcoin::{Amount, FeeRate};
 use picket_channel::{
     Channel, ChannelKey, Direction, FailureCode, HtlcId, IncomingHtlc, Msat, Outcome, Route, Source,
 };
+use picket_history::Reason;
 use picket_onchain::exposure::{Burden, Cover, Exposure, Lack};
 use picket_onchain::reserve;
 
@@ -31,6 +32,8 @@ pub(super) struct Exposures {
     pub(super) changed: BTreeSet<ChannelKey>,
     /// Incoming HTLCs that have not been routed, in order of id, each with the time at which it came.
     unrouted: BTreeMap<ChannelKey, VecDeque<(Duration, HtlcId)>>,
+    /// Those that an outgoing channel has handed back, until they end.
+    handed_back: HashSet<Source>,
     /// The outgoing channels on which forwards have been waiting for room.
     full: BTreeSet<ChannelKey>,
     /// When dust was last to leave over each channel, if that was lately.
@@ -193,8 +196,31 @@ impl Shard {
         self.exposures.changed.insert(key);
     }
 
+    /// A forward that was never offered takes up no more room on its incoming channel, and waits
+    /// there again. The second time it fails.
+    pub(super) fn take_back(&mut self, refusal: Settle, waited: Duration) {
+        let source = refusal.source;
+        if !self.exposures.handed_back.insert(source) {
+            return self.settle_for(refusal, Some(Reason::Exposure));
+        }
+        let line = self.exposures.unrouted.entry(source.channel).or_default();
+        let place = line.partition_point(|(_, id)| *id < source.htlc);
+        line.insert(place, (self.now.online.saturating_sub(waited), source.htlc));
+        self.exposures.changed.insert(source.channel);
+    }
+
+    pub(super) fn is_unrouted(&self, source: Source) -> bool {
+        let line = self.exposures.unrouted.get(&source.channel);
+        line.is_some_and(|all| all.binary_search_by_key(&source.htlc, |it| it.1).is_ok())
+    }
+
     /// Time passes, and other channels and the wallet change.
     pub(super) fn retry_unrouted(&mut self) {
+        self.exposures.handed_back.retain(|it| {
+            self.state
+                .link(it.channel)
+                .is_some_and(|on| on.channel.incoming_htlc(it.htlc).is_some())
+        });
         let Exposures { changed, unrouted, full, claimed, dust_sent_at, .. } = &mut self.exposures;
         dust_sent_at.retain(|_, at| self.now.online < *at + SHARED_FOR);
         claimed.retain(|key, _| self.state.link(*key).is_some());
@@ -268,7 +294,7 @@ impl Shard {
         let Some(htlc) = htlc.filter(|htlc| !htlc.is_settled()) else { return false };
         if self.is_held_by_doubt(gauge.key, id) {
             *since = self.now.online;
-            return true;
+            return self.collect_lost_forward(gauge.key, id).is_none();
         }
         let amount = if is_at_stake(htlc) { htlc.amount } else { Msat::ZERO };
         let code = htlc.route().and_then(Route::refusal);

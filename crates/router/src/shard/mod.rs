@@ -97,6 +97,8 @@ pub struct Shard {
     /// How many more onions it may take until it next hears of the store.
     spare_onions: usize,
     callers: Callers,
+    /// Attempts of our own that a predecessor logged, and that no channel has been given yet.
+    inherited_attempts: Vec<u64>,
     receiving: Receiving,
     announcing: Announcing,
     audience: Audience,
@@ -158,6 +160,7 @@ impl Shard {
             unmeasured_bytes: 0,
             spare_onions: usize::MAX,
             callers: Callers::new(),
+            inherited_attempts: Vec::new(),
             receiving: Receiving::default(),
             announcing: Announcing::default(),
             audience: Audience::default(),
@@ -223,6 +226,9 @@ impl Shard {
 
     /// Sets the time. Call it before each turn.
     pub fn advance(&mut self, now: Now) {
+        if now.parked > self.now.parked {
+            self.peers.parked_at = Some(now.online);
+        }
         self.now = now;
         self.scheduler.set_time(now.online);
         while let Some((key, kept)) = self.scheduler.pop_rested() {
@@ -242,6 +248,7 @@ impl Shard {
             self.find_readers();
             self.advance_proposals();
             self.give_up_on_verdicts();
+            self.hand_over_inherited_attempts();
             self.give_up_on_callers();
             self.review_invoices();
         }
@@ -257,6 +264,7 @@ impl Shard {
             Letter::Receive(hash, part) => self.gather_part(hash, part),
             Letter::Acknowledge(Source::OWN, source) => self.part_acknowledged(source),
             Letter::Refuse(settle, reason) => self.settle_for(settle, Some(reason)),
+            Letter::HandBack(settle, waited) => self.take_back(settle, waited),
             Letter::Acknowledge(key, source) => {
                 self.change(Item::Acknowledged(key, source));
                 self.remove_if_finished(key);

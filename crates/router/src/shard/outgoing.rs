@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use picket_channel::{
-    Channel, ChannelKey, Direction, Failure, FailureCode, IncomingHtlc, Outcome, Preimage, Refusal,
-    ShortChannelId, Source,
+    Channel, ChannelKey, Direction, Failure, FailureCode, Height, IncomingHtlc, Outcome, Preimage,
+    Refusal, ShortChannelId, Source,
 };
 use picket_history::Reason;
 
@@ -13,7 +13,6 @@ use super::Shard;
 use super::exposure::Admission;
 use super::observing::Grounds;
 use crate::mail::{Forward, Letter, Settle};
-use crate::policy::check_expiry;
 use crate::schedule::longest_wait;
 use crate::{Directory, Link, Update};
 
@@ -24,11 +23,16 @@ const MAX_WAITING: usize = 2 * 483;
 const WAIT_FOR_ABSENT_PEER: Duration = Duration::from_secs(3);
 
 /// Incoming dust that has filled a channel for so long may be waiting for the room that a forward
-/// to this channel takes up on its own. Failing one such forward lets both lines move.
+/// to this channel takes up on its own. Handing one such forward back lets both lines move.
 const GRIDLOCK: Duration = Duration::from_secs(1);
 
 /// So many updates are worth a signature of their own, and a rest would only hold up slots.
 const FULL_BATCH: usize = 32;
+
+/// An outgoing HTLC must outlast the tip by more than this, or the next node could only refuse it.
+const MIN_OUTGOING_EXPIRY_BLOCKS: u32 = 3;
+/// Only an expiry past BOLT 4's limit gets `expiry_too_far`, for which LDK shuns the whole node.
+const BOLT_MAX_EXPIRY_BLOCKS: u32 = 2016;
 
 /// Forwards that have not been offered, each with the time at which it came.
 pub(super) type Queue = VecDeque<(Duration, Forward)>;
@@ -125,7 +129,7 @@ impl Shard {
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
         let (mut offered, mut waited) = (0, Duration::ZERO);
         let (directory, mut refused) = (self.directory.clone(), Vec::new());
-        let mut source_expiries = Vec::new();
+        let (mut source_expiries, mut handed_back) = (Vec::new(), Vec::new());
         let mut gauge = queue.front().map(|(oldest, _)| {
             let mut gauge = self.gauge(key, Direction::Outgoing);
             gauge.wait.begin(*oldest);
@@ -174,10 +178,15 @@ impl Shard {
                         }
                     }
                     Ok(Err(why)) => {
-                        is_moving |= why == Refusal::DustExposure && incoming > 0;
+                        let may_be_gridlock = why == Refusal::DustExposure && incoming > 0;
+                        let is_first = may_be_gridlock && !std::mem::replace(&mut is_moving, true);
+                        if is_first && !htlc.source.is_own() {
+                            handed_back.push((htlc.source, scid, forward.waited + (now - since)));
+                            continue;
+                        }
                         refused.push((htlc.source, scid, Grounds::by_channel(why, htlc.amount)))
                     }
-                    Err(code) => refused.push((htlc.source, scid, code.into())),
+                    Err(why) => refused.push((htlc.source, scid, why)),
                 }
             }
             Some((channel.peer(), channel.begin_signing(env, effects)?))
@@ -199,6 +208,11 @@ impl Shard {
         }
         self.scheduler.untouch(key);
         refused.into_iter().for_each(|(source, scid, why)| self.refuse(key, source, scid, why));
+        for (source, scid, waited) in handed_back {
+            let refusal = self.refusal(key, source, scid, FailureCode::TemporaryChannelFailure);
+            let shard = self.directory.shard_of_channel(source.channel).unwrap_or(self.id);
+            self.post(shard, Letter::HandBack(refusal, waited));
+        }
     }
 
     /// Fails the waiting forwards that have run out of time or of hope.
@@ -228,7 +242,7 @@ impl Shard {
                     // A stale tip makes every expiry look further off than it is.
                     let limit =
                         if self.chain.is_fresh { self.settings.max_expiry } else { u16::MAX };
-                    Ok(check_expiry(self.chain.height, limit, htlc.expiry, *source_expiry)?)
+                    check_expiry(self.chain.height, limit, htlc.expiry, *source_expiry)
                 });
                 verdict.map_err(|why| self.refuse(key, htlc.source, *scid, why)).is_ok()
             });
@@ -246,6 +260,20 @@ impl Shard {
     fn refuse(&mut self, key: ChannelKey, source: Source, scid: ShortChannelId, why: Grounds) {
         let Grounds(code, reason) = why;
         tracing::debug!(?source, ?code, ?reason, "refused a forward");
+        let settle = self.refusal(key, source, scid, code);
+        match self.directory.shard_of_channel(source.channel).filter(|_| !source.is_own()) {
+            Some(shard) => self.post(shard, Letter::Refuse(settle, reason)),
+            None => self.tell_source(settle),
+        }
+    }
+
+    fn refusal(
+        &self,
+        key: ChannelKey,
+        source: Source,
+        scid: ShortChannelId,
+        code: FailureCode,
+    ) -> Settle {
         let with_update = self.state.link(key).filter(|_| code.needs_update()).and_then(|link| {
             // A payer that knows only an alias must not learn where the channel is in the chain.
             let (update, settings) = (Update { scid, ..link.update? }, &self.settings);
@@ -253,11 +281,7 @@ impl Shard {
             Some(Failure::WithUpdate(code, signed))
         });
         let outcome = Outcome::Failed(with_update.unwrap_or(code.into()));
-        let settle = Settle { source, outcome, scid: None, keeper: None };
-        match self.directory.shard_of_channel(source.channel).filter(|_| !source.is_own()) {
-            Some(shard) => self.post(shard, Letter::Refuse(settle, reason)),
-            None => self.tell_source(settle),
-        }
+        Settle { source, outcome, scid: None, keeper: None }
     }
 
     /// A preimage is money whether or not the peer goes on to sign, so it goes upstream at once.
@@ -282,6 +306,27 @@ impl Shard {
 }
 
 /// On a closed channel an HTLC may have no output, so what we paid for it could not be collected.
-fn check_source(directory: &Directory, source: Source) -> Result<(), FailureCode> {
-    directory.is_open(source.channel).then_some(()).ok_or(FailureCode::PermanentChannelFailure)
+fn check_source(directory: &Directory, source: Source) -> Result<(), Grounds> {
+    directory
+        .is_open(source.channel)
+        .then_some(())
+        .ok_or(FailureCode::PermanentChannelFailure.into())
+}
+
+/// Checks a forward's expiries against the chain's tip.
+fn check_expiry(
+    tip: Height,
+    max_blocks: u16,
+    outgoing: Height,
+    incoming: Height,
+) -> Result<(), Grounds> {
+    if outgoing <= tip.plus(MIN_OUTGOING_EXPIRY_BLOCKS) {
+        Err(FailureCode::ExpiryTooSoon.into())
+    } else if incoming <= tip.plus(max_blocks.into()) {
+        Ok(())
+    } else if incoming <= tip.plus(BOLT_MAX_EXPIRY_BLOCKS) {
+        Err(Grounds::temporarily(Reason::BadExpiry))
+    } else {
+        Err(FailureCode::ExpiryTooFar.into())
+    }
 }

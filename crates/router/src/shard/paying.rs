@@ -146,13 +146,30 @@ impl Shard {
 
     /// After a takeover: hands over each attempt that no channel has offered.
     pub(crate) fn resume_attempts(&mut self, forwarded: &HashSet<Source>) {
-        for id in self.state.own.onions.keys().copied().collect::<Vec<_>>() {
-            if !forwarded.contains(&own::source(id)) {
-                self.hand_over_attempt(id);
-            }
-        }
+        let ids = self.state.own.onions.keys().copied();
+        self.inherited_attempts = ids.filter(|id| !forwarded.contains(&own::source(*id))).collect();
+        self.hand_over_inherited_attempts();
         for hash in self.state.own.payments.keys().copied().collect::<Vec<_>>() {
             self.end_payment_if_idle(hash);
+        }
+    }
+
+    /// One whose channel is in doubt stays in flight, since a lost state may have offered it.
+    pub(super) fn hand_over_inherited_attempts(&mut self) {
+        for id in std::mem::take(&mut self.inherited_attempts) {
+            let Some(&(hash, _)) = self.state.own.onions.get(&id) else { continue };
+            let path = &self.attempt(hash, id).path;
+            let (own::Hop { scid, amount, .. }, delivered) = (path.hops[0], path.amount());
+            let claimed = self.directory.revealed(scid, hash).zip(self.directory.find(scid));
+            if let Some((preimage, (_, key))) = claimed {
+                self.book_payment(key, Some(hash), (amount, delivered));
+                self.book_lost_forward(key, amount, hash);
+                self.close_attempt(hash, id, Ok(preimage));
+            } else if self.directory.is_doubted(scid) {
+                self.inherited_attempts.push(id);
+            } else {
+                self.hand_over_attempt(id);
+            }
         }
     }
 

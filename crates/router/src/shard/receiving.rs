@@ -42,7 +42,7 @@ struct SteadyClock {
 impl SteadyClock {
     /// The Unix time that both it and the wall clock have reached.
     fn read(clock: &mut Option<Self>, now: Now) -> u64 {
-        let (unix_s, elapsed) = (now.unix_ms / 1000, now.online + now.parked);
+        let (unix_s, elapsed) = (now.unix_ms / 1000, now.elapsed());
         let lead_s = now.unix_ms.saturating_sub(elapsed.as_millis() as u64).div_ceil(1000);
         let first = Self { believed_lead_s: lead_s, latest_lead_s: lead_s, stepped_at: elapsed };
         let clock = clock.get_or_insert(first);

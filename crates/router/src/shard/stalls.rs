@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use picket_channel::{Awaited, Channel, ChannelKey, CommitmentNumber};
+use picket_channel::{Awaited, Channel, ChannelKey, Owed};
 
 use super::Shard;
 use super::quarrels::Quarrels;
@@ -35,10 +35,10 @@ pub(super) struct Stalls {
     pub(super) quarrels: Quarrels,
 }
 
-/// A signature that the peer has not answered.
+/// A message that the peer owes.
 #[derive(Clone, Copy)]
 struct Unanswered {
-    number: CommitmentNumber,
+    owed: Owed,
     /// Counted while the channel is live, over all connections.
     ticks: u32,
     /// Counted in a row on one connection, while the node keeps up with its input. It stays once
@@ -68,9 +68,9 @@ impl Shard {
     pub fn is_stalled(&self, channel: &Channel) -> bool {
         let (key, stalls) = (channel.key(), &self.peers.stalls);
         let is_silent = |it: &Unanswered| {
-            it.silent_ticks >= SILENT_TICKS && it.number == channel.remote_number()
+            it.silent_ticks >= SILENT_TICKS && Some(it.owed) == channel.owed_by_peer()
         };
-        channel.awaits_revocation() && stalls.unanswered.get(&key).is_some_and(is_silent)
+        stalls.unanswered.get(&key).is_some_and(is_silent)
             || !channel.is_reestablished() && stalls.dead.get(&key) >= Some(&HOPELESS_TICKS)
     }
 
@@ -78,7 +78,7 @@ impl Shard {
         self.end_quarrels();
         self.propose_overdue_closes();
         let unanswered = self.count_unanswered().into_iter();
-        let unanswered = unanswered.map(|key| (key, "`commitment_signed` has had no answer"));
+        let unanswered = unanswered.map(|key| (key, "a signature or `shutdown` has had no answer"));
         let dead = self.count_dead().into_iter();
         let dead = dead.map(|key| (key, "the channel is not reestablished on this connection"));
         for (key, reason) in unanswered.chain(dead) {
@@ -98,13 +98,15 @@ impl Shard {
     fn count_unanswered(&mut self) -> Vec<ChannelKey> {
         let (before, mut due) = (mem::take(&mut self.peers.stalls.unanswered), Vec::new());
         let keeps_up = !self.scheduler.has_backlog() && !self.scheduler.store().is_congested;
-        let channels = self.state.links().map(|link| &link.channel);
-        for channel in channels.filter(|it| it.awaits_revocation() && !it.is_closed()) {
-            let (key, number) = (channel.key(), channel.remote_number());
-            let known = before.get(&key).copied().filter(|it| it.number == number);
+        for channel in self.state.links().map(|link| &link.channel) {
+            let (key, Some(owed)) = (channel.key(), channel.owed_by_peer()) else { continue };
+            // The signature may have come, and wait in our own line.
+            if matches!(owed, Owed::Signature(_)) && self.unread.contains_key(&key) {
+                continue;
+            }
+            let known = before.get(&key).copied().filter(|it| it.owed == owed);
             let since = self.away_at(channel.peer());
-            let mut count =
-                known.unwrap_or(Unanswered { number, ticks: 0, silent_ticks: 0, since });
+            let mut count = known.unwrap_or(Unanswered { owed, ticks: 0, silent_ticks: 0, since });
             if count.silent_ticks < SILENT_TICKS {
                 let is_silent = channel.is_live() && keeps_up && count.since == since;
                 count.since = since;

@@ -210,3 +210,25 @@ fn the_peers_signatures_are_taken_from_its_channel_announcement() {
     assert!(node.is_connected(RECEIVER));
     assert!(node.channel(RECEIVER).announcement().is_some());
 }
+
+#[test]
+fn an_update_bears_the_present_time_after_hours_parked() {
+    let mut node = announced();
+    node.park(5 * 3600);
+    let (key, policy) = (node.key(RECEIVER), Policy { rate_ppm: 900, ..POLICY });
+    node.turn(RECEIVER, |shard| shard.set_terms(key, Some(policy), None));
+    node.wait(2);
+    let last = updates(&node, RECEIVER).pop().unwrap();
+    assert!(u64::from(last.timestamp).abs_diff(node.unix_s()) < 10);
+}
+
+/// A shard has only the one clock, which the node outvotes if it has heard from both other hosts.
+#[test]
+#[should_panic(expected = "known bug peers 4")]
+fn a_successor_whose_clock_is_days_ahead_dates_no_update_in_the_future() {
+    let mut node = announced();
+    crate::take_over_and_reconnect(&mut node);
+    node.wait_with_clock_ahead(5, Duration::from_secs(10 * DAY_S));
+    let last = node.shards[RECEIVER].state().links().next().unwrap().update().unwrap();
+    assert!(u64::from(last.timestamp) < node.unix_s() + DAY_S, "known bug peers 4");
+}

@@ -1,10 +1,12 @@
 //! The node gives nothing for an HTLC that it could not enforce.
 
-use picket_channel::{Closure, Height, Hop, Msat, Outcome, Path};
+use picket_channel::{Closure, Height, Hop, HtlcId, Msat, Outcome, Path};
 use picket_onchain::{Finding, ToChain};
+use picket_router::own::Status;
 use picket_router::{Item, Record, State};
 
 use crate::fixture::*;
+use crate::own::statuses;
 
 fn restart_in_doubt(node: &mut Fixture) {
     node.log.push(Record::of(&Item::Doubt).bytes().to_vec());
@@ -214,4 +216,92 @@ fn a_withheld_close_goes_out_only_for_a_peer_that_agrees() {
     let (peer, agreement) = (node.channel(RECEIVER).peer(), node.take_raw(RECEIVER));
     node.turn(RECEIVER, |shard| shard.handle_message(peer, &agreement));
     assert_eq!(withheld(&node), [false, false]);
+}
+
+/// A lost state may have offered the forward, and then the commitment on the chain holds it.
+#[test]
+fn such_a_forward_is_not_failed_when_the_next_peer_closes() {
+    let mut node = with_a_forward_in_doubt();
+    node.connect(PAYER);
+    report(&mut node, Finding::Spent);
+    node.wait(200);
+    assert_eq!(node.peers[PAYER].outcomes, []);
+    report(&mut node, Finding::Resolved);
+    node.wait(1);
+    assert!(matches!(node.peers[PAYER].outcomes[..], [Outcome::Failed(_)]));
+}
+
+fn report(node: &mut Fixture, finding: Finding) {
+    let key = node.key(RECEIVER);
+    node.turn(RECEIVER, |shard| shard.handle_finding(key, finding));
+}
+
+/// The node has logged an attempt of its own and not offered it, and now doubts both channels.
+fn with_an_attempt_in_doubt() -> Fixture {
+    let mut node = Fixture::new();
+    node.hang_up(RECEIVER);
+    let (peer, total) = (node.channel(RECEIVER).peer(), Msat(6_000_000));
+    let hop = Hop { node: peer, scid: scid(RECEIVER), amount: total, expiry: TIP.plus(80) };
+    let path = Path { hops: vec![hop], total, ..Path::default() };
+    node.send(Payment::new(2).preimage.hash(), &path).unwrap();
+    restart_in_doubt(&mut node);
+    node
+}
+
+#[test]
+fn an_own_payment_that_a_channel_in_doubt_may_have_offered_stays_in_flight() {
+    let mut node = with_an_attempt_in_doubt();
+    node.wait(200);
+    assert_eq!(statuses(&node), []);
+    node.connect(RECEIVER);
+    node.wait(2);
+    assert_eq!(statuses(&node), [Status::Succeeded(Payment::new(2).preimage)]);
+}
+
+/// The disks and the chain look just the same if they were put back, and the state is revoked.
+#[test]
+#[should_panic(expected = "known bug edge 3")]
+fn a_paid_htlc_of_an_absent_peer_is_claimed_after_a_power_loss() {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(2));
+    node.settle();
+    node.hang_up(PAYER);
+    node.peers[RECEIVER].fulfil(0, Payment::new(2).preimage);
+    node.settle();
+    restart_in_doubt(&mut node);
+    let expiry = node.channel(PAYER).incoming().next().unwrap().expiry;
+    node.turn(PAYER, |shard| shard.set_chain(view(expiry, true)));
+    assert!(node.channel(PAYER).is_closed(), "known bug edge 3");
+}
+
+#[test]
+fn a_preimage_on_the_chain_ends_a_forward_and_a_payment_that_only_a_lost_state_offered() {
+    let [mut forwarding, mut paying] = [with_a_forward_in_doubt(), with_an_attempt_in_doubt()];
+    for node in [&mut forwarding, &mut paying] {
+        node.connect(PAYER);
+        report(node, Finding::Spent);
+        node.wait(5);
+        report(node, Finding::HtlcResolved(HtlcId(2), paid()[0].clone()));
+        node.wait(1);
+    }
+    assert_eq!(forwarding.peers[PAYER].outcomes, paid());
+    assert_eq!(forwarding.ledger().len(), 1);
+    assert_eq!(statuses(&paying), [Status::Succeeded(Payment::new(2).preimage)]);
+}
+
+/// Holding the HTLC any longer would not collect it either, and would cost the incoming channel.
+#[test]
+#[should_panic(expected = "known bug edge 4")]
+fn a_lost_forward_that_is_claimed_after_its_source_has_expired_is_collected() {
+    let mut node = with_a_forward_in_doubt();
+    node.connect(PAYER);
+    node.settle();
+    let tip = node.channel(PAYER).incoming().next().unwrap().expiry;
+    (0..2).for_each(|shard| node.turn(shard, |shard| shard.set_chain(view(tip, true))));
+    node.wait(3);
+    report(&mut node, Finding::Spent);
+    report(&mut node, Finding::HtlcResolved(HtlcId(2), paid()[0].clone()));
+    node.wait(1);
+    assert_eq!(node.peers[PAYER].outcomes, paid(), "known bug edge 4");
 }

@@ -81,8 +81,8 @@ fn a_peer_that_leaves_a_signature_unanswered_gets_a_new_connection_and_keeps_its
     assert_eq!(node.peers[PAYER].outcomes, [Outcome::Fulfilled(Payment::new(2).preimage)]);
 }
 
-#[test]
-fn strangers_that_fill_the_places_for_new_channels_leave_room_for_a_channel_peer() {
+/// Gives one more stranger, and the openings that the others have sent.
+fn crowded_by_strangers() -> (Fixture, picket_channel::NodeId, Vec<Vec<u8>>) {
     let mut node = Fixture::new();
     let opens: Vec<_> = (100..228).map(|number| node.open_channel(number)).collect();
     let directory = picket_router::Directory::new(2);
@@ -93,7 +93,20 @@ fn strangers_that_fill_the_places_for_new_channels_leave_room_for_a_channel_peer
     for stranger in strangers.by_ref().take(64) {
         assert!(opens.iter().all(|open| node.accepts_opening(stranger, open)));
     }
-    assert!(!node.accepts_opening(strangers.next().unwrap(), &opens[0]));
+    (node, strangers.next().unwrap(), opens)
+}
+
+#[test]
+#[should_panic(expected = "known bug edge 25")]
+fn strangers_that_fund_nothing_leave_room_for_another_stranger() {
+    let (mut node, stranger, opens) = crowded_by_strangers();
+    assert!(node.accepts_opening(stranger, &opens[0]), "known bug edge 25");
+}
+
+#[test]
+fn strangers_that_fill_the_places_for_new_channels_leave_room_for_a_channel_peer() {
+    let (mut node, stranger, opens) = crowded_by_strangers();
+    assert!(!node.accepts_opening(stranger, &opens[0]));
     let partner = node.channel(PAYER).peer();
     assert_eq!(opens.iter().take_while(|open| node.accepts_opening(partner, open)).count(), 4);
 }

@@ -236,9 +236,19 @@ fn a_peer_that_missed_our_last_closing_signed_gets_it_again() {
 #[test]
 fn a_funder_that_starts_under_its_reserve_is_offered_not_even_dust() {
     let mut node = with_payer_alone();
-    let push = (CAPACITY - CAPACITY / 100).into();
+    let push = (CAPACITY - Amount::from_sat(16_000)).into();
     node.open_by_peer(RECEIVER, Proposal { push, ..halved() });
     node.confirm(RECEIVER, scid(RECEIVER));
+    // Only 0.5.0 and earlier accepted such a channel, so the reserve is raised in the log.
+    let funder = node.channel(RECEIVER).terms().remote.clone();
+    let [old, new] = [funder.clone(), Party { reserve: Amount::from_sat(16_000), ..funder }]
+        .map(|party| postcard::to_stdvec(&party).unwrap());
+    for record in &mut node.log {
+        if let Some(at) = record.windows(old.len()).position(|bytes| bytes == old) {
+            record[at..][..old.len()].copy_from_slice(&new);
+        }
+    }
+    take_over_and_reconnect(&mut node);
     for (number, sat) in [(2, 5_000), (4, 300)] {
         node.pay(Payment { amount: Amount::from_sat(sat).into(), ..Payment::new(number) });
         node.settle();
@@ -266,4 +276,51 @@ fn a_burst_under_one_signature_stays_within_the_funders_fee_buffer() {
         pending.dedup();
         assert_eq!(pending, batches);
     }
+}
+
+#[test]
+fn a_funder_that_would_start_under_its_reserve_is_refused() {
+    // Its reserve, the anchors, and the fee of a commitment with one HTLC.
+    for (kept, is_accepted) in [(10_986, false), (10_987, true)] {
+        let mut node = with_payer_alone();
+        let (peer, open) = (node.channel(PAYER).peer(), node.open_channel(100));
+        let mut open: lightning::ln::msgs::OpenChannel = read(&open[2..]).unwrap();
+        open.push_msat = (CAPACITY.to_sat() - kept) * 1000;
+        assert_eq!(node.accepts_opening(peer, &encode(&open)), is_accepted, "{kept}");
+    }
+}
+
+/// Whether the node, as funder, would offer `sat`.
+fn can_offer(node: &mut Fixture, sat: u64) -> bool {
+    let amount = Amount::from_sat(sat).into();
+    node.pay(Payment { amount, fee: POLICY.fee(amount), ..Payment::new(3) });
+    let before = node.peers[RECEIVER].received.len();
+    node.settle();
+    node.peers[RECEIVER].received.len() > before
+}
+
+/// What the node, as funder with half of the channel, has above its reserve after its largest HTLC
+/// and the fee for that and for all that the peer may offer meanwhile.
+fn left_after_a_crossing(slots: u16, sat_per_kwu: u64) -> i64 {
+    let mut node = Fixture::without_channels([Limits::uniform(), Limits::uniform()], |settings| {
+        settings.limits.max_htlcs = Some(slots)
+    });
+    node.open_by_peer(PAYER, Proposal { push: Msat::ZERO, ..halved() });
+    node.confirm(PAYER, scid(PAYER));
+    node.open_by_node(RECEIVER);
+    node.settle();
+    node.confirm(RECEIVER, scid(RECEIVER));
+    estimate(&mut node, sat_per_kwu);
+    node.wait(2);
+    let sizes = Vec::from_iter(1..500_000);
+    let largest = sizes.partition_point(|sat| can_offer(&mut node, *sat)) as i64;
+    let fee = sat_per_kwu * (1124 + 172 * (1 + u64::from(slots))) / 1000 + 660;
+    500_000 - 10_000 - largest - fee as i64
+}
+
+/// LND force-closes if our HTLC leaves us unable to pay for those that it has sent meanwhile.
+#[test]
+#[should_panic(expected = "known bug resume 4")]
+fn our_largest_htlc_as_funder_leaves_the_fee_of_a_burst_that_crosses_it() {
+    assert!(left_after_a_crossing(30, 2_500) >= 0, "known bug resume 4");
 }

@@ -200,6 +200,19 @@ fn an_offer_that_misses_the_policy_is_failed_with_the_reason() {
     }
 }
 
+/// LDK shuns a node that answers `expiry_too_far`, and keeps within BOLT 4's limit, not ours.
+#[test]
+fn an_expiry_past_only_the_operators_limit_is_a_failure_of_the_channel() {
+    let mut node = Fixture::configured(|settings| settings.max_expiry = 500);
+    for (number, final_blocks) in [(2, 420), (4, 421), (6, 1936), (8, 1937)] {
+        node.pay(Payment { final_blocks, ..Payment::new(number) });
+        node.settle();
+    }
+    use FailureCode::{ExpiryTooFar, TemporaryChannelFailure};
+    assert_eq!(node.refusals(), [TemporaryChannelFailure, TemporaryChannelFailure, ExpiryTooFar]);
+    assert_eq!(waiting::ends(&node), (1, vec![picket_history::Reason::BadExpiry; 3]));
+}
+
 #[test]
 fn an_old_policy_is_honoured_for_ten_minutes() {
     let mut node = Fixture::new();

@@ -49,7 +49,7 @@ fn payments(node: &Fixture) -> Vec<own::Payment> {
     ended.map(own::Payment::from).collect()
 }
 
-fn statuses(node: &Fixture) -> Vec<Status> {
+pub fn statuses(node: &Fixture) -> Vec<Status> {
     payments(node).iter().map(own::Payment::status).collect()
 }
 

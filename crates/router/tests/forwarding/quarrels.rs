@@ -315,3 +315,34 @@ fn a_close_that_doubt_holds_back_is_made_once_the_operator_vouches() {
     node.turn(RECEIVER, |shard| shard.vouch(key));
     assert_eq!(node.channel(RECEIVER).closure(), Some(&Closure::Forced));
 }
+
+#[test]
+fn a_peer_that_revokes_and_never_signs_is_offered_no_more_and_gets_a_new_connection() {
+    let mut node = Fixture::new();
+    node.pay(Payment::new(2));
+    assert_eq!(node.settle_losing(RECEIVER, &[COMMITMENT_SIGNED]), 1);
+    node.wait(100);
+    node.pay(Payment::new(4));
+    node.wait(19);
+    assert!(node.is_connected(RECEIVER) && reasons(&node) == [Reason::PeerOffline]);
+    node.wait(1);
+    assert!(!node.is_connected(RECEIVER));
+    node.connect(RECEIVER);
+    node.settle();
+    assert_eq!(node.ledger().len(), 1);
+}
+
+#[test]
+fn a_peer_that_never_answers_shutdown_gets_a_new_connection() {
+    let mut node = Fixture::new();
+    let key = node.key(RECEIVER);
+    node.turn(RECEIVER, |shard| shard.close(key));
+    node.overlook_messages(RECEIVER);
+    node.wait(119);
+    assert!(node.is_connected(RECEIVER));
+    node.wait(1);
+    assert!(!node.is_connected(RECEIVER));
+    node.connect(RECEIVER);
+    node.settle();
+    assert!(matches!(node.channel(RECEIVER).closure(), Some(Closure::Cooperative(_))));
+}

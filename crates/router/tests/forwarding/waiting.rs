@@ -168,14 +168,13 @@ fn dust_that_gathered_during_a_takeover_waits_for_room() {
 
 /// One channel stands for two that each have the other as their next.
 #[test]
-#[should_panic(expected = "known bug load 1")]
 fn dust_that_fills_a_channel_one_way_leaves_room_for_the_other() {
     let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
     node.take_over();
     (0..3).for_each(|half| node.pay(Payment { scid: scid(PAYER), ..payment(half, 300) }));
     node.connect(PAYER);
     node.wait(12);
-    assert_eq!(ends(&node), (3, vec![]), "known bug load 1");
+    assert_eq!(ends(&node), (3, vec![]));
 }
 
 /// As above, one channel stands for two.
@@ -186,7 +185,7 @@ fn dust_in_both_directions_keeps_settling() {
     (0..20).for_each(|half| node.pay(Payment { scid: scid(PAYER), ..payment(half, 300) }));
     node.connect(PAYER);
     node.wait(6);
-    assert_eq!(ends(&node), (19, vec![Reason::Exposure]));
+    assert_eq!(ends(&node), (20, vec![]));
 }
 
 #[test]
@@ -234,4 +233,59 @@ fn a_takeovers_wait_holds_for_a_peer_whose_resumed_connection_was_already_dead()
         node.settle();
         assert_eq!(ends(&node), expected);
     }
+}
+
+#[test]
+fn a_peer_that_hung_up_while_the_node_was_parked_is_awaited_as_after_a_takeover() {
+    for (online_s, expected) in [(1, (1, vec![])), (20, (0, vec![Reason::PeerOffline]))] {
+        let mut node = Fixture::new();
+        node.wait(100);
+        node.park(30);
+        node.wait(online_s);
+        node.hang_up(RECEIVER);
+        node.pay(Payment::new(2));
+        node.wait(60);
+        node.connect(RECEIVER);
+        node.settle();
+        assert_eq!(ends(&node), expected);
+    }
+}
+
+#[test]
+fn a_forward_that_expires_before_it_is_routed_is_not_listed_as_ended_on_chain() {
+    let mut node = with_default_limits();
+    node.take_over();
+    node.connect(PAYER);
+    (0..2).for_each(|half| node.pay(payment(half, 30_000)));
+    node.pay(Payment { scid: scid(7), delta: 0, final_blocks: 3, ..payment(2, 30_000) });
+    node.wait(15);
+    assert_eq!(ends(&node), (0, vec![Reason::Closed]));
+}
+
+#[test]
+fn dust_for_a_channel_that_is_full_of_held_dust_fails_within_seconds() {
+    let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
+    node.peers[RECEIVER].holds = true;
+    (0..3).for_each(|half| node.pay(payment(half, 300)));
+    node.settle();
+    let (peer, total) = (node.channel(PAYER).peer(), Msat(300_000));
+    let last = Hop { node: peer, scid: scid(PAYER), amount: total, expiry: TIP.plus(100) };
+    let (amount, expiry) = (total + POLICY.fee(total), TIP.plus(180));
+    let first = Hop { node: node.node_id(), scid: scid(RECEIVER), amount, expiry };
+    node.shards[RECEIVER].reconfigure(|settings| settings.limits.max_dust_sat = Some(9_000));
+    let path = Path { hops: vec![first, last], total, ..Path::default() };
+    node.offer(RECEIVER, Preimage([8; 32]).hash(), &path, |_| ());
+    node.wait(3);
+    assert_eq!(ends(&node), (0, vec![Reason::Exposure]));
+}
+
+/// Nothing tells HTLCs that end after 11 s from those that are held for hours.
+#[test]
+#[should_panic(expected = "known bug core 8")]
+fn a_backlog_outlasts_a_receiver_that_takes_eleven_seconds() {
+    let mut node = with_default_limits();
+    node.peers[RECEIVER].holds = true;
+    (0..3).for_each(|half| node.pay(payment(half, 30_000)));
+    settle_slowly(&mut node, 3, 11);
+    assert_eq!(ends(&node), (3, vec![]), "known bug core 8");
 }
