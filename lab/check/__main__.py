@@ -8,6 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import opinion
 import plan
 import promises
 import record
@@ -15,8 +16,6 @@ import schedule
 import upgrade
 from client import Client
 from strike import Striker
-
-AUDITS = ("superseded_messages", "uncommitted_messages", "cheats_unpunished")
 
 
 def run(options: argparse.Namespace) -> int:
@@ -43,22 +42,21 @@ def run(options: argparse.Namespace) -> int:
         print(f"The run did not finish. See {folder}/lab.log.")
         return 2
     if is_attached:
-        return second_opinion(json.loads((folder / "lab.json").read_text()))
-    return max(judge(options), second_opinion(json.loads((folder / "lab.json").read_text())))
+        return 0 if opinion.audits_hold(lab_report(folder)) else 1
+    return judge(options)
 
 
-def second_opinion(report: record.Json) -> int:
-    """Adds what only the lab can see: the packets, the store, and whether it kept up itself."""
-    audits = {name: report["measured"].get(name) for name in AUDITS}
-    print(f"\nThe lab's own audits: {audits}", *report["reasons"], sep="\n")
-    return 0 if all(count == 0 for count in audits.values()) else 1
+def lab_report(folder: Path) -> record.Json:
+    return json.loads((folder / "lab.json").read_text())
 
 
 def judge(options: argparse.Namespace) -> int:
     taken = record.read(options.folder)
     if options.faults:
         taken.end["faults"] = read_lines(options.faults)
-    return 0 if promises.report(taken) else 1
+    promises_hold, report = promises.report(taken), lab_report(options.folder)
+    is_explained = opinion.losses_are_accounted_for(taken, report)
+    return 0 if opinion.audits_hold(report) and is_explained and promises_hold else 1
 
 
 def client(options: argparse.Namespace) -> int:
@@ -95,7 +93,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="check", description=__doc__)
     commands = parser.add_subparsers(required=True)
     running = commands.add_parser("run", help="record a run into a new folder, and judge it")
-    judging = commands.add_parser("judge", help="judge a record, waiting for its run to end")
+    judging = commands.add_parser("judge", help="judge a record whose run has ended")
     calling = commands.add_parser("client", help="call the API and the health ports, for `run`")
     drawing = commands.add_parser("schedule", help="print a seed's faults for separate machines")
     striking = commands.add_parser("strike", help="run this machine's host, and strike it")

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections import Counter, defaultdict
+from dataclasses import dataclass
 from enum import Enum
 from itertools import chain
 from math import inf
@@ -27,6 +28,17 @@ class Fate(Enum):
     WAITING = "not yet expired"
     UNCLAIMED = "unclaimed"
     FORFEIT = "with a cheat"
+
+
+@dataclass(frozen=True)
+class Ending:
+    """Where the money of a payment went, one of whose channels has closed."""
+
+    came: Fate
+    went: Fate
+    forgone_sat: int | None  # Paid out, and too small to collect.
+    is_right: bool
+    story: str
 
 
 def confirmed(record: Record) -> list[Commitment]:
@@ -74,18 +86,17 @@ def fate(htlc: Htlc, on_chain: dict[Htlc, Fate]) -> Fate:
     return on_chain.get(htlc, Fate.PAID if htlc.settled else Fate.RETURNED)
 
 
-def payments_end(record: Record) -> Result:
-    """The node collects whatever it paid out, and leaves no payer waiting without need."""
+def endings(record: Record) -> dict[int, Ending]:
+    """By the lab's number for each payment."""
     on_chain, forced = fates_on_chain(record), {close.channel for close in commitments(record)}
-    result, seen, forgone = Result(), Counter[Fate](), []
-    for name, _, to, _ in record.end["payments"]:
+    found = {}
+    for number, (name, _, to, _) in enumerate(record.end["payments"]):
         incoming, outgoing = record.wire.incoming.get(name), record.wire.outgoing.get(name, [])
         destination = outgoing[0].channel if outgoing else record.channels[to]
         if incoming is None or (incoming.channel.is_open and destination.is_open):
             continue
         came = fate(incoming, on_chain)
         went = fate(outgoing[0], on_chain) if outgoing else Fate.RETURNED
-        seen.update([came, went])
         # A close by agreement leaves no HTLC to the chain, so none is too small for it.
         ends_on_wire = all(
             channel.is_open or (channel.is_shut_down and channel not in forced)
@@ -94,8 +105,7 @@ def payments_end(record: Record) -> Result:
         is_small = incoming.msat < SMALL_SAT * 1000 and not ends_on_wire
         is_owed = went is Fate.CLAIMED or (went is Fate.PAID and not is_small)
         is_collected = came in (Fate.PAID, Fate.CLAIMED, Fate.FORFEIT)
-        if is_small and went in (Fate.PAID, Fate.CLAIMED) and not is_collected:
-            forgone.append(incoming.msat // 1000)
+        is_forgone = is_small and went in (Fate.PAID, Fate.CLAIMED) and not is_collected
         if incoming.channel.is_open:
             is_expiring = went is Fate.TIMED_OUT and (
                 last_height(record) <= outgoing[0].expiry + PATIENCE
@@ -107,7 +117,23 @@ def payments_end(record: Record) -> Result:
         ends = f"settled is {incoming.settled} and {came.value} in, but {went.value} out"
         is_pending = destination.is_open and bool(outgoing) and outgoing[0].settled is None
         is_left = is_pending or (went is Fate.UNCLAIMED and not is_small)
-        result.expect(bool(is_right) and not is_left, f"{describe(record, incoming)}: {ends}")
+        found[number] = Ending(
+            came,
+            went,
+            incoming.msat // 1000 if is_forgone else None,
+            bool(is_right) and not is_left,
+            f"{describe(record, incoming)}: {ends}",
+        )
+    return found
+
+
+def payments_end(record: Record) -> Result:
+    """The node collects whatever it paid out, and leaves no payer waiting without need."""
+    result, ended = Result(), endings(record).values()
+    for ending in ended:
+        result.expect(ending.is_right, ending.story)
+    seen = Counter(fate for ending in ended for fate in (ending.came, ending.went))
+    forgone = [ending.forgone_sat for ending in ended if ending.forgone_sat is not None]
     shown = (Fate.CLAIMED, Fate.TIMED_OUT, Fate.WAITING)
     result.figure = ", ".join(f"{seen[kind]} {kind.value}" for kind in shown)
     result.figure += f", {len(forgone)} too small to claim ({sum(forgone):,} sat)"

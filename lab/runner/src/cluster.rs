@@ -86,6 +86,8 @@ pub struct Setup {
     pub reports_wire: bool,
     /// The open files that the peers may use, if not all that the machine allows.
     pub peers_open_files: Option<u64>,
+    /// How long a payer waits for a connection or a slot, if not the peers' default.
+    pub payers_patience: Option<Duration>,
 }
 
 /// Three hosts, their peers and their chain. Dropping it stops them all.
@@ -125,6 +127,8 @@ impl Cluster {
             (None, IpAddr::V4(first)) => Addressing::AddressEach { first },
             (None, IpAddr::V6(_)) => unreachable!("the lab's network is IPv4"),
         };
+        let defaults =
+            picket_peers::Options::new(testbed.node_id(), testbed.node_addresses(), addressing);
         let options = picket_peers::Options {
             threads: sharing.peer_threads,
             seed: setup.seed,
@@ -132,7 +136,8 @@ impl Cluster {
             feerate_per_kw: FEERATE_PER_KW,
             reports_wire: setup.reports_wire,
             network_delays: setup.delays_packets,
-            ..picket_peers::Options::new(testbed.node_id(), testbed.node_addresses(), addressing)
+            patience: setup.payers_patience.unwrap_or(defaults.patience),
+            ..defaults
         };
         let (swarm, observations) =
             sharing.start_peers(|| Swarm::start(options, setup.peers, chain.clone()))?;

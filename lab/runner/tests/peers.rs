@@ -1,11 +1,12 @@
 //! The simulated peers themselves. Other tests pass too easily if a peer is kinder than it was told
 //! to be, or overlooks a bad signature.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use picket_lab::{Scenario, Setup};
 use picket_peers::*;
-use picket_testbed::{Action, Fault, Target, isolated};
+use picket_testbed::{Action, Fault, LAB_ADDRESS, Target, isolated};
 
 const AMOUNT_SAT: u64 = 5_000;
 const POLICY: Policy = Policy { base_msat: 1_000, ppm: 100, expiry_delta: 80 };
@@ -126,6 +127,42 @@ fn a_payer_waits_for_a_slot() {
         lab.wait_for_step(*last, Step::Held);
         lab.swarm.release_holds(Duration::from_millis(100));
         assert!(ids.iter().all(|id| lab.outcome(*id) == Outcome::Settled));
+    });
+}
+
+#[test]
+fn a_payer_without_a_connection_gives_up_in_time() {
+    let patience = Duration::from_millis(200);
+    isolated(|| {
+        let lab =
+            Scenario::start(Setup { payers_patience: Some(patience), ..Setup::with_peers(2) });
+        lab.swarm.set_presence(PeerIndex(0), Presence::Offline);
+        until(&lab, |channels| !channels[0].live);
+        let started = Instant::now();
+        let id = send(&lab, 0, 1, |_| {});
+        assert!(
+            step(&lab, id, |step| *step == Step::Ended(Outcome::Abandoned)) >= started + patience
+        );
+    });
+}
+
+#[test]
+fn peers_on_one_address_are_dialled_by_port() {
+    let mut setup = Setup::with_peers(2);
+    setup.node.peers_address = Some(LAB_ADDRESS);
+    setup.peers.iter_mut().for_each(|peer| peer.redial = Arc::new(|_| Duration::from_secs(3_600)));
+    isolated(|| {
+        let lab = &Scenario::start(setup);
+        // A peer's announcement is read before its payment, so a successor can dial it.
+        (0..2).for_each(|peer| lab.pay(peer, 1 - peer, AMOUNT_SAT));
+        let killed = Instant::now();
+        lab.take_over_by(Fault::new(Target::Active, Action::Kill, 600.0));
+        for peer in 0..2 {
+            lab.wait_for("a call from the node", |seen| {
+                let is_call = matches!(seen.event, Event::Connected { dialed: false, .. });
+                (is_call && seen.peer.0 == peer && seen.at > killed).then_some(())
+            });
+        }
     });
 }
 
