@@ -1,0 +1,19 @@
+# core 21: the checks excuse too much
+
+Rank 3. Partly fixed.
+
+**Found** by a model that read the project's own documents. Part G of its other list, on tests that were loosened or never run, is here too.
+
+**Showed.** The last check of 0.5.0 called a run safe in which the lab had counted four payments as lost, and nobody traced them.
+
+**Cause.** The check dropped the lab's verdict, but for its two audits and `cheats_unpunished`.
+
+**Fix.** Each payment in the lab's `accepted_lost` must be one that the check saw end rightly on a closed channel, and it prints where the money went. Any other fails the run.
+The two tests of the simulated peers that nothing ran are back in `lab/runner/tests/peers.rs`. The starved active's test has the default lease again ([core 4](core-4.md)).
+
+**Test.** `lab/check/test_opinion.py`, on a true record with each kind of case written in. It was written with the fix. No live run of `make check` has used it yet.
+
+**Cost.** `judge` needs a run that has ended.
+
+**Left.** Nine fault workloads run at a tenth of their size. The lab counts a receiver as settled once it has tried to claim. The check never times peers that come and go,
+and leaves slow readers to the lab's capture. The run on the default limits is not in CI. No test has blocks that come faster than a broadcast.
