@@ -1,0 +1,35 @@
+# Leads that were not followed
+
+Three independent testers, which were models, noted these on 4dbe479, at a load average of 50 to 270. None was traced to its end or
+checked on a later commit.
+
+## Peers and payments
+
+- The search in `crates/graph/src/search.rs` can stop before it has seen an inbound discount. Once it paid 401 sat where it believed
+  that about 20 would do. 0.5.0 does the same.
+- In `propose_overdue_closes` (`stalls.rs`), the count for `Repetition` survives a reconnection within one tick, so a proposal can come early.
+- While a raised close has replaced the agreed one and its child, `wallet` and `transactions` still show that child.
+- Of 1,176 random payments, 73 stayed `pending` and unpaid at a Core Lightning payer. For 71 it had not been given time to read the blocks; two are unexplained.
+- Of 158 random closes, two with LDK never began. Two with LND stuck, probably because the script settled too early.
+- Not tried: `update_fee` from LDK or LND, Eclair, and peers that were restored from their backups.
+
+## Takeovers and load
+
+- Three pauses of 11 to 14 s at a load average over 200, two after killing the active and a standby together. Eight runs at lower load had none.
+- A fifth loss of the peers in two minutes, 11 s into the active's turn, was not handed over in 42 s, and `picket status` gave no reason.
+  In another run, after five cuts, one of 10.7 s was not handed over. The manual has this back-off, but promise 5 says about 5 s.
+- By reading, an active that is cut off from under half of the 16 largest peers' weight never hands over. The manual says so, promise 5 does not.
+- By reading, `clock::OTHERS` never forgets a dead host. With both standbys down, a corrected clock stays outvoted.
+- With `store.quota_mb` at 16, 1,424 forwards failed as "nearly full" at 5 MB. See [crews 6](crews-6.md).
+- A tester's checker flagged these, which it put down to its own rig without a rerun: a close at 0.15 s a block, `no-balance` on drained
+  channels, four forwards not in the ledger (three dust, one with a cheater), a forward that was never offered listed as `on-chain`, and
+  an HTLC still pending in doubt.
+
+## The operator's tools
+
+- By reading, a payee whose clock is far ahead could be paid twice across `write-off-history`.
+- Midway through a rolling change of `ports.api`, commands on a changed host fail with "transport error". The manual does not except that port.
+- With a lost segment, an upgraded host always has a REASON, so the upgrade runbook's wait for none never ends. `/health/standby` passes.
+- `picket history` dates a takeover by an outvoted clock.
+- Not tried: cheats across a gap or a write-off, `close-all` with Core Lightning, a real Prometheus, systemd and the package, and a
+  write-off of thousands of segments.
