@@ -39,6 +39,18 @@ pub enum Error {
          `picket write-off-history --help`"
     )]
     Lost(u64),
+    /// No hash vouches for a segment, and the hosts' files contradict each other.
+    #[error(
+        "the hosts' copies of history segment {0} differ, and the segment that could tell which is \
+         sound is lost; move the damaged ones out of `node/history`, and try again"
+    )]
+    Disputed(u64),
+    /// A payment failed, and a later one for its hash would have left no trace.
+    #[error(
+        "a payment for this hash failed, but a later one may have succeeded, in history that is \
+         written off; ask the payee whether it was paid"
+    )]
+    OutcomeWrittenOff,
     /// This host has a file that it cannot read, and no other in reach has a good copy.
     #[error("cannot read {path}: {source}; it must belong to the user that runs `picket node`")]
     Unreadable {
@@ -128,6 +140,15 @@ impl Archive {
 
     /// The same with each segment's number, and with no step for one that is written off.
     pub(crate) fn steps(&self, history: &History) -> impl Iterator<Item = (u64, Option<Step>)> {
+        self.steps_trusting(history, |_| Ok(None))
+    }
+
+    /// The same, where `below_gap` may name a segment for which no other vouches.
+    pub(crate) fn steps_trusting(
+        &self,
+        history: &History,
+        below_gap: impl Fn(u64) -> Result<Option<Tip>, Error>,
+    ) -> impl Iterator<Item = (u64, Option<Step>)> {
         let (mut next, mut losses) =
             (Some(history.tip), Vec::from_iter(loss::losses(&history.open)));
         (1..=history.tip.number).rev().map(move |number| {
@@ -135,7 +156,8 @@ impl Archive {
                 next = loss.previous.map(|hash| Tip { number: number - 1, hash });
                 return (number, None);
             }
-            let step = self.step(number, next.take(), history);
+            let tip = next.take().map_or_else(|| below_gap(number), |tip| Ok(Some(tip)));
+            let step = tip.and_then(|tip| self.step(number, tip, history));
             if let Ok((summary, _)) = &step {
                 next = Some(summary.previous);
                 losses.extend(&summary.losses);
@@ -157,6 +179,24 @@ impl Archive {
 
     pub(crate) fn read(&self, tip: Tip, history: &History) -> Result<Segment, Error> {
         Ok(self.find(tip.number, Some(tip), history)?.segment)
+    }
+
+    /// The well formed file of that number that two hosts have, or else the only one that there is.
+    pub(crate) fn agreed(&self, number: u64) -> Result<Tip, Error> {
+        let (mut seen, mut have_all_answered) = (Vec::new(), true);
+        for copy in std::iter::once(self.disk.read(number)).chain(self.others.copies(number)) {
+            match copy.map(|bytes| Segment::well_formed(number, bytes).map(|it| it.tip())) {
+                Ok(Some(tip)) if seen.contains(&tip) => return Ok(tip),
+                Ok(tip) => seen.extend(tip),
+                Err(why) => have_all_answered &= why.kind() == ErrorKind::NotFound,
+            }
+        }
+        match seen[..] {
+            _ if !have_all_answered => Err(Error::Unavailable(number)),
+            [] => Err(Error::Lost(number)),
+            [only] => Ok(only),
+            _ => Err(Error::Disputed(number)),
+        }
     }
 
     /// The segment that `tip` names, or without one, any file of that number that is well formed.

@@ -137,7 +137,7 @@ impl Archive {
             let is_lost = match error {
                 Error::Lost(_) => true,
                 Error::Unavailable(_) | Error::Unreadable { .. } => self.is_lost(number),
-                Error::Disk { .. } => false,
+                Error::Disk { .. } | Error::Disputed(_) | Error::OutcomeWrittenOff => false,
             };
             if !is_lost {
                 (outcome, has_seen_all) = (Err(error), false);

@@ -3,10 +3,12 @@
 //! The record of that is an [`Action`], because every release can read one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::archive::{Archive, Error};
 use crate::entry::{self, Entry};
 use crate::state::{Change, History};
+use crate::summary::Summary;
 use crate::{Action, Answer, Books, Kind, Line};
 
 /// No call of the API has this name.
@@ -60,6 +62,15 @@ pub(crate) fn losses(bytes: &[u8]) -> impl Iterator<Item = Loss> {
     })
 }
 
+/// Those that `catalog` and the entries that are not sealed yet record.
+pub(crate) fn all_losses(
+    catalog: &[Arc<Summary>],
+    history: &History,
+) -> impl Iterator<Item = Loss> {
+    let sealed = catalog.iter().flat_map(|summary| summary.losses.iter().copied());
+    sealed.chain(losses(&history.open))
+}
+
 impl Archive {
     /// The losses that would write off every segment of which each host now says that it has no good
     /// copy. `owned_msat` gives what the books must add up to as of `history`.
@@ -70,12 +81,15 @@ impl Archive {
         owned_msat: impl FnOnce(&Books) -> i64,
     ) -> Result<Vec<Loss>, Error> {
         let (mut lost, mut hashes) = (Vec::new(), BTreeMap::new());
-        for step in self.walk(history) {
+        let mut unrecorded = Vec::new();
+        // The hash below each gap is logged for good, so this host's word for it is not enough.
+        let steps = self.steps_trusting(history, |number| self.agreed(number).map(Some));
+        for step in steps.filter_map(|(_, step)| step) {
             // A summary outlives its segment.
             let checked = step.and_then(|(summary, _)| {
                 let (tip, was_lost) = (summary.tip, self.is_lost(summary.tip.number));
                 if was_lost || !self.disk.has(tip.number, summary.bytes) {
-                    self.read(tip, history)?;
+                    self.read(tip, history).inspect_err(|_| unrecorded.extend(&summary.losses))?;
                 }
                 Ok(tip)
             });
@@ -89,8 +103,11 @@ impl Archive {
             let previous = hashes.get(&(segment - 1)).copied();
             Loss { segment, unix_ms, change_msat: 0, previous }
         };
-        let (mut losses, mut after) =
-            (Vec::from_iter(lost.into_iter().rev().map(loss)), Some(history.clone()));
+        // An earlier write-off whose record is in a lost segment is logged again.
+        let again = unrecorded.into_iter().map(|it| Loss { unix_ms, change_msat: 0, ..it });
+        let mut losses = Vec::from_iter(lost.into_iter().map(loss).chain(again));
+        losses.sort_unstable_by_key(|loss| loss.segment);
+        let mut after = Some(history.clone());
         for entry in losses.iter().flat_map(Loss::entries) {
             History::apply(&mut after, Change::Add(entry));
         }
@@ -104,8 +121,6 @@ impl Archive {
     /// When a segment was last written off. **A hash that was known by then may have been paid**,
     /// whatever [`find_own`](Self::find_own) says.
     pub fn written_off_unix_ms(&self, history: &History) -> Result<Option<u64>, Error> {
-        let catalog = self.catalog(history)?;
-        let sealed = catalog.iter().flat_map(|summary| summary.losses.iter().copied());
-        Ok(sealed.chain(losses(&history.open)).map(|loss| loss.unix_ms).max())
+        Ok(all_losses(&self.catalog(history)?, history).map(|loss| loss.unix_ms).max())
     }
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, Error};
 use crate::entry::{self, Entry};
+use crate::loss::all_losses;
 use crate::state::History;
 use crate::summary::Summary;
 
@@ -140,6 +141,29 @@ impl Archive {
         hash: [u8; 32],
         index: Option<u64>,
     ) -> Result<Option<Own>, Error> {
+        Ok(self.find_marked(history, kind, hash, index)?.map(|(_, own)| own))
+    }
+
+    /// The payment that tells whether `hash` was paid. A failure from before a segment that is written
+    /// off does not.
+    pub fn last_payment(&self, history: &History, hash: [u8; 32]) -> Result<Option<Own>, Error> {
+        let found = self.find_marked(history, OwnKind::Payment, hash, None)?;
+        if let Some((failed, _)) = found.as_ref().filter(|(mark, _)| !mark.is_paid) {
+            let (catalog, _) = self.catalog_after_gap(history);
+            if all_losses(&catalog, history).any(|loss| loss.segment > failed.segment) {
+                return Err(Error::OutcomeWrittenOff);
+            }
+        }
+        Ok(found.map(|(_, own)| own))
+    }
+
+    fn find_marked(
+        &self,
+        history: &History,
+        kind: OwnKind,
+        hash: [u8; 32],
+        index: Option<u64>,
+    ) -> Result<Option<(OwnMark, Own)>, Error> {
         let may_be = |mark: &OwnMark| {
             hash.starts_with(&mark.hash_start) && index.is_none_or(|index| index == mark.index)
         };
@@ -147,7 +171,7 @@ impl Archive {
         for mark in wanted_marks(&catalog, history, kind, may_be).into_iter().rev() {
             if let Some(own) = self.own_entries(history, &[mark])?.pop().filter(|o| o.hash == hash)
             {
-                return Ok(Some(own));
+                return Ok(Some((mark, own)));
             }
         }
         gap.map_or(Ok(None), Err)

@@ -4,12 +4,12 @@
 //! old files changes nothing.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use picket_api::shared::{Choices, Outage, Shared};
 use picket_config::{Config, Fees};
+use picket_history::clock;
 use picket_log::BoxError;
 use picket_router::{Item, Policy, Settings};
 
@@ -123,8 +123,8 @@ impl Keeper {
         change(&mut choices)?;
         let fees = before.settings().fees;
         if policy(choices.settings().fees) != policy(fees) {
-            let unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            let unix_s = unix_s.try_into().unwrap_or(u32::MAX);
+            // The shards judge the grace by this clock.
+            let unix_s = (clock::unix_ms() / 1000).try_into().unwrap_or(u32::MAX);
             let former = choices.former_fees.replace((fees, unix_s));
             picket_router::keep_old_policy(&mut choices.earlier_fees, former, unix_s);
         }

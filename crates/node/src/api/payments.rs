@@ -111,6 +111,10 @@ impl Cashier {
     ) -> Result<Option<Payment>, Failure> {
         let open = self.home(move |shard| shard.state().own().payments.get(&hash).cloned()).await;
         match open.filter(|open| index.is_none_or(|index| index == open.index)) {
+            None if index.is_none() => {
+                let last = self.past(move |archive, past| archive.last_payment(past, hash.0));
+                Ok(last.await?.map(Payment::from))
+            }
             None => self.ended(OwnKind::Payment, hash, index).await,
             open => Ok(open),
         }
