@@ -12,4 +12,4 @@ forward as `incoming-limit`, and so blames the peer's channel. The manual calls 
 
 **Fix.** The tester suggested none. The reason must be kept from the rejection, in a form that 0.5.0 can read.
 
-**Test.** None.
+**Test.** `a_forward_that_fails_for_a_nearly_full_store_is_listed_as_overload`, in `crates/router`, is expected to fail.

@@ -11,4 +11,5 @@ later. No document excepts such coins. They are not lost: the seed's descriptors
 
 **Suggested fix,** untried. Leave a coinbase out only for the 100 blocks in which it cannot be spent.
 
-**Test.** None.
+**Test.** `a_block_reward_that_is_paid_to_a_deposit_address_is_seen`, in `crates/chain`, is expected to fail. It covers the scan,
+not the wait of 100 blocks.

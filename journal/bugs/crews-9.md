@@ -14,4 +14,4 @@ copy that fails. The checksums of a4b138b cover entries, not the file's syntax.
 **Fix.** The tester suggested none. Warning of an unreadable copy and going on would cure the stop, if the run then does not claim
 to be whole.
 
-**Test.** None.
+**Test.** `a_sound_copy_makes_up_for_one_that_is_no_longer_json`, in `crates/recovery`, is expected to fail.

@@ -18,4 +18,5 @@ can route through both can arrange it.
 **Suggested fix,** untried. Send no `update_fee` while the channel's dust, with this signature's offers, is over about 25,000 sat,
 or hold the dust offers for that round. Held dust must not pin the rate under the mempool's minimum.
 
-**Test.** None.
+**Test.** `no_fee_rate_is_sent_beside_more_dust_than_ldk_bears`, in `crates/router`, is expected to fail. It shows an `update_fee`
+beside 33,000 sat of dust, with the limit on dust raised in place of a large channel, and no real LDK.

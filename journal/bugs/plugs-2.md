@@ -18,4 +18,5 @@ was.
 **Suggested fix,** untried. Do not count the second while the channel's incoming dust waits for an awaited peer
 (`feeds_awaited_peer`).
 
-**Test.** None.
+**Test.** `dust_waits_for_room_behind_dust_whose_next_peer_a_takeover_cut_off`, in `crates/router`, is expected to fail. The
+fixture has two peers, so a payment of the node's own stands for Z's. That is never handed back.

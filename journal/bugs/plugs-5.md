@@ -13,4 +13,4 @@ instance that starts from an image lacks it.
 
 **Fix.** The tester suggested none. A checkpoint must carry the earlier policies, in a form that 0.5.0 can read.
 
-**Test.** None.
+**Test.** `each_old_policy_outlasts_a_start_from_a_checkpoint`, in `crates/router`, is expected to fail.

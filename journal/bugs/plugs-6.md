@@ -18,4 +18,5 @@ That spends the buffer by which the peer has sized its HTLCs.
 
 **Suggested fix,** untried. Raise only to a rate that leaves the usual buffer: twice the rate, or `BUFFERED_OUTPUTS`.
 
-**Test.** None.
+**Test.** `our_fee_rise_on_a_drained_channel_leaves_the_fee_of_htlcs_that_cross_it`, in `crates/router`, is expected to fail. It
+checks that the new rate leaves the fee of six outputs, not how a peer reacts.

@@ -16,4 +16,4 @@ vouch` in time avoids it.
 **Suggested fix,** untried. Count a forward to a channel in doubt as stranded too. The reasoning at `fail_expiring` holds for it:
 waiting only loses the incoming channel as well.
 
-**Test.** None.
+**Test.** `a_forward_that_a_channel_in_doubt_holds_is_failed_before_its_source_expires`, in `crates/router`, is expected to fail.

@@ -19,4 +19,6 @@ for a message that was true when it was sent.
 **Fix.** The tester suggested none. A connection whose handshake ended before the live one's began should not replace it. Both
 ends must still keep the same connection when they dial at once.
 
-**Test.** None.
+**Test.** `a_late_reestablish_from_an_abandoned_connection_closes_no_channel`, in `crates/router`, is expected to fail. It shows
+only the close on the old message. The transport's part has no test, as that needs real sockets; a fix there alone must replace
+this one.

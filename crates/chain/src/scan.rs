@@ -137,3 +137,23 @@ fn of_other_closes(state: &State, sightings: &[(ChannelKey, Sighting)]) -> Vec<T
     });
     void.map(|(txid, _)| *txid).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::Network;
+    use bitcoin::constants::genesis_block;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known bug crews 8")]
+    fn a_block_reward_that_is_paid_to_a_deposit_address_is_seen() {
+        let (state, fundings) = (State::default(), Fundings::default());
+        let mut wallet = Wallet::load(&[1; 32], Network::Regtest, &state);
+        let mut block = genesis_block(Network::Regtest);
+        block.txdata[0].output[0].script_pubkey = wallet.reveal().1.script_pubkey();
+        assert!(block.txdata[0].is_coinbase() && wallet.is_touched_by(&block.txdata[0]));
+        let digest = Scanner::default().scan(&block, Height(1), &state, &fundings, &wallet);
+        assert!(digest.wallet.is_some(), "known bug crews 8");
+    }
+}

@@ -394,3 +394,19 @@ fn a_host_gives_checksums_to_a_list_of_0_5_0_and_none_to_a_damaged_entry() {
         assert!(versions.any(|text| text.matches("checksum").count() == kept));
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug crews 9")]
+fn a_sound_copy_makes_up_for_one_that_is_no_longer_json() {
+    let (sound, _) = one_channel();
+    let files = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+    let paths = files.each_ref().map(|file| file.path().to_owned());
+    let mut bytes = sound.encode("cluster");
+    std::fs::write(&paths[0], &bytes).unwrap();
+    bytes[0] ^= 1;
+    std::fs::write(&paths[1], &bytes).unwrap();
+    let read = |paths| ChannelList::from_copies(paths, "cluster", &keys());
+    assert!(read(&paths[..1]).unwrap().0.channels == sound.channels);
+    let (list, _) = read(&paths).expect("known bug crews 9");
+    assert!(list.channels == sound.channels);
+}

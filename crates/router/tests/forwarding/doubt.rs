@@ -305,3 +305,21 @@ fn a_lost_forward_that_is_claimed_after_its_source_has_expired_is_collected() {
     node.wait(1);
     assert_eq!(node.peers[PAYER].outcomes, paid(), "known bug edge 4");
 }
+
+/// The payer would close its channel at the expiry, although that one is not in doubt.
+#[test]
+#[should_panic(expected = "known bug reign 3")]
+fn a_forward_that_a_channel_in_doubt_holds_is_failed_before_its_source_expires() {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(2));
+    node.settle();
+    restart_in_doubt(&mut node);
+    node.connect(PAYER);
+    node.settle();
+    let tip = Height(node.channel(PAYER).incoming().next().unwrap().expiry.0 - 1);
+    (0..2).for_each(|shard| node.turn(shard, |shard| shard.set_chain(view(tip, true))));
+    node.wait(30);
+    assert!(node.channel(PAYER).is_live());
+    assert!(matches!(node.peers[PAYER].outcomes[..], [Outcome::Failed(_)]), "known bug reign 3");
+}

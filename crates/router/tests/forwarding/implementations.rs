@@ -324,3 +324,39 @@ fn left_after_a_crossing(slots: u16, sat_per_kwu: u64) -> i64 {
 fn our_largest_htlc_as_funder_leaves_the_fee_of_a_burst_that_crosses_it() {
     assert!(left_after_a_crossing(30, 2_500) >= 0, "known bug resume 4");
 }
+
+/// LND and Core Lightning give up a channel whose funder cannot pay for what they have signed.
+#[test]
+#[should_panic(expected = "known bug plugs 6")]
+fn our_fee_rise_on_a_drained_channel_leaves_the_fee_of_htlcs_that_cross_it() {
+    let mut node = funded_by_node();
+    let amount = Amount::from_sat(487_200).into();
+    node.pay(Payment { amount, fee: POLICY.fee(amount), ..Payment::new(2) });
+    node.settle();
+    let left = node.channel(RECEIVER).balances().local.floor();
+    let spare = left - node.channel(RECEIVER).terms().local.reserve;
+    assert!(commitment::funder_cost(Feerate::FLOOR, 6) <= spare);
+    estimate(&mut node, 1_600);
+    node.wait(2);
+    let rate = feerates(&node).pop().map_or(Feerate::FLOOR, Feerate);
+    assert!(commitment::funder_cost(rate, 6) <= spare, "known bug plugs 6");
+}
+
+/// ldk-node force-closes on any `update_fee` that finds over about 30,000 sat of dust pending.
+#[test]
+#[should_panic(expected = "known bug plugs 1")]
+fn no_fee_rate_is_sent_beside_more_dust_than_ldk_bears() {
+    let mut node = funded_by_node();
+    node.peers[RECEIVER].holds = true;
+    let amount = Amount::from_sat(300).into();
+    for number in 0..110 {
+        node.pay(Payment { amount, fee: POLICY.fee(amount), ..Payment::new(number) });
+        node.settle();
+    }
+    node.wait(5);
+    assert_eq!(crate::waiting::ends(&node), (0, vec![]));
+    assert_eq!((node.channel(RECEIVER).outgoing().len(), feerates(&node)), (110, vec![]));
+    estimate(&mut node, 600);
+    node.wait(2);
+    assert!(feerates(&node).is_empty(), "known bug plugs 1");
+}

@@ -249,6 +249,29 @@ fn each_old_policy_has_its_own_ten_minutes_however_soon_the_next_change_comes() 
 }
 
 #[test]
+#[should_panic(expected = "known bug plugs 5")]
+fn each_old_policy_outlasts_a_start_from_a_checkpoint() {
+    let mut node = Fixture::new();
+    let key = node.key(RECEIVER);
+    for base_msat in [2_000, 3_000] {
+        let policy = Policy { base_msat, ..POLICY };
+        node.turn(RECEIVER, |shard| shard.set_terms(key, Some(policy), None));
+    }
+    node.log.clear();
+    for shard in [RECEIVER, PAYER] {
+        node.turn(shard, |shard| {
+            shard.begin_checkpoint();
+            while shard.continue_checkpoint(1) > 0 {}
+        });
+    }
+    take_over_and_reconnect(&mut node);
+    node.pay(Payment::new(2));
+    node.wait(1);
+    assert_eq!(node.peers[PAYER].outcomes.len(), 1);
+    assert_eq!(node.refusals(), [], "known bug plugs 5");
+}
+
+#[test]
 fn an_unknown_odd_message_is_ignored_and_an_even_one_ends_only_its_connection() {
     let mut node = Fixture::new();
     node.send_raw(PAYER, vec![0x7f, 0x01]);

@@ -224,3 +224,15 @@ fn an_htlc_that_is_claimed_on_chain_needs_no_cover() {
     node.turn(PAYER, |shard| shard.handle_finding(key, Finding::Claimed(vec![HtlcId(0)])));
     assert_eq!(fees(&node), Amount::ZERO);
 }
+
+#[test]
+#[should_panic(expected = "known bug crews 7")]
+fn a_forward_that_fails_for_a_nearly_full_store_is_listed_as_overload() {
+    let mut node = Fixture::new();
+    node.shards[PAYER].set_store(Store { is_short_of_room: true, ..Store::default() });
+    node.pay(Payment::new(2));
+    node.settle();
+    let (_, reasons) = crate::waiting::ends(&node);
+    assert_eq!(reasons.len(), 1);
+    assert_eq!(reasons[0], picket_history::Reason::Overload, "known bug crews 7");
+}

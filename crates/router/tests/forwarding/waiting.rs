@@ -289,3 +289,22 @@ fn a_backlog_outlasts_a_receiver_that_takes_eleven_seconds() {
     settle_slowly(&mut node, 3, 11);
     assert_eq!(ends(&node), (3, vec![]), "known bug core 8");
 }
+
+/// The dust that fills the payer's channel waits only for the receiver, so there is no gridlock.
+#[test]
+#[should_panic(expected = "known bug plugs 2")]
+fn dust_waits_for_room_behind_dust_whose_next_peer_a_takeover_cut_off() {
+    let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
+    node.take_over();
+    node.connect(PAYER);
+    (0..3).for_each(|half| node.pay(payment(half, 300)));
+    node.settle();
+    let (peer, total, preimage) = (node.channel(PAYER).peer(), Msat(300_000), Preimage([8; 32]));
+    let hop = Hop { node: peer, scid: scid(PAYER), amount: total, expiry: TIP.plus(80) };
+    node.send(preimage.hash(), &Path { hops: vec![hop], total, ..Path::default() }).unwrap();
+    node.wait(5);
+    node.connect(RECEIVER);
+    node.wait(3);
+    assert_eq!(node.ledger().len(), 3);
+    assert_eq!(node.peers[PAYER].received, [preimage.hash()], "known bug plugs 2");
+}
