@@ -17,5 +17,5 @@ update each time. A channel is therefore excused 64 times while its terms are am
 **Test.** `a_hinted_channel_that_has_raised_its_fee_is_used_at_the_new_fee` asserted the bug. It now wants the shunning only once
 an attempt has met the terms. `a_hop_that_always_blames_its_terms_is_shunned_in_the_end` covers the limit.
 
-**Cost.** More than 64 attempts that meet one change of terms within a minute still get the hop shunned. So does a second attempt
-that falls short only by an inbound fee.
+**Cost.** More than 64 attempts that meet one change of terms within a minute still get the hop shunned. Inbound discounts were at first
+left aside, which caused [plugs 4](plugs-4.md).

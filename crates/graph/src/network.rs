@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use picket_channel::{Fault, Hop};
 use picket_channel::{NodeId, Preimage};
 
+use crate::policy::with_fees;
 use crate::scores::{OUTDATED_POLICY, Scores};
 use crate::search::Search;
 use crate::{File, Graph, PairHistory, Policy, Query, Route};
@@ -86,6 +87,7 @@ impl Network {
     fn search<T>(&self, query: &Query, now: Duration, run: impl FnOnce(Search) -> T) -> T {
         let mut scores = self.loaded().scores.lock();
         scores.advance(now);
+        scores.note_inbound_fees(query.edges.iter().filter(|edge| edge.pair[0] == self.node_id));
         self.read(|graph| run(Search::new(graph, &scores, query)))
     }
 
@@ -103,12 +105,16 @@ impl Network {
             let is_excused = terms.is_some_and(|(refused @ [into, out], policy)| {
                 let (from, scid) = (into.node, out.scid);
                 let is_amended = scores.amend(from, scid, policy) && graph.channel(scid).is_none();
-                let public = graph.channel(scid).and_then(|channel| {
+                let public = |scid| {
+                    let channel = graph.channel(scid)?;
                     channel.policies[channel.ends.iter().position(|end| *end == from)?]
-                });
+                };
+                // The way in may be known twice, and a search takes the cheaper.
+                let announced = public(into.scid).unwrap_or_default().inbound;
+                let inbound = [scores.inbound_fee(from, into.scid), announced];
+                let is_missed = |policy| inbound.iter().all(|fee| misses(refused, &policy, *fee));
                 // Another attempt, or gossip, may have brought the terms first.
-                let was_outdated = misses(refused, &policy)
-                    && public.is_none_or(|public| misses(refused, &public));
+                let was_outdated = is_missed(policy) && public(scid).is_none_or(is_missed);
                 (is_news || is_amended || was_outdated) && scores.excuse(from, scid)
             });
             scores.learn(graph, (self.node_id, hops), result.as_ref().err(), is_excused)
@@ -136,9 +142,9 @@ fn terms<'a>(hops: &'a [Hop], fault: &Fault) -> Option<([&'a Hop; 2], Policy)> {
     is_signed.then(|| ([into, out], Policy::of(&update.contents)))
 }
 
-/// Whether a forward falls short of `policy`, inbound fees aside.
-fn misses([into, out]: [&Hop; 2], policy: &Policy) -> bool {
+/// Whether a forward falls short of what a search would offer for `policy` and this `inbound` fee.
+fn misses([into, out]: [&Hop; 2], policy: &Policy, inbound: (i32, i32)) -> bool {
     out.amount < policy.min_htlc
-        || into.amount.saturating_sub(out.amount) < policy.fee(out.amount)
+        || into.amount < with_fees(out.amount, policy.fee(out.amount), inbound)
         || into.expiry < out.expiry.plus(policy.expiry_delta.into())
 }

@@ -83,6 +83,8 @@ pub(crate) struct Scores {
     refusals: HashMap<ShortChannelId, Mark>,
     /// Terms that senders have signed in failures.
     amendments: HashMap<(NodeId, ShortChannelId), Amendment>,
+    /// Of the peers on our own channels, as searches were last given them. Zero is left out.
+    inbound_fees: HashMap<(NodeId, ShortChannelId), (i32, i32)>,
     now: Duration,
     decayed_at: Duration,
 }
@@ -114,6 +116,7 @@ impl Scores {
             pairs: HashMap::new(),
             refusals: HashMap::new(),
             amendments: HashMap::new(),
+            inbound_fees: HashMap::new(),
             now: Duration::ZERO,
             decayed_at: Duration::ZERO,
         };
@@ -150,6 +153,19 @@ impl Scores {
         let failure = self.pairs.get(&pair).and_then(|history| history.failure);
         failure.is_some_and(|it| amount >= it.amount && self.now.abs_diff(it.at) < span)
             || is_own && self.refusals.get(&scid).is_some_and(|it| amount >= it.amount)
+    }
+
+    pub fn note_inbound_fees<'a>(&mut self, own: impl Iterator<Item = &'a Edge>) {
+        for &Edge { pair: [_, peer], scid, inbound, .. } in own {
+            match inbound {
+                (0, 0) => self.inbound_fees.remove(&(peer, scid)),
+                _ => self.inbound_fees.insert((peer, scid), inbound),
+            };
+        }
+    }
+
+    pub fn inbound_fee(&self, peer: NodeId, scid: ShortChannelId) -> (i32, i32) {
+        self.inbound_fees.get(&(peer, scid)).copied().unwrap_or_default()
     }
 
     /// Keeps the terms that `from` has signed for a channel, and says whether they are news.

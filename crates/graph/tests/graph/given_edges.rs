@@ -97,7 +97,6 @@ fn a_hint_is_overruled_by_a_fee_that_gossip_has_already_brought() {
 fn a_hop_that_always_blames_its_terms_is_shunned_in_the_end() {
     for signs_anew in [false, true] {
         let (instance, now, mut listing) = (Instance::new(), now(), Listing::new(1, [1, 2]));
-        // With the discount, no attempt seems to pay the fee.
         let discounted = Edge { inbound: (-500, 0), ..edge(0, [US, 1], 0) };
         let query = query(2, [discounted, edge(1, [1, 2], 1_000)]);
         let mut fault = raise_fee(&mut listing);
@@ -111,4 +110,30 @@ fn a_hop_that_always_blames_its_terms_is_shunned_in_the_end() {
         });
         assert!(is_shunned, "signs anew: {signs_anew}");
     }
+}
+
+#[test]
+fn a_discount_that_has_ended_is_not_tried_again_and_again() {
+    let (instance, now) = (Instance::new(), now());
+    let discounted = Edge { inbound: (-500, 0), ..edge(0, [US, 1], 0) };
+    let mut query = query(2, [discounted, edge(1, [1, 2], 2_000)]);
+    query.edges.extend([edge(2, [US, 3], 0), edge(3, [3, 2], 3_000)]);
+    // It signs the terms that the hint gave.
+    let fault = raise_fee(&mut Listing::new(1, [1, 2]));
+    let next = || instance.network.find_route(&query, now).unwrap().hops;
+    let refused = std::iter::repeat_with(next).take_while(|hops| hops[0].node == id(1));
+    let refusals = refused.inspect(|hops| instance.network.learn(hops, &Err(fault.clone()), now));
+    assert_eq!(refusals.take(100).count(), 2);
+}
+
+#[test]
+fn two_parts_that_meet_a_raised_fee_behind_a_discount_are_both_excused() {
+    let (instance, now) = (Instance::new(), now());
+    let discounted = Edge { inbound: (-500, 0), ..edge(0, [US, 1], 0) };
+    let query = query(2, [discounted, edge(1, [1, 2], 1_000)]);
+    let first = instance.network.find_route(&query, now).unwrap();
+    let fault = raise_fee(&mut Listing::new(1, [1, 2]));
+    (0..2).for_each(|_| instance.network.learn(&first.hops, &Err(fault.clone()), now));
+    let second = instance.network.find_route(&query, now).unwrap();
+    assert_eq!(second.hops[0].amount - AMOUNT, Msat(1_500));
 }
