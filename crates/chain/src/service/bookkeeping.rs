@@ -193,12 +193,13 @@ impl Running {
         let classifier = Classifier::new(&state, &self.fundings, &self.wallet, unix_ms());
         let (coins, unconfirmed) = (all.map(coin).collect(), classifier.unconfirmed(&due));
         let raised = due.iter().filter_map(|attempt| {
-            let key = attempt.key.filter(|key| {
-                state.closes.get(key).is_some_and(|close| close.confirmed.is_none())
-            })?;
-            let [close, _] = &attempt.package[..] else { return None };
-            let ours = close.output.iter().filter(|output| self.wallet.owns(output));
-            Some((key, total(ours)))
+            let key = attempt.key?;
+            let close = state.closes.get(&key).filter(|close| close.confirmed.is_none())?;
+            let [parent, _] = &attempt.package[..] else { return None };
+            // The parent may also be the channel's funding transaction.
+            let is_close = parent.input.iter().any(|input| input.previous_output == close.funding);
+            let ours = parent.output.iter().filter(|output| self.wallet.owns(output));
+            is_close.then(|| (key, total(ours)))
         });
         // Of a channel's rival closes, only one can confirm.
         let raised_closes = BTreeMap::from_iter(raised).into_values().sum();

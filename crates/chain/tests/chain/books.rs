@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Address, Amount, Network, Script, ScriptBuf};
+use bitcoin::{Address, Amount, FeeRate, Network, Script, ScriptBuf};
 use picket_history::Kind;
 
 use crate::host::KEY;
@@ -191,4 +191,18 @@ fn the_wallet_says_how_much_of_a_cooperative_close_its_child_holds() {
     world.chain.mine_with(vec![close]).unwrap();
     world.mine(0);
     world.until("the end of the close", |world| purse(world).sweeping() == Amount::ZERO);
+}
+
+#[test]
+fn the_change_of_a_raised_funding_is_not_taken_for_a_close() {
+    let mut world = World::new(false);
+    world.fund();
+    world.funding_input();
+    let rate = FeeRate::from_sat_per_vb_u32(50);
+    world.hosts[US].service().bump(world.funding.txid, rate).unwrap();
+    world.hosts[US].force_close();
+    world.until_closing();
+    let purse = world.hosts[US].service().purse().unwrap();
+    assert!(purse.unconfirmed.len() >= 2, "the funding and its child are unconfirmed");
+    assert_eq!(purse.raised_closes, Amount::ZERO);
 }
