@@ -17,7 +17,7 @@ pub(crate) const PEERS_ADVANTAGE: f32 = 2.0;
 /// Sources hear of a block at different moments, so this many behind another's means nothing.
 const NEAR_BLOCKS: u32 = 2;
 /// A payment takes about ten commits in turn.
-const SLOW_MS: u32 = 300;
+pub(crate) const SLOW_MS: u32 = 300;
 /// A better host is so many times nearer to another.
 const LINK_ADVANTAGE: u32 = 4;
 /// A standby's threads must get this many times the CPU that the active's do,
@@ -116,13 +116,14 @@ pub fn decide(now: &Situation) -> Option<Yield> {
 fn is_new(now: &Situation, count: Count) -> bool {
     let present = now.own.tests.first().and_then(|(_, test)| test.reach());
     let was_better = |test: &Test| match count {
-        Count::Peers => test.reach() > present.map(|share| PEERS_ADVANTAGE * share),
+        // Not its reach, which comes and goes with the traffic.
+        Count::Peers => test.peers > present.map(|share| PEERS_ADVANTAGE * share),
         Count::Source => test.has_source,
         Count::Links => test.commit_ms < SLOW_MS,
         _ => now.complaints.are_new(now.hold),
     };
     let is_late = |age: Duration| now.held_for >= age + now.hold / HOLD_PER_GOOD_SERVICE;
-    now.own.tests.iter().any(|(age, test)| is_late(*age) && was_better(test))
+    now.own.best.iter().any(|(age, test)| is_late(*age) && was_better(test))
 }
 
 /// `None` if the active is not at fault, or too little is known.

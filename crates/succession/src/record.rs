@@ -6,7 +6,7 @@ use std::time::Duration;
 use picket_log::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::decision::PEERS_ADVANTAGE;
+use crate::decision::{PEERS_ADVANTAGE, SLOW_MS};
 use crate::{Other, Seen};
 
 const KEPT_FOR: Duration = Duration::from_secs(15);
@@ -46,6 +46,13 @@ impl Test {
         self.has_source && self.peers != Some(0.0)
     }
 
+    /// Whether it is no worse than `other` in the peers, the source and the commits.
+    fn is_as_good_as(&self, other: &Self) -> bool {
+        self.peers >= other.peers
+            && (self.has_source || !other.has_source)
+            && (self.commit_ms < SLOW_MS || other.commit_ms >= SLOW_MS)
+    }
+
     /// Whether the host could serve at all.
     pub(crate) fn passes(&self) -> bool {
         self.has_source && self.reach() != Some(0.0)
@@ -57,6 +64,8 @@ impl Test {
 pub struct Record {
     /// By the time at which they began.
     tests: VecDeque<(Time, Test)>,
+    /// See [`Seen::best`].
+    best: Vec<(Time, Test)>,
     is_unfit: bool,
     contrary_tests: u32,
 }
@@ -77,6 +86,8 @@ impl Record {
         let place = self.tests.partition_point(|(other, _)| *other < began);
         self.tests.insert(place, (began, test));
         self.tests.retain(|(at, _)| began.since(*at) <= KEPT_FOR);
+        self.best.retain(|(at, other)| *at > began || !test.is_as_good_as(other));
+        self.best.push((began, test));
 
         let passed = test.passes() || is_blind && test.has_source;
         self.contrary_tests = if passed == self.is_unfit { self.contrary_tests + 1 } else { 0 };
@@ -106,7 +117,8 @@ impl Record {
 
     /// What this host tells the others. A hot one is a standby that could take over now.
     pub fn seen(&self, now: Time, is_hot: bool) -> Seen {
-        let tests = self.tests.iter().rev().map(|(at, test)| (now.since(*at), *test));
-        Seen { is_hot, counts_peers: true, tests: tests.filter(|it| it.0 <= KEPT_FOR).collect() }
+        let aged = |(at, test): &(Time, Test)| (now.since(*at), *test);
+        let tests = self.tests.iter().rev().map(aged).filter(|it| it.0 <= KEPT_FOR).collect();
+        Seen { is_hot, counts_peers: true, tests, best: self.best.iter().map(aged).collect() }
     }
 }

@@ -25,6 +25,9 @@ pub struct Seen {
     pub counts_peers: bool,
     /// How long ago each began, the latest first.
     pub tests: Vec<(Duration, Test)>,
+    /// Those of any age that no later test was as good as. Other hosts are not told them.
+    #[serde(skip)]
+    pub best: Vec<(Duration, Test)>,
 }
 
 /// A run of tests, by how long ago its first and its last began.
@@ -46,7 +49,7 @@ impl Seen {
         let test =
             Test { peers: Some(f32::MIN_POSITIVE), has_source: true, height, ..Test::default() };
         let tests = run.into_iter().flat_map(|(first, last)| [(last, test), (first, test)]);
-        Self { is_hot, counts_peers: false, tests: tests.collect() }
+        Self { is_hot, counts_peers: false, tests: tests.collect(), best: Vec::new() }
     }
 
     /// How long ago the first and the last began of the present run of good tests.

@@ -229,6 +229,33 @@ fn nor_does_a_third_fault_of_its_threads_or_links() {
 }
 
 #[test]
+fn a_fault_is_still_new_after_a_long_outage_that_all_hosts_shared() {
+    for fault in [CUT_OFF, NO_SOURCE, FAR] {
+        let fate = |at: At| match (at.ms / 1_000, at.host) {
+            (0..10, 0) | (20..30, 1) | (40..60, _) | (60.., 2) => fault,
+            // The second yield has only one host to go to.
+            (15..30, 0) => GONE,
+            _ => WELL,
+        };
+        let yields = yields(120, fate);
+        assert!(matches!(yields[..], [(_, 1), (_, 2), (60_000..70_000, _)]), "{yields:?}");
+    }
+}
+
+#[test]
+fn a_quiet_moment_does_not_make_a_fault_that_follows_the_lease_new() {
+    for every_ms in [1_000, 10_000] {
+        let fate = |at: At| {
+            let has_heard = at.ms % every_ms < 500;
+            if at.is_active { testing(Test { has_heard, ..CUT_OFF.test }) } else { WELL }
+        };
+        let times = yields(200, fate);
+        let gaps_s: Vec<_> = times.windows(2).map(|pair| (pair[1].0 - pair[0].0) / 1_000).collect();
+        assert!(matches!(gaps_s[..], [_, 60, 120]), "{gaps_s:?}");
+    }
+}
+
+#[test]
 fn the_lease_is_held_longer_each_time_once_every_host_has_tried() {
     let mut takeovers = vec![takeover(Cause::Unreachable, 0); 9];
     let holds_s = [0, 1, 2, 3, 9].map(|count| hold(&takeovers[..count]).as_secs());
