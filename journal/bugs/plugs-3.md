@@ -13,5 +13,6 @@ its change came off the sum for all channels.
 **Fix.** The parent must spend the funding output.
 
 **Test.** `the_change_of_a_raised_funding_is_not_taken_for_a_close`, which failed first.
+The tester's case passes on the real programs.
 
 **Cost.** None.

@@ -14,6 +14,7 @@ and only the standbys got them back. The first payment came 38 s later, and 93 s
 question is put to those. They are not sent to other hosts.
 
 **Test.** `a_fault_is_still_new_after_a_long_outage_that_all_hosts_shared`, which failed first.
+The tester's case passes on the real programs.
 
 **Cost.** None known.
 

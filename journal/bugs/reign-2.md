@@ -13,5 +13,6 @@ like a new loss of the peers.
 **Fix.** Only peers that answered a new connection show that the active once did better.
 
 **Test.** `a_quiet_moment_does_not_make_a_fault_that_follows_the_lease_new`, which failed first.
+The tester's case passes on the real programs.
 
 **Cost.** An active that could dial no peer in its turn, and then loses its live connections too, waits out the hold.
