@@ -8,6 +8,7 @@ Rank 3. Open.
 with "segment 3 is missing or damaged on all three hosts", and point to `picket write-off-history`. That answers "no segment of
 the history is lost on all three hosts". `status` is clean and `picket_history_lost` is 0, against the runbook, until the daily
 scrub or a restart.
+In one run on a later build, the write-off still refused and `status` exited 0, though it gave the loss as one standby's reason.
 
 **Cause.** A reader's `Error::Lost` does not reach `Kept`. `mend` and `write_off` (`crates/history/src/loss.rs`, `was_lost ||
 !disk.has`) look only at the file's size.

@@ -10,6 +10,7 @@ reason. It needs a quota of at most 128 MB: with 256 MB, forwards went on throug
 
 **Cause.** Two hosts suffice only past a fixed 32 segments (`MAX_UNSAVED_SEGMENTS` in `History::saving`,
 `crates/history/src/state.rs`), but the store is nearly full at a quarter of its quota. 899d60b left that number as it was.
+One run of the script after that commit ended the same way.
 
 **Suggested fix,** untried. Scale the number with the quota.
 

@@ -14,6 +14,7 @@ and ignores outages. It never asks whether the incoming dust waits for room, or 
 
 **Since then,** f4a389a hands the first such forward back to its incoming channel in place of failing it. `may_clear` is as it
 was.
+In one run of the script after that, two of Z's three payments still failed.
 
 **Suggested fix,** untried. Do not count the second while the channel's incoming dust waits for an awaited peer
 (`feeds_awaited_peer`).
