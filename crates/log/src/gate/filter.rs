@@ -141,8 +141,8 @@ add rule inet picket gate {is_tagged} tcp flags & rst == 0 meta priority != @ali
     )
 }
 
-/// A renewal's first four bytes are `@th,64,32`, and a packet's destination is `@nh,128,32`. Both sets
-/// empty themselves, so the rules do nothing once the cluster is gone.
+/// A renewal's first four bytes are `@th,64,32`. Both sets empty themselves, so the rules do nothing
+/// once the cluster is gone.
 fn address_rules() -> String {
     let renewals = for_each_timeout(|length, ms| {
         let lingers_ms = ms + ADDRESS_LINGERS.as_millis();
@@ -154,8 +154,8 @@ fn address_rules() -> String {
     });
     format!(
         "add table ip picket
-add set ip picket held {{ typeof @th,64,32; size 4096; flags dynamic, timeout; }}
-add set ip picket floating {{ typeof @th,64,32; size 4096; flags dynamic, timeout; }}
+add set ip picket held {{ type ipv4_addr; size 4096; flags dynamic, timeout; }}
+add set ip picket floating {{ type ipv4_addr; size 4096; flags dynamic, timeout; }}
 add chain ip picket renew
 add chain ip picket name {{ type filter hook output priority raw - 1; }}
 add chain ip picket deaf {{ type filter hook input priority raw; }}
@@ -163,7 +163,7 @@ flush chain ip picket name
 flush chain ip picket deaf
 flush chain ip picket renew
 add rule ip picket name {} {IS_RENEWAL} @th,64,32 != 0 jump renew
-add rule ip picket deaf @nh,128,32 @floating @nh,128,32 != @held drop
+add rule ip picket deaf ip daddr @floating ip daddr != @held drop
 {renewals}",
         is_tagged()
     )

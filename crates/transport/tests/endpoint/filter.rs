@@ -1,7 +1,7 @@
 //! The packet filter silences sockets that their process has not closed.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
@@ -69,6 +69,17 @@ fn the_filter_outlasts_a_flush_of_the_hosts_rules() {
         filter.pass_until(Time::default());
         sleep(LEASE);
         assert!(!passes(&mut ours, &mut peer));
+    });
+}
+
+#[test]
+fn a_saved_copy_of_the_hosts_rules_loads_again() {
+    isolated(|| {
+        let filter = Filter::install(Some(Ipv4Addr::new(192, 0, 2, 1))).unwrap();
+        filter.pass_until(Time::NEVER);
+        let reload = "set -o pipefail; nft list table ip picket && nft list ruleset | unshare --net nft -f -";
+        let output = Command::new("bash").args(["-c", reload]).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     });
 }
 
