@@ -11,3 +11,6 @@ Rank 3. Fixed.
 **Test.** `an_expiry_past_only_the_operators_limit_is_a_failure_of_the_channel`, seen to fail. The trial with real payers now expects the new code, and was not run.
 
 **Cost.** Such a payer is not told that the expiry was the reason.
+
+**Review.** A model that did not write the fix found the changed case in `lab/interop/failures.py` weaker: no real payer now reads an `expiry_too_far`. The router's tests still check that code.
+The changed flow has not been run.
