@@ -1,6 +1,6 @@
 # crews 9: one flipped bit in one copy of `channels.json` can stop `close-all`, though a sound copy is given too
 
-Rank 3. Open.
+Rank 3. Fixed.
 
 **Found** by an independent tester, a model, on 4dbe479.
 
@@ -11,7 +11,9 @@ leave it out, but its sound entries go with it.
 **Cause.** `merge_own` in `crates/recovery/src/list.rs` parses the whole file as JSON first, and `from_copies` stops at the first
 copy that fails. The checksums of a4b138b cover entries, not the file's syntax.
 
-**Fix.** The tester suggested none. Warning of an unreadable copy and going on would cure the stop, if the run then does not claim
-to be whole.
+**Fix.** A copy that cannot be read counts as a damaged entry: it is named, the others are used, and the run fails at its end, because that copy may have held a newer
+channel. A name that is no file is still refused at once.
 
-**Test.** `a_sound_copy_makes_up_for_one_that_is_no_longer_json`, in `crates/recovery`, is expected to fail.
+**Test.** `a_copy_that_is_no_longer_json_is_named_and_does_not_stop_a_sound_one`, in `crates/recovery`, which was expected to fail before.
+
+**Cost.** None.

@@ -9,7 +9,7 @@ All of this is by reading.
 | Part | Verdict |
 |---|---|
 | A payment without change cannot be bumped | Only one that takes every free coin has none (`Payment::select`). A replacement would change a confirmed id, and void a funding's commitment. Too little change is [coins 7](coins-7.md) |
-| Mined rewards are not seen | The scan skips them on purpose. `picket recover wallet` reaches them |
+| Mined rewards are not seen | Fixed: [crews 8](crews-8.md) |
 | An unknown commitment's HTLCs | Impossible, as in [edge 18](edge-18.md) |
 | 5 s for a call, `-minrelaytxfee`, `-blocksonly` | Stated needs of the source. Not changed |
 | A moved funding closes its channel | Deliberate: its short id is no longer true |

@@ -41,6 +41,10 @@ pub(crate) struct Follower {
     fresh_until: Option<Instant>,
 }
 
+fn is_settled(reading: &Reading) -> bool {
+    reading.is_synced && reading.info.headers <= reading.info.blocks
+}
+
 impl Follower {
     pub fn new(sources: Arc<[Source]>) -> Follower {
         Follower { batch: 1, sources, fresh_until: None }
@@ -90,14 +94,18 @@ impl Follower {
         self.deserter(recent).is_some()
     }
 
+    /// Whether the best source's chain ends with `tip`, and it knows of no block to follow.
+    pub fn ends_with(&self, tip: BlockHash) -> bool {
+        self.best().is_some_and(|best| is_settled(&best) && best.info.bestblockhash == tip)
+    }
+
     fn deserter(&self, recent: &Recent) -> Option<(&Source, Reading)> {
         let (ranked, &(_, tip)) = (self.ranked(), recent.back()?);
         let (source, best) = ranked.first()?;
         let is_on = |hash, it: &Reading| it.info.bestblockhash == hash;
         let is_elsewhere = !ranked.iter().any(|(_, it)| is_on(tip, it))
             && !recent.iter().any(|(_, hash)| is_on(*hash, best));
-        let is_settled = best.is_synced && best.info.headers <= best.info.blocks;
-        (is_elsewhere && is_settled && source.rpc.is_stale(tip).unwrap_or(false))
+        (is_elsewhere && is_settled(best) && source.rpc.is_stale(tip).unwrap_or(false))
             .then(|| (*source, best.clone()))
     }
 

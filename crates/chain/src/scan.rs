@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::{Amount, Block, OutPoint, Txid, Witness};
+use bitcoin::{Amount, Block, OutPoint, Transaction, Txid, Witness};
 use picket_channel::{ChannelKey, Height, ShortChannelId};
 use picket_onchain::{Spend, Trail};
 
@@ -52,8 +52,10 @@ impl Scanner {
         wallet: &Wallet,
     ) -> Digest {
         let mut sightings = Vec::new();
-        let (mut funded, mut wallet_txids, mut wallet_txs) =
-            (HashSet::new(), HashSet::new(), Vec::new());
+        let mut wallet_txs = Vec::from_iter(state.matured_by(height).cloned());
+        let mut wallet_txids =
+            HashSet::<_>::from_iter(wallet_txs.iter().map(|tx| tx.compute_txid()));
+        let mut funded = HashSet::new();
         let mut spenders = HashMap::new();
         let contested: HashSet<_> = state.undone.values().flat_map(|(_, inputs)| inputs).collect();
         // A coinbase can neither fund a channel nor pay a fee for a hundred blocks.
@@ -91,12 +93,10 @@ impl Scanner {
             let is_rival = tx.input.iter().any(|input| contested.contains(&input.previous_output));
             if touches_wallet || is_rival {
                 wallet_txids.extend(touches_wallet.then_some(txid));
-                // Witnesses are most of a claim, and the wallet has no use for them.
-                let mut stripped = tx.clone();
-                stripped.input.iter_mut().for_each(|input| input.witness = Witness::new());
-                wallet_txs.push(stripped);
+                wallet_txs.push(stripped(tx));
             }
         }
+        let reward = block.coinbase().filter(|tx| wallet.is_touched_by(tx)).map(stripped);
         let wallet =
             (!wallet_txs.is_empty()).then_some(Block { header: block.header, txdata: wallet_txs });
         let mut ended = ended(state, &spenders);
@@ -108,8 +108,16 @@ impl Scanner {
             sightings,
             wallet,
             ended,
+            reward,
         }
     }
+}
+
+/// Witnesses are most of a claim, and the wallet has no use for them.
+fn stripped(tx: &Transaction) -> Transaction {
+    let mut stripped = tx.clone();
+    stripped.input.iter_mut().for_each(|input| input.witness = Witness::new());
+    stripped
 }
 
 /// The attempts that a block with these spends confirms or makes invalid.
@@ -140,20 +148,47 @@ fn of_other_closes(state: &State, sightings: &[(ChannelKey, Sighting)]) -> Vec<T
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::Network;
     use bitcoin::constants::genesis_block;
+    use bitcoin::{Network, ScriptBuf};
 
     use super::*;
+    use crate::state::Record;
+
+    const SEED: [u8; 32] = [1; 32];
+
+    /// Scans and logs the block at `height`, and returns the wallet's coins as a successor has them.
+    fn connect(log: &mut Vec<Vec<u8>>, height: u32, reward_to: ScriptBuf) -> usize {
+        let load = |log: &[Vec<u8>]| {
+            let mut state = State::default();
+            log.iter().for_each(|record| state.apply(record).unwrap());
+            (Wallet::load(&SEED, Network::Regtest, &state), state)
+        };
+        let (wallet, state) = load(log);
+        let mut block = genesis_block(Network::Regtest);
+        block.header.nonce = height;
+        block.txdata[0].output[0].script_pubkey = reward_to;
+        let (height, fundings) = (Height(height), Fundings::default());
+        let digest = Scanner::default().scan(&block, height, &state, &fundings, &wallet);
+        *log = vec![state.checkpoint(), Record::Connected(digest).encode()];
+        load(log).0.coins().len()
+    }
 
     #[test]
-    #[should_panic(expected = "known bug crews 8")]
-    fn a_block_reward_that_is_paid_to_a_deposit_address_is_seen() {
-        let (state, fundings) = (State::default(), Fundings::default());
-        let mut wallet = Wallet::load(&[1; 32], Network::Regtest, &state);
-        let mut block = genesis_block(Network::Regtest);
-        block.txdata[0].output[0].script_pubkey = wallet.reveal().1.script_pubkey();
-        assert!(block.txdata[0].is_coinbase() && wallet.is_touched_by(&block.txdata[0]));
-        let digest = Scanner::default().scan(&block, Height(1), &state, &fundings, &wallet);
-        assert!(digest.wallet.is_some(), "known bug crews 8");
+    fn a_block_reward_joins_the_wallet_as_it_matures_and_follows_reorganisations() {
+        let recent = [(Height(9), genesis_block(Network::Regtest).block_hash())].into();
+        let state = State { recent, ..State::default() };
+        let ours = Wallet::load(&SEED, Network::Regtest, &state).reveal().1.script_pubkey();
+        let log = &mut vec![state.checkpoint()];
+        assert_eq!(connect(log, 10, ours.clone()), 0);
+        assert_eq!(connect(log, 11, ScriptBuf::new()), 0);
+        // The reward of block 12 is undone for good.
+        assert_eq!(connect(log, 12, ours), 0);
+        log.push(Record::Disconnected.encode());
+        assert_eq!(connect(log, 109, ScriptBuf::new()), 0);
+        assert_eq!(connect(log, 110, ScriptBuf::new()), 1);
+        log.push(Record::Disconnected.encode());
+        for height in 110..=113 {
+            assert_eq!(connect(log, height, ScriptBuf::new()), 1);
+        }
     }
 }

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 
+use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
 use picket_channel::{ChannelKey, Height, NodeId, ShortChannelId, Side};
@@ -57,6 +58,10 @@ pub struct State {
     /// where releases up to 0.5.0 do not look.
     #[serde(skip)]
     pub(crate) undone: BTreeMap<Txid, (Height, Vec<OutPoint>)>,
+    /// The coinbases that pay the wallet, by their blocks. The wallet gets each as part of the block
+    /// that matures it, so no release can spend one early. They follow `undone` in those bytes.
+    #[serde(skip)]
+    pub(crate) rewards: BTreeMap<Height, Transaction>,
 }
 
 /// The wallet's money.
@@ -146,6 +151,11 @@ impl Attempt {
     }
 }
 
+/// The outputs that `tx` spends. A coinbase has none, so no other is its rival.
+pub(crate) fn spent_by(tx: &Transaction) -> Vec<OutPoint> {
+    tx.input.iter().map(|input| input.previous_output).filter(|it| !it.is_null()).collect()
+}
+
 /// What one block shows about one channel.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Sighting {
@@ -163,6 +173,9 @@ pub(crate) struct Digest {
     pub sightings: Vec<(ChannelKey, Sighting)>,
     pub wallet: Option<Block>,
     pub ended: Vec<Txid>,
+    /// Its coinbase, if that pays the wallet. It follows [`Record::Connected`] in its bytes.
+    #[serde(skip)]
+    pub reward: Option<Transaction>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -190,16 +203,27 @@ pub(crate) enum Record {
 
 impl Record {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a record is plain data")
+        let bytes = postcard::to_stdvec(self).expect("a record is plain data");
+        let Record::Connected(Digest { reward: Some(reward), .. }) = self else { return bytes };
+        postcard::to_extend(reward, bytes).expect("it is plain data")
     }
 }
 
 impl State {
     /// Applies one record that the service gave to [`Node::append`](crate::Node::append).
     pub fn apply(&mut self, record: &[u8]) -> Result<(), postcard::Error> {
-        let (record, rest) = postcard::take_from_bytes(record)?;
-        if matches!(record, Record::Checkpoint(..)) && !rest.is_empty() {
-            self.undone = postcard::from_bytes(rest)?;
+        let (mut record, mut rest) = postcard::take_from_bytes(record)?;
+        match &mut record {
+            Record::Checkpoint(..) if !rest.is_empty() => {
+                (self.undone, rest) = postcard::take_from_bytes(rest)?;
+                if !rest.is_empty() {
+                    self.rewards = postcard::from_bytes(rest)?;
+                }
+            }
+            Record::Connected(digest) if !rest.is_empty() => {
+                digest.reward = Some(postcard::from_bytes(rest)?);
+            }
+            _ => {}
         }
         self.change(record);
         Ok(())
@@ -208,10 +232,10 @@ impl State {
     /// The record from which a load can start.
     pub(crate) fn checkpoint(&self) -> Vec<u8> {
         let image = Record::Checkpoint(Box::new(self.clone()), self.awaited.clone()).encode();
-        if self.undone.is_empty() {
+        if self.undone.is_empty() && self.rewards.is_empty() {
             return image;
         }
-        postcard::to_extend(&self.undone, image).expect("they are plain data")
+        postcard::to_extend(&(&self.undone, &self.rewards), image).expect("they are plain data")
     }
 
     /// The newest block examined, if the node has ever reached the chain.
@@ -264,7 +288,9 @@ impl State {
             Record::Checkpoint(image, awaited) => {
                 let (books, revived) = (take(&mut self.books), take(&mut self.revived));
                 let (highest_undone, undone) = (self.highest_undone, take(&mut self.undone));
-                *self = State { awaited, books, highest_undone, revived, undone, ..*image };
+                let rewards = take(&mut self.rewards);
+                *self =
+                    State { awaited, books, highest_undone, revived, undone, rewards, ..*image };
             }
             // A load that starts at a checkpoint meets these before the image that includes them.
             _ if self.recent.is_empty() => {}
@@ -301,8 +327,16 @@ impl State {
         }
     }
 
-    fn connect(&mut self, Digest { height, hash, time, sightings, wallet, ended }: Digest) {
+    /// The coinbase that the block at `height` makes spendable.
+    pub(crate) fn matured_by(&self, height: Height) -> Option<&Transaction> {
+        self.rewards.get(&Height(height.0.checked_sub(COINBASE_MATURITY)?))
+    }
+
+    fn connect(&mut self, digest: Digest) {
+        let Digest { height, hash, time, sightings, wallet, ended, reward } = digest;
         self.time = time;
+        self.rewards.extend(reward.map(|reward| (height, reward)));
+        self.rewards.retain(|at, _| !is_buried(at.plus(COINBASE_MATURITY), REORG + 1, height));
         if self.recent.len() > REORG as usize {
             self.recent.pop_front();
         }
@@ -344,10 +378,10 @@ impl State {
     fn disconnect(&mut self) {
         let (height, _) = self.recent.pop_back().expect("only a connected block is disconnected");
         self.fundings.retain(|_, scid| scid.block() < height);
+        self.rewards.remove(&height);
         let block = self.wallet.pop_if(|(mined, _)| *mined == height);
         for tx in block.into_iter().flat_map(|(_, block)| block.txdata) {
-            let inputs = tx.input.iter().map(|input| input.previous_output).collect();
-            self.undone.insert(tx.compute_txid(), (height, inputs));
+            self.undone.insert(tx.compute_txid(), (height, spent_by(&tx)));
         }
         for (key, trail) in self.trails.extract_if(.., |_, trail| trail.height == height) {
             // They are made anew for whichever close confirms, unless a later transaction spends one.

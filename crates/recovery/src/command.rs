@@ -98,8 +98,8 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
                 print!("{}", last_words(&list, &scan.sweeper, is_whole));
                 ensure!(
                     damaged.is_empty(),
-                    "{} entries are damaged, so money may have been missed; run this again with a \
-                     copy that has them",
+                    "{} entries or copies are damaged, so money may have been missed; run this \
+                     again with a copy that has them",
                     damaged.len()
                 );
                 ensure!(

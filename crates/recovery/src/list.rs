@@ -45,8 +45,8 @@ pub struct Listed {
     pub terms: Terms,
 }
 
-/// An entry of a file that could not be used.
-#[derive(Debug)]
+/// An entry of a file that could not be used, or a whole file.
+#[derive(Debug, Default)]
 pub struct Damaged {
     key: Option<ChannelKey>,
     funding: Option<OutPoint>,
@@ -107,7 +107,13 @@ impl ChannelList {
     ) -> Result<(ChannelList, Vec<Damaged>)> {
         let (mut list, mut damaged) = (ChannelList::default(), Vec::new());
         for path in paths {
-            damaged.extend(list.merge_own(path, cluster, Some(keys))?);
+            // A mistyped name is refused, before anything that cannot be undone.
+            ensure!(path.exists(), "there is no file {}", path.display());
+            let merged = list.merge_own(path, cluster, Some(keys));
+            damaged.extend(merged.unwrap_or_else(|why| {
+                let text = format!("{why:#}");
+                vec![Damaged { text, ..Damaged::default() }]
+            }));
         }
         damaged.retain(|entry| !list.makes_up_for(entry));
         for mut row in damaged.iter().map(|entry| entry.row.clone()) {

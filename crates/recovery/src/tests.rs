@@ -396,8 +396,7 @@ fn a_host_gives_checksums_to_a_list_of_0_5_0_and_none_to_a_damaged_entry() {
 }
 
 #[test]
-#[should_panic(expected = "known bug crews 9")]
-fn a_sound_copy_makes_up_for_one_that_is_no_longer_json() {
+fn a_copy_that_is_no_longer_json_is_named_and_does_not_stop_a_sound_one() {
     let (sound, _) = one_channel();
     let files = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
     let paths = files.each_ref().map(|file| file.path().to_owned());
@@ -407,6 +406,9 @@ fn a_sound_copy_makes_up_for_one_that_is_no_longer_json() {
     std::fs::write(&paths[1], &bytes).unwrap();
     let read = |paths| ChannelList::from_copies(paths, "cluster", &keys());
     assert!(read(&paths[..1]).unwrap().0.channels == sound.channels);
-    let (list, _) = read(&paths).expect("known bug crews 9");
+    let (list, damaged) = read(&paths).unwrap();
     assert!(list.channels == sound.channels);
+    // It may have held a newer channel, so the run cannot end as done.
+    assert!(matches!(&damaged[..], [copy] if copy.text.contains(paths[1].to_str().unwrap())));
+    assert!(read(&[paths[0].clone(), paths[1].with_extension("mistyped")]).is_err());
 }

@@ -107,13 +107,16 @@ impl Running {
     }
 
     pub(super) fn show(&mut self) {
-        let Some((height, _)) = self.tip() else { return };
+        let Some((height, hash)) = self.tip() else { return };
         let payout = self.wallet.payout_script();
         if payout != self.journal.state().payout {
             self.journal.record(Record::Payout(payout));
         }
         let moved = self.fundings.moved(&self.journal.state());
-        let is_whole = moved.iter().all(|(_, block)| *block <= height);
+        // Halfway through a reorganisation, a block that is not back yet may still hold a funding.
+        let has_ended = self.follower.ends_with(hash);
+        let is_lost = |(_, block): &(_, Height)| has_ended || *block <= height;
+        let is_whole = moved.iter().all(is_lost);
         let view = self.journal.state().view(self.follower.is_fresh(height) && is_whole);
         let view =
             View { wallet: self.funds, has_estimates: self.follower.has_estimates(), ..view };
@@ -122,7 +125,7 @@ impl Running {
                 warn!(%height, "the chain source is unreachable or behind, so new forwards stop");
             }
             // A shard must know of these before it forwards on this view.
-            for (key, _) in moved.into_iter().filter(|(_, block)| *block <= height) {
+            for (key, _) in moved.into_iter().filter(is_lost) {
                 self.journal.node.report(key, Finding::FundingLost);
             }
             self.journal.node.show(self.shown.insert(view).clone());

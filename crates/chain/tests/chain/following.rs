@@ -93,6 +93,26 @@ fn a_reorganisation_that_moves_a_confirmed_funding_closes_the_channel() {
 }
 
 #[test]
+fn a_funding_that_a_shorter_branch_lacks_stops_only_its_own_channel() {
+    for takes_over in [false, true] {
+        let mut world = World::open(false);
+        let funded = world.channel(US).scid().unwrap().block();
+        if takes_over {
+            world.hosts[US].crash();
+        }
+        world.chain.reorg_to(world.height().0 - funded.0 + 2, 1, Vec::new()).unwrap();
+        assert!(world.height() < funded);
+        if takes_over {
+            world.hosts[US].take_over();
+        }
+        world.mine(0);
+        world.until("a fresh view", is_fresh);
+        world.hosts[US].pump();
+        assert_eq!(world.channel(US).closure(), Some(&Closure::Forced));
+    }
+}
+
+#[test]
 fn a_deposit_follows_a_reorganisation() {
     let mut world = World::new(false);
     world.chain.reorg(1, Vec::new()).unwrap();

@@ -9,6 +9,7 @@ use picket_channel::Height;
 use picket_onchain::deadlines::{FINAL, is_buried};
 
 use crate::State;
+use crate::state::spent_by;
 
 #[derive(Default)]
 pub(in crate::service) struct Orphans {
@@ -36,8 +37,7 @@ impl Orphans {
         self.beaten.retain(|_, at| *at <= fork);
         let blocks = state.wallet.iter().filter(|(height, _)| *height > fork);
         for tx in blocks.flat_map(|(_, block)| &block.txdata) {
-            let inputs = tx.input.iter().map(|input| input.previous_output);
-            self.displaced.insert(tx.compute_txid(), inputs.collect());
+            self.displaced.insert(tx.compute_txid(), spent_by(tx));
         }
     }
 
