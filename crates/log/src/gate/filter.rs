@@ -112,6 +112,13 @@ fn for_each_timeout(rule: impl Fn(usize, u128) -> String) -> String {
     lengths.zip(timeouts()).map(|(length, timeout)| rule(length, timeout.as_millis())).collect()
 }
 
+/// The statements that keep `key` in `set` for `ms`. The kernel lists an element with its first
+/// timeout, and will not load a saved copy in which it expires later than that.
+fn renew(set: &str, key: &str, ms: u128) -> String {
+    let longest = (timeouts().last().expect("there are some") + ADDRESS_LINGERS).as_millis();
+    format!("add @{set} {{ {key} timeout {longest}ms }} update @{set} {{ {key} timeout {ms}ms }}")
+}
+
 fn is_tagged() -> String {
     format!("meta priority & {} == {FIRST_TAG}", !TAG_BITS)
 }
@@ -123,10 +130,8 @@ const IS_RENEWAL: &str = "ip daddr 127.0.0.1 meta l4proto udp";
 fn rules() -> String {
     let is_tagged = is_tagged();
     let renewals = for_each_timeout(|length, ms| {
-        format!(
-            "add rule inet picket renew udp length {length} \
-             update @alive {{ meta priority timeout {ms}ms }} drop\n"
-        )
+        let alive = renew("alive", "meta priority", ms);
+        format!("add rule inet picket renew udp length {length} {alive} drop\n")
     });
     format!(
         "add table inet picket
@@ -145,12 +150,9 @@ add rule inet picket gate {is_tagged} tcp flags & rst == 0 meta priority != @ali
 /// once the cluster is gone.
 fn address_rules() -> String {
     let renewals = for_each_timeout(|length, ms| {
-        let lingers_ms = ms + ADDRESS_LINGERS.as_millis();
-        format!(
-            "add rule ip picket renew udp length {length} \
-             update @held {{ @th,64,32 timeout {ms}ms }} \
-             update @floating {{ @th,64,32 timeout {lingers_ms}ms }} accept\n"
-        )
+        let held = renew("held", "@th,64,32", ms);
+        let floating = renew("floating", "@th,64,32", ms + ADDRESS_LINGERS.as_millis());
+        format!("add rule ip picket renew udp length {length} {held} {floating} accept\n")
     });
     format!(
         "add table ip picket

@@ -76,6 +76,8 @@ fn the_filter_outlasts_a_flush_of_the_hosts_rules() {
 fn a_saved_copy_of_the_hosts_rules_loads_again() {
     isolated(|| {
         let filter = Filter::install(Some(Ipv4Addr::new(192, 0, 2, 1))).unwrap();
+        // The kernel keeps an element's first timeout, also when a later lease is longer.
+        filter.pass_until(Time::now() + Duration::from_secs(20));
         filter.pass_until(Time::NEVER);
         let reload = "set -o pipefail; nft list table ip picket && nft list ruleset | unshare --net nft -f -";
         let output = Command::new("bash").args(["-c", reload]).output().unwrap();
