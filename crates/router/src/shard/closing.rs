@@ -1,6 +1,6 @@
 //! Closing channels, by choice or for an HTLC's deadline, and hearing what the chain decided.
 
-use picket_channel::{ChannelKey, Outcome};
+use picket_channel::{Channel, ChannelKey, Outcome};
 use picket_onchain::deadlines::must_close;
 use picket_onchain::{Finding, ToChain, View};
 
@@ -84,7 +84,11 @@ impl Shard {
                 self.enforce(key);
             }
             Finding::HtlcResolved(id, outcome) => {
-                if let Outcome::Fulfilled(preimage) = outcome {
+                // The claim of an HTLC that the channel knows pays no other of its hash.
+                let is_lost = |channel: &Channel| id.0 >= channel.counters().outgoing_htlcs;
+                if let Outcome::Fulfilled(preimage) = outcome
+                    && self.channel(key).is_some_and(is_lost)
+                {
                     self.directory.note_revealed(key, preimage);
                 }
                 self.decide(key, |channel, _, fx| channel.resolve_on_chain(id, outcome, fx));

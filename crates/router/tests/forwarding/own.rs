@@ -9,6 +9,7 @@ use picket_channel::{
 use picket_history::OwnKind;
 use picket_onchain::Finding;
 use picket_router::own::{self, HOME, Invoice, Order, Reason, Refused, Status};
+use picket_router::{Item, Record};
 
 use crate::fixture::*;
 use crate::take_over_and_reconnect;
@@ -511,4 +512,26 @@ fn no_loop_is_sent_for_an_invoice_whose_preimage_is_out() {
     node.send(UNKNOWN.hash(), &probe).unwrap();
     node.settle();
     assert_eq!(node.peers[RECEIVER].received, [UNKNOWN.hash()]);
+}
+
+#[test]
+fn in_doubt_a_claim_of_a_known_htlc_pays_nothing_else_of_its_hash() {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(2));
+    node.settle();
+    node.hang_up(RECEIVER);
+    node.pay(Payment::new(2));
+    node.send(KNOWN.hash(), &to_receiver(&node, AMOUNT)).unwrap();
+    node.settle();
+    node.log.push(Record::of(&Item::Doubt).bytes().to_vec());
+    node.take_over();
+    node.connect(PAYER);
+
+    let (key, paid) = (node.key(RECEIVER), Outcome::Fulfilled(KNOWN));
+    for finding in [Finding::Spent, Finding::HtlcResolved(HtlcId(0), paid.clone())] {
+        node.turn(RECEIVER, |shard| shard.handle_finding(key, finding));
+        node.wait(5);
+    }
+    assert_eq!((statuses(&node), &node.peers[PAYER].outcomes[..]), (vec![], &[paid][..]));
 }
