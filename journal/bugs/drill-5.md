@@ -18,4 +18,4 @@ the handshake still counts as this node.
 **Left, and not to be fixed.** A program that holds only the peers' port, such as an LND, still counts as this node. That port shows who
 listens only by completing a handshake. One that fails looks the same from a stranger and from this node when it is parked or
 full, and a wrong guess force-closes every channel of a live node. Stop that program while the command starts: it checks only once.
-This is by reading.
+`another_program_on_the_peers_port_is_not_this_node` is expected to fail.

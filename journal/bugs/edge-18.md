@@ -10,4 +10,4 @@ only a script's hash. A backup that held them could be stale, and broadcasting f
 
 The 10,000 addresses are only the runbook's example, which says to raise `range`.
 
-**Test.** `crates/recovery/src/tests.rs` shows what is recovered. None shows the rest, since the command has no input that could hold it.
+**Test.** `crates/recovery/src/tests.rs` shows what is recovered. `a_payment_that_was_pending_at_a_total_loss_is_taken_back` is expected to fail.

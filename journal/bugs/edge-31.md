@@ -14,3 +14,5 @@ All of this is by reading.
 | 5 s for a call, `-minrelaytxfee`, `-blocksonly` | Stated needs of the source. Not changed |
 | A moved funding closes its channel | Deliberate: its short id is no longer true |
 | An estimate 300 times too low, 8 blocks before a deadline | A bid doubles at most, which gives 256. A larger step overpays whenever one block is missed |
+
+**Test.** `a_withdrawal_that_leaves_no_change_can_be_bumped` is expected to fail.

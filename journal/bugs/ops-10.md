@@ -11,7 +11,7 @@ rolling restart never got past its first host.
 
 **Fix.** `picket node` refuses a certificate that lacks the floating address, and names `picket certify`. The manual now asks for a full
 stop to change a port between hosts. A rolling change would need a port for each host in the file, which 0.5.0 would refuse as an unknown
-key; that was not built, and the script's `--port` case stays wrong.
+key; that was not built, and the script's `--port` case stays wrong. `a_host_whose_port_has_changed_still_reaches_the_others` is expected to fail.
 
 **Test.** `a_host_whose_certificate_lacks_the_floating_address_does_not_start`, which failed first. It replaces a test that expected
 `Config::tls` to refuse: that would also have stopped the store and every command.

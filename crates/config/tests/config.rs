@@ -176,3 +176,12 @@ fn only_the_clusters_own_authority_certifies_a_new_address() {
     certify::issue(&moved, &folder.path().join("ca.key")).unwrap();
     moved.tls().unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known bug ops 10")]
+fn a_host_whose_port_has_changed_still_reaches_the_others() {
+    let (_folder, [first, second, _]) = cluster();
+    let first = edited(&first, |text| text.replace("#store_peer = 9740", "store_peer = 9750"));
+    let dialled = first.unwrap().address(second.host, Service::StorePeer);
+    assert_eq!(dialled, second.listen(Service::StorePeer), "known bug ops 10");
+}

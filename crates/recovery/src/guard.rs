@@ -121,6 +121,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug drill 5")]
+    fn another_program_on_the_peers_port_is_not_this_node() {
+        let answers = [Answer::Refused, Answer::Refused, Answer::Refused, Answer::Accepted];
+        assert_eq!(running(answers), None, "known bug drill 5");
+    }
+
+    #[test]
     fn only_a_refusal_or_the_operators_word_shows_that_a_host_is_stopped() {
         use Answer::*;
         let addresses = [0, 1, 2, 3].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));

@@ -412,3 +412,18 @@ fn a_copy_that_is_no_longer_json_is_named_and_does_not_stop_a_sound_one() {
     assert!(matches!(&damaged[..], [copy] if copy.text.contains(paths[1].to_str().unwrap())));
     assert!(read(&[paths[0].clone(), paths[1].with_extension("mistyped")]).is_err());
 }
+
+#[test]
+#[should_panic(expected = "known bug edge 18")]
+fn a_payment_that_was_pending_at_a_total_loss_is_taken_back() {
+    let ((list, funding), keys, to) = (one_channel(), keys(), to());
+    let mut commitment = peers_commitment(&list, 500_000);
+    // Only the lost state knew what this script is.
+    commitment.output.push(paying(2_000_000, Script::from_bytes(b"HTLC")));
+    let mut sweeper = Sweeper::new(&list, &keys, &to);
+    mine(&mut sweeper, 1, vec![funding, commitment]);
+    let sweeps = sweeper.sweeps(Height(5_000), CHEAP);
+    mine(&mut sweeper, 5_001, sweeps);
+    assert!(sweeper.progress().swept.to_sat() > 499_000);
+    assert!(sweeper.progress().swept.to_sat() > 2_499_000, "known bug edge 18");
+}

@@ -449,3 +449,17 @@ fn nothing_is_undone_for_a_source_on_a_stale_fork() {
     world.hosts[US].service().wait_for_review();
     assert_eq!(world.hosts[US].service().pulse().tip, Some(world.height()));
 }
+
+#[test]
+#[should_panic(expected = "known bug core 10")]
+fn an_active_that_takes_over_from_0_4_0_logs_what_that_release_can_read() {
+    // A record begins with the number of its kind, and 0.4.0 knows twelve.
+    let is_known = |record: &Vec<u8>| record[0] < 12;
+    let mut world = World::new(false);
+    world.hosts[US].crash();
+    world.hosts[US].ties.log.lock().retain(is_known);
+    world.hosts[US].take_over();
+    world.hosts[US].service().wait_for_review();
+    let is_readable = world.hosts[US].ties.log.lock().iter().all(is_known);
+    assert!(is_readable, "known bug core 10");
+}

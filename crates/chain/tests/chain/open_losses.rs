@@ -1,9 +1,9 @@
-//! The losses in a fee spike that `docs/attacks.md` bounds, and that nothing prevents.
+//! What a fee spike can cost, as `docs/attacks.md` bounds it, and what nothing prevents.
 
-use bitcoin::Amount;
+use bitcoin::{Amount, FeeRate};
 use picket_onchain::deadlines::{CONFIRM, GRACE};
 
-use crate::world::{PEER, US, World};
+use crate::world::{DEPOSIT, PEER, US, World};
 
 /// Whether an HTLC of `sat` is taken back in a spike, beside `padding` small ones of the peer's.
 fn is_taken_back(mut world: World, sat: u64, padding: usize, sat_vb: u64) -> bool {
@@ -43,4 +43,15 @@ fn an_htlc_is_taken_back_in_a_spike_that_the_reserve_does_not_cover() {
     world.withdraw((world.hosts[US].wallet() - Amount::from_sat(160_000)).to_sat(), None).unwrap();
     world.block();
     assert!(is_taken_back(world, 1_000_000, 0, 400), "known bug edge 5");
+}
+
+#[test]
+#[should_panic(expected = "known bug edge 31")]
+fn a_withdrawal_that_leaves_no_change_can_be_bumped() {
+    let mut world = World::new(false);
+    world.set_fees(1, 50, 1);
+    let txid = world.withdraw(DEPOSIT - 300, Some(1)).unwrap();
+    world.scatter(1, 1_000_000);
+    let child = world.hosts[US].service().bump(txid, FeeRate::from_sat_per_vb_u32(50));
+    assert!(child.is_ok(), "known bug edge 31: {child:?}");
 }

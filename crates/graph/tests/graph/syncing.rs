@@ -159,3 +159,13 @@ fn a_source_of_channels_that_do_not_exist_is_dropped_with_them_and_ousts_no_othe
     assert_eq!(instance.network.read(|graph| graph.unchecked()), 0);
     assert_eq!(instance.ids().len(), 9);
 }
+
+#[test]
+#[should_panic(expected = "known bug edge 32")]
+fn a_false_channel_in_a_pruned_block_is_kept_out() {
+    let mut world = World { pruned_below: Height(2), ..World::new(3, &[Lnd]) };
+    world.outputs.remove(&scid(0).block());
+    let mut instance = Instance::new();
+    instance.run(&world, 5);
+    assert_eq!(instance.ids(), [1, 2].map(scid), "known bug edge 32");
+}
