@@ -14,7 +14,7 @@ The search kept the discount, and so chose the same route again.
 the last search, since the graph may lack them.
 
 **Test.** `a_discount_that_has_ended_is_not_tried_again_and_again` saw 65 refusals first.
-`two_parts_that_meet_a_raised_fee_behind_a_discount_are_both_excused` keeps tills 1 fixed behind a discount.
+`two_parts_that_meet_a_raised_fee_behind_an_inbound_fee_are_both_excused` keeps tills 1 fixed behind a discount.
 The tester's case now pays in 1 s.
 
 **Cost.** The first signed terms of a hinted channel are always news, so that hop is tried twice, where 0.5.0 tried it once.

@@ -87,8 +87,10 @@ impl Network {
     fn search<T>(&self, query: &Query, now: Duration, run: impl FnOnce(Search) -> T) -> T {
         let mut scores = self.loaded().scores.lock();
         scores.advance(now);
-        scores.note_inbound_fees(query.edges.iter().filter(|edge| edge.pair[0] == self.node_id));
-        self.read(|graph| run(Search::new(graph, &scores, query)))
+        self.read(|graph| {
+            scores.note_inbound_fees(graph, query.edges.iter());
+            run(Search::new(graph, &scores, query))
+        })
     }
 
     /// Learns from how an attempt along `hops` ended.
@@ -110,8 +112,10 @@ impl Network {
                     channel.policies[channel.ends.iter().position(|end| *end == from)?]
                 };
                 // The way in may be known twice, and a search takes the cheaper.
-                let announced = public(into.scid).unwrap_or_default().inbound;
-                let inbound = [scores.inbound_fee(from, into.scid), announced];
+                let announced = public(into.scid).map(|policy| policy.inbound);
+                let given = scores.inbound_fee(from, into.scid);
+                let inbound =
+                    [given.or(announced), announced.or(given)].map(Option::unwrap_or_default);
                 let is_missed = |policy| inbound.iter().all(|fee| misses(refused, &policy, *fee));
                 // Another attempt, or gossip, may have brought the terms first.
                 let was_outdated = is_missed(policy) && public(scid).is_none_or(is_missed);

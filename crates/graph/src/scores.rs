@@ -83,7 +83,7 @@ pub(crate) struct Scores {
     refusals: HashMap<ShortChannelId, Mark>,
     /// Terms that senders have signed in failures.
     amendments: HashMap<(NodeId, ShortChannelId), Amendment>,
-    /// Of the peers on our own channels, as searches were last given them. Zero is left out.
+    /// As searches were last given them. Zero is left out, unless the graph has the channel too.
     inbound_fees: HashMap<(NodeId, ShortChannelId), (i32, i32)>,
     now: Duration,
     decayed_at: Duration,
@@ -155,17 +155,17 @@ impl Scores {
             || is_own && self.refusals.get(&scid).is_some_and(|it| amount >= it.amount)
     }
 
-    pub fn note_inbound_fees<'a>(&mut self, own: impl Iterator<Item = &'a Edge>) {
-        for &Edge { pair: [_, peer], scid, inbound, .. } in own {
+    pub fn note_inbound_fees<'a>(&mut self, graph: &Graph, given: impl Iterator<Item = &'a Edge>) {
+        for &Edge { pair: [_, peer], scid, inbound, .. } in given {
             match inbound {
-                (0, 0) => self.inbound_fees.remove(&(peer, scid)),
+                (0, 0) if graph.channel(scid).is_none() => self.inbound_fees.remove(&(peer, scid)),
                 _ => self.inbound_fees.insert((peer, scid), inbound),
             };
         }
     }
 
-    pub fn inbound_fee(&self, peer: NodeId, scid: ShortChannelId) -> (i32, i32) {
-        self.inbound_fees.get(&(peer, scid)).copied().unwrap_or_default()
+    pub fn inbound_fee(&self, peer: NodeId, scid: ShortChannelId) -> Option<(i32, i32)> {
+        self.inbound_fees.get(&(peer, scid)).copied()
     }
 
     /// Keeps the terms that `from` has signed for a channel, and says whether they are news.

@@ -127,13 +127,15 @@ fn a_discount_that_has_ended_is_not_tried_again_and_again() {
 }
 
 #[test]
-fn two_parts_that_meet_a_raised_fee_behind_a_discount_are_both_excused() {
-    let (instance, now) = (Instance::new(), now());
-    let discounted = Edge { inbound: (-500, 0), ..edge(0, [US, 1], 0) };
-    let query = query(2, [discounted, edge(1, [1, 2], 1_000)]);
-    let first = instance.network.find_route(&query, now).unwrap();
-    let fault = raise_fee(&mut Listing::new(1, [1, 2]));
-    (0..2).for_each(|_| instance.network.learn(&first.hops, &Err(fault.clone()), now));
-    let second = instance.network.find_route(&query, now).unwrap();
-    assert_eq!(second.hops[0].amount - AMOUNT, Msat(1_500));
+fn two_parts_that_meet_a_raised_fee_behind_an_inbound_fee_are_both_excused() {
+    for (inbound_msat, fee_msat) in [(-500, 1_500), (5_000, 7_000)] {
+        let (instance, now) = (Instance::new(), now());
+        let way_in = Edge { inbound: (inbound_msat, 0), ..edge(0, [US, 1], 0) };
+        let query = query(2, [way_in, edge(1, [1, 2], 1_000)]);
+        let first = instance.network.find_route(&query, now).unwrap();
+        let fault = raise_fee(&mut Listing::new(1, [1, 2]));
+        (0..2).for_each(|_| instance.network.learn(&first.hops, &Err(fault.clone()), now));
+        let second = instance.network.find_route(&query, now).unwrap();
+        assert_eq!(second.hops[0].amount - AMOUNT, Msat(fee_msat));
+    }
 }
