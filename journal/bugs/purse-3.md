@@ -13,6 +13,7 @@ gave no reason and `/health/ready` was 200, in two runs of two. With a longer br
 a missing funding is lost, as it is on a longer branch. Its channel closes and the others go on. Telling health of the wait was the first plan, but the
 node would still have paid nothing, and would have passed the lease to hosts on the same branch.
 
-**Test.** `a_funding_that_a_shorter_branch_lacks_stops_only_its_own_channel`, in `crates/chain`, which failed without the fix.
+**Test.** `a_funding_that_a_shorter_branch_lacks_stops_only_its_own_channel`, in `crates/chain`, which failed without the fix. In the tester's script the channel now closes and the
+payment is offered at once, but the script stays wrong: its LND refuses the HTLC, naming the old branch's height, and the payment waits for that block.
 
 **Cost.** A channel closes that would have stayed open had the new branch later mined its funding at the very same height and position.

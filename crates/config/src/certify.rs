@@ -1,7 +1,7 @@
 //! `picket certify`: a new certificate for a host whose address has changed.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
@@ -29,16 +29,18 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Replaces the two files, but only with a pair that works.
-pub fn issue(config: &Config, authority_key: &std::path::Path) -> Result<()> {
+pub fn issue(config: &Config, authority_key: &Path) -> Result<()> {
     let pem = read_private("--authority-key", authority_key)?;
     let authority = Authority::from_key(&config.cluster.id, &pem).context("`--authority-key`")?;
     let floating = config.cluster.floating_address.map(|floating| floating.ip);
     let own = authority.issue(config.host, [config.ip(config.host)].into_iter().chain(floating))?;
 
-    let drafts = tempfile::tempdir_in(config.files.key.parent().expect("a file has a folder"))?;
+    // A rename cannot cross file systems, so each draft lies beside the file that it replaces.
+    let beside = |file: &Path| tempfile::tempdir_in(file.parent().expect("a file has a folder"));
+    let drafts = [beside(&config.files.certificate)?, beside(&config.files.key)?];
     let mut trial = config.clone();
-    trial.files.certificate = drafts.path().join("certificate");
-    trial.files.key = drafts.path().join("key");
+    trial.files.certificate = drafts[0].path().join("certificate");
+    trial.files.key = drafts[1].path().join("key");
     write_private(&trial.files.certificate, &own.certificate)?;
     write_private(&trial.files.key, &own.key)?;
     trial.tls().context("`--authority-key` is not this cluster's")?;

@@ -178,6 +178,17 @@ fn only_the_clusters_own_authority_certifies_a_new_address() {
 }
 
 #[test]
+fn a_key_on_another_file_system_is_replaced_with_its_certificate() {
+    let (folder, [mut config, ..]) = cluster();
+    let secrets = tempfile::tempdir_in("/dev/shm").unwrap();
+    let key = std::mem::replace(&mut config.files.key, secrets.path().join("key"));
+    fs::copy(&key, &config.files.key).unwrap();
+    certify::issue(&config, &folder.path().join("ca.key")).unwrap();
+    assert_ne!(fs::read(key).unwrap(), fs::read(&config.files.key).unwrap());
+    config.tls().unwrap();
+}
+
+#[test]
 #[should_panic(expected = "known bug ops 10")]
 fn a_host_whose_port_has_changed_still_reaches_the_others() {
     let (_folder, [first, second, _]) = cluster();

@@ -83,20 +83,22 @@ impl picket_chain::Node for Ties {
 
     fn retired_htlcs(&self, breaches: &Breaches) -> Result<Retired> {
         let mut found = Retired::new();
-        let outcome =
-            self.history.archive.visit_retired_htlcs(&self.history.snapshot(), |channel, htlc| {
-                let Some((key, number)) = breaches.get_key_value(&ChannelKey(channel)) else {
-                    return;
-                };
-                // Nothing vouches for those from before a gap.
-                let Ok(htlc) = postcard::from_bytes::<RetiredHtlc>(htlc) else { return };
-                if htlc.is_in(*number) {
-                    found.entry(*key).or_default().push(htlc);
-                }
-            });
-        match outcome {
-            Ok(()) => Ok(found),
-            Err(gap) => Err(PartlyRetired(found, gap.to_string()).into()),
-        }
+        let (archive, history) = (&self.history.archive, self.history.snapshot());
+        let outcome = archive.visit_retired_htlcs(&history, |channel, htlc| {
+            let Some((key, number)) = breaches.get_key_value(&ChannelKey(channel)) else {
+                return;
+            };
+            // Nothing vouches for those from before a gap.
+            let Ok(htlc) = postcard::from_bytes::<RetiredHtlc>(htlc) else { return };
+            if htlc.is_in(*number) {
+                found.entry(*key).or_default().push(htlc);
+            }
+        });
+        let gap = match outcome.and_then(|()| archive.written_off_unix_ms(&history)) {
+            Ok(None) => return Ok(found),
+            Ok(Some(_)) => "segments of the history are written off; put any copy back".into(),
+            Err(gap) => gap.to_string(),
+        };
+        Err(PartlyRetired(found, gap).into())
     }
 }

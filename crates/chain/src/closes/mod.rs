@@ -3,6 +3,7 @@
 mod case;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -31,8 +32,10 @@ pub(crate) struct Closes {
     /// Those whose commitment must not be the first to show their state.
     withheld: HashSet<ChannelKey>,
     asking_since: Option<Instant>,
-    /// Those whose lookup met a gap in the history, and when to try them again.
-    unfinished: Option<(Breaches, Instant)>,
+    /// When lookups that met a gap in the history may be tried again.
+    rests_until: Instant,
+    /// What the latest one met, until that has been logged or has proved harmless.
+    gap: Option<String>,
 }
 
 /// What one review wants done.
@@ -63,7 +66,8 @@ impl Closes {
             awaited: HashSet::new(),
             withheld: HashSet::new(),
             asking_since: None,
-            unfinished: None,
+            rests_until: Instant::now(),
+            gap: None,
         }
     }
 
@@ -133,9 +137,11 @@ impl Closes {
 
     /// The revoked commitments whose HTLCs must be looked up, unless a lookup is under way.
     pub fn ask_history(&mut self) -> Option<Breaches> {
-        let due = self.unfinished.as_ref().filter(|(_, due)| *due <= Instant::now());
-        let breach = |(key, case): (&ChannelKey, &Case)| {
-            Some((*key, case.enforcer.needs_history().or_else(|| due?.0.get(key).copied())?))
+        let is_lacking = self.cases.values().any(|case| case.enforcer.lacks_history().is_some());
+        self.gap.take().filter(|_| is_lacking).inspect(complain);
+        let is_due = self.rests_until <= Instant::now();
+        let breach = |(key, Case { enforcer, .. }): (&ChannelKey, &Case)| {
+            Some((*key, enforcer.needs_history().or(enforcer.lacks_history().filter(|_| is_due))?))
         };
         let breaches: Breaches = self.cases.iter().filter_map(breach).collect();
         if breaches.is_empty() || self.asking_since.is_some() {
@@ -148,30 +154,27 @@ impl Closes {
     /// Takes the answer to [`Closes::ask_history`]. Returns whether there is more to claim.
     pub fn learn_history(&mut self, breaches: Breaches, answer: Result<Retired>) -> bool {
         let took = self.asking_since.take().map(|since| since.elapsed()).unwrap_or_default();
-        let complain = |cause: &_| {
-            error!("cannot punish all HTLC outputs of revoked commitments yet: {cause:#}")
-        };
-        let mut found = match answer.inspect_err(complain).map_err(|error| error.downcast()) {
-            Ok(found) => {
-                if let Some((unfinished, _)) = &mut self.unfinished {
-                    unfinished.retain(|key, _| !breaches.contains_key(key));
-                }
-                found
+        let (mut found, has_gap) = match answer.map_err(|error| error.downcast()) {
+            Ok(found) => (found, false),
+            Err(Ok(PartlyRetired(found, gap))) => {
+                self.rests_until = Instant::now() + LEAST_REST.max(took * REST_PER_LOOKUP);
+                self.gap = Some(gap);
+                (found, true)
             }
-            Err(Ok(PartlyRetired(found, _))) => {
-                let mut all = self.unfinished.take().map(|(all, _)| all).unwrap_or_default();
-                all.extend(&breaches);
-                let due = Instant::now() + LEAST_REST.max(took * REST_PER_LOOKUP);
-                self.unfinished = Some((all, due));
-                found
+            Err(Err(cause)) => {
+                complain(&cause);
+                return false;
             }
-            Err(Err(_)) => return false,
         };
         for (key, number) in breaches {
-            if let Some(case) = self.cases.get_mut(&key) {
-                case.enforcer.learn_history(number, found.remove(&key).unwrap_or_default());
+            if let Some(Case { enforcer, .. }) = self.cases.get_mut(&key) {
+                enforcer.learn_history(number, found.remove(&key).unwrap_or_default(), has_gap);
             }
         }
         true
     }
+}
+
+fn complain(cause: &impl Display) {
+    error!("cannot punish all HTLC outputs of revoked commitments yet: {cause:#}");
 }

@@ -1,7 +1,9 @@
 //! Revoked commitments. The cheat is a host that runs on an old copy of its channel.
 
+use bitcoin::OutPoint;
 use picket_channel::{Channel, FailureCode, Outcome};
 use picket_onchain::CloseKind;
+use picket_onchain::deadlines::REORG;
 
 use crate::closes::USUAL_FEES;
 use crate::world::{CAPACITY, PEER, US, World, with_and_without_takeovers};
@@ -58,17 +60,10 @@ fn htlc_outputs_are_taken_whether_retired_or_still_pending() {
 #[test]
 fn a_gap_in_the_history_spares_only_its_own_htlcs_and_only_while_it_lasts() {
     let mut world = World::open(false);
-    let payments = [10_000, 20_000].map(|sat| world.lock_in(US, sat, 500));
-    let old = world.channel(PEER).clone();
-    for payment in &payments {
-        world.reveal(payment);
-        world.exchange();
-    }
-    *world.hosts[US].ties.has_gap.lock() = true;
-    let revoked = cheat(&mut world, old);
-    world.hosts[PEER].crash();
-    let [in_gap, after_gap] = [10_000, 20_000].map(|sat| World::output(&revoked, sat));
-    world.confirm(after_gap);
+    let in_gap = cheat_behind_a_gap(&mut world);
+    (0..3).for_each(|_| world.block());
+    world.mine(REORG + 10);
+    assert!(!world.hosts[US].is_resolved, "the channel was forgotten");
     assert!(world.spender(in_gap).is_none());
 
     *world.hosts[US].ties.has_gap.lock() = false;
@@ -80,6 +75,22 @@ fn a_gap_in_the_history_spares_only_its_own_htlcs_and_only_while_it_lasts() {
         world.mine(1);
     }
     panic!("the history was not asked again");
+}
+
+/// The peer has cheated with two HTLCs, and a gap hides the one whose output is returned.
+fn cheat_behind_a_gap(world: &mut World) -> OutPoint {
+    let payments = [10_000, 20_000].map(|sat| world.lock_in(US, sat, 500));
+    let old = world.channel(PEER).clone();
+    for payment in &payments {
+        world.reveal(payment);
+        world.exchange();
+    }
+    *world.hosts[US].ties.has_gap.lock() = true;
+    let revoked = cheat(world, old);
+    let [in_gap, after_gap] = [10_000, 20_000].map(|sat| World::output(&revoked, sat));
+    world.hosts[PEER].crash();
+    world.confirm(after_gap);
+    in_gap
 }
 
 #[test]

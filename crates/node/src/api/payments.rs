@@ -144,14 +144,17 @@ impl Cashier {
         }
     }
 
+    async fn written_off_unix_ms(&self) -> Result<Option<u64>, Failure> {
+        self.past(|archive, past| archive.written_off_unix_ms(past)).await
+    }
+
     /// Refuses a hash whose payment may have been in history that is written off.
     async fn ensure_newer_than_losses(
         &self,
         hash: PaymentHash,
         order: Option<&Order>,
     ) -> Result<(), Failure> {
-        let lost = self.past(|archive, past| archive.written_off_unix_ms(past));
-        let Some(lost_unix_ms) = lost.await? else { return Ok(()) };
+        let Some(lost_unix_ms) = self.written_off_unix_ms().await? else { return Ok(()) };
         let is_ours_and_unpaid = move |shard: &mut Shard| {
             shard.state().own().invoices.get(&hash).is_some_and(|it| it.state == InvoiceState::Open)
         };
@@ -173,6 +176,13 @@ impl Payments for Cashier {
         let unix_s = clock::unix_ms() / 1000;
         let may_be_old = invoice.preimage.is_some();
         let invoice = invoice.sign(&self.keys, self.network, unix_s, rand::random())?;
+        if may_be_old && self.written_off_unix_ms().await?.is_some() {
+            return Err(refused(
+                "an invoice with this preimage may have been paid, in history that is written off; \
+                 let the node choose the preimage",
+            )
+            .into());
+        }
         let turn = self.turn(invoice.hash).await;
         let added = match may_be_old && self.find_invoice(invoice.hash).await?.is_some() {
             true => Err(Refused::Exists),

@@ -36,6 +36,8 @@ pub struct Enforcer {
     /// The revoked commitment that history was last asked about, and its HTLCs.
     explained: Option<CommitmentNumber>,
     retired: Vec<RetiredHtlc>,
+    /// Whether that answer came from only part of the history.
+    has_gap: bool,
     layout: Option<Layout>,
     commitment: Option<LocalCommitment>,
 }
@@ -48,6 +50,7 @@ impl Enforcer {
             keys,
             explained: None,
             retired: Vec::new(),
+            has_gap: false,
             layout: None,
             commitment: None,
         }
@@ -69,9 +72,23 @@ impl Enforcer {
         self.layout.as_ref()?.unexplained.filter(|number| Some(*number) != self.explained)
     }
 
+    /// The same, if history has been asked, and the rest may be in a gap that could yet be mended.
+    pub fn lacks_history(&self) -> Option<CommitmentNumber> {
+        self.layout.as_ref()?.unexplained.filter(|_| self.has_gap)
+    }
+
     /// Takes the retired HTLCs of the peer's commitment `number`.
-    pub fn learn_history(&mut self, number: CommitmentNumber, retired: Vec<RetiredHtlc>) {
-        (self.explained, self.retired, self.layout) = (Some(number), retired, None);
+    pub fn learn_history(
+        &mut self,
+        number: CommitmentNumber,
+        retired: Vec<RetiredHtlc>,
+        has_gap: bool,
+    ) {
+        // A host with the only copy of a segment may have gone away since the last answer.
+        if self.explained != Some(number) || retired.len() >= self.retired.len() {
+            self.retired = retired;
+        }
+        (self.explained, self.has_gap, self.layout) = (Some(number), has_gap, None);
     }
 
     /// Our commitment. The channel must have been force-closed, and the log must commit that before
@@ -190,6 +207,7 @@ impl Enforcer {
             && outcomes.len() == unresolved().count()
             && !may_learn_preimage
             && is_explained
+            && !(self.lacks_history().is_some() && has_unspent_scripts(trail))
             && is_buried(last_event, FORGET, height);
         if layout.kind == CloseKind::Unknown {
             let first_unused = self.channel.counters().outgoing_htlcs;
@@ -222,6 +240,14 @@ impl Enforcer {
             is_resolved: true,
         }
     }
+}
+
+/// Whether the close has left any output that a penalty might take, were its script known.
+fn has_unspent_scripts(trail: &Trail) -> bool {
+    let second = trail.second_stage().map(|(outpoint, output, _)| (outpoint, output));
+    let mut unspent =
+        trail.outputs().chain(second).filter(|(at, _)| !trail.spends.contains_key(at));
+    unspent.any(|(_, output)| output.value > ANCHOR)
 }
 
 fn failed() -> Outcome {
