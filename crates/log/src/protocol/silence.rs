@@ -4,8 +4,6 @@
 //! election in the store can hold a dead holder's last head back for half a second. So heads also
 //! carry the holder's own clock: if this head was sent 2 ms after one that was seen long ago, it
 //! is nearly as old as that one. No two clocks are compared, only their rates.
-//!
-//! On a slow store every recent head was itself seen late. Older sightings then count too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,11 +12,8 @@ use crate::{Head, Time, Timings};
 
 /// How much faster than the holder's clock a standby's may run, as one part in this many.
 const DRIFT_ONE_IN: u32 = 100;
-/// How far a head is dated back at most. It bounds the harm of a hypervisor that hides time from
-/// the holder.
-const MOST_BACKDATED: Duration = Duration::from_millis(1_500);
-/// A sighting that is older than that takes off only what slow commits have added to a lease.
-const SIGHTINGS_KEPT: Duration = Duration::from_secs(5);
+/// How long a sighting counts. It bounds the harm of a hypervisor that hides time from the holder.
+const SIGHTINGS_KEPT: Duration = Duration::from_millis(1_500);
 const SIGHTINGS_APART: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -32,20 +27,17 @@ pub(super) struct Silence {
 }
 
 impl Silence {
-    pub fn saw(&mut self, now: Time, previous: Option<&Head>, head: &Head, timings: &Timings) {
+    pub fn saw(&mut self, now: Time, previous: Option<&Head>, head: &Head) {
         let continues = previous.is_some_and(|previous| {
             (previous.epoch, previous.holder) == (head.epoch, head.holder)
                 && head.is_after(previous)
         });
         self.sightings.retain(|&(seen, _)| continues && now.since(seen) < SIGHTINGS_KEPT);
-        let added = head.lease().saturating_sub(timings.lease.max(timings.wary_lease));
-        let ages = self.sightings.iter().map(|&(seen, renewed_ms)| {
+        let bounds = self.sightings.iter().map(|&(seen, renewed_ms)| {
             // Both stamps are rounded down.
-            let later = Duration::from_millis(head.renewed_ms.saturating_sub(renewed_ms) + 1);
-            let age = now.since(seen + with_drift(later));
-            if now.since(seen) < MOST_BACKDATED { age } else { age.min(added).min(MOST_BACKDATED) }
+            seen + with_drift(Duration::from_millis(head.renewed_ms.saturating_sub(renewed_ms) + 1))
         });
-        (self.seen, self.sent_by) = (now, now - ages.max().unwrap_or_default());
+        (self.seen, self.sent_by) = (now, bounds.fold(now, Time::min));
         if self.sightings.back().is_none_or(|&(seen, _)| now.since(seen) >= SIGHTINGS_APART) {
             self.sightings.push_back((now, head.renewed_ms));
         }
@@ -74,8 +66,7 @@ mod tests {
                 "v1 epoch={epoch} holder=a/{holder} seq=0 from=1 lease={lease_ms} at={sent_ms} hash={hash}"
             );
             let head = Head::parse(text.as_bytes()).unwrap();
-            let seen = Time::default() + Duration::from_millis(seen_ms);
-            silence.saw(seen, last.as_ref(), &head, &Timings::default());
+            silence.saw(Time::default() + Duration::from_millis(seen_ms), last.as_ref(), &head);
             last = Some(head);
         }
         silence.expiry(&last.unwrap(), &Timings::default()).since(Time::default()).as_millis()
@@ -92,13 +83,9 @@ mod tests {
         assert_eq!(expiry_ms(500, [(1, 70, 1_000), (1, 72, 3_000)]), 3_000 + 555);
     }
 
+    /// The holder's clock stood still for 2 s between the two heads, and the second was seen at once.
     #[test]
-    fn an_old_sighting_takes_off_what_slow_commits_added_within_the_same_bound() {
-        let first = (1, 0, 1_000);
-        assert_eq!(expiry_ms(3_000, [first, (1, 1_999, 4_000)]), 3_020 + 3_080);
-        assert_eq!(expiry_ms(3_000, [first, (1, 99, 4_000)]), 4_000 - 1_500 + 3_080);
-        assert_eq!(expiry_ms(1_000, [first, (1, 99, 4_000)]), 4_000 - 500 + 1_060);
-        assert_eq!(expiry_ms(3_000, [first, (1, 99, 6_000)]), 6_000 + 3_080);
-        assert_eq!(expiry_ms(3_000, [first, (2, 99, 4_000)]), 4_000 + 3_080);
+    fn a_hidden_pause_that_a_long_lease_has_outlasted_does_not_shorten_the_next() {
+        assert_eq!(expiry_ms(3_000, [(1, 0, 1_000), (1, 99, 3_100)]), 3_100 + 3_080);
     }
 }

@@ -191,7 +191,7 @@ impl Standby {
             swap => *swap = None,
         }
         if let Some(head) = &head {
-            self.silence.saw(now, self.newest.as_ref(), head, &self.config.timings);
+            self.silence.saw(now, self.newest.as_ref(), head);
         }
         if self.joined_at.is_some() {
             (self.quorum_seen, self.found_full) = (Some(now), false);
