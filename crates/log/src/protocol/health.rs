@@ -13,7 +13,8 @@ const HALF_LIFE: Duration = Duration::from_secs(1);
 const UNEVEN_COMMIT: Duration = Duration::from_millis(60);
 const UNEVEN_HALF_LIFE: Duration = Duration::from_secs(4);
 /// One commit raises the measure to this, or fourfold, at most. A lone stall says little about the
-/// next commit, and a successor would have to wait out the long lease that followed from it.
+/// next commit, and a successor would have to wait out the long lease that followed from it. What two
+/// commits in a row have taken is no surprise.
 const LARGEST_SURPRISE: Duration = Duration::from_millis(500);
 
 /// From here on commits gather updates by themselves.
@@ -29,6 +30,7 @@ pub(super) struct Health {
     /// The slowest recent commit, faded to the time of the last one.
     expected: Duration,
     likely: Duration,
+    last_took: Duration,
     last_at: Time,
     /// How many of the next writes may wait for two syncs.
     crowded_writes: u32,
@@ -42,7 +44,8 @@ impl Health {
         let half_life = if is_uneven { UNEVEN_HALF_LIFE } else { HALF_LIFE };
         let fading = 0.5f64.powf(now.since(self.last_at).div_duration_f64(half_life));
         let faded = self.expected.mul_f64(fading);
-        (self.likely, self.last_at) = (took.min(LARGEST_SURPRISE.max(4 * faded)), now);
+        self.likely = took.min(LARGEST_SURPRISE.max(4 * faded).max(self.last_took));
+        (self.last_took, self.last_at) = (took, now);
         if self.crowded_writes > 0 && (SLOW_COMMIT..=self.expected * 5 / 2).contains(&took) {
             self.crowded_writes -= 1;
             self.expected = faded.max(self.likely.min(self.expected));

@@ -225,6 +225,15 @@ mod tests {
         assert_eq!(renewals(lease, 5_150, 7_600), 500);
     }
 
+    #[test]
+    fn commits_that_keep_taking_seconds_get_a_lease_that_outlasts_them() {
+        for took_ms in [1_600, 2_000, 3_000, 4_500] {
+            let lease = &mut lease();
+            let opens = (0..9).map(|it| write(lease, it * took_ms, (it + 1) * took_ms).1);
+            assert!(opens.skip(2).all(|is_open| is_open), "with commits of {took_ms} ms");
+        }
+    }
+
     /// While a write is late by the last head, the standbys' probes keep the disk busy, and the next
     /// write waits for two syncs.
     #[test]
