@@ -12,5 +12,6 @@ Rank 3. Fixed by [core 6](core-6.md), as far as the lease goes.
 about 3 s more for a lengthened lease.
 
 **Fix.** With the same faults and the kernel timer on, the successor comes 3.5 s after the first slow write, where it took 6.2 s. That is one run of each, on a busy machine. The test is unchanged.
+Up to 1.5 s of that gain was later given back, because it cost safety.
 
 **Left.** A machine that is busy enough still fails it. `workloads::slow_disks` has no takeover under its slow disks: its time is a dozen commits of 400 ms or more in turn.

@@ -14,25 +14,23 @@ Where the store also froze under the last write, the successor came 2.8 s after 
 2. A standby dated a head only by sightings of the last 1.5 s. On a slow store each of those is late itself, and after a stall there is none. So it waited out,
    from the end of the stall, a lease that had mostly passed.
 
-**Fix.**
+**Fix.** When a store turns slow with a commit of 117 to 600 ms, the next two terms cover five and four commits. If those writes take up to 2.5 times as long, they do not raise the measure.
+That changes only the length that a head asks for. Any length is safe, since the head covers the holder's deadline.
 
-1. When a store turns slow with a commit of 117 to 600 ms, the next two terms cover five and four commits. If those writes take up to 2.5 times as long, they do not raise the measure.
-2. Sightings are kept for 5 s. One that is older than 1.5 s takes off only what slow commits have added to the lease, and at most 1.5 s.
-
-**Why the fencing holds.** The first changes only the length that a head asks for. Any length is safe, since the head covers the holder's deadline.
-For the second: a head that was seen at *s* was sent by *s*, so one that the same holder stamped *d* later was sent by *s* + 1.01 *d*. That needs only the clocks' rates, at any age.
-A lease of the usual length is dated as before. A pause that a hypervisor hides, which promise 2 excepts, still misleads a standby by at most 1.5 s. Under a lengthened
-lease it can now do so for 5 s after the last sighting before it, where it was 1.5 s. No stored or wire format has changed.
+**Undone.** For the second cause, sightings were kept for 5 s, and an old one took up to 1.5 s off a lengthened lease. That is sound while the clocks run. A second model then reviewed it against a hidden pause:
+a holder with a lease of 3 s loses 2 s unseen, renews in time, and is then cut off from the store. The standby dated its last head 1.5 s too early, and could take over while the gate was open.
+With 0.5.0 that run is silent. Promise 2 excepts hidden pauses, and no money was at stake, but it bought time with safety, so sightings count for 1.5 s again.
+A standby cannot tell a head that the store held back from one whose holder's clock stood still, so we found no form without that trade.
 
 **Not taken.** Dating each head by the last one's date is simpler, but would remember a hidden pause for half a minute. A holder could give a long lease back once the store is quick,
 but it would have to move the kernel's timer and the packet filter backwards.
 
-**Test.** `a_disk_that_turns_slow_parks_the_holder_once_and_its_probes_do_not_double_the_lease` and `an_old_sighting_takes_off_what_slow_commits_added_within_the_same_bound`
-in `crates/log`. The model now dates heads, by sightings of any age. The simulation runs the production code of both rules.
+**Test.** `a_disk_that_turns_slow_parks_the_holder_once_and_its_probes_do_not_double_the_lease` and `a_hidden_pause_that_a_long_lease_has_outlasted_does_not_shorten_the_next`
+in `crates/log`. The second failed with the old sightings. The model dates heads, by sightings of any age.
 
 **Cost.** After one commit of 117 to 600 ms the next lease is five commits and not three: 2.56 s at most, for 1.56. A takeover just then is up to 1 s later.
 
-**Measured.** One run each, on one machine of 32 cores that other work kept at a load of 30 to 90. The two runs before the fix were invalid for payments that started late, so only the fixed waits compare.
+**Measured** with the old sightings still in. One run each, on one machine of 32 cores that other work kept at a load of 30 to 90. The two runs before the fix were invalid for payments that started late, so only the fixed waits compare.
 
 | Case | First slow write to successor | 99% of channels |
 |---|---|---|
