@@ -149,10 +149,12 @@ impl Directory {
         self.entries.read().bearer(scid)
     }
 
-    /// Whether a forward to `scid` is sure to have been for a channel that is still open.
-    pub(crate) fn names_only_open(&self, scid: ShortChannelId) -> bool {
+    /// Whether a forward to `scid` is sure to have been for a channel that is still open, and
+    /// that the node may close at an HTLC's deadline.
+    pub(crate) fn names_only_enforceable(&self, scid: ShortChannelId) -> bool {
         let entries = self.entries.read();
-        entries.names.get(&scid).is_some_and(|all| all.iter().all(|key| entries.is_open(*key)))
+        let is_enforceable = |key| entries.is_open(key) && !entries.doubted.contains_key(&key);
+        entries.names.get(&scid).is_some_and(|all| all.iter().copied().all(is_enforceable))
     }
 
     /// Where a channel is in the chain.

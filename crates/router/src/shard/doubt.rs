@@ -88,14 +88,16 @@ impl Shard {
         if self.state.link(key).is_some_and(Link::is_close_withheld) {
             self.turn.output.chain.push(ToChain::Release(key));
         }
-        if self.state.link(key).is_some_and(|link| link.in_doubt) {
+        let was_in_doubt = self.state.link(key).is_some_and(|link| link.in_doubt);
+        if was_in_doubt {
             self.change(Item::Vouched(key));
             self.directory.lift_doubt(key);
             self.exposures.changed.insert(key);
         }
         self.close_if_unfunded(key);
         self.close_if_owed(key);
-        if self.deadlines.blocked.remove(&key) {
+        // The source of an overdue HTLC may have been failed, and only a close books that loss.
+        if self.deadlines.blocked.remove(&key) || was_in_doubt {
             self.close_if_overdue(key);
         }
     }

@@ -40,9 +40,9 @@ pub(super) fn is_expiring(htlc: &IncomingHtlc, tip: Height) -> bool {
 }
 
 impl Shard {
-    /// Fails incoming HTLCs that are about to expire while the outgoing one is undecided on chain.
-    /// The next peer might still claim that one. But ours could then no longer be collected, so
-    /// waiting would only lose the incoming channel as well.
+    /// Fails incoming HTLCs that are about to expire while the outgoing one is undecided, on chain
+    /// or on a channel in doubt. The next peer might still claim that one. But ours could then no
+    /// longer be collected, so waiting would only lose the incoming channel as well.
     pub(super) fn fail_expiring(&mut self) {
         let (before, now) = (std::mem::take(&mut self.deadlines.expiring), self.now.online);
         if !self.chain.is_fresh {
@@ -77,6 +77,6 @@ impl Shard {
         let Some(Route::Forward { scid, .. }) = htlc.route() else { return false };
         htlc.is_locked_in()
             && is_expiring(htlc, self.chain.height)
-            && !self.directory.names_only_open(*scid)
+            && !self.directory.names_only_enforceable(*scid)
     }
 }

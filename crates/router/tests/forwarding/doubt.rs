@@ -8,7 +8,7 @@ use picket_router::{Item, Record, State};
 use crate::fixture::*;
 use crate::own::statuses;
 
-fn restart_in_doubt(node: &mut Fixture) {
+pub fn restart_in_doubt(node: &mut Fixture) {
     node.log.push(Record::of(&Item::Doubt).bytes().to_vec());
     node.take_over();
 }
@@ -306,10 +306,8 @@ fn a_lost_forward_that_is_claimed_after_its_source_has_expired_is_collected() {
     assert_eq!(node.peers[PAYER].outcomes, paid(), "known bug edge 4");
 }
 
-/// The payer would close its channel at the expiry, although that one is not in doubt.
-#[test]
-#[should_panic(expected = "known bug reign 3")]
-fn a_forward_that_a_channel_in_doubt_holds_is_failed_before_its_source_expires() {
+/// The receiver holds a forward and stays away. The payer has agreed, and its HTLC has so long to go.
+fn with_a_held_forward_in_doubt(blocks: u32) -> Fixture {
     let mut node = Fixture::new();
     node.peers[RECEIVER].holds = true;
     node.pay(Payment::new(2));
@@ -317,9 +315,40 @@ fn a_forward_that_a_channel_in_doubt_holds_is_failed_before_its_source_expires()
     restart_in_doubt(&mut node);
     node.connect(PAYER);
     node.settle();
-    let tip = Height(node.channel(PAYER).incoming().next().unwrap().expiry.0 - 1);
+    let tip = Height(node.channel(PAYER).incoming().next().unwrap().expiry.0 - blocks);
     (0..2).for_each(|shard| node.turn(shard, |shard| shard.set_chain(view(tip, true))));
     node.wait(30);
-    assert!(node.channel(PAYER).is_live());
-    assert!(matches!(node.peers[PAYER].outcomes[..], [Outcome::Failed(_)]), "known bug reign 3");
+    node
+}
+
+/// The payer would close its channel at the expiry, although that one is not in doubt.
+#[test]
+fn a_forward_that_a_channel_in_doubt_holds_is_failed_before_its_source_expires() {
+    for blocks in [3, 1] {
+        let node = with_a_held_forward_in_doubt(blocks);
+        assert!(node.channel(PAYER).is_live());
+        assert!(matches!(node.peers[PAYER].outcomes[..], [Outcome::Failed(_)]));
+        assert!(node.shards[RECEIVER].state().link(node.key(RECEIVER)).unwrap().is_in_doubt());
+        assert_eq!(node.shards[RECEIVER].blocked_closes().count(), 1);
+    }
+}
+
+#[test]
+fn until_then_a_claim_on_chain_collects_it() {
+    let mut node = with_a_held_forward_in_doubt(4);
+    report(&mut node, Finding::Spent);
+    report(&mut node, Finding::HtlcResolved(HtlcId(0), paid()[0].clone()));
+    node.wait(1);
+    assert_eq!(node.peers[PAYER].outcomes, paid());
+}
+
+/// Left open, the channel would pay the receiver by message for a forward that was refunded.
+#[test]
+fn its_channel_closes_as_the_doubt_is_lifted_even_before_a_successor_has_seen_a_block() {
+    let mut node = with_a_held_forward_in_doubt(3);
+    node.take_over_at(node.shards[RECEIVER].chain().height);
+    node.connect(RECEIVER);
+    let (peer, agreement) = (node.channel(RECEIVER).peer(), node.take_raw(RECEIVER));
+    node.turn(RECEIVER, |shard| shard.handle_message(peer, &agreement));
+    assert_eq!(node.channel(RECEIVER).closure(), Some(&Closure::Forced));
 }

@@ -273,19 +273,23 @@ impl Fixture {
 
     /// Loses all memory, mail and unsent output, and starts again from the log.
     pub fn take_over(&mut self) {
+        self.take_over_at(TIP);
+    }
+
+    pub fn take_over_at(&mut self, tip: Height) {
         (0..2).for_each(|peer| self.cut(peer));
-        self.start_from_log();
+        self.start_from_log(tip);
         (0..2).for_each(|shard| self.turn(shard, |_| ()));
     }
 
-    fn start_from_log(&mut self) {
+    fn start_from_log(&mut self, tip: Height) {
         let mut state = State::default();
         self.items().into_iter().for_each(|item| state.apply(item));
         self.mail.clear();
         self.now.online = Duration::ZERO;
         self.directory = Arc::new(Directory::new(2));
         let shares = resume(state, &self.directory, &mut self.rng).into_iter();
-        self.shards = shares.map(|s| s.start(self.settings.clone(), view(TIP, true))).collect();
+        self.shards = shares.map(|s| s.start(self.settings.clone(), view(tip, true))).collect();
     }
 
     pub fn items(&self) -> Vec<Item> {
