@@ -8,6 +8,7 @@ use picket_history::Reason;
 
 use crate::ShardId;
 use crate::own::Part;
+use crate::shard::Need;
 
 /// A message from one shard to another, or to itself. Deliver it once, in order, to
 /// [`Shard::handle_mail`](crate::Shard::handle_mail).
@@ -29,15 +30,12 @@ pub(crate) enum Letter {
     Settle(Settle),
     /// The same for a forward that was never offered, with more of a reason than its payer gets.
     Refuse(Settle, Reason),
-    /// To the incoming side, which has it again: dust that found no room, and has waited so long.
-    /// It is refused if it has come back before.
-    HandBack(Settle, Duration),
     /// To the outgoing side: the outcome that it kept is now logged on the incoming side.
     Acknowledge(ChannelKey, Source),
     /// To the shard with the invoices, which from now on is the only one that may fail the HTLC.
     Receive(PaymentHash, Part),
-    /// To a channel's shard: the wallet can now cover an HTLC that waits there.
-    Covered(ChannelKey),
+    /// To a channel's shard: cover or room has come free for an HTLC that waits there.
+    Retry(ChannelKey),
 }
 
 #[derive(Clone, Debug)]
@@ -48,6 +46,8 @@ pub(crate) struct Forward {
     pub(crate) scid: ShortChannelId,
     /// For how long it has waited for room on its incoming channel.
     pub(crate) waited: Duration,
+    /// What it will take up on that channel, if it is dust there.
+    pub(crate) source_dust: Option<Need>,
 }
 
 #[derive(Clone, Debug)]

@@ -107,15 +107,32 @@ impl Wait {
             && self.waits(since, from, self.pace.moved_at.max(cover_moved_at))
     }
 
+    /// Whether one that came at `since` waits for room that may be another channel's. That has had
+    /// an outage until `outage_at`, and last freed some at `moved_at`.
+    pub(crate) fn for_shared_room(
+        &mut self,
+        since: Duration,
+        outage_at: Duration,
+        moved_at: Duration,
+    ) -> bool {
+        self.pace.resumed_at = self.pace.resumed_at.max(outage_at);
+        self.now < since + self.longest
+            && self.waits(since, since, self.pace.moved_at.max(moved_at))
+    }
+
+    /// When the line's last outage ended.
+    pub(crate) fn resumed_at(&self) -> Duration {
+        self.outage_at.unwrap_or_default().max(self.pace.resumed_at)
+    }
+
     /// Whether an outage has lately ended, so that a line of any length may yet drain.
     pub(crate) fn follows_outage(&self) -> bool {
         self.outage_at.is_some_and(|at| self.now < at.max(self.pace.resumed_at) + self.longest)
     }
 
     fn waits(&mut self, since: Duration, from: Duration, moved_at: Duration) -> bool {
-        let outage_at = self.outage_at.unwrap_or_default().max(self.pace.resumed_at);
         let moved_at = if self.follows_outage() { moved_at } else { Duration::ZERO };
-        let waits = self.now < from.max(outage_at).max(moved_at) + STANDSTILL;
+        let waits = self.now < from.max(self.resumed_at()).max(moved_at) + STANDSTILL;
         if waits {
             (self.pace.tried_at, self.pace.newest) =
                 (Some(self.now), self.pace.newest.max(Some(since)));

@@ -4,6 +4,7 @@
 //! that are held make others fail. Nothing here is logged: a successor routes what waited afresh.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,20 +12,18 @@ use bitcoin::{Amount, FeeRate};
 use picket_channel::{
     Channel, ChannelKey, Direction, FailureCode, HtlcId, IncomingHtlc, Msat, Outcome, Route, Source,
 };
-use picket_history::Reason;
 use picket_onchain::exposure::{Burden, Cover, Exposure, Lack};
 use picket_onchain::reserve;
 
 use super::Shard;
-use crate::mail::{Letter, Settle};
+use super::dust::{Request, Shortage};
+use crate::mail::Settle;
 use crate::schedule::{Wait, longest_wait};
 use crate::{Directory, State};
 
 const DIRECTIONS: [Direction; 2] = [Direction::Incoming, Direction::Outgoing];
 /// For how long a forward that failed for want of funds is reported.
 const REPORTED_FOR: Duration = Duration::from_secs(600);
-/// For how long after dust was to leave over a channel room is kept there for more.
-const SHARED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Exposures {
@@ -32,12 +31,8 @@ pub(super) struct Exposures {
     pub(super) changed: BTreeSet<ChannelKey>,
     /// Incoming HTLCs that have not been routed, in order of id, each with the time at which it came.
     unrouted: BTreeMap<ChannelKey, VecDeque<(Duration, HtlcId)>>,
-    /// Those that an outgoing channel has handed back, until they end.
-    handed_back: HashSet<Source>,
     /// The outgoing channels on which forwards have been waiting for room.
     full: BTreeSet<ChannelKey>,
-    /// When dust was last to leave over each channel, if that was lately.
-    pub(super) dust_sent_at: HashMap<ChannelKey, Duration>,
     /// The forwards that have failed for want of funds, and when the last did.
     unfunded: (usize, Duration),
     /// The incoming HTLCs of closed channels that the chain has settled, in order of id.
@@ -63,8 +58,6 @@ pub(super) struct Gauge {
     is_stale: bool,
     directory: Arc<Directory>,
     now: Duration,
-    /// Only for incoming HTLCs, which cannot be declined. The channel itself limits those it offers.
-    dust: Option<Dust>,
     pub(super) wait: Wait,
     has_waiting: bool,
     /// When the first that waits for cover came, and what it would add.
@@ -72,43 +65,10 @@ pub(super) struct Gauge {
     unfunded: usize,
 }
 
-/// What a close of the channel would cost us in HTLCs with no output, whichever way they go.
-struct Dust {
-    below: Msat,
-    held: Msat,
-    most: Msat,
-    /// The part of what is held that came in.
-    routed: Msat,
-    /// Whether dust also leaves over the channel. Half of the limit is then kept for it, or two
-    /// channels could each fill up with dust that waits for the other.
-    is_shared: bool,
-}
-
-impl Dust {
-    fn of(&self, amount: Msat) -> Msat {
-        if amount < self.below { amount } else { Msat::ZERO }
-    }
-
-    fn room(&self) -> Msat {
-        let room = self.most.saturating_sub(self.held);
-        if self.is_shared && self.routed > Msat::ZERO {
-            room.min(Msat(self.most.0 / 2).saturating_sub(self.routed))
-        } else {
-            room
-        }
-    }
-}
-
 impl Gauge {
     /// Judges an HTLC that came at `since`, and in the same step takes its cover. If it then goes on,
     /// [`add`](Self::add) it, or the cover is given back.
     pub(super) fn admit(&mut self, amount: Msat, since: Duration) -> Admission {
-        if let Some(dust) = &self.dust
-            && dust.of(amount) > dust.room()
-        {
-            let waits = amount <= dust.most && self.wait.for_room(since, Duration::ZERO);
-            return if waits { Admission::Wait } else { Admission::Fail };
-        }
         let mut burdens = self.directory.burdens.lock();
         let (lane, amount) = (burdens.lane(self.direction), amount.floor());
         lane.set(self.key, self.exposure.htlcs());
@@ -134,12 +94,27 @@ impl Gauge {
         }
     }
 
+    /// Calls `go` if there is room for the request's dust, which it then holds if that succeeds.
+    /// Otherwise says whether it waits.
+    pub(super) fn with_room<E>(
+        &mut self,
+        request: &Request,
+        go: impl FnOnce() -> Result<(), E>,
+    ) -> Result<Result<(), E>, Admission> {
+        if !request.is_dust() {
+            return Ok(go());
+        } else if !request.can_fit() {
+            return Err(Admission::Fail);
+        }
+        let taken = self.directory.dust.lock().take(request, self.now, go);
+        taken.map_err(|Shortage { outage_at, moved_at }| {
+            let waits = self.wait.for_shared_room(request.line.1, outage_at, moved_at);
+            if waits { Admission::Wait } else { Admission::Fail }
+        })
+    }
+
     pub(super) fn add(&mut self, amount: Msat, since: Duration) {
         self.exposure.add(amount.floor());
-        if let Some(dust) = &mut self.dust {
-            dust.held += dust.of(amount);
-            dust.routed += dust.of(amount);
-        }
         self.wait.went(since);
     }
 
@@ -196,19 +171,6 @@ impl Shard {
         self.exposures.changed.insert(key);
     }
 
-    /// A forward that was never offered takes up no more room on its incoming channel, and waits
-    /// there again. The second time it fails.
-    pub(super) fn take_back(&mut self, refusal: Settle, waited: Duration) {
-        let source = refusal.source;
-        if !self.exposures.handed_back.insert(source) {
-            return self.settle_for(refusal, Some(Reason::Exposure));
-        }
-        let line = self.exposures.unrouted.entry(source.channel).or_default();
-        let place = line.partition_point(|(_, id)| *id < source.htlc);
-        line.insert(place, (self.now.online.saturating_sub(waited), source.htlc));
-        self.exposures.changed.insert(source.channel);
-    }
-
     pub(super) fn is_unrouted(&self, source: Source) -> bool {
         let line = self.exposures.unrouted.get(&source.channel);
         line.is_some_and(|all| all.binary_search_by_key(&source.htlc, |it| it.1).is_ok())
@@ -216,13 +178,7 @@ impl Shard {
 
     /// Time passes, and other channels and the wallet change.
     pub(super) fn retry_unrouted(&mut self) {
-        self.exposures.handed_back.retain(|it| {
-            self.state
-                .link(it.channel)
-                .is_some_and(|on| on.channel.incoming_htlc(it.htlc).is_some())
-        });
-        let Exposures { changed, unrouted, full, claimed, dust_sent_at, .. } = &mut self.exposures;
-        dust_sent_at.retain(|_, at| self.now.online < *at + SHARED_FOR);
+        let Exposures { changed, unrouted, full, claimed, .. } = &mut self.exposures;
         claimed.retain(|key, _| self.state.link(*key).is_some());
         changed.extend(unrouted.keys());
         for key in full.extract_if(.., |key| !self.queues.contains_key(key)) {
@@ -239,14 +195,14 @@ impl Shard {
     }
 
     /// Whether some of the channel's incoming HTLCs cannot end until their next peer is back.
-    fn feeds_awaited_peer(&self, key: ChannelKey) -> bool {
+    pub(super) fn feeds_awaited_peer(&self, key: ChannelKey) -> bool {
         self.channel(key).into_iter().flat_map(Channel::incoming).any(|htlc| {
             matches!(htlc.route(), Some(Route::Forward { scid, .. }) if self.directory.is_awaited(*scid))
         })
     }
 
-    /// The cover that an HTLC of the channel waits for has come free.
-    pub(super) fn retry_covered(&mut self, key: ChannelKey) {
+    /// What an HTLC of the channel waits for has come free.
+    pub(super) fn retry(&mut self, key: ChannelKey) {
         self.exposures.changed.insert(key);
         self.scheduler.touch(self.queues.contains_key(&key).then_some(key));
     }
@@ -256,10 +212,7 @@ impl Shard {
         let mut burdens = self.directory.burdens.lock();
         let woken = DIRECTIONS.map(|direction| burdens.lane(direction).wake(&cover, is_forced));
         drop(burdens);
-        for key in woken.into_iter().flatten() {
-            let shard = self.directory.shard_of_channel(key);
-            shard.into_iter().for_each(|shard| self.post(shard, Letter::Covered(key)));
-        }
+        woken.into_iter().flatten().for_each(|key| self.wake(key));
     }
 
     /// Brings the node's burden up to date, and routes the HTLCs that now have room.
@@ -274,6 +227,7 @@ impl Shard {
         }
         let has_changes = !self.exposures.changed.is_empty();
         while let Some(key) = self.exposures.changed.pop_first() {
+            self.turn.weighed.push(key);
             self.gauge(key, Direction::Outgoing).publish();
             let mut gauge = self.gauge(key, Direction::Incoming);
             let mut unrouted = self.exposures.unrouted.remove(&key).unwrap_or_default();
@@ -290,7 +244,8 @@ impl Shard {
 
     /// Returns whether the HTLC still waits.
     fn try_to_route(&mut self, gauge: &mut Gauge, since: &mut Duration, id: HtlcId) -> bool {
-        let htlc = self.channel(gauge.key).and_then(|channel| channel.incoming_htlc(id));
+        let Some(channel) = self.channel(gauge.key) else { return false };
+        let htlc = channel.incoming_htlc(id);
         let Some(htlc) = htlc.filter(|htlc| !htlc.is_settled()) else { return false };
         if self.is_held_by_doubt(gauge.key, id) {
             *since = self.now.online;
@@ -298,32 +253,28 @@ impl Shard {
         }
         let amount = if is_at_stake(htlc) { htlc.amount } else { Msat::ZERO };
         let code = htlc.route().and_then(Route::refusal);
-        match gauge.admit(amount, *since) {
+        let source = Source { channel: gauge.key, htlc: id };
+        let mut admission = gauge.admit(amount, *since);
+        // A forward takes the room for its dust only as it is offered.
+        if admission == Admission::Go && matches!(htlc.route(), Some(Route::Receive { .. })) {
+            let (line, incoming) = ((gauge.key, *since), self.dust_need(channel, amount));
+            let request = Request { source, line, incoming, outgoing: None };
+            let taken = gauge.with_room(&request, || Ok::<_, Infallible>(()));
+            admission = taken.err().unwrap_or(admission);
+        }
+        match admission {
             Admission::Wait => return true,
             Admission::Go => {
                 gauge.add(amount, *since);
                 self.route(gauge.key, id, self.now.online - *since);
             }
             Admission::Fail => {
-                let source = Source { channel: gauge.key, htlc: id };
                 let outcome =
                     Outcome::Failed(code.unwrap_or(FailureCode::TemporaryChannelFailure).into());
                 self.settle(Settle { source, outcome, scid: None, keeper: None });
             }
         }
         false
-    }
-
-    /// The channel's incoming dust that waits to be routed, and for which nothing can have been paid.
-    pub(super) fn unrouted_dust(&self, channel: &Channel) -> Msat {
-        let (key, below) = (channel.key(), Msat::from(channel.dust_limit()));
-        (self.exposures.unrouted.get(&key).into_iter().flatten())
-            .filter_map(|(_, id)| channel.incoming_htlc(*id))
-            .filter(|it| {
-                it.amount < below && !it.is_settled() && !self.is_held_by_doubt(key, it.id)
-            })
-            .map(|htlc| htlc.amount)
-            .sum()
     }
 
     /// What the channel holds now, which is nothing if it is gone.
@@ -339,17 +290,7 @@ impl Shard {
         };
         let htlcs =
             channel.into_iter().flat_map(|channel| at_stake(channel, direction, is_left_out));
-        let htlcs = Vec::from_iter(htlcs);
-        htlcs.iter().for_each(|amount| exposure.add(amount.floor()));
-        let dust = channel.filter(|_| direction == Direction::Incoming).map(|channel| {
-            let (below, offered) =
-                (dust_limit.into(), at_stake(channel, Direction::Outgoing, |_| false));
-            let [routed, offered]: [Msat; 2] =
-                [htlcs, offered].map(|all| all.into_iter().filter(|amount| *amount < below).sum());
-            let is_shared = self.exposures.dust_sent_at.contains_key(&key);
-            let most = self.settings.limits.dust_for(capacity);
-            Dust { below, held: routed + offered, most, routed, is_shared }
-        });
+        htlcs.for_each(|amount| exposure.add(amount.floor()));
         Gauge {
             key,
             direction,
@@ -357,7 +298,6 @@ impl Shard {
             is_stale: !self.chain.is_fresh,
             directory: self.directory.clone(),
             now,
-            dust,
             wait: self.wait(key, direction),
             has_waiting: false,
             in_line: None,
@@ -404,7 +344,7 @@ fn at_stake(
 }
 
 /// Whether the node has paid for the HTLC, or may come to.
-fn is_at_stake(htlc: &IncomingHtlc) -> bool {
+pub(super) fn is_at_stake(htlc: &IncomingHtlc) -> bool {
     let is_wanted = htlc.route().is_some_and(|route| !matches!(route, Route::Reject(_)));
     htlc.is_locked_in() && (is_wanted || htlc.preimage().is_some())
 }

@@ -29,6 +29,7 @@ impl Shard {
                 self.route_when_safe(source.channel, source.htlc);
             }
         }
+        self.resume_dust(forwarded);
         for (key, source, outcome) in outcomes {
             self.report_outcome(key, source, outcome);
         }
@@ -87,7 +88,9 @@ impl Shard {
                     expiry: *expiry,
                     onion: onion.clone(),
                 };
-                let forward = Forward { htlc, source_expiry: incoming.expiry, scid: *scid, waited };
+                let (source_expiry, source_dust) =
+                    (incoming.expiry, self.dust_need(channel, incoming.amount));
+                let forward = Forward { htlc, source_expiry, scid: *scid, waited, source_dust };
                 Ok((shard, Letter::Forward(key, forward)))
             }
         }

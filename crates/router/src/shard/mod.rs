@@ -7,6 +7,7 @@ mod checkpoint;
 mod closing;
 mod connections;
 mod doubt;
+mod dust;
 mod expiries;
 mod exposure;
 mod feerates;
@@ -46,6 +47,7 @@ pub(crate) use self::books::ended_ahead;
 pub(crate) use self::burdens::Burdens;
 use self::checkpoint::Checkpoint;
 use self::connections::Peers;
+pub(crate) use self::dust::{Need, Rooms};
 use self::expiries::Deadlines;
 use self::exposure::Exposures;
 use self::feerates::Peak;
@@ -242,6 +244,7 @@ impl Shard {
             self.give_up_on_peers();
             self.give_up_on_forwards();
             self.retry_unrouted();
+            self.review_dust();
             self.fail_expiring();
             self.measure_state();
             self.review_announcements();
@@ -260,11 +263,10 @@ impl Shard {
             Letter::Forward(key, forward) => self.enqueue(key, forward),
             Letter::Settle(settle) if settle.source.is_own() => self.settle_attempt(settle),
             Letter::Settle(settle) => self.settle(settle),
-            Letter::Covered(key) => self.retry_covered(key),
+            Letter::Retry(key) => self.retry(key),
             Letter::Receive(hash, part) => self.gather_part(hash, part),
             Letter::Acknowledge(Source::OWN, source) => self.part_acknowledged(source),
             Letter::Refuse(settle, reason) => self.settle_for(settle, Some(reason)),
-            Letter::HandBack(settle, waited) => self.take_back(settle, waited),
             Letter::Acknowledge(key, source) => {
                 self.change(Item::Acknowledged(key, source));
                 self.remove_if_finished(key);

@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use picket_channel::{
-    Channel, ChannelKey, Direction, Failure, FailureCode, Height, IncomingHtlc, Outcome, Preimage,
-    Refusal, ShortChannelId, Source,
+    Channel, ChannelKey, Direction, Failure, FailureCode, Height, Outcome, Preimage, Refusal,
+    ShortChannelId, Source,
 };
 use picket_history::Reason;
 
 use super::Shard;
+use super::dust::{Need, Request};
 use super::exposure::Admission;
 use super::observing::Grounds;
 use crate::mail::{Forward, Letter, Settle};
@@ -21,10 +22,6 @@ const MAX_WAITING: usize = 2 * 483;
 
 /// A peer that has been away for long gets just the time to finish a handshake that it has begun.
 const WAIT_FOR_ABSENT_PEER: Duration = Duration::from_secs(3);
-
-/// Incoming dust that has filled a channel for so long may be waiting for the room that a forward
-/// to this channel takes up on its own. Handing one such forward back lets both lines move.
-const GRIDLOCK: Duration = Duration::from_secs(1);
 
 /// So many updates are worth a signature of their own, and a rest would only hold up slots.
 const FULL_BATCH: usize = 32;
@@ -62,10 +59,6 @@ impl Shard {
         };
         match admitted {
             Ok(()) => {
-                if self.channel(key).is_some_and(|it| forward.htlc.amount.floor() < it.dust_limit())
-                {
-                    self.exposures.dust_sent_at.insert(key, self.now.online);
-                }
                 self.queues.entry(key).or_default().push_back((self.now.online, forward));
                 self.scheduler.touch([key]);
             }
@@ -122,14 +115,14 @@ impl Shard {
         let Some(channel) = self.channel(key) else { return };
         let (could_sign, owed) = (channel.can_sign(), channel.unsigned_updates());
         let (outgoing, incoming) = (channel.outgoing().len(), channel.incoming().len());
-        let unrouted = self.unrouted_dust(channel);
-        let mut is_moving = outgoing > 0 || channel.incoming().any(IncomingHtlc::is_settled);
+        let capacity = channel.terms().capacity;
+        let most_dust = self.settings.limits.dust_for(capacity);
         let queue = if self.has_forwards(channel) { self.queues.remove(&key) } else { None };
         let (mut queue, mut waiting) = (queue.unwrap_or_default(), Queue::new());
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
         let (mut offered, mut waited) = (0, Duration::ZERO);
         let (directory, mut refused) = (self.directory.clone(), Vec::new());
-        let (mut source_expiries, mut handed_back) = (Vec::new(), Vec::new());
+        let mut source_expiries = Vec::new();
         let mut gauge = queue.front().map(|(oldest, _)| {
             let mut gauge = self.gauge(key, Direction::Outgoing);
             gauge.wait.begin(*oldest);
@@ -137,32 +130,35 @@ impl Shard {
         });
         let signing = self.decide(key, |channel, env, effects| {
             while let Some(((since, forward), gauge)) = queue.pop_front().zip(gauge.as_mut()) {
-                let Forward { ref htlc, source_expiry, scid, .. } = forward;
+                let Forward { ref htlc, source_expiry, scid, source_dust, .. } = forward;
                 if channel.is_batch_full(htlc.amount) {
                     waiting.push_back((since, forward));
                     waiting.append(&mut queue);
                     break;
                 }
-                match gauge.admit(htlc.amount, since) {
-                    Admission::Go => {}
-                    Admission::Wait => {
-                        waiting.push_back((since, forward));
-                        continue;
-                    }
-                    Admission::Fail => {
-                        refused.push((htlc.source, scid, Grounds::temporarily(Reason::Exposure)));
-                        continue;
-                    }
-                }
-                let verdict = check_source(&directory, htlc.source)
-                    .and_then(|()| check_expiry(env.height, max_expiry, htlc.expiry, source_expiry))
-                    .map(|()| channel.offer_beside(env, htlc.clone(), unrouted));
                 let may_clear = |why| match why {
                     Refusal::NoSlot | Refusal::InFlight => outgoing + offered > 0,
-                    Refusal::DustExposure => {
-                        is_moving || offered > 0 || incoming > 0 && now < since + GRIDLOCK
-                    }
+                    Refusal::DustExposure => outgoing + offered + incoming > 0,
                     _ => false,
+                };
+                let checked = check_source(&directory, htlc.source).and_then(|()| {
+                    check_expiry(env.height, max_expiry, htlc.expiry, source_expiry)
+                });
+                if let Err(why) = checked {
+                    refused.push((htlc.source, scid, why));
+                    continue;
+                }
+                let request = Request {
+                    source: htlc.source,
+                    line: (key, since),
+                    incoming: source_dust,
+                    outgoing: Need::of(channel, htlc.amount, most_dust),
+                };
+                // The gauge holds the bound on dust. The channel cannot tell what we have paid for.
+                let offer = || channel.offer_beside(env, htlc.clone(), capacity.into());
+                let verdict = match gauge.admit(htlc.amount, since) {
+                    Admission::Go => gauge.with_room(&request, offer),
+                    held_up => Err(held_up),
                 };
                 match verdict {
                     Ok(Ok(())) => {
@@ -178,15 +174,12 @@ impl Shard {
                         }
                     }
                     Ok(Err(why)) => {
-                        let may_be_gridlock = why == Refusal::DustExposure && incoming > 0;
-                        let is_first = may_be_gridlock && !std::mem::replace(&mut is_moving, true);
-                        if is_first && !htlc.source.is_own() {
-                            handed_back.push((htlc.source, scid, forward.waited + (now - since)));
-                            continue;
-                        }
                         refused.push((htlc.source, scid, Grounds::by_channel(why, htlc.amount)))
                     }
-                    Err(why) => refused.push((htlc.source, scid, why)),
+                    Err(Admission::Wait) => waiting.push_back((since, forward)),
+                    Err(_) => {
+                        refused.push((htlc.source, scid, Grounds::temporarily(Reason::Exposure)))
+                    }
                 }
             }
             Some((channel.peer(), channel.begin_signing(env, effects)?))
@@ -208,11 +201,6 @@ impl Shard {
         }
         self.scheduler.untouch(key);
         refused.into_iter().for_each(|(source, scid, why)| self.refuse(key, source, scid, why));
-        for (source, scid, waited) in handed_back {
-            let refusal = self.refusal(key, source, scid, FailureCode::TemporaryChannelFailure);
-            let shard = self.directory.shard_of_channel(source.channel).unwrap_or(self.id);
-            self.post(shard, Letter::HandBack(refusal, waited));
-        }
     }
 
     /// Fails the waiting forwards that have run out of time or of hope.
@@ -233,7 +221,7 @@ impl Shard {
                 Some(peer) if peer.absent => (WAIT_FOR_ABSENT_PEER, FailureCode::ChannelDisabled),
                 _ => (self.settings.reconnect_wait, FailureCode::TemporaryChannelFailure),
             };
-            queue.retain(|(since, Forward { htlc, source_expiry, scid, waited })| {
+            queue.retain(|(since, Forward { htlc, source_expiry, scid, waited, .. })| {
                 let verdict = usable.and_then(|()| {
                     let here = self.now.online - *since;
                     if here >= patience || here + *waited >= longest {
@@ -260,20 +248,6 @@ impl Shard {
     fn refuse(&mut self, key: ChannelKey, source: Source, scid: ShortChannelId, why: Grounds) {
         let Grounds(code, reason) = why;
         tracing::debug!(?source, ?code, ?reason, "refused a forward");
-        let settle = self.refusal(key, source, scid, code);
-        match self.directory.shard_of_channel(source.channel).filter(|_| !source.is_own()) {
-            Some(shard) => self.post(shard, Letter::Refuse(settle, reason)),
-            None => self.tell_source(settle),
-        }
-    }
-
-    fn refusal(
-        &self,
-        key: ChannelKey,
-        source: Source,
-        scid: ShortChannelId,
-        code: FailureCode,
-    ) -> Settle {
         let with_update = self.state.link(key).filter(|_| code.needs_update()).and_then(|link| {
             // A payer that knows only an alias must not learn where the channel is in the chain.
             let (update, settings) = (Update { scid, ..link.update? }, &self.settings);
@@ -281,7 +255,11 @@ impl Shard {
             Some(Failure::WithUpdate(code, signed))
         });
         let outcome = Outcome::Failed(with_update.unwrap_or(code.into()));
-        Settle { source, outcome, scid: None, keeper: None }
+        let settle = Settle { source, outcome, scid: None, keeper: None };
+        match self.directory.shard_of_channel(source.channel).filter(|_| !source.is_own()) {
+            Some(shard) => self.post(shard, Letter::Refuse(settle, reason)),
+            None => self.tell_source(settle),
+        }
     }
 
     /// A preimage is money whether or not the peer goes on to sign, so it goes upstream at once.

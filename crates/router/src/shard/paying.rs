@@ -129,7 +129,13 @@ impl Shard {
         let htlc = NewHtlc { source, source_amount, amount, hash: *hash, expiry, onion };
         match self.directory.find(scid) {
             Some((shard, key)) => {
-                let forward = Forward { htlc, source_expiry: expiry, scid, waited: Duration::ZERO };
+                let forward = Forward {
+                    htlc,
+                    source_expiry: expiry,
+                    scid,
+                    waited: Duration::ZERO,
+                    source_dust: None,
+                };
                 self.post(shard, Letter::Forward(key, forward));
             }
             None => self.end_attempt(source, Outcome::Failed(FailureCode::UnknownNextPeer.into())),

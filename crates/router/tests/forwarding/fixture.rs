@@ -538,11 +538,13 @@ impl Fixture {
     }
 
     pub fn wait(&mut self, seconds: u64) {
-        for _ in 0..seconds {
-            self.now.online += Duration::from_secs(1);
-            self.now.unix_ms += 1000;
-            (0..2).for_each(|shard| self.turn(shard, |_| ()));
-            self.settle();
-        }
+        (0..seconds).for_each(|_| self.wait_ms(1000));
+    }
+
+    pub fn wait_ms(&mut self, ms: u64) {
+        self.now.online += Duration::from_millis(ms);
+        self.now.unix_ms += ms;
+        (0..2).for_each(|shard| self.turn(shard, |_| ()));
+        self.settle();
     }
 }

@@ -1,5 +1,7 @@
 //! Forwards that an outage has piled up wait for room, and for the peers that it cut off.
 
+mod dust;
+
 use picket_channel::*;
 use picket_history::Reason;
 use picket_router::HtlcStep;
@@ -263,7 +265,7 @@ fn a_forward_that_expires_before_it_is_routed_is_not_listed_as_ended_on_chain() 
 }
 
 #[test]
-fn dust_for_a_channel_that_is_full_of_held_dust_fails_within_seconds() {
+fn dust_for_a_channel_that_is_full_of_held_dust_fails_after_ten_seconds() {
     let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
     node.peers[RECEIVER].holds = true;
     (0..3).for_each(|half| node.pay(payment(half, 300)));
@@ -275,7 +277,10 @@ fn dust_for_a_channel_that_is_full_of_held_dust_fails_within_seconds() {
     node.shards[RECEIVER].reconfigure(|settings| settings.limits.max_dust_sat = Some(9_000));
     let path = Path { hops: vec![first, last], total, ..Path::default() };
     node.offer(RECEIVER, Preimage([8; 32]).hash(), &path, |_| ());
-    node.wait(3);
+    node.settle();
+    node.wait(9);
+    assert_eq!(ends(&node), (0, vec![]));
+    node.wait(1);
     assert_eq!(ends(&node), (0, vec![Reason::Exposure]));
 }
 
@@ -292,7 +297,6 @@ fn a_backlog_outlasts_a_receiver_that_takes_eleven_seconds() {
 
 /// The dust that fills the payer's channel waits only for the receiver, so there is no gridlock.
 #[test]
-#[should_panic(expected = "known bug plugs 2")]
 fn dust_waits_for_room_behind_dust_whose_next_peer_a_takeover_cut_off() {
     let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(1_000));
     node.take_over();
@@ -306,5 +310,5 @@ fn dust_waits_for_room_behind_dust_whose_next_peer_a_takeover_cut_off() {
     node.connect(RECEIVER);
     node.wait(3);
     assert_eq!(node.ledger().len(), 3);
-    assert_eq!(node.peers[PAYER].received, [preimage.hash()], "known bug plugs 2");
+    assert_eq!(node.peers[PAYER].received, [preimage.hash()]);
 }

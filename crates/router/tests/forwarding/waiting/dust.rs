@@ -1,0 +1,144 @@
+//! Dust in every direction at once keeps within its bound, and never blocks itself.
+
+use picket_channel::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::fixture::*;
+use crate::waiting::ends;
+
+fn with_bound(sat: u64) -> Fixture {
+    Fixture::configured(|settings| settings.limits.max_dust_sat = Some(sat))
+}
+
+/// The receiver settles it if `number` is even, and fails it if not.
+fn pay(node: &mut Fixture, (from, to): (usize, usize), number: u8, sat: u64) {
+    let (peer, total) = (node.channel(to).peer(), Msat(sat * 1000));
+    let last = Hop { node: peer, scid: scid(to), amount: total, expiry: TIP.plus(100) };
+    let (amount, expiry) = (total + POLICY.fee(total), TIP.plus(180));
+    let first = Hop { node: node.node_id(), scid: scid(from), amount, expiry };
+    let path = Path { hops: vec![first, last], total, ..Path::default() };
+    node.offer(from, Preimage([number; 32]).hash(), &path, |_| ());
+}
+
+/// What a close of the channel would cost: the dust that the node has offered on it, and the dust
+/// that came in and for which the node has offered or paid something.
+fn at_stake(node: &Fixture, peer: usize) -> Msat {
+    let channel = node.channel(peer);
+    let is_offered = |htlc| {
+        let mut offered = [PAYER, RECEIVER].into_iter().flat_map(|it| node.channel(it).outgoing());
+        offered.any(|it| it.source == Source { channel: channel.key(), htlc })
+    };
+    let incoming = (channel.incoming())
+        .filter(|it| it.preimage().is_some() || !it.is_settled() && is_offered(it.id));
+    let outgoing = channel.outgoing().filter(|it| !it.is_resolved());
+    let amounts = incoming.map(|it| it.amount).chain(outgoing.map(|it| it.amount));
+    amounts.filter(|amount| amount.floor() < channel.dust_limit()).sum()
+}
+
+/// Through cuts, takeovers and peers that are late after one, in any order of messages.
+#[test]
+fn random_dust_stays_within_its_bound_and_the_node_fails_none() {
+    let seeds = std::env::var("PICKET_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let bound = rng.random_range(1_100..3_000);
+        let (mut node, mut sent) = (with_bound(bound), 0);
+        let check = |node: &Fixture| {
+            let most = at_stake(node, PAYER).max(at_stake(node, RECEIVER));
+            assert!(most <= Msat(bound * 1000), "seed {seed}: {most:?} of {bound} sat");
+        };
+        let mut run = |node: &mut Fixture, rng: &mut ChaCha8Rng, steps| {
+            for _ in 0..steps {
+                if sent < 60 && rng.random_ratio(1, 40) {
+                    let way = (rng.random_range(0..2), rng.random_range(0..2));
+                    for _ in 0..rng.random_range(1..10) {
+                        pay(node, way, sent, rng.random_range(200..560));
+                        sent += 1;
+                    }
+                }
+                node.step_at_random(rng);
+                check(node);
+            }
+        };
+        node.wait(rng.random_range(0..2) * 100);
+        for _ in 0..4 {
+            let (first, steps) = (rng.random_range(0..2), rng.random_range(0..200));
+            run(&mut node, &mut rng, steps);
+            match rng.random_range(0..4) {
+                0 => {
+                    node.hang_up(first);
+                    node.connect(first);
+                }
+                1 => _ = node.take_over_resuming(),
+                2 => {
+                    node.take_over();
+                    node.connect(first);
+                    run(&mut node, &mut rng, 150);
+                    node.wait(rng.random_range(0..20));
+                    node.connect(1 - first);
+                }
+                _ => {}
+            }
+        }
+        for _ in 0..9 {
+            while node.step() {
+                check(&node);
+            }
+            node.wait(1);
+        }
+        assert_eq!(node.refusals(), [], "seed {seed}");
+        let received = node.peers.iter().map(|peer| peer.received.len()).sum::<usize>();
+        let ended = node.peers.iter().map(|peer| peer.outcomes.len()).sum::<usize>();
+        assert_eq!([received, ended], [sent.into(); 2], "seed {seed}");
+    }
+}
+
+/// No tick is needed to get it moving.
+#[test]
+fn a_burst_of_dust_that_fills_both_channels_for_each_other_settles_at_once() {
+    let mut node = with_bound(2_000);
+    node.wait(100);
+    for half in 0..14 {
+        pay(&mut node, (PAYER, RECEIVER), 4 * half, 520);
+        pay(&mut node, (RECEIVER, PAYER), 4 * half + 2, 520);
+    }
+    (0..99).for_each(|_| node.wait_ms(10));
+    assert_eq!(ends(&node), (28, vec![]));
+}
+
+/// The dust that fills the payer's channel was offered before the takeover.
+#[test]
+fn dust_waits_for_room_that_an_awaited_peer_holds_on_another_channel() {
+    let mut node = with_bound(1_000);
+    node.peers[RECEIVER].holds = true;
+    (0..3).for_each(|half| pay(&mut node, (PAYER, RECEIVER), 2 * half, 300));
+    node.settle();
+    node.take_over();
+    node.connect(PAYER);
+    pay(&mut node, (PAYER, PAYER), 6, 300);
+    node.wait(60);
+    node.connect(RECEIVER);
+    node.wait(8);
+    assert_eq!(ends(&node), (0, vec![]));
+    (0..3).for_each(|half| node.peers[RECEIVER].fulfil(half.into(), Preimage([2 * half; 32])));
+    node.settle();
+    assert_eq!(ends(&node), (4, vec![]));
+}
+
+/// A lost state may have paid for it.
+#[test]
+fn dust_that_a_doubt_holds_takes_up_room() {
+    let mut node = with_bound(1_000);
+    node.hang_up(RECEIVER);
+    (0..3).for_each(|half| pay(&mut node, (PAYER, RECEIVER), 2 * half, 300));
+    node.settle();
+    crate::doubt::restart_in_doubt(&mut node);
+    node.connect(PAYER);
+    pay(&mut node, (PAYER, PAYER), 6, 300);
+    node.wait(5);
+    assert_eq!(node.peers[PAYER].received, []);
+    node.connect(RECEIVER);
+    node.wait(3);
+    assert_eq!(ends(&node), (4, vec![]));
+}
