@@ -135,6 +135,14 @@ impl Shard {
         self.observe(source, scid, HtlcStep::Resolved(id, preimage));
     }
 
+    /// Why the channel dropped an onion a moment ago. The log does not say. Unless the channel is
+    /// closing or rationed, the node lacked the room or the time.
+    fn why_unwanted(&self, key: ChannelKey) -> Reason {
+        let is_closing = self.channel(key).is_some_and(|channel| channel.is_shutting_down());
+        let is_rationed = self.max_onions != usize::MAX && !self.scheduler.store().is_short_of_room;
+        if is_closing || is_rationed { Reason::IncomingLimit } else { Reason::Overload }
+    }
+
     /// An incoming HTLC is about to get its outcome, unless it has one.
     pub(super) fn observe_settling(&mut self, settle: &Settle, mut reason: Option<Reason>) {
         let source = settle.source;
@@ -147,7 +155,7 @@ impl Shard {
                 (Some(*scid), false)
             }
             Route::Reject(Failure::Local(FailureCode::TemporaryChannelFailure)) => {
-                reason = Some(Reason::IncomingLimit);
+                reason = Some(self.why_unwanted(source.channel));
                 (None, false)
             }
             Route::Reject(Failure::Local(code)) => {

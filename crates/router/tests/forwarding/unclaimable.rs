@@ -2,6 +2,7 @@
 
 use bitcoin::{Amount, FeeRate};
 use picket_channel::*;
+use picket_history::Reason;
 use picket_onchain::{Finding, View};
 use picket_router::Store;
 use rand::{Rng, SeedableRng};
@@ -226,13 +227,20 @@ fn an_htlc_that_is_claimed_on_chain_needs_no_cover() {
 }
 
 #[test]
-#[should_panic(expected = "known bug crews 7")]
 fn a_forward_that_fails_for_a_nearly_full_store_is_listed_as_overload() {
     let mut node = Fixture::new();
     node.shards[PAYER].set_store(Store { is_short_of_room: true, ..Store::default() });
     node.pay(Payment::new(2));
     node.settle();
-    let (_, reasons) = crate::waiting::ends(&node);
-    assert_eq!(reasons.len(), 1);
-    assert_eq!(reasons[0], picket_history::Reason::Overload, "known bug crews 7");
+    assert_eq!(crate::waiting::ends(&node), (0, vec![Reason::Overload]));
+}
+
+#[test]
+fn one_that_fails_for_the_limit_on_stored_htlcs_is_listed_as_that() {
+    let mut node = Fixture::new();
+    node.shards[PAYER].reconfigure(|settings| settings.state_bytes = 0);
+    node.wait(1);
+    node.pay(Payment::new(2));
+    node.settle();
+    assert_eq!(crate::waiting::ends(&node), (0, vec![Reason::IncomingLimit]));
 }
