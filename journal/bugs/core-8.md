@@ -9,4 +9,9 @@ Rank 2. Partly fixed.
 **What stays.** A line that stands still for 10 s is failed. Nothing tells HTLCs that end a second later from those that are held for hours, so any bound
 fails some, and with none a jammed channel would hold every payer until expiry. Going past the limit would risk money.
 
+**Why no fix is possible.** Take a full channel whose HTLCs end at time T, and one whose HTLCs are held until they expire. Until T the node sees the same
+in both. For any wait W there is a T past it, so the node either fails a payment that would have gone through, or keeps payers waiting until expiry, while
+they fill the slots of healthy incoming channels. A longer W only moves the line. The failure is clean: nothing was offered, and the payer can try another route.
+What could be fixed was lines that stood still because of the node's own rules: [purse 2](purse-2.md).
+
 **Test.** `a_backlog_outlasts_a_receiver_that_takes_eleven_seconds` is expected to fail.

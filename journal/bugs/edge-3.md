@@ -19,6 +19,9 @@ may be of a stopped host. The proof assumes that all that outlasts a power loss 
 fourth party that is written to before every revocation, would break it; the brief has none. Other peers cannot stand in: the second run may have touched
 this channel alone.
 
+**Looked at again** with [reign 3](reign-3.md), and no fix is left to try. Asking the peer to close needs the peer. A watchtower that holds our
+commitment is one more disk that can be old. Broadcasting only when the HTLC is worth more than our balance still broadcasts a revoked state in the second run.
+
 **Narrowed** by [record 11](record-11.md): restarting all three instances no longer raises doubt, only two or three store members that start together.
 
 **Test.** `an_expired_htlc_closes_a_channel_only_once_its_peer_or_the_operator_has_vouched` shows the choice that the node makes.

@@ -20,7 +20,7 @@ forward. An own attempt that a successor finds not yet offered, and used to fail
 
 **What stays.** A peer can claim after the incoming HTLC has expired, since we never time out an HTLC that we do not know. No wait helps then, and only
 a broadcast from a state that may be revoked would force it sooner: see [edge 3](edge-3.md). Dust shows no preimage. A close is watched only for 289
-blocks after its last spend. The test that says `known bug edge 4` is expected to fail.
+blocks after its last spend. No fix is left to try: [reign 3](reign-3.md) weighs keeping the incoming HTLC for longer. The test that says `known bug edge 4` is expected to fail.
 
 **Test.** The first four tests of `crates/router/tests/forwarding/doubt.rs`. The first two failed without the fix. So did
 `such_a_forward_is_not_failed_when_the_next_peer_closes` and `an_own_payment_that_a_channel_in_doubt_may_have_offered_stays_in_flight`. The two tests of

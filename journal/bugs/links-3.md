@@ -19,3 +19,5 @@ Keeping the half only while forwards were queued was not enough: the line emptie
 
 **Cost.** With dust going both ways, half as much may be pending inwards. A forward to a channel that is full of held incoming dust fails
 after a second or more, not after 10 s.
+
+[Purse 2](purse-2.md) has since replaced this fix, and its costs are gone.

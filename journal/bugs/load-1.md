@@ -22,3 +22,5 @@ waiting at that moment, within the outgoing channels' bounds only.
 **Both directions** share the bound, so two channels could each fill it with dust for the other: [links 3](links-3.md). That cost a few forwards. Now such a
 forward, which was never offered, is handed back once to its incoming channel, and waits there without taking up room.
 `dust_that_fills_a_channel_one_way_leaves_room_for_the_other` was seen to fail. Dust for a channel that is full of held dust fails a second later.
+
+[Purse 2](purse-2.md) has since replaced the hand-back, and the place where the bound is held.

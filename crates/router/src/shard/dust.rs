@@ -182,7 +182,7 @@ impl Rooms {
     fn review(&mut self, now: Duration) -> Vec<ChannelKey> {
         self.0.retain(|_, room| {
             room.wishes.retain(|_, wish| now < wish.made_at + KEPT_FOR);
-            room.held > Msat::ZERO || !room.wishes.is_empty()
+            room.held > Msat::ZERO || !room.incoming.is_empty() || !room.wishes.is_empty()
         });
         self.0.iter().filter(|(_, room)| !room.wishes.is_empty()).map(|(key, _)| *key).collect()
     }
