@@ -81,11 +81,12 @@ fn random_dust_stays_within_its_bound_and_the_node_fails_none() {
                 _ => {}
             }
         }
-        for _ in 0..9 {
+        // Channels rest between signatures, so time passes in small steps.
+        for _ in 0..250 {
             while node.step() {
                 check(&node);
             }
-            node.wait(1);
+            node.wait_ms(20);
         }
         assert_eq!(node.refusals(), [], "seed {seed}");
         let received = node.peers.iter().map(|peer| peer.received.len()).sum::<usize>();
