@@ -198,8 +198,9 @@ impl Running {
             let [parent, _] = &attempt.package[..] else { return None };
             // The parent may also be the channel's funding transaction.
             let is_close = parent.input.iter().any(|input| input.previous_output == close.funding);
-            let ours = parent.output.iter().filter(|output| self.wallet.owns(output));
-            is_close.then(|| (key, total(ours)))
+            let is_spent = |at: &_| attempt.inputs().any(|input| input == *at);
+            let ours = outputs(parent).filter(|(at, it)| self.wallet.owns(it) && is_spent(at));
+            is_close.then(|| (key, total(ours.map(|(_, output)| output))))
         });
         // Of a channel's rival closes, only one can confirm.
         let raised_closes = BTreeMap::from_iter(raised).into_values().sum();

@@ -12,6 +12,7 @@ use tracing::error;
 use super::Running;
 use crate::Balance;
 use crate::bidder::{Allowance, Bidder, Lineage, Payment};
+use crate::books::{outputs, total};
 use crate::state::Record;
 
 /// How often the shards are asked about their HTLCs.
@@ -140,10 +141,15 @@ impl Running {
         let (stranded, state) = (self.stranded_payments(), self.journal.state());
         // A child that raises a payment takes the place of that payment's change.
         let raised: HashSet<_> = reserved.iter().map(|outpoint| outpoint.txid).collect();
-        let last = state.live_attempts().filter(|(txid, _)| !raised.contains(*txid));
-        let last = last.filter(|(_, it)| {
+        let live = state.live_attempts().filter(|(_, it)| {
             stranded.is_empty() || !stranded.contains(&it.package[0].compute_txid())
         });
+        let (parents, last): (Vec<_>, Vec<_>) = live.partition(|(txid, _)| raised.contains(*txid));
+        let payments = parents.iter().filter(|(_, it)| it.bid.is_none());
+        let beside = payments.flat_map(|(_, it)| outputs(it.tx()));
+        let beside =
+            beside.filter(|(at, output)| self.wallet.owns(output) && !reserved.contains(at));
+        balance.unconfirmed += total(beside.map(|(_, output)| output));
         let own_value = |spent: OutPoint| match state.attempts.get(&spent.txid) {
             Some(parent) if parent.bid.is_none() => {
                 Some(parent.tx().output[spent.vout as usize].value)

@@ -355,3 +355,16 @@ fn a_replacement_that_lost_the_block_does_not_come_back_to_cancel_a_withdrawal()
         assert!(world.is_paid(txid));
     }
 }
+
+#[test]
+fn a_raised_withdrawal_to_our_own_address_still_counts_as_unconfirmed() {
+    let world = World::new(false);
+    let service = world.hosts[US].service();
+    let (to, amount) = (service.new_address().unwrap(), Amount::from_sat(1_000_000));
+    let txid = service.withdraw(&to, amount, Some(FeeRate::from_sat_per_vb_u32(1))).unwrap();
+    let child = service.bump(txid, FeeRate::from_sat_per_vb_u32(50)).unwrap();
+    let fee = |txid| eventually("the broadcast", || world.chain.transaction(txid).unwrap()).fee;
+    let left = Amount::from_sat(DEPOSIT) - fee(txid) - fee(child);
+    let balance = service.with_state(|state| state.balance());
+    assert_eq!(balance.confirmed + balance.unconfirmed, left);
+}

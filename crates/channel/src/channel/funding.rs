@@ -95,9 +95,14 @@ impl Channel {
         ready: &ChannelReady,
         effects: &mut Effects,
     ) {
-        if self.remote.next_point.is_none() {
+        let alias = ready.short_channel_id_alias.map(ShortChannelId);
+        if let Some(next_point) = self.remote.next_point {
+            // A later one can bring only another alias.
+            if alias.is_some() && alias != self.peer_alias {
+                self.emit(Event::PeerReady { next_point, alias }, effects);
+            }
+        } else {
             let next_point = ready.next_per_commitment_point.into();
-            let alias = ready.short_channel_id_alias.map(ShortChannelId);
             self.emit(Event::PeerReady { next_point, alias }, effects);
             if self.is_ready_ahead_of_reestablish() {
                 self.send_channel_ready(&env.keys.channel(self.key), effects);

@@ -232,3 +232,24 @@ fn a_successor_whose_clock_is_days_ahead_dates_no_update_in_the_future() {
     let last = node.shards[RECEIVER].state().links().next().unwrap().update().unwrap();
     assert!(u64::from(last.timestamp) < node.unix_s() + DAY_S, "known bug peers 4");
 }
+
+/// LND sends one when its operator turns aliases on, and then refuses the real id.
+#[test]
+fn an_alias_that_comes_with_a_later_channel_ready_is_kept() {
+    let mut node = Fixture::new();
+    node.pay(Payment::new(2));
+    node.settle();
+    let ready = lightning::ln::msgs::ChannelReady {
+        channel_id: node.channel(RECEIVER).id().into(),
+        next_per_commitment_point: node.node_id().key(),
+        short_channel_id_alias: Some(77),
+    };
+    node.as_peer(RECEIVER, |_, _, effects| effects.messages.push(picket_channel::encode(&ready)));
+    node.settle();
+    crate::take_over_and_reconnect(&mut node);
+    assert_eq!(node.channel(RECEIVER).peer_alias().map(|alias| alias.0), Some(77));
+    // Its point is long outdated.
+    node.pay(Payment::new(2));
+    node.settle();
+    assert_eq!(node.ledger().len(), 2);
+}
