@@ -55,6 +55,8 @@ class Eclair(Peer):
             on-chain-fees.default-feerates {{ minimum = 1, slow = 1, medium = 2 }}
             # Or it could not be made to send an expiry that is too soon.
             send.recipient-final-expiry {{ min-delta = 0, max-delta = 0 }}
+            # Nor one that is too far.
+            channel.max-expiry-delta-blocks = 2100
             blockchain-watchdog.sources = []
             router.broadcast-interval = 2 seconds
             }}"""

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from cln import CoreLightning
 from cluster import Cluster
+from ldk import LdkNode
 from lnd import Lnd
 from machines import expect, until
 from network import CAPACITY_SAT
@@ -14,6 +15,8 @@ from peer import Hop, Peer
 MSAT = 5_000_000
 # The least that may be set. With a larger one, LDK cannot be kept from padding an expiry.
 DELTA = 40
+# With our delta on top, an HTLC is past what BOLT 4 allows.
+BOLT_MAX_EXPIRY = 2016
 # A node that nobody runs, whose secret key is 1.
 STRANGER = "0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798"
 
@@ -59,6 +62,7 @@ def provoke(picket: Cluster, a: Peer, b: Peer, close: Callable[[], None]) -> int
     picket.ask("settings", "set", "fees.max_expiry=500")
     check(across(expiry=600), "temporary_channel_failure")
     picket.ask("settings", "reset", "fees.max_expiry")
+    check(across(expiry=BOLT_MAX_EXPIRY), "expiry_too_far")
     check(across(msat=1000), "amount_below_minimum")
     check(across(msat=CAPACITY_SAT * 600), "temporary_channel_failure")
     # `b` cannot open a stranger's onion, and we tell the payer for it.
@@ -68,4 +72,8 @@ def provoke(picket: Cluster, a: Peer, b: Peer, close: Callable[[], None]) -> int
     b.start()
     close()
     check_soon("permanent_channel_failure")
+    if isinstance(a, LdkNode):
+        # After `expiry_too_far` it shuns the node that sent it, for a week or until it restarts.
+        a.stop()
+        a.start()
     return len(seen)

@@ -37,7 +37,8 @@ class Lnd(Peer):
             bitcoind.rpcuser={bitcoind.USER} bitcoind.rpcpass={bitcoind.PASSWORD}
             bitcoind.zmqpubrawblock={bitcoind.ZMQ_BLOCKS}
             bitcoind.zmqpubrawtx={bitcoind.ZMQ_TRANSACTIONS} logging.file.disable
-            trickledelay=500 gossip.sub-batch-delay=100ms maxpendingchannels=100"""
+            trickledelay=500 gossip.sub-batch-delay=100ms maxpendingchannels=100
+            max-cltv-expiry=2100"""
         return [self.program, *(f"--{option}" for option in options.split())]
 
     def call(self, path: str, body: Json = None, method: str = "") -> Json:
