@@ -1,6 +1,6 @@
 # plugs 5: a restarted instance forgets all but a channel's last former fee
 
-Rank 3. Open.
+Rank 3. Fixed.
 
 **Found** by an independent tester, a model, on 4dbe479.
 
@@ -11,6 +11,9 @@ policy is to keep its ten minutes (b5e0984). Without the restart it is paid.
 **Cause.** `Policies::earlier` in `crates/router/src/policy.rs` is `serde(skip)`. It is kept from the changes in the log, so an
 instance that starts from an image lacks it.
 
-**Fix.** The tester suggested none. A checkpoint must carry the earlier policies, in a form that 0.5.0 can read.
+**Fix.** A checkpoint writes the channel's image as it was before the changes that are still in their grace, and then those changes, in one record.
+These are items that 0.5.0 knows, and they leave it with the same state as before.
 
-**Test.** `each_old_policy_outlasts_a_start_from_a_checkpoint`, in `crates/router`, is expected to fail.
+**Test.** `each_old_policy_outlasts_a_start_from_a_checkpoint`, in `crates/router`, seen to fail. It now also checks that each policy ends on time.
+
+**Cost.** About 20 bytes in a checkpoint for each such change. A checkpoint by 0.5.0 drops the earlier policies, which that release does not honour either.

@@ -145,13 +145,7 @@ impl State {
             Item::Acknowledged(key, source) => {
                 self.change(key, |link| drop(link.outcomes.remove(&source)));
             }
-            Item::Link(mut link) => {
-                let key = link.channel.key();
-                self.change(key, |old| {
-                    link.policies.earlier = std::mem::take(&mut old.policies.earlier)
-                });
-                self.links.insert(key, link);
-            }
+            Item::Link(link) => drop(self.links.insert(link.channel.key(), link)),
             Item::Policy(key, policy, unix_s) => {
                 self.change(key, |link| link.policies.replace(policy, unix_s));
             }

@@ -41,7 +41,12 @@ impl Shard {
                 self.turn.record.push(&peer.clone().item(id));
             } else if let Some(key) = self.checkpoint.links.pop() {
                 let Some(link) = self.state.links.get(&key) else { continue };
-                self.turn.record.push(&Item::Link(link.clone()));
+                let mut image = link.clone();
+                let changes = image.policies.rewind(self.now.unix_s());
+                self.turn.record.push(&Item::Link(image));
+                for (policy, unix_s) in changes {
+                    self.turn.record.push(&Item::Policy(key, policy, unix_s));
+                }
                 if link.bounds != Bounds::default() {
                     self.turn.record.push(&Item::Bounds(key, link.bounds));
                 }

@@ -249,26 +249,33 @@ fn each_old_policy_has_its_own_ten_minutes_however_soon_the_next_change_comes() 
 }
 
 #[test]
-#[should_panic(expected = "known bug plugs 5")]
 fn each_old_policy_outlasts_a_start_from_a_checkpoint() {
     let mut node = Fixture::new();
     let key = node.key(RECEIVER);
-    for base_msat in [2_000, 3_000] {
+    for base_msat in [2_000, 3_000, 4_000] {
         let policy = Policy { base_msat, ..POLICY };
         node.turn(RECEIVER, |shard| shard.set_terms(key, Some(policy), None));
+        node.wait(100);
     }
-    node.log.clear();
-    for shard in [RECEIVER, PAYER] {
-        node.turn(shard, |shard| {
-            shard.begin_checkpoint();
-            while shard.continue_checkpoint(1) > 0 {}
-        });
+    // The first policy ends at 600 s, the second at 700 s and the third at 800 s.
+    for (half, (seconds, extra_msat, is_paid)) in (1..).zip([
+        (0, 0, true),
+        (301, 0, false),
+        (0, 1_000, true),
+        (100, 1_000, false),
+        (0, 2_000, true),
+        (100, 2_000, false),
+        (0, 3_000, true),
+    ]) {
+        node.wait(seconds);
+        exposure::checkpoint(&mut node);
+        take_over_and_reconnect(&mut node);
+        let payment = Payment::new(2 * half);
+        node.pay(Payment { fee: payment.fee + Msat(extra_msat), ..payment });
+        node.wait(1);
+        let outcome = &node.peers[PAYER].outcomes[usize::from(half) - 1];
+        assert_eq!(matches!(outcome, Outcome::Fulfilled(_)), is_paid, "payment {half}");
     }
-    take_over_and_reconnect(&mut node);
-    node.pay(Payment::new(2));
-    node.wait(1);
-    assert_eq!(node.peers[PAYER].outcomes.len(), 1);
-    assert_eq!(node.refusals(), [], "known bug plugs 5");
 }
 
 #[test]
