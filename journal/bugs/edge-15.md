@@ -6,6 +6,14 @@ Rank 3. Partly fixed. A model gathered it from the journal, and this is by readi
 |---|---|
 | A refused update is repeated on every connection | It costs only its own channel: [peers 3](peers-3.md) |
 | Our rate falls under a peer's minimum | Narrowed: [resume 5](resume-5.md) |
-| Honest updates cross at the reserve | Fixed as fundee, open as funder: [resume 4](resume-4.md) |
-| Closing fee ranges do not overlap | Open. Meeting any fee would let the peer spend our balance, as in [links 4](links-4.md) |
+| Honest updates cross at the reserve | Fixed as fundee, and within a cap as funder: [resume 4](resume-4.md), [plugs 6](plugs-6.md) |
+| Closing fee ranges do not overlap | Narrowed, below |
 | Eclair's limit of ten times its rate, Core Lightning's refusal in a spike, LND's limit on dust and fee, a funder's peak fee | Open, and not tried again |
+
+**Attempt at the closing fee.** As funder the node now answers a warning in a first negotiation too, as in [links 4](links-4.md): with twice its estimate, or
+with the fee and anchors of its commitment if that is more. `fee_ranges_that_do_not_overlap_meet_at_what_a_forced_close_would_cost`, against LDK in
+`crates/channel`, was seen to fail. It does not help with a peer that hangs up as it warns.
+
+**Cost.** A peer that warns can make a close by agreement as dear for us as a forced one.
+
+**What stays.** Meeting any higher fee would let the peer give our balance to miners. The test that says `known bug edge 15` is expected to fail.

@@ -1,6 +1,6 @@
 # links 4: going through a close again makes LDK force-close, if fees have risen
 
-Rank 3. Fixed, unless LDK wants over twice our estimate. It came from the fix of [resume 6](resume-6.md).
+Rank 3. Fixed, unless LDK wants more than twice our estimate and than a forced close costs. It came from the fix of [resume 6](resume-6.md).
 
 **Found** by an independent tester, a model.
 
@@ -19,4 +19,8 @@ still the agreed one: given a range, LDK takes its top even when the agreed fee 
 **What stays.** LDK force-closes if its least fee is higher still, as in a first negotiation. Undoing resume 6 would avoid that, but
 would cut off the peer's other channels after every such lost message. The test that says `known bug links 4` is expected to fail.
 
-**No safe fix is known,** by reading. LDK's least fee is its own choice and comes out of our balance, so meeting it lets any peer give that balance to miners.
+**Second attempt.** The peer can always make us pay a commitment's fee and anchors, so offering that much gives it nothing new. The answer is now the higher of the
+two. That covers about 5 sat/vB while our estimate is 1, and adds nothing from about 10 sat/vB.
+`a_peer_that_refuses_the_agreed_fee_is_offered_what_a_forced_close_would_cost` was seen to fail.
+
+**No safe fix is known** beyond that. LDK's least fee is its own choice and comes out of our balance, so meeting it lets any peer give that balance to miners.

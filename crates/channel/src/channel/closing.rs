@@ -8,7 +8,7 @@ use lightning::ln::chan_utils::build_closing_transaction;
 use lightning::ln::msgs::{ClosingSigned, ClosingSignedFeeRange, Shutdown};
 
 use super::{Channel, Closure, Link};
-use crate::commitment::{funding_digest, with_signatures};
+use crate::commitment::{funder_cost, funding_digest, with_signatures};
 use crate::effects::require;
 use crate::htlc::OutgoingStage;
 use crate::message::encode;
@@ -177,15 +177,19 @@ impl Channel {
         }
     }
 
-    /// Answers a warning from a peer that is going through the close again, with the most that we
-    /// would pay today. LDK refuses the agreed fee once its estimate is higher, and force-closes if
-    /// it gets no other. The close on record stays the agreed one, and either may confirm.
-    pub fn raise_recounted_close(&mut self, env: &Env, effects: &mut Effects) {
-        if self.session.link != Link::Recounting || self.terms.funder == Side::Remote {
+    /// As funder, answers a warning about our closing fee with the most that we would pay today, or
+    /// with what the peer can make us pay anyway by closing with its commitment. LDK refuses a fee
+    /// under its estimate, and force-closes if it gets no other. If it is going through the close
+    /// again, the close on record stays the agreed one, and either may confirm.
+    pub fn raise_close(&mut self, env: &Env, effects: &mut Effects) {
+        let is_negotiating = self.session.link == Link::Recounting
+            || self.session.link == Link::Up && !self.is_closed() && !self.stopped;
+        if !is_negotiating || self.terms.funder == Side::Remote {
             return;
         }
         let Some(last) = self.session.closing_fee else { return };
-        let fee = *self.closing_fees(env).end();
+        let forced = funder_cost(self.remote.feerate, 0).min(self.share(Side::Local));
+        let fee = forced.max(*self.closing_fees(env).end());
         let transaction = self.closing_transaction(fee);
         if fee > last && self.can_hurry(&transaction) {
             self.send_closing_signed(env, fee, fee..=fee, &transaction, effects);

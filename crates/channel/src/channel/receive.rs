@@ -31,7 +31,7 @@ impl Channel {
     ) -> Result<(), Violation> {
         match message {
             Message::Warning(_) => {
-                self.raise_recounted_close(env, effects);
+                self.raise_close(env, effects);
                 Ok(())
             }
             Message::Reestablish(reestablish) => self.on_reestablish(env, &reestablish, effects),

@@ -135,6 +135,41 @@ fn a_peer_that_refuses_the_agreed_fee_after_a_rise_is_offered_twice_the_estimate
     assert!((6_700..=7_800).contains(&fee), "{fee}");
 }
 
+/// What a forced close costs us in fee and anchors, at the 500 sat/kw that a channel starts with.
+const FORCED_SAT: u64 = 1_222;
+
+#[test]
+fn a_peer_that_refuses_the_agreed_fee_is_offered_what_a_forced_close_would_cost() {
+    assert_eq!(fee_after_a_rise(280, 1_000), Some(FORCED_SAT));
+}
+
+/// Whether a first negotiation ends, with us as funder, if LDK takes nothing under `theirs`.
+fn fee_with_a_demanding_peer(theirs: u32) -> Option<u64> {
+    let mut network = Network::new();
+    network.hub.settings.feerate = Feerate(280);
+    network.peers[OPENED].host.least_close_feerate.store(theirs, Ordering::Relaxed);
+    start_close(&mut network, OPENED, Side::Local);
+    let warning = network.intercept(OPENED, WARNING);
+    network.hub.receive(OPENED, decode(&warning).unwrap()).unwrap();
+    network.deliver_to_peer(OPENED);
+    let theirs = their_close(&network, OPENED)?;
+    network.finish();
+    assert_eq!(our_close(&network, OPENED).as_ref(), Some(&theirs));
+    let paid = theirs.output.iter().map(|it| it.value).sum();
+    Some((network.channel(OPENED).terms().capacity - paid).to_sat())
+}
+
+#[test]
+fn fee_ranges_that_do_not_overlap_meet_at_what_a_forced_close_would_cost() {
+    assert_eq!(fee_with_a_demanding_peer(1_000), Some(FORCED_SAT));
+}
+
+#[test]
+#[should_panic(expected = "known bug edge 15")]
+fn a_peer_that_wants_more_than_a_forced_close_would_cost_finishes_the_close() {
+    assert!(fee_with_a_demanding_peer(5_000).is_some(), "known bug edge 15");
+}
+
 #[test]
 #[should_panic(expected = "known bug links 4")]
 fn a_peer_that_wants_over_twice_our_estimate_after_a_rise_finishes_the_close() {

@@ -45,8 +45,8 @@ impl Shard {
         match (message, key) {
             (Message::Warning(warning), Some(key)) => {
                 self.note_warning(peer, key, &warning.data);
-                if self.channel(key).is_some_and(Channel::is_closed) {
-                    self.decide(key, Channel::raise_recounted_close);
+                if self.channel(key).is_some_and(|it| it.is_closed() || it.is_shutting_down()) {
+                    self.decide(key, Channel::raise_close);
                 }
             }
             (Message::Warning(warning), None) => {
