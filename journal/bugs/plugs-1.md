@@ -1,6 +1,6 @@
 # plugs 1: our `update_fee` beside pending dust makes LDK force-close
 
-Rank 2. Open.
+Rank 2. Fixed for ldk-node.
 
 **Found** by an independent tester, a model, on 4dbe479.
 
@@ -15,8 +15,18 @@ can route through both can arrange it.
 `channel.rs`, lines 4983 to 4996). Its limit was about 30,000 sat. Ours is 0.25% of the capacity, and so higher from about
 12,000,000 sat. `next_feerate` in `crates/channel/src/channel/feerate.rs` asks only `bears`, which has LND's 500,000 sat.
 
-**Suggested fix,** untried. Send no `update_fee` while the channel's dust, with this signature's offers, is over about 25,000 sat,
-or hold the dust offers for that round. Held dust must not pin the rate under the mempool's minimum.
+**Fix.** No `update_fee` is sent beside more than 25,000 sat of dust, counting both ways and this signature's offers. ldk-node's limit is
+never under 27,500. Held dust could pin the rate, so a pressing rise is not held for long: one from under the mempool's minimum, or to twice
+the rate. Offers of dust then pause, and the update leaves after 3 to 4 s. By then LDK has failed back what was over its limit.
 
-**Test.** `no_fee_rate_is_sent_beside_more_dust_than_ldk_bears`, in `crates/router`, is expected to fail. It shows an `update_fee`
-beside 33,000 sat of dust, with the limit on dust raised in place of a large channel, and no real LDK.
+Holding the offers for one round, as the tester suggested, would not do: LDK fails the excess back only after it is locked in.
+
+**Test.** `a_small_rise_of_the_fee_rate_waits_beside_more_dust_than_ldk_bears` and
+`a_pressing_rise_pauses_dust_for_ldk_to_fail_its_excess_and_then_goes_out`, in `crates/router`, seen to fail. They replace a test which asked that
+even a doubled rate be held for as long as the dust.
+
+**Cost.** Beside that much dust, with any peer, a rate falls or rises by less than double only once the dust has ended. During the pause a dust
+forward waits as for a slot, so it fails if the channel has taken no HTLC for 10 s.
+
+**Limit,** by reading. LDK's limit is 10 sat for each sat/kw of its highest estimate, to which ldk-node adds 2,500 sat/kw. Another program on LDK
+can have a lower limit, and one whose limit has fallen under the dust that it holds closes on any update.

@@ -1,6 +1,6 @@
 # plugs 6: on a drained channel that we funded, our `update_fee` crosses incoming HTLCs, and the channel is force-closed
 
-Rank 2. Open.
+Rank 2. Fixed, but for a rise to the mempool's minimum, and the limit of [resume 4](resume-4.md).
 
 **Found** by an independent tester, a model, on 4dbe479.
 
@@ -16,7 +16,14 @@ the payments follow the update, or with ldk-node. [Resume 4](resume-4.md) is the
 **Cause.** `next_feerate` in `crates/channel/src/channel/feerate.rs` raises the rate as long as one more output is affordable.
 That spends the buffer by which the peer has sized its HTLCs.
 
-**Suggested fix,** untried. Raise only to a rate that leaves the usual buffer: twice the rate, or `BUFFERED_OUTPUTS`.
+**Fix.** A rate rises only as far as leaves the fee of all the peer's free slots, up to a twentieth of the capacity. The suggested buffer of six
+outputs would not do, as LND and Core Lightning size a burst by our whole balance. A rise that cannot be paid in full now goes part of the way, and our offers
+keep back enough for the rate to double.
 
-**Test.** `our_fee_rise_on_a_drained_channel_leaves_the_fee_of_htlcs_that_cross_it`, in `crates/router`, is expected to fail. It
-checks that the new rate leaves the fee of six outputs, not how a peer reacts.
+**Test.** `our_fee_rise_on_a_drained_channel_leaves_the_fee_of_htlcs_that_cross_it`, in `crates/router`, now asks for all 30 slots and not six, and was seen to fail.
+`a_drained_channel_still_follows_the_mempools_minimum` guards the exception.
+
+**Cost.** A drained channel's rate stays lower, so its anchor pays more of a forced close.
+
+**What stays.** A rate under the mempool's minimum is raised to that minimum even out of the margin, or the commitment would not relay by itself and LDK
+would close over it. A burst can cross that update. The test that says `known bug plugs 6` is expected to fail.

@@ -1,6 +1,6 @@
 # resume 4: a burst of forwards that crosses LND's largest payment makes LND force-close
 
-Rank 2. Fixed where the peer is the funder.
+Rank 2. Fixed, unless we are the funder and the peer's slots cost over a twentieth of the channel.
 
 **Found** by an independent tester, a model.
 
@@ -22,4 +22,12 @@ The mirror case is the peer's to bound: its burst can cross our own largest HTLC
 **Failed attempt at that.** As funder the node kept back the fee of all that the peer had slots and funds for, up to a twentieth of the channel. With 30 slots
 at 10 sat/vB that is 8,800 sat more, and it passed the test below. It was taken back unfinished: two tests of other guards spend a funder down to
 BOLT 2's buffer, the API's search for routes has its own copy of that buffer, and 483 slots cost 207,000 sat, over the cap on any channel under 4,000,000.
-`our_largest_htlc_as_funder_leaves_the_fee_of_a_burst_that_crosses_it` is expected to fail.
+
+**Second attempt, kept.** `Terms::fee_buffer` has the fee of all the peer's free slots, at twice the rate up to 10 sat/vB, within that cap. The router's offers and the
+API's search both use it. The peers in tests keep only BOLT 2's buffer, as real ones do, so the tests of other guards are unchanged. The peer's funds are not
+considered, since our own payment gives it some. `our_largest_htlc_as_funder_leaves_the_fee_of_a_burst_that_crosses_it` failed before, and passes.
+
+**Its cost.** With default slots, a channel that we funded keeps back up to 12,900 sat for them, or 0.22% of one over 6,000,000 sat, at up to 10 sat/vB. At 1 sat/vB it is a fifth of that.
+
+**What stays.** The cap is too low at 10 sat/vB under 258,000 sat, or under 4,200,000 with 483 slots. Without it a small channel could send nothing.
+The test that says `known bug resume 4` is expected to fail.

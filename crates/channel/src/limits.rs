@@ -18,6 +18,8 @@ const MAX_CONTEST_DELAY: u16 = 2016;
 const MIN_CONTEST_DELAY: u16 = 144;
 /// A smaller channel cannot pay for its own close.
 pub(crate) const MIN_CAPACITY_SAT: u64 = 10_000;
+/// Beside more dust, Core Lightning as funder signs nothing once it wants another fee rate.
+const MAX_USUAL_DUST_SAT: u64 = 50_000;
 
 /// The terms that the node asks for and the worst that it accepts. A value that is `None` follows
 /// from each channel's capacity; `journal/channel-limits.md` has the reasons.
@@ -159,7 +161,7 @@ impl Limits {
 
     /// [`Limits::max_dust_sat`] for a channel of this size.
     pub fn dust_for(&self, capacity: Amount) -> Msat {
-        let scaled = (capacity.to_sat() / 400).clamp(10_000, 200_000);
+        let scaled = (capacity.to_sat() / 400).clamp(10_000, MAX_USUAL_DUST_SAT);
         Amount::from_sat(self.max_dust_sat.unwrap_or(scaled)).into()
     }
 }
@@ -174,9 +176,10 @@ mod tests {
         for (sat, expected) in [
             (100_000, (3, 288, 30, 10_000)),
             (5_000_000, (6, 500, 30, 12_500)),
-            (25_000_000, (6, 2016, 125, 62_500)),
-            (5_000_000_000, (22, 2016, 483, 200_000)),
-            (Amount::MAX_MONEY.to_sat(), (144, 2016, 483, 200_000)),
+            (16_000_000, (6, 1600, 80, 40_000)),
+            (25_000_000, (6, 2016, 125, 50_000)),
+            (5_000_000_000, (22, 2016, 483, 50_000)),
+            (Amount::MAX_MONEY.to_sat(), (144, 2016, 483, 50_000)),
         ] {
             let size = Amount::from_sat(sat);
             let (depth, delay) = (limits.confirmations_for(size), limits.contest_delay_for(size));

@@ -117,7 +117,13 @@ fn edges(
         let spendable = channel.spendable(side) + own.map(|it| it.amount).sum();
         // BOLT 2 has the funder keep enough for this HTLC and another, at twice the fee rate.
         let balances = channel.balances;
-        let buffer = balances.funder_cost + balances.feerate.fee(4 * HTLC_WEIGHT);
+        let mut buffer = balances.funder_cost + balances.feerate.fee(4 * HTLC_WEIGHT);
+        if side == Side::Local {
+            let incoming = channel.htlcs.iter().filter(|it| it.direction == Direction::Incoming);
+            let ours =
+                terms.fee_buffer(balances.feerate, channel.htlcs.len() + 1, incoming.count());
+            buffer = buffer.max(ours.checked_sub(balances.funder_cost).unwrap_or_default());
+        }
         let kept = sender.reserve + if side == terms.funder { buffer } else { Default::default() };
         let most = spendable.saturating_sub(kept.into()).min(receiver.max_in_flight);
         Policy { max_htlc: policy.max_htlc.min(most), ..policy }

@@ -28,16 +28,25 @@ impl Channel {
         htlcs.iter().map(|htlc| htlc.amount).filter(|&amount| self.is_dust(amount)).sum()
     }
 
+    /// Every HTLC that is in a commitment or on its way into one.
+    fn amounts(&self) -> impl Iterator<Item = Msat> {
+        (self.incoming.iter().map(|htlc| htlc.amount))
+            .chain(self.outgoing.iter().map(|htlc| htlc.amount))
+            .chain(self.session.adds.iter().map(|add| add.amount))
+            .chain(self.session.offers.iter().map(|htlc| htlc.amount))
+    }
+
+    /// The most dust that the peer can count, whichever of our messages it has read.
+    pub(super) fn dust_anywhere(&self) -> Msat {
+        self.amounts().filter(|&amount| self.is_dust(amount)).sum()
+    }
+
     /// Whether dust and fee stay within the limit at `feerate`, with `offer` added, and whatever
     /// the peer adds meanwhile. Like LND, it counts an HTLC until it has left every commitment.
     pub(super) fn bears(&self, env: &Env, feerate: Feerate, offer: Option<Msat>) -> bool {
         let (terms, session) = (&self.terms, &self.session);
         let output_fee = funder_cost(feerate, 1) - funder_cost(feerate, 0) + Amount::ONE_SAT;
-        let amounts = (self.incoming.iter().map(|htlc| htlc.amount))
-            .chain(self.outgoing.iter().map(|htlc| htlc.amount))
-            .chain(session.adds.iter().map(|add| add.amount))
-            .chain(session.offers.iter().map(|htlc| htlc.amount))
-            .chain(offer);
+        let amounts = self.amounts().chain(offer);
         let least_dust = terms.local.dust_limit.min(terms.remote.dust_limit);
         let cost = |amount: Msat| match (self.is_dust(amount), amount.floor() >= least_dust) {
             (true, true) => amount.max(output_fee.into()),

@@ -4,7 +4,7 @@ use bitcoin::Amount;
 
 use super::Channel;
 use crate::commitment::{funder_cost, weight};
-use crate::{Env, Feerate, Side};
+use crate::{Env, Feerate, Msat, Side, Terms};
 
 /// As in LND and Eclair. An anchor pays the rest, and only if the channel has to close.
 const USUAL_CAP: Feerate = Feerate(2_500);
@@ -15,6 +15,13 @@ const ALWAYS_TAKEN: Feerate = Feerate(125_000);
 const TAKEN_MULTIPLE: u32 = 10;
 /// A first commitment is raised to half the estimate only with a tenth of our balance.
 const OPENING_FEE_DIVISOR: u64 = 10;
+/// At most this part of the capacity is kept back for the fee of the peer's free slots.
+const CROSSING_DIVISOR: u64 = 20;
+/// LDK force-closes on an `update_fee` that finds more dust than its limit, which in ldk-node is
+/// never under 27,500 sat. At other times it only fails the excess back.
+const DUST_BESIDE_UPDATE: Msat = Msat(25_000_000);
+/// It has done so by this many calls of [`Channel::age_held_feerate`].
+const HELD_TICKS: u8 = 4;
 
 impl Env<'_> {
     /// The rate for a commitment that we fund, on which the peer may fill so many `slots` at our
@@ -48,6 +55,29 @@ impl Env<'_> {
     }
 }
 
+/// BOLT 2's buffer: if we could not pay for one more HTLC at twice the rate, a rise in fees would
+/// leave the channel unusable in both directions.
+pub(super) fn spike_cost(feerate: Feerate, outputs: usize) -> Amount {
+    funder_cost(Feerate(feerate.0.saturating_mul(2)), outputs + 1)
+}
+
+impl Terms {
+    /// What we keep above our reserve as funder, after an offer that makes so many HTLC `outputs`,
+    /// while the peer has so many HTLCs `incoming`. It lets the rate double, up to the usual cap.
+    pub fn fee_buffer(&self, feerate: Feerate, outputs: usize, incoming: usize) -> Amount {
+        let followed = Feerate(feerate.0.saturating_mul(2)).min(USUAL_CAP).max(feerate);
+        spike_cost(feerate, outputs).max(self.crossed_cost(followed, outputs, incoming))
+    }
+
+    /// What a commitment costs us if the peer fills its slots before it hears of our update. LND
+    /// and Core Lightning give up a channel whose funder cannot pay for that.
+    fn crossed_cost(&self, feerate: Feerate, outputs: usize, incoming: usize) -> Amount {
+        let free = usize::from(self.local.max_accepted_htlcs).saturating_sub(incoming);
+        let capped = funder_cost(feerate, outputs) + self.capacity / CROSSING_DIVISOR;
+        funder_cost(feerate, outputs + free).min(capped)
+    }
+}
+
 impl Channel {
     /// Whether [`Channel::sign`] would send `update_fee`.
     pub fn owes_feerate(&self, env: &Env) -> bool {
@@ -56,24 +86,82 @@ impl Channel {
             && self.next_feerate(env) != self.remote.feerate
     }
 
-    /// As funder, follows the market when it has risen by a tenth or stayed under half, as far as we
-    /// can pay. A signed rate cannot be taken back, and a peer's mempool may empty later than ours.
+    /// Counts a second for which dust has held back a pressing rise. Returns whether it is now owed.
+    pub fn age_held_feerate(&mut self, env: &Env) -> bool {
+        let is_held = self.is_live() && self.pauses_dust(env, Msat::ZERO);
+        self.session.held_ticks =
+            if is_held { self.session.held_ticks.saturating_add(1) } else { 0 };
+        self.session.held_ticks >= HELD_TICKS
+    }
+
+    /// Whether an `offer` of dust must wait for a pressing rise, which it would hold back.
+    pub(super) fn pauses_dust(&self, env: &Env, offer: Msat) -> bool {
+        self.due_feerate(env).is_some_and(|due| self.is_pressing(env, due))
+            && self.dust_anywhere() + offer > DUST_BESIDE_UPDATE
+    }
+
+    /// Whether a rise cannot wait for dust to end, as the mempool or the peer may refuse the old rate.
+    fn is_pressing(&self, env: &Env, due: Feerate) -> bool {
+        let current = self.remote.feerate;
+        due > current && (current < env.least_feerate || due.0 / 2 >= current.0)
+    }
+
+    /// The rate of our next signature.
     pub(super) fn next_feerate(&self, env: &Env) -> Feerate {
         if self.terms.funder == Side::Remote {
             return self.local.feerate;
         }
+        let may_go = |due: &Feerate| {
+            self.dust_anywhere() <= DUST_BESIDE_UPDATE
+                || self.session.held_ticks >= HELD_TICKS && self.is_pressing(env, *due)
+        };
+        self.due_feerate(env).filter(may_go).unwrap_or(self.remote.feerate)
+    }
+
+    /// As funder, follows the market when it has risen by a tenth or stayed under half, as far as we
+    /// can pay. A signed rate cannot be taken back, and a peer's mempool may empty later than ours.
+    fn due_feerate(&self, env: &Env) -> Option<Feerate> {
         let current = self.remote.feerate;
+        let is_changing = self.local.feerate != current
+            || self.remote.signed_feerate.is_some_and(|signed| signed != current);
+        if self.terms.funder == Side::Remote || is_changing || self.is_shutting_down() {
+            return None;
+        }
+        let is_worthwhile = |rate: &Feerate| {
+            !(current.0 / 2..=current.0 + current.0 / 10).contains(&rate.0)
+                || current < env.least_feerate.min(*rate)
+        };
         let wanted = env.wanted_feerate().max(env.peak_feerate.min(current));
         let target = env.bearable(wanted, self.terms.local.max_accepted_htlcs);
-        let near_enough = (current.0 / 2..=current.0 + current.0 / 10).contains(&target.0)
-            && current >= env.least_feerate.min(target);
-        if near_enough || self.local.feerate != current || self.is_shutting_down() {
-            return current;
-        }
+        let target = Some(target).filter(is_worthwhile)?;
+
         let contents = self.planned_contents();
         let outputs = self.most_outputs(contents.htlcs.iter().map(|htlc| htlc.amount));
-        let floor = self.terms.local.reserve + funder_cost(target, outputs + 1);
-        let is_borne = target < current || self.bears(env, target, None);
-        if contents.local >= floor.into() && is_borne { target } else { current }
+        let (incoming, _) = contents.offered_by(Side::Remote);
+        let pays = |cost| contents.local >= Msat::from(self.terms.local.reserve + cost);
+        let is_payable = |rate| pays(funder_cost(rate, outputs + 1));
+        if target < current {
+            return is_payable(target).then_some(target);
+        }
+        // Only the mempool's minimum is worth the margin for HTLCs that cross the update.
+        let least = env.least_feerate.min(target);
+        let from = if is_payable(least) { least.max(current) } else { current };
+        let rate = highest(from, target, |rate| {
+            is_payable(rate) && pays(self.terms.crossed_cost(rate, outputs, incoming))
+        });
+        Some(rate).filter(|rate| is_worthwhile(rate) && self.bears(env, *rate, None))
     }
+}
+
+/// The highest rate up to `most` that `suits`, as all below it do, but no less than `least`.
+fn highest(
+    Feerate(mut least): Feerate,
+    Feerate(mut most): Feerate,
+    suits: impl Fn(Feerate) -> bool,
+) -> Feerate {
+    while least < most {
+        let middle = (least + most).div_ceil(2);
+        if suits(Feerate(middle)) { least = middle } else { most = middle - 1 }
+    }
+    Feerate(least)
 }

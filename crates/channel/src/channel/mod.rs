@@ -108,6 +108,8 @@ struct Session {
     peer_shutdown: bool,
     /// Whether the peer may still repeat a signature that was lost with the last connection.
     may_repeat: bool,
+    /// For how many seconds dust has held back a pressing rise of our fee rate.
+    held_ticks: u8,
     /// The fee in our last `closing_signed`.
     closing_fee: Option<Amount>,
     /// Our per-commitment point that the peer was last sent, which its next signature uses.

@@ -6,8 +6,10 @@
 use std::mem;
 use std::sync::Arc;
 
+use bitcoin::Amount;
 use lightning::ln::msgs;
 
+use super::feerate::spike_cost;
 use super::view::View;
 use super::{Channel, Signing};
 use crate::commitment::{Contents, Htlc, funder_cost};
@@ -15,12 +17,15 @@ use crate::htlc::{Fate, IncomingStage as In, OutgoingStage as Out};
 use crate::message::{encode, encode_add, encode_fail, encode_fulfill, encode_malformed};
 use crate::{
     AddHtlc, AddedHtlc, CommitmentNumber, Direction, Effects, Env, Event, Failure, Feerate, HtlcId,
-    IncomingHtlc, Msat, NewHtlc, Onion, Outcome, Refusal, Route, Side,
+    IncomingHtlc, Msat, NewHtlc, Onion, Outcome, Refusal, Route, Side, Terms,
 };
 
 /// A funder keeps back the fee of one more HTLC at twice the rate. That pays for eight more outputs,
 /// and one for each that is pending. Two are left for what it settles or pays meanwhile.
 const BUFFERED_OUTPUTS: usize = 6;
+
+/// What we keep back as funder, with the arguments of [`Terms::fee_buffer`].
+type Buffer = fn(&Terms, Feerate, usize, usize) -> Amount;
 
 impl Channel {
     /// Whether an HTLC of `amount` should wait for the signature after the next. A peer that is the
@@ -37,18 +42,29 @@ impl Channel {
     }
 
     /// Queues an HTLC for [`Channel::sign`], which must follow before anything else is done to
-    /// the channel.
+    /// the channel. As funder it keeps back only what BOLT 2 asks for.
     pub fn offer(&mut self, env: &Env, htlc: NewHtlc) -> Result<(), Refusal> {
-        self.offer_beside(env, htlc, Msat::ZERO)
+        self.queue(env, htlc, Msat::ZERO, |_, feerate, outputs, _| spike_cost(feerate, outputs))
     }
 
     /// As [`Channel::offer`], on a channel with so much incoming dust that is locked in but
     /// `unrouted`. Losing that costs us nothing. The caller must count our offers before it routes any.
+    /// As funder it keeps back the whole [`Terms::fee_buffer`].
     pub fn offer_beside(
         &mut self,
         env: &Env,
         htlc: NewHtlc,
         unrouted: Msat,
+    ) -> Result<(), Refusal> {
+        self.queue(env, htlc, unrouted, Terms::fee_buffer)
+    }
+
+    fn queue(
+        &mut self,
+        env: &Env,
+        htlc: NewHtlc,
+        unrouted: Msat,
+        buffer: Buffer,
     ) -> Result<(), Refusal> {
         if self.is_closed() || self.is_shutting_down() {
             return Err(Refusal::Closing);
@@ -65,7 +81,7 @@ impl Channel {
         {
             return Err(Refusal::NoSlot);
         }
-        if htlc.amount > contents.local || !self.can_afford(&contents, htlc.amount) {
+        if htlc.amount > contents.local || !self.can_afford(&contents, htlc.amount, buffer) {
             return Err(Refusal::Balance);
         }
         if in_flight + htlc.amount > theirs.max_in_flight {
@@ -73,7 +89,8 @@ impl Channel {
         }
         let most_dust = env.limits.dust_for(self.terms.capacity);
         if self.is_dust(htlc.amount)
-            && self.dust_exposure(&contents.htlcs) + htlc.amount > most_dust + unrouted
+            && (self.dust_exposure(&contents.htlcs) + htlc.amount > most_dust + unrouted
+                || self.pauses_dust(env, htlc.amount))
             || !self.bears(env, contents.feerate.max(self.local.feerate), Some(htlc.amount))
         {
             return Err(Refusal::DustExposure);
@@ -105,14 +122,13 @@ impl Channel {
         amounts.filter(|amount| amount.floor() >= dust_limit).count()
     }
 
-    fn can_afford(&self, contents: &Contents, amount: Msat) -> bool {
+    fn can_afford(&self, contents: &Contents, amount: Msat, buffer: Buffer) -> bool {
         let (terms, left) = (&self.terms, contents.local - amount);
         let outputs = self.most_outputs(contents.htlcs.iter().map(|h| h.amount).chain([amount]));
         if terms.funder == Side::Local {
-            // BOLT 2's buffer: if we could not pay for one more HTLC at twice the rate, a rise in
-            // fees would leave the channel unusable in both directions.
-            let spike = Feerate(contents.feerate.0.saturating_mul(2));
-            left >= (terms.local.reserve + funder_cost(spike, outputs + 1)).into()
+            let (incoming, _) = contents.offered_by(Side::Remote);
+            left >= (terms.local.reserve + buffer(terms, contents.feerate, outputs, incoming))
+                .into()
         } else {
             let funder_floor = terms.remote.reserve + funder_cost(contents.feerate, outputs);
             // Also for dust, which costs it no fee: LDK force-closes over any HTLC that finds it short.
@@ -195,6 +211,9 @@ impl Channel {
     }
 
     fn sign_next(&mut self, env: &Env, feerate: Feerate, effects: &mut Effects) -> Signing {
+        if feerate != self.remote.feerate {
+            self.session.held_ticks = 0;
+        }
         let offers = mem::take(&mut self.session.offers);
         let added = (offers.iter())
             .map(|&NewHtlc { source, source_amount, amount, hash, expiry, .. }| AddedHtlc {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use picket_channel::Feerate;
+use picket_channel::{Env, Feerate};
 
 use super::{Shard, TICK};
 
@@ -39,5 +39,16 @@ impl Shard {
             *peak = Peak { last_period: peak.this_period, this_period: wanted, period_ends };
         }
         peak.this_period = peak.this_period.max(wanted);
+        self.age_held_feerates();
+    }
+
+    /// Dust holds a pressing rise back for a few ticks only.
+    fn age_held_feerates(&mut self) {
+        let env = Env { peak_feerate: self.peak.rate(), ..self.settings.env(&self.chain) };
+        for key in &self.deadlines.busy {
+            if self.state.links.get_mut(key).is_some_and(|it| it.channel.age_held_feerate(&env)) {
+                self.scheduler.touch([*key]);
+            }
+        }
     }
 }

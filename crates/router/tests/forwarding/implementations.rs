@@ -299,9 +299,8 @@ fn can_offer(node: &mut Fixture, sat: u64) -> bool {
     node.peers[RECEIVER].received.len() > before
 }
 
-/// What the node, as funder with half of the channel, has above its reserve after its largest HTLC
-/// and the fee for that and for all that the peer may offer meanwhile.
-fn left_after_a_crossing(slots: u16, sat_per_kwu: u64) -> i64 {
+/// The node has funded a channel with so many `slots`, and has half of it.
+fn funded_with(slots: u16, sat_per_kwu: u64) -> Fixture {
     let mut node = Fixture::without_channels([Limits::uniform(), Limits::uniform()], |settings| {
         settings.limits.max_htlcs = Some(slots)
     });
@@ -312,51 +311,169 @@ fn left_after_a_crossing(slots: u16, sat_per_kwu: u64) -> i64 {
     node.confirm(RECEIVER, scid(RECEIVER));
     estimate(&mut node, sat_per_kwu);
     node.wait(2);
-    let sizes = Vec::from_iter(1..500_000);
-    let largest = sizes.partition_point(|sat| can_offer(&mut node, *sat)) as i64;
+    node
+}
+
+fn largest_offer(node: &mut Fixture) -> u64 {
+    Vec::from_iter(1..500_000).partition_point(|sat| can_offer(node, *sat)) as u64
+}
+
+/// What the node, as funder with half of the channel, has above its reserve after its largest HTLC
+/// and the fee for that and for all that the peer may offer meanwhile.
+fn left_after_a_crossing(slots: u16, sat_per_kwu: u64) -> i64 {
+    let largest = largest_offer(&mut funded_with(slots, sat_per_kwu));
     let fee = sat_per_kwu * (1124 + 172 * (1 + u64::from(slots))) / 1000 + 660;
-    500_000 - 10_000 - largest - fee as i64
+    500_000 - 10_000 - largest as i64 - fee as i64
 }
 
 /// LND force-closes if our HTLC leaves us unable to pay for those that it has sent meanwhile.
 #[test]
-#[should_panic(expected = "known bug resume 4")]
 fn our_largest_htlc_as_funder_leaves_the_fee_of_a_burst_that_crosses_it() {
-    assert!(left_after_a_crossing(30, 2_500) >= 0, "known bug resume 4");
+    assert_eq!(left_after_a_crossing(30, 2_500), 0);
+    assert!(left_after_a_crossing(483, 253) >= 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug resume 4")]
+fn the_fee_of_a_crossing_burst_is_left_even_if_it_is_over_a_twentieth_of_the_channel() {
+    assert!(left_after_a_crossing(483, 2_500) >= 0, "known bug resume 4");
+}
+
+fn mempool_minimum(node: &mut Fixture, sat_per_kwu: u64) {
+    let mut view = view(TIP, true);
+    view.feerates.floor = FeeRate::from_sat_per_kwu(sat_per_kwu);
+    view.feerates.normal = FeeRate::from_sat_per_kwu(sat_per_kwu * 3 / 2);
+    node.turn(RECEIVER, |shard| shard.set_chain(view));
+}
+
+/// The node has paid all that it would over a channel with 30 slots, at the lowest rate.
+fn drained() -> Fixture {
+    let mut node = funded_with(30, 253);
+    let amount = Amount::from_sat(largest_offer(&mut node)).into();
+    node.pay(Payment { amount, fee: POLICY.fee(amount), ..Payment::new(2) });
+    node.settle();
+    assert_eq!(node.ledger().len(), 1);
+    node
+}
+
+fn pays_for_full_slots(node: &Fixture) -> bool {
+    let (balances, terms) = (node.channel(RECEIVER).balances(), node.channel(RECEIVER).terms());
+    terms.local.reserve + commitment::funder_cost(balances.feerate, 30) <= balances.local.floor()
 }
 
 /// LND and Core Lightning give up a channel whose funder cannot pay for what they have signed.
 #[test]
-#[should_panic(expected = "known bug plugs 6")]
 fn our_fee_rise_on_a_drained_channel_leaves_the_fee_of_htlcs_that_cross_it() {
-    let mut node = funded_by_node();
-    let amount = Amount::from_sat(487_200).into();
-    node.pay(Payment { amount, fee: POLICY.fee(amount), ..Payment::new(2) });
+    for rate in [600, 1_600, 2_500] {
+        let mut node = drained();
+        estimate(&mut node, rate);
+        node.wait(5);
+        assert!(pays_for_full_slots(&node), "{rate}");
+        assert!(matches!(feerates(&node)[..], [(506..)]), "it follows to twice the rate");
+    }
+}
+
+#[test]
+fn a_drained_channel_still_follows_the_mempools_minimum() {
+    let mut node = drained();
+    mempool_minimum(&mut node, 1_600);
+    node.wait(5);
+    assert_eq!(feerates(&node), [1_600]);
+}
+
+#[test]
+#[should_panic(expected = "known bug plugs 6")]
+fn a_rise_to_the_mempools_minimum_leaves_the_fee_of_htlcs_that_cross_it() {
+    let mut node = drained();
+    mempool_minimum(&mut node, 1_600);
+    node.wait(5);
+    assert!(pays_for_full_slots(&node), "known bug plugs 6");
+}
+
+fn pay_dust(node: &mut Fixture, number: u8) {
+    let amount = Amount::from_sat(300).into();
+    node.pay(Payment { amount, fee: POLICY.fee(amount), ..Payment::new(number) });
     node.settle();
-    let left = node.channel(RECEIVER).balances().local.floor();
-    let spare = left - node.channel(RECEIVER).terms().local.reserve;
-    assert!(commitment::funder_cost(Feerate::FLOOR, 6) <= spare);
-    estimate(&mut node, 1_600);
-    node.wait(2);
-    let rate = feerates(&node).pop().map_or(Feerate::FLOOR, Feerate);
-    assert!(commitment::funder_cost(rate, 6) <= spare, "known bug plugs 6");
+}
+
+/// The receiver holds 33,000 sat of dust on a channel that the node funded.
+fn with_held_dust() -> Fixture {
+    let mut node = funded_by_node();
+    node.peers[RECEIVER].holds = true;
+    (0..110).for_each(|number| pay_dust(&mut node, number));
+    node.wait(5);
+    assert_eq!((node.channel(RECEIVER).outgoing().len(), feerates(&node)), (110, vec![]));
+    node
 }
 
 /// ldk-node force-closes on any `update_fee` that finds over about 30,000 sat of dust pending.
 #[test]
-#[should_panic(expected = "known bug plugs 1")]
-fn no_fee_rate_is_sent_beside_more_dust_than_ldk_bears() {
-    let mut node = funded_by_node();
-    node.peers[RECEIVER].holds = true;
-    let amount = Amount::from_sat(300).into();
-    for number in 0..110 {
-        node.pay(Payment { amount, fee: POLICY.fee(amount), ..Payment::new(number) });
-        node.settle();
-    }
-    node.wait(5);
-    assert_eq!(crate::waiting::ends(&node), (0, vec![]));
-    assert_eq!((node.channel(RECEIVER).outgoing().len(), feerates(&node)), (110, vec![]));
-    estimate(&mut node, 600);
+fn a_small_rise_of_the_fee_rate_waits_beside_more_dust_than_ldk_bears() {
+    let mut node = with_held_dust();
+    estimate(&mut node, 500);
+    node.wait(30);
+    pay_dust(&mut node, 110);
+    assert_eq!((node.channel(RECEIVER).outgoing().len(), feerates(&node)), (111, vec![]));
+    (0..28).for_each(|id| node.peers[RECEIVER].fulfil(id, Payment::new(id as u8).preimage));
     node.wait(2);
-    assert!(feerates(&node).is_empty(), "known bug plugs 1");
+    assert_eq!(feerates(&node), [500]);
+}
+
+/// LDK keeps no more than its limit for long, but dust that has just come may be over it.
+#[test]
+fn a_pressing_rise_pauses_dust_for_ldk_to_fail_its_excess_and_then_goes_out() {
+    let rises = [(estimate as fn(&mut Fixture, u64), 600), (mempool_minimum, 254)];
+    for (rise, rate) in rises {
+        let mut node = with_held_dust();
+        rise(&mut node, rate);
+        pay_dust(&mut node, 110);
+        node.wait(3);
+        assert_eq!((node.channel(RECEIVER).outgoing().len(), feerates(&node)), (110, vec![]));
+        node.wait(2);
+        assert_eq!((node.channel(RECEIVER).outgoing().len(), feerates(&node).len()), (111, 1));
+    }
+}
+
+/// The receiver has funded 40,000,000 sat, keeps to Core Lightning's bound on dust, and holds `count`
+/// payments of 300 sat, or as many as the node's default bound lets through.
+fn large_with_held_dust(count: u8) -> Fixture {
+    let receivers = Limits { max_dust_sat: Some(50_000), ..Limits::uniform() };
+    let mut node = Fixture::without_channels([Limits::uniform(), receivers], |settings| {
+        settings.limits.max_dust_sat = None
+    });
+    for (peer, sat) in [(PAYER, 80_000_000), (RECEIVER, 40_000_000)] {
+        node.open_by_peer(peer, Proposal { capacity: Amount::from_sat(sat), ..halved() });
+        node.confirm(peer, scid(peer));
+        node.peers[peer].holds = true;
+    }
+    (0..count).for_each(|number| pay_dust(&mut node, number));
+    node.wait(5);
+    node
+}
+
+/// Beside more, Core Lightning as funder signs nothing once it wants another fee rate.
+#[test]
+fn a_large_channel_is_offered_no_more_dust_than_core_lightning_bears() {
+    let node = large_with_held_dust(180);
+    assert_eq!(node.channel(RECEIVER).balances().pending.floor().to_sat(), 166 * 300);
+}
+
+#[test]
+#[should_panic(expected = "known bug hops 5")]
+fn dust_that_crosses_ours_stays_within_what_core_lightning_bears() {
+    let mut node = large_with_held_dust(165);
+    let total = Msat(300_000);
+    node.pay(Payment { amount: total, fee: POLICY.fee(total), ..Payment::new(165) });
+    while node.channel(RECEIVER).outgoing().len() == 165 {
+        assert!(node.step());
+    }
+    let payer = node.channel(PAYER).peer();
+    let last = Hop { node: payer, scid: scid(PAYER), amount: total, expiry: TIP.plus(100) };
+    let (amount, expiry) = (total + POLICY.fee(total), TIP.plus(180));
+    let first = Hop { node: node.node_id(), scid: scid(RECEIVER), amount, expiry };
+    let path = Path { hops: vec![first, last], total, ..Path::default() };
+    node.offer(RECEIVER, Preimage([201; 32]).hash(), &path, |_| ());
+    node.wait(1);
+    let pending = node.channel(RECEIVER).balances().pending;
+    assert!(pending <= Msat(50_000_000), "known bug hops 5");
 }
