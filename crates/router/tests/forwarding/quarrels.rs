@@ -346,24 +346,3 @@ fn a_peer_that_never_answers_shutdown_gets_a_new_connection() {
     node.settle();
     assert!(matches!(node.channel(RECEIVER).closure(), Some(Closure::Cooperative(_))));
 }
-
-/// The transport reports a connection when its `init` arrives, however long that was on its way.
-#[test]
-#[should_panic(expected = "known bug reign 5")]
-fn a_late_reestablish_from_an_abandoned_connection_closes_no_channel() {
-    let mut node = Fixture::new();
-    node.take_over();
-    node.connect(PAYER);
-    node.connect(RECEIVER);
-    let late = node.take_raw(RECEIVER);
-    node.hang_up(RECEIVER);
-    node.connect(RECEIVER);
-    node.pay(Payment::new(2));
-    node.settle();
-    assert_eq!(node.ledger().len(), 1);
-    node.hang_up(RECEIVER);
-    node.connect_silently(RECEIVER);
-    node.send_raw(RECEIVER, late);
-    assert!(node.step());
-    assert!(!node.channel(RECEIVER).is_closed(), "known bug reign 5");
-}

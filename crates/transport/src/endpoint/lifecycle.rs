@@ -1,9 +1,11 @@
 //! When a connection becomes a peer's one connection, and when it stops being that.
 
+use std::collections::hash_map::Entry;
 use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use bitcoin::secp256k1::PublicKey;
 use lightning::types::features::InitFeatures;
 
 use super::Endpoint;
@@ -28,6 +30,7 @@ impl Endpoint {
             self.make_room_for_stranger(address.ip())?;
         }
 
+        self.forget_greeted(conn);
         let connection = &mut self.connections[conn];
         self.callers.remove(connection.since, conn);
         (connection.phase, connection.since, connection.kept) = (Phase::Live, Instant::now(), kept);
@@ -45,6 +48,32 @@ impl Endpoint {
         let dialled = self.connections[conn].dialled.clone();
         self.events.push(Event::Connected { conn, peer, features, address, inbound, dialled });
         Ok(())
+    }
+
+    /// Call it before our `init` can leave. Until the peer has that, it sends nothing about a channel.
+    pub(super) fn note_greeted(&mut self, conn: ConnId) {
+        let peer = self.connections[conn].peer.expect("init follows the handshake");
+        self.greeted.entry(peer).or_default().push(conn);
+    }
+
+    fn forget_greeted(&mut self, conn: ConnId) {
+        let Some(peer) = self.connections[conn].peer else { return };
+        if let Entry::Occupied(mut greeted) = self.greeted.entry(peer) {
+            greeted.get_mut().retain(|it| *it != conn);
+            if greeted.get().is_empty() {
+                greeted.remove();
+            }
+        }
+    }
+
+    /// The peer has advanced a channel on its live connection. A `channel_reestablish` that is still
+    /// on its way on another would now pass for lost data, and close that channel.
+    ///
+    /// Doing this as soon as one goes live would often lose both when the two ends dial at once.
+    pub(super) fn end_greeted(&mut self, peer: &PublicKey) {
+        for conn in self.greeted.remove(peer).unwrap_or_default() {
+            self.end(conn, Ended::Replaced);
+        }
     }
 
     fn make_room_for_stranger(&mut self, address: IpAddr) -> Result<(), Ended> {
@@ -73,6 +102,7 @@ impl Endpoint {
     /// Resets the connection at once.
     pub(super) fn end(&mut self, conn: ConnId, why: Ended) {
         self.retire(conn, &why);
+        self.forget_greeted(conn);
         let connection = self.connections.remove(conn).expect("it was just retired");
         self.count_sockets();
         self.callers.remove(connection.since, conn);

@@ -62,6 +62,8 @@ pub struct Endpoint {
 
     connections: SlotMap<ConnId, Connection>,
     live: HashMap<PublicKey, ConnId>,
+    /// Connections on which the peer may have our `init`, and whose own has not come.
+    greeted: HashMap<PublicKey, Vec<ConnId>>,
     callers: Crowd,
     strangers: Crowd,
     plan: DialPlan,
@@ -106,6 +108,7 @@ impl Endpoint {
             arrivals,
             connections: SlotMap::with_key(),
             live: HashMap::new(),
+            greeted: HashMap::new(),
             callers: Crowd::default(),
             strangers: Crowd::default(),
             turns: Turns::default(),

@@ -117,6 +117,7 @@ impl Endpoint {
         let connection = &mut self.connections[conn];
         let peer = connection.peer.expect("the caller is authenticated");
         connection.kept = self.plan.keeps(&peer);
+        self.note_greeted(conn);
         self.withdraw_dial(&peer);
         self.plan_flush(conn);
         self.queue_turn(conn);

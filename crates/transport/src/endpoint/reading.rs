@@ -14,6 +14,8 @@ const TURN_BYTES: usize = 16 << 10;
 /// and a hub with a backlog on many channels would otherwise need dozens of turns.
 const MOST_READS: usize = 16;
 const UPDATE_ADD_HTLC: [u8; 2] = 128_u16.to_be_bytes();
+/// `commitment_signed` and `revoke_and_ack`, which are what a `channel_reestablish` counts.
+const ADVANCE_A_CHANNEL: [[u8; 2]; 2] = [132_u16.to_be_bytes(), 133_u16.to_be_bytes()];
 /// A `ping` of 40 bytes can ask for 65,531. This much is answered between two sweeps.
 const PONG_BYTES_PER_SWEEP: usize = 256 << 10;
 
@@ -56,8 +58,12 @@ impl Endpoint {
             self.route_caller(conn);
             return Ok(());
         }
-        if connection.is_authenticated() || connection.vitals.hung_up {
+        let is_authenticated = connection.is_authenticated();
+        if is_authenticated || connection.vitals.hung_up {
             self.queue_turn(conn);
+        }
+        if is_authenticated {
+            self.note_greeted(conn);
         }
         self.plan_flush(conn);
         Ok(())
@@ -121,6 +127,9 @@ impl Endpoint {
         match control::dispose(&bytes)? {
             Disposal::Deliver => {
                 let peer = connection.peer.expect("a live connection has a peer");
+                if ADVANCE_A_CHANNEL.iter().any(|kind| bytes.starts_with(kind)) {
+                    self.end_greeted(&peer);
+                }
                 self.events.push(Event::Message { conn, peer, bytes });
             }
             Disposal::Answer(pong) => {

@@ -1,6 +1,6 @@
 //! Dialling: order, retries, collisions and scale.
 
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
@@ -9,6 +9,9 @@ use picket_transport::noise::KeyPair;
 use picket_transport::{Event, Limits};
 
 use crate::fixture::*;
+
+const COMMITMENT_SIGNED: [u8; 2] = [0, 132];
+const REVOKE_AND_ACK: [u8; 2] = [0, 133];
 
 #[test]
 fn a_peer_that_refuses_is_asked_again_until_it_accepts() {
@@ -82,6 +85,58 @@ fn a_dial_under_way_is_withdrawn_when_the_peers_own_call_succeeds() {
     let ended = std::io::copy(&mut &second_dial, &mut std::io::sink()).unwrap_err();
     assert_eq!(ended.kind(), std::io::ErrorKind::ConnectionReset);
     node.expect_nothing();
+}
+
+/// What follows the late `init` is a `channel_reestablish` that would pass for lost data.
+#[test]
+fn a_late_init_revives_no_connection_that_is_older_than_a_channels_state() {
+    let cases = [COMMITMENT_SIGNED, REVOKE_AND_ACK].map(|kind| [(kind, true), (kind, false)]);
+    for (kind, was_dialled) in cases.concat() {
+        for hangs_up in [false, true] {
+            let (node, key) = (Node::start(), KeyPair::random());
+            let mut abandoned = shake_hands(&node, &key, was_dialled);
+            let (mut peer, conn) = node.connect_as(&key);
+            peer.send(&kind).unwrap();
+            assert_eq!(node.next(), Event::Message { conn, peer: peer.id, bytes: kind.to_vec() });
+            if hangs_up {
+                peer.stream.shutdown(Shutdown::Both).unwrap();
+                node.expect_disconnected(&peer, conn, false);
+            }
+            _ = abandoned.send(&EMPTY_INIT);
+            node.expect_nothing();
+            expect_end(&abandoned.stream);
+        }
+    }
+}
+
+/// When both ends dial at once, the peer may well have chosen the slower one.
+#[test]
+fn a_late_init_still_wins_while_nothing_has_been_signed() {
+    let (node, key) = (Node::start(), KeyPair::random());
+    let mut slower = shake_hands(&node, &key, true);
+    let (mut peer, conn) = node.connect_as(&key);
+    peer.send(&NOTE).unwrap();
+    node.expect_note(&peer, conn);
+    slower.send(&EMPTY_INIT).unwrap();
+    node.expect_disconnected(&peer, conn, false);
+    let conn = node.expect_connected();
+    slower.send(&COMMITMENT_SIGNED).unwrap();
+    slower.send(&NOTE).unwrap();
+    node.next();
+    node.expect_note(&slower, conn);
+}
+
+/// A connection on which only the node has sent `init`.
+fn shake_hands(node: &Node, key: &KeyPair, is_dialled: bool) -> Peer {
+    let mut peer = if is_dialled {
+        let (listener, address) = listener();
+        node.keep(key.public(), &[address]);
+        Peer::accept(&listener, key)
+    } else {
+        Peer::dial(node, key)
+    };
+    peer.receive().unwrap();
+    peer
 }
 
 #[test]
