@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use bitcoin::{FeeRate, OutPoint};
 use picket_router::OpenRequest;
-use tokio::sync::{Mutex, Notify, Semaphore, watch};
+use tokio::sync::{Mutex, Semaphore, watch};
 
+use crate::lnd::Seat;
 use crate::model::{PolicyChange, View};
 use crate::proto::picket::Activity;
 use crate::{Failure, Node};
@@ -34,10 +35,7 @@ pub struct Active {
     view: Kept<View>,
     measuring: Kept<()>,
     activity: watch::Sender<Option<Activity>>,
-    /// Held by the one tool that decides on offered channels.
-    pub acceptor: Arc<Mutex<()>>,
-    /// Tells that tool's task that another wants its seat.
-    pub rival_acceptor: Notify,
+    pub acceptor: Seat,
 }
 
 /// A value, when it was read, and after how many changes.
@@ -60,7 +58,6 @@ impl Active {
             measuring,
             activity,
             acceptor,
-            rival_acceptor: Notify::new(),
         }
     }
 

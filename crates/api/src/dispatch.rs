@@ -103,7 +103,7 @@ impl Dispatcher {
         })
     }
 
-    async fn answer(self: Arc<Self>, request: Request) -> Result<Response, Status> {
+    async fn answer(self: Arc<Self>, mut request: Request) -> Result<Response, Status> {
         self.await_token(request.headers()).await;
         let call = self.tokens.admit(request.uri().path(), request.headers())?;
         let budget = match self.tokens.access(request.headers()) {
@@ -117,10 +117,12 @@ impl Dispatcher {
             return Ok(Response::from_parts(parts, body));
         }
         let headers = request.headers().clone();
+        let caller = (call == Call::Duplex && !headers.contains_key(PASSED_ON))
+            .then(|| self.instance.callers.introduce(self.instance.config.host, &mut request));
         let response = self.deliver(call, request, budget).await?;
         let epoch = self.epoch();
         let end = async move {
-            let _place = place;
+            let _held = (place, caller);
             loop {
                 sleep(LOOK_AGAIN_AFTER).await;
                 if self.tokens.access(&headers).is_none() {

@@ -10,6 +10,7 @@ use picket_mesh::listener::Door;
 
 use crate::Member;
 use crate::active::Active;
+use crate::callers::Callers;
 use crate::pooled::Pooled;
 use crate::proto::picket::{Activity, Cluster, Host, Takeover};
 use crate::shared::Outage;
@@ -35,6 +36,7 @@ pub struct Instance {
     /// Of the gRPC port.
     pub door: Door,
     pub surveys: Surveys,
+    pub callers: Callers,
 }
 
 /// Surveys cost the stores' time. Callers without a token have their own, and hold up no operator.

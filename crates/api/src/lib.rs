@@ -7,6 +7,7 @@ mod access;
 mod active;
 pub mod books;
 mod budget;
+mod callers;
 pub mod cli;
 mod dispatch;
 mod input;

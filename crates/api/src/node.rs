@@ -101,8 +101,10 @@ pub trait Node: Send + Sync {
     fn connect(&self, peer: NodeId, at: PeerAddress, patience: Duration) -> Result<(), Failure>;
     /// Hangs up on a node.
     fn disconnect(&self, peer: NodeId) -> Result<(), Failure>;
-    /// The channels offered since the last call. While the calls go on, each waits for a verdict.
+    /// The channels offered since the last call. From the first call on, each waits for a verdict.
     fn applicants(&self) -> Vec<Applicant>;
+    /// Soon lets the settings alone decide again, unless applicants are asked for. It never blocks.
+    fn end_screening(&self);
     /// Accepts an applicant, or refuses it for a reason. It never blocks.
     fn judge(&self, peer: NodeId, key: ChannelKey, verdict: Result<(), String>);
     /// The channels as memory has them, which a full store does not hold up. It proves nothing, and

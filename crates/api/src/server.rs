@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use axum::extract::{Path, State};
 use axum::routing::get;
 use axum::{Json, Router};
 use picket_config::{Config, Service, Tls};
@@ -12,6 +13,7 @@ use tonic::service::Routes;
 
 use crate::active::Active;
 use crate::books::Bookkeeper;
+use crate::callers::CALLER_PATH;
 use crate::dispatch::{Dispatcher, dispatch};
 use crate::instance::{HOST_PATH, Instance};
 use crate::lnd::Lnd;
@@ -59,6 +61,7 @@ impl Api {
             attached: OnceLock::new(),
             door: Door::default(),
             surveys: Default::default(),
+            callers: Default::default(),
         });
 
         let services = Routes::new(LightningServer::new(Lnd(instance.clone())))
@@ -96,8 +99,12 @@ impl Api {
 
     /// What this instance must serve to the other hosts on its mesh port.
     pub fn mesh_routes(&self) -> Router {
-        let instance = self.instance.clone();
-        Router::new().route(HOST_PATH, get(async move || Json(instance.host().await)))
+        type Own = State<Arc<Instance>>;
+        let answers = async |State(own): Own, Path(number)| Json(own.callers.answers(number).await);
+        Router::new()
+            .route(HOST_PATH, get(async |State(own): Own| Json(own.host().await)))
+            .route(&format!("{CALLER_PATH}/{{number}}"), get(answers))
+            .with_state(self.instance.clone())
     }
 
     /// Starts answering calls here. An instance is active at most once.

@@ -1,45 +1,59 @@
 //! `ChannelAcceptor`: a tool decides on each channel that a peer offers and the settings allow.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{BoxStream, StreamExt, unfold};
-use picket_channel::NodeId;
 use picket_mesh::Caller;
 use picket_router::{Applicant, SCREENING_WITHIN};
 use tokio::sync::mpsc::{self, Sender};
+use tokio::sync::{Mutex, Notify, watch};
 use tonic::{Request, Status, Streaming};
 
+use crate::callers::{Line, VERDICT_WITHIN};
 use crate::instance::Instance;
 use crate::proto::lnrpc::{ChannelAcceptRequest, ChannelAcceptResponse, CommitmentType};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-/// When another wants the seat, its holder's process has this long to show that it runs.
-const SIGN_OF_LIFE_WITHIN: Duration = Duration::from_secs(2);
-const GIVE_WAY_WITHIN: Duration = SIGN_OF_LIFE_WITHIN.saturating_add(Duration::from_millis(500));
+const GIVE_WAY_WITHIN: Duration = VERDICT_WITHIN.saturating_add(ASK_EVERY);
 const UNSEATED: &str = "this tool did not answer, and another has its seat";
 
 pub type Questions = BoxStream<'static, Result<ChannelAcceptRequest, Status>>;
+
+/// The offers that have no verdict, and since when. Each has a name of our own, since two peers may
+/// choose the same id.
+type Open = HashMap<[u8; 32], (Applicant, Instant)>;
+
+/// The place of the one tool that decides on offered channels.
+#[derive(Default)]
+pub struct Seat {
+    /// Locked by that tool. The next one finds here what it left.
+    open: Arc<Mutex<Open>>,
+    /// Each tool that waits for the seat has a receiver.
+    rivals: watch::Sender<()>,
+    rival_came: Notify,
+}
 
 pub async fn start(
     instance: Arc<Instance>,
     request: Request<Streaming<ChannelAcceptResponse>>,
 ) -> Result<Questions, Status> {
-    let (_, mut extensions, answers) = request.into_parts();
-    let caller = extensions.remove::<Caller>().expect("the listener adds it");
+    let (headers, mut extensions, answers) = request.into_parts();
+    let line = Line::new(extensions.remove::<Caller>().expect("the listener adds it"), &headers);
     let active = instance.active()?;
-    active.rival_acceptor.notify_waiters();
-    let seat = tokio::time::timeout(GIVE_WAY_WITHIN, active.acceptor.clone().lock_owned()).await;
-    let seat = seat.map_err(|_| Status::already_exists("another tool is accepting channels"))?;
+    let (seat, node) = (&active.acceptor, active.node.clone());
+    let _waiting = seat.rivals.subscribe();
+    seat.rival_came.notify_waiters();
+    let open = tokio::time::timeout(GIVE_WAY_WITHIN, seat.open.clone().lock_owned()).await;
+    let mut open =
+        open.map_err(|_| Status::already_exists("another tool is accepting channels"))?;
     let (questions, asked) = mpsc::channel(64);
     tokio::spawn(async move {
-        let outcome = tokio::select! {
-            outcome = converse(&instance, answers, &questions) => outcome,
-            outcome = unseat_if_frozen(&instance, &caller) => outcome,
-            () = questions.closed() => Ok(()),
-        };
-        drop(seat);
+        let outcome = converse(&instance, &line, &mut open, answers, &questions).await;
+        node.end_screening();
+        drop(open);
         if let Err(status) = outcome {
             questions.send(Err(status)).await.ok();
         }
@@ -47,54 +61,67 @@ pub async fn start(
     Ok(unfold(asked, async |mut asked| Some((asked.recv().await?, asked))).boxed())
 }
 
-/// A frozen process keeps its connection, be it the tool or a standby in between.
-async fn unseat_if_frozen(instance: &Instance, caller: &Caller) -> Result<(), Status> {
-    let active = instance.active()?;
+/// Ends once a rival has come, and the holder has proved to be frozen.
+async fn until_frozen(instance: &Instance, seat: &Seat, holder: &Line) {
     loop {
-        active.rival_acceptor.notified().await;
-        if !caller.answers_within(SIGN_OF_LIFE_WITHIN).await {
-            return Err(Status::aborted(UNSEATED));
+        seat.rival_came.notified().await;
+        if holder.is_frozen(instance).await {
+            return;
         }
     }
 }
 
 async fn converse(
     instance: &Instance,
+    line: &Line,
+    open: &mut Open,
     mut answers: Streaming<ChannelAcceptResponse>,
     questions: &Sender<Result<ChannelAcceptRequest, Status>>,
 ) -> Result<(), Status> {
-    // By a name of our own, since two peers may choose the same id.
-    let mut open = HashMap::<[u8; 32], (NodeId, _, Instant)>::new();
     let (active, mut ticks) = (instance.active()?, tokio::time::interval(ASK_EVERY));
+    let seat = &active.acceptor;
+    // A tool that does not read has not accepted.
+    let ask = |name, applicant: &Applicant| _ = questions.try_send(Ok(question(name, applicant)));
+    let expire = |open: &mut Open| open.retain(|_, (_, came)| came.elapsed() < SCREENING_WITHIN);
+    expire(open);
+    open.iter().for_each(|(name, (applicant, _))| ask(*name, applicant));
     // The first question since the tool last answered.
-    let mut silent_since = None::<Instant>;
-    let mut rival = Box::pin(active.rival_acceptor.notified());
+    let mut silent_since = (!open.is_empty()).then(Instant::now);
+    let mut rival = pin!(seat.rival_came.notified());
+    let mut frozen = pin!(until_frozen(instance, seat, line));
     loop {
-        tokio::select! {
+        let should_go = tokio::select! {
+            () = questions.closed() => return Ok(()),
+            () = &mut frozen => {
+                frozen.set(until_frozen(instance, seat, line));
+                true
+            }
             () = &mut rival => {
-                // A standby answers for a tool that is frozen behind it.
-                if silent_since.is_some_and(|since| since.elapsed() >= SCREENING_WITHIN) {
-                    return Err(Status::aborted(UNSEATED));
-                }
-                rival.set(active.rival_acceptor.notified());
+                rival.set(seat.rival_came.notified());
+                silent_since.is_some_and(|since| since.elapsed() >= SCREENING_WITHIN)
             }
             _ = ticks.tick() => {
-                open.retain(|_, (.., asked)| asked.elapsed() < SCREENING_WITHIN);
+                expire(open);
                 for applicant in active.run(|node| Ok(node.applicants())).await? {
-                    let name: [u8; 32] = rand::random();
-                    open.insert(name, (applicant.peer, applicant.key, Instant::now()));
+                    let name = rand::random();
+                    ask(name, &applicant);
+                    open.insert(name, (applicant, Instant::now()));
                     silent_since.get_or_insert_with(Instant::now);
-                    // A tool that does not read has not accepted.
-                    questions.try_send(Ok(question(name, &applicant))).ok();
                 }
+                false
             }
             answer = answers.message() => {
                 let Some(answer) = answer? else { return Ok(()) };
                 silent_since = None;
-                let Some((peer, key, _)) = open.remove(&*answer.pending_chan_id) else { continue };
-                let verdict = verdict(answer);
-                active.node.judge(peer, key, verdict);
+                if let Some((applicant, _)) = open.remove(&*answer.pending_chan_id) {
+                    active.node.judge(applicant.peer, applicant.key, verdict(answer));
+                }
+                false
             }
+        };
+        // With the seat empty, the settings alone would decide.
+        if should_go && seat.rivals.receiver_count() > 0 {
+            return Err(Status::aborted(UNSEATED));
         }
     }
 }

@@ -23,6 +23,7 @@ use std::time::Duration;
 use picket_channel::Msat;
 use tonic::{Request, Response, Status, Streaming};
 
+pub use self::acceptor::Seat;
 pub use self::channels::{CLOSING, IN_DOUBT};
 pub use self::transactions::{address, confirmations};
 use crate::input::{parse_node_id, parse_peer_address};

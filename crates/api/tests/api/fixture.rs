@@ -56,6 +56,7 @@ pub struct World {
     pub fees: BTreeMap<ChannelKey, Fees>,
     pub last_bounds: Option<picket_api::model::Bounds>,
     pub applicants: Vec<Applicant>,
+    pub is_screening: bool,
     pub closes: BTreeMap<ChannelKey, Close>,
     pub forwards: Vec<Forward>,
     pub accounts: crate::books::Records,
@@ -491,7 +492,13 @@ impl Node for Scripted {
     }
 
     fn applicants(&self) -> Vec<Applicant> {
-        std::mem::take(&mut self.1.lock().applicants)
+        let mut world = self.1.lock();
+        world.is_screening = true;
+        std::mem::take(&mut world.applicants)
+    }
+
+    fn end_screening(&self) {
+        self.1.lock().is_screening = false;
     }
 
     fn judge(&self, _: NodeId, _: ChannelKey, _: Result<(), String>) {}

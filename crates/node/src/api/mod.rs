@@ -167,6 +167,11 @@ impl Node for Ties {
         each.into_iter().flatten().collect()
     }
 
+    fn end_screening(&self) {
+        let workers = &self.active().workers;
+        workers.shards().for_each(|shard| workers.tell(shard, Shard::end_screening));
+    }
+
     fn judge(&self, peer: NodeId, key: ChannelKey, verdict: Result<(), String>) {
         let workers = &self.active().workers;
         workers

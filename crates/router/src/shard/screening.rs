@@ -11,7 +11,7 @@ use super::Shard;
 
 /// An offer that has no verdict by then is refused.
 pub const SCREENING_WITHIN: Duration = Duration::from_secs(15);
-/// A tool that has not asked for offers for this long is gone.
+/// Offers wait for a tool that has left, in case it calls again within this time.
 const TOOL_GONE_AFTER: Duration = Duration::from_secs(3);
 
 /// A channel that a peer offers, and that the settings allow.
@@ -40,10 +40,15 @@ struct Held {
 }
 
 impl Shard {
-    /// The offers since the last call. For as long as the calls go on, each offer needs a verdict.
+    /// The offers since the last call. Until [`end_screening`](Self::end_screening), each offer needs a verdict.
     pub fn applicants(&mut self) -> Vec<Applicant> {
-        self.openings.screening.until = self.now.online + TOOL_GONE_AFTER;
+        self.openings.screening.until = Duration::MAX;
         mem::take(&mut self.openings.screening.unseen)
+    }
+
+    /// The tool has left.
+    pub fn end_screening(&mut self) {
+        self.openings.screening.until = self.now.online + TOOL_GONE_AFTER;
     }
 
     /// Accepts an offer, or refuses it with a reason for the peer.

@@ -122,3 +122,20 @@ fn an_opening_by_the_id_of_all_channels_is_turned_away_without_an_error() {
     let sent: Vec<_> = sent.iter().map(|(_, bytes)| picket_channel::decode(bytes)).collect();
     assert!(matches!(sent[..], [Ok(picket_channel::Message::Warning(_))]));
 }
+
+/// The API asks all shards together, so one that is stuck keeps it from asking the others again.
+#[test]
+fn no_offer_passes_the_acceptor_however_long_it_has_not_been_asked_for() {
+    let mut node = Fixture::new();
+    let (peer, opens) =
+        (node.channel(PAYER).peer(), [1_001, 1_002].map(|it| node.open_channel(it)));
+    node.turn(PAYER, |shard| assert!(shard.applicants().is_empty()));
+    node.wait(10);
+    assert!(!node.accepts_opening(peer, &opens[0]));
+    node.turn(PAYER, |shard| {
+        assert_eq!(shard.applicants().len(), 1);
+        shard.end_screening();
+    });
+    node.wait(3);
+    assert!(node.accepts_opening(peer, &opens[1]));
+}
