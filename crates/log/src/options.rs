@@ -36,6 +36,8 @@ pub struct Options {
     pub timings: Timings,
     /// The other hosts, whose marks are compared before each takeover.
     pub others: Vec<Arc<dyn OtherHost>>,
+    /// The wall clock, which only dates takeovers. It must not block.
+    pub unix_ms: fn() -> u64,
 }
 
 /// A way to ask another host's instance for its [`Handle::report`](crate::Handle::report).

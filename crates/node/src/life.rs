@@ -70,6 +70,7 @@ fn live(args: Args) -> Result<()> {
         mark_path: folder.join("mark"),
         timings: config.timings(),
         others: hosts.for_log(),
+        unix_ms: picket_history::clock::unix_ms,
     })?;
     packet_filter(&config).into_iter().for_each(|filter| member.set_filter(filter));
     let history = Arc::new(Historian::new(folder.join("history"), hosts.clone()));
@@ -102,7 +103,7 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("feed", duties::feed::keep);
     instance.spawn("shared", duties::shared::keep);
     instance.spawn("outages", duties::outages::keep);
-    duties::clocks::start(&instance);
+    duties::clocks::start(&instance, &mesh);
     duties::conditions::start(&instance);
     duties::disks::start(&instance, &mesh);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));

@@ -20,7 +20,7 @@ mod space;
 pub use command::{Args, run};
 pub use disk::{check_cluster, found, init, is_founded};
 pub use log_access::store_options;
-pub use mesh::{hand_over_segment, report_of, reports, space_of};
+pub use mesh::{clock_of, hand_over_segment, report_of, reports, space_of};
 pub use picket_kv::Waiting;
 pub use report::Report;
 pub use space::DiskSpace;

@@ -21,6 +21,7 @@ use crate::{DiskSpace, Report, missing, segments};
 const REPORT_PATH: &str = "/v2/report";
 const ORDER_PATH: &str = "/v2/order";
 const SPACE_PATH: &str = "/v2/space";
+const CLOCK_PATH: &str = "/v2/clock";
 const SEGMENT_PATH: &str = "/v2/segment";
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// A segment takes three syncs.
@@ -47,6 +48,7 @@ pub fn router(
     Router::new()
         .route(REPORT_PATH, get(report_now))
         .route(SPACE_PATH, get(measure))
+        .route(CLOCK_PATH, get(async || Json(picket_history::clock::own_unix_ms())))
         .route(SEGMENT_PATH, post(keep_segment))
         .route(ORDER_PATH, post(obey))
         .route(missing::REACH_PATH, post(reach))
@@ -106,6 +108,11 @@ pub async fn report_of(config: &Config, client: &Client, host: HostId) -> Result
 /// Asks one host's member about the disk under its store. A member of 0.5.0 refuses.
 pub async fn space_of(config: &Config, client: &Client, host: HostId) -> Result<DiskSpace, Error> {
     client.get_json(config.address(host, Service::StoreMesh), SPACE_PATH, ANSWER_WITHIN).await
+}
+
+/// Asks one host's member what its wall clock says. A member of 0.5.0 refuses.
+pub async fn clock_of(config: &Config, client: &Client, host: HostId) -> Result<u64, Error> {
+    client.get_json(config.address(host, Service::StoreMesh), CLOCK_PATH, ANSWER_WITHIN).await
 }
 
 /// Has one host's member sync a packed segment of history to its instance's folder. A member of 0.5.0 refuses.

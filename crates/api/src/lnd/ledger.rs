@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::ops::Range;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use picket_history::Forward;
 use tonic::Status;
@@ -85,7 +85,7 @@ async fn between(
 }
 
 pub async fn fee_report(active: &Active) -> Result<FeeReportResponse, Status> {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let now = Duration::from_millis(picket_history::clock::unix_ms());
     let earned_sat = async |days: u32| {
         let since_ms = now.saturating_sub(DAY * days).as_millis() as u64;
         active.read(move |node| Ok(node.earned_msat(since_ms)? / 1000)).await

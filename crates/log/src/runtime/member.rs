@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use picket_kv::Client;
@@ -99,7 +99,7 @@ impl Member {
             other_hosts: options.others.len(),
             timings: options.timings,
             batch_bytes: BATCH_BYTES,
-            unix_ms: || UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            unix_ms: options.unix_ms,
         };
         let standby = Standby::new(config, mark_file.saved().clone());
         let handle = Handle(Arc::new(Shared {

@@ -4,22 +4,30 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use picket_history::clock;
+use picket_mesh::Client;
 
 use crate::instance::Instance;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
-pub fn start(instance: &Arc<Instance>) {
+pub fn start(instance: &Arc<Instance>, client: &Client) {
     for other in 0..2 {
-        instance.runtime.spawn(listen(instance.clone(), other));
+        instance.runtime.spawn(listen(instance.clone(), client.clone(), other));
     }
 }
 
-async fn listen(instance: Arc<Instance>, other: usize) {
+async fn listen(instance: Arc<Instance>, client: Client, other: usize) {
+    let (config, host) = (&instance.config, instance.config.host.others()[other]);
     let mut was_outvoted = false;
     loop {
-        let asked = Instant::now();
-        let answer = instance.hosts.ask(other, "/clock").await;
+        let mut asked = Instant::now();
+        let mut answer = instance.hosts.ask(other, "/clock").await;
+        // A host that is gone keeps its last vote. Whatever commits needs another host's member, so
+        // this keeps one of the two votes current.
+        if answer.is_none() {
+            asked = Instant::now();
+            answer = picket_store::clock_of(config, &client, host).await.ok();
+        }
         // An answer that waited while this process was paused is out of date.
         if let Some(unix_ms) = answer.filter(|_| asked.elapsed() < ASK_EVERY / 2) {
             clock::hear(other, unix_ms);

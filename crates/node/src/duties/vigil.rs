@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use picket_api::shared::Outage;
@@ -94,7 +94,7 @@ fn note_stop(instance: &Instance, stop: &mut Option<Stop>, is_open: bool, lacks_
     }
     let stop = stop.get_or_insert_with(|| Stop {
         began: Instant::now(),
-        began_unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        began_unix_ms: picket_history::clock::unix_ms(),
         lacked_room: false,
     });
     stop.lacked_room |= lacks_room;

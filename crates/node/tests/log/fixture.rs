@@ -169,6 +169,7 @@ impl Cluster {
             mark_path: self.mark_path(host),
             timings: timings(),
             others: (0..3).filter(|&other| other != host).map(other).collect(),
+            unix_ms: picket_history::clock::own_unix_ms,
         };
         adjust(&mut options);
         let holder = options.holder;

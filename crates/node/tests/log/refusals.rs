@@ -270,6 +270,7 @@ fn a_proof_against_a_superseded_holder_halts_nobody() {
         mark_path: cluster.mark_path(0),
         timings: timings(),
         others: Vec::new(),
+        unix_ms: picket_history::clock::own_unix_ms,
     });
     let following = std::thread::spawn(|| restarted.unwrap().follow(&mut Last(Vec::new())));
     wait_until("a takeover", || following.is_finished());

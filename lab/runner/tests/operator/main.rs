@@ -1,5 +1,6 @@
 //! The operator's commands and the health port, against a running cluster.
 
+mod clocks;
 mod control;
 mod disks;
 mod health;
