@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use picket_config::{Config, Service, init};
+use picket_config::{Config, Service, certify, init};
 use picket_mesh::{Bytes, Client, Error, StatusCode};
 use tempfile::TempDir;
 use tokio::net::TcpStream;
@@ -78,6 +78,17 @@ async fn a_machine_that_was_replaced_at_another_address_is_turned_away() {
     let [kept, retired] = [kept, retired].map(|host| Client::new(&host.tls().unwrap()));
     kept.post(to, "/echo", "", PATIENCE).await.unwrap();
     assert!(matches!(retired.post(to, "/echo", "", PATIENCE).await, Err(Error::Unreachable(..))));
+}
+
+/// Its successor has a new certificate, for the same address.
+#[tokio::test]
+#[should_panic(expected = "known bug units 4")]
+async fn a_machine_that_was_replaced_at_the_same_address_is_turned_away() {
+    let (folder, [server, _, host]) = cluster(hosts());
+    let (to, retired) = (serve(&server), Client::new(&host.tls().unwrap()));
+    certify::issue(&host, &folder.path().join("ca.key")).unwrap();
+    Client::new(&host.tls().unwrap()).post(to, "/echo", "", PATIENCE).await.unwrap();
+    assert!(retired.post(to, "/echo", "", PATIENCE).await.is_err(), "known bug units 4");
 }
 
 #[tokio::test]

@@ -159,3 +159,23 @@ pub fn impose(choices: &Choices, settings: &mut Settings) {
 pub fn policy(Fees { base_msat, rate_ppm, expiry_delta, .. }: Fees) -> Policy {
     Policy { base_msat, rate_ppm, expiry_delta }
 }
+
+#[cfg(test)]
+mod tests {
+    use picket_config::init;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known bug units 7")]
+    fn a_host_on_another_network_is_refused_by_the_log_of_an_active_of_0_5_0() {
+        let (folder, hosts) =
+            (tempfile::tempdir().unwrap(), [1, 2, 3].map(|n| [127, 0, 0, n].into()));
+        let args = init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
+        let [config, ..] = init::write(&args).unwrap();
+        let keeper = Keeper { network_in_file: "signet", ..Keeper::new(&config).unwrap() };
+        let mut logged = Shared::default();
+        logged.choices = Some(keeper.from_files.clone());
+        assert!(keeper.apply(&logged.encode()).is_err(), "known bug units 7");
+    }
+}

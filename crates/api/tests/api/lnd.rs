@@ -49,28 +49,27 @@ fn a_closed_channel_that_its_peer_has_not_funded_holds_nothing_in_limbo() {
     assert_eq!((pending.pending_open_channels.len(), pending.total_limbo_balance), (1, 600_000));
 }
 
+fn confirmed_close(index: u64, kind: CloseKind, is_resolved: bool) -> Close {
+    let [limbo, recovered, capacity] = [70, 30, 1_000_000].map(Amount::from_sat);
+    Close {
+        peer: node_id(1),
+        funding: funding(index),
+        scid: Some(ShortChannelId(scid(index))),
+        capacity,
+        funder: Side::Local,
+        balance: limbo + recovered,
+        since: Height(480),
+        confirmed: Some((funding(99).txid, Height(490))),
+        progress: Progress { kind: Some(kind), limbo, recovered, matures: Some(Height(634)) },
+        is_resolved,
+    }
+}
+
 #[test]
 fn a_closing_channel_is_in_exactly_one_list() {
     let cluster = Cluster::start(&EVERY_STAGE);
     for (index, is_resolved) in [(4, false), (9, true)] {
-        let [limbo, recovered, capacity] = [70, 30, 1_000_000].map(Amount::from_sat);
-        let close = Close {
-            peer: node_id(1),
-            funding: funding(index),
-            scid: Some(ShortChannelId(scid(index))),
-            capacity,
-            funder: Side::Local,
-            balance: limbo + recovered,
-            since: Height(480),
-            confirmed: Some((funding(99).txid, Height(490))),
-            progress: Progress {
-                kind: Some(CloseKind::Breach),
-                limbo,
-                recovered,
-                matures: Some(Height(634)),
-            },
-            is_resolved,
-        };
+        let close = confirmed_close(index, CloseKind::Breach, is_resolved);
         cluster.world.lock().closes.insert(ChannelKey(index), close);
     }
     let pending = cluster.json("channels --pending");
@@ -179,4 +178,14 @@ fn a_pass_over_the_channels_does_not_read_them_all_for_each() {
     }
     let reads = cluster.world.lock().calls.iter().filter(|(call, _)| *call == "snapshot").count();
     assert!(reads as u64 <= 1 + began.elapsed().as_secs(), "{reads}");
+}
+
+#[test]
+#[should_panic(expected = "known bug edge 30")]
+fn a_confirmed_close_by_agreement_is_not_listed_as_forced() {
+    let cluster = Cluster::start(&[Stage::Closed]);
+    let close = confirmed_close(0, CloseKind::Cooperative, false);
+    cluster.world.lock().closes.insert(ChannelKey(0), close);
+    let pending = cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest {})).unwrap();
+    assert!(pending.pending_force_closing_channels.is_empty(), "known bug edge 30");
 }

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::fixture::*;
 use crate::{assert_each_ended_once, two_payments_after};
 
+const CHANNEL_READY: u16 = 36;
 const CHANNEL_REESTABLISH: u16 = 136;
 
 fn assert_connected_and_open(node: &Fixture) {
@@ -55,6 +56,18 @@ fn a_channel_that_is_set_aside_leaves_its_peers_connection_to_be_resumed() {
     }
     assert!(node.is_connected(RECEIVER) && node.channel(RECEIVER).is_parked());
     assert!(node.take_over_resuming()[RECEIVER], "known bug seats 2");
+}
+
+/// LND reads only 6 to 23 of them a second.
+#[test]
+#[should_panic(expected = "known bug edge 11")]
+fn a_reset_repeats_no_channel_ready_for_an_unused_channel() {
+    let mut node = Fixture::new();
+    node.take_over();
+    node.connect(RECEIVER);
+    while node.step() {
+        assert!(!node.coming_to(RECEIVER).contains(&CHANNEL_READY), "known bug edge 11");
+    }
 }
 
 /// Each takeover repeats up to two pieces of mail, so one at every step would leave no progress.

@@ -305,6 +305,20 @@ fn a_cut_from_peers_that_cannot_be_dialled_moves_the_lease() {
     assert_eq!(yields(60, fate).len(), 1, "known bug fence 3");
 }
 
+#[test]
+#[should_panic(expected = "known bug votes 1")]
+fn a_third_fault_early_in_a_turn_waits_for_no_back_off() {
+    let fate = |at: At| match (at.ms / 1_000, at.host) {
+        (0..10, 0) | (10..20, 1) | (22.., 2) => STUCK,
+        // The second yield has only one host to go to.
+        (10..12, 0) => GONE,
+        _ => WELL,
+    };
+    let yields = yields(32, fate);
+    assert!(matches!(yields[..], [(_, 1), (_, 2), ..]), "{yields:?}");
+    assert_eq!(yields.len(), 3, "known bug votes 1");
+}
+
 /// The figures are those of a host that could send 1 Mbit/s, through a queue of 50 ms.
 #[test]
 #[should_panic(expected = "known bug votes 4")]

@@ -1,12 +1,13 @@
 //! Dialling: order, retries, collisions and scale.
 
+use std::io::ErrorKind;
 use std::net::{Shutdown, SocketAddr};
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
 use picket_log::{Gate, Time};
 use picket_transport::noise::KeyPair;
-use picket_transport::{Event, Limits};
+use picket_transport::{Event, Limits, Options};
 
 use crate::fixture::*;
 
@@ -83,7 +84,7 @@ fn a_dial_under_way_is_withdrawn_when_the_peers_own_call_succeeds() {
     node.expect_connected();
     second_dial.set_read_timeout(Some(PATIENCE / 2)).unwrap();
     let ended = std::io::copy(&mut &second_dial, &mut std::io::sink()).unwrap_err();
-    assert_eq!(ended.kind(), std::io::ErrorKind::ConnectionReset);
+    assert_eq!(ended.kind(), ErrorKind::ConnectionReset);
     node.expect_nothing();
 }
 
@@ -124,6 +125,24 @@ fn a_late_init_still_wins_while_nothing_has_been_signed() {
     slower.send(&NOTE).unwrap();
     node.next();
     node.expect_note(&slower, conn);
+}
+
+/// LND and LDK refuse the successor for as long as they hold that connection.
+#[test]
+#[should_panic(expected = "known bug edge 12")]
+fn a_successor_at_another_address_ends_the_connections_of_a_silent_host() {
+    let (first, second) = (options(1, Limits::default()), options(1, Limits::default()));
+    let second = Options { node_secret: first.node_secret, ..second };
+    let [mut silent, successor] =
+        [first, second].map(|options| Node::open(options, 1, Gate::detached().1, None));
+    let (key, (listener, address)) = (KeyPair::random(), listener());
+    let (old, _) = silent.connect_as(&key);
+    silent.keeper.park();
+    successor.keep(key.public(), &[address]);
+    drop(Peer::accept(&listener, &key));
+    old.stream.set_read_timeout(Some(QUIET)).unwrap();
+    let is_held = old.stream.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock);
+    assert!(!is_held, "known bug edge 12");
 }
 
 /// A connection on which only the node has sent `init`.
