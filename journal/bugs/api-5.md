@@ -18,5 +18,4 @@ That alone left the seat with a frozen standby until one channel had been refuse
 **Test.** The script is right. `a_tool_that_leaves_a_question_unanswered_gives_way_to_another` and
 `a_frozen_process_gives_way_before_any_channel_is_offered` cover the frozen process.
 
-**Cost.** A caller that is cut off for 15 s loses its connection. A second tool waits 2.5 s for its refusal. A standby answers the ping for a tool that is
-frozen behind it, which then keeps its seat until it has left a question unanswered.
+**Cost.** A caller that is cut off for 15 s loses its connection. A second tool waits 2.5 s for its refusal. The ping led to [dials 1](dials-1.md) and [purse 1](purse-1.md).

@@ -27,3 +27,7 @@ and `the_owner_of_a_lock_that_the_lease_needs_runs_ahead_of_other_work` read the
 
 **A wrong guess.** Stalling the store beside starved workers was meant to show a death at parking. It showed none in 25 parkings of the old code: with no
 commits, workers have nothing to send.
+
+**Why a stall of the machine stays.** The kernel ends a holder that has missed its deadline, because it cannot know that no standby has taken over, and a
+process that wakes between its last check and a send would break the fencing. A longer lease only moves the limit, and delays every takeover.
+`a_stall_of_every_instance_still_costs_a_takeover` shows it, and fails once that no longer happens.

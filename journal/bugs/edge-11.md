@@ -11,3 +11,5 @@ see [the trials](../other-implementations.md). No timer of ours is involved.
 
 **Why it stays.** Leaving the message out breaks the protocol, and strands a peer that did miss it. Sending it behind other traffic might spare the peer's used channels,
 but not those that are waited for, and was not tried. A resumed session repeats nothing, and a channel's first payment ends it for good.
+
+**Test.** `a_reset_repeats_no_channel_ready_for_an_unused_channel` is expected to fail. It shows our part, as LND's pace needs LND.

@@ -10,3 +10,5 @@ Rank 2. No fix is possible on our side.
 
 **Why it stays.** Only a packet from the old host's address can end that connection, and sending one from another host is what the floating address does. Our own part is
 bounded: a peer that refuses is dialled again within 0.5 s, for the first 150 s or so (`crates/transport/src/dial_plan.rs`), and an instance that dies on a live host resets its connections.
+
+**Test.** `a_successor_at_another_address_ends_the_connections_of_a_silent_host` is expected to fail.

@@ -18,3 +18,4 @@ lists other gaps too.
 **Left.** Not attempted: `uptime` and `lifetime` are 0, a confirmed close by agreement is listed among the forced ones, a closing
 channel's HTLCs are not listed, and `SubscribeHtlcEvents` does not repeat the events of a takeover. The API's reference states these.
 Fees of sweeps from before the books began are missing, and the books' check proves nothing for a revoked or unknown commitment.
+`a_confirmed_close_by_agreement_is_not_listed_as_forced` is expected to fail.

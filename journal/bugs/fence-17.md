@@ -17,4 +17,7 @@ passed it on only to a member near the end of its log, and gave up after 100 ms.
 **Test.** `a_leader_with_slow_links_passes_the_lead_on_although_writes_keep_coming`,
 `slow_links_of_the_active_alone_move_the_lease`, `neither_a_short_cut_nor_a_busy_host_moves_the_lease`.
 
+The script once failed in its set-up, before any link was slow: all three hosts were healthy, and the lab
+did not see the whole store within 60 s. The logs were not kept, so the cause is not known. At `45d5f60` it was right four times of four.
+
 **Cost.** The handover itself takes a few slow round trips. A standby of 0.5.0 reports no round trips, and is never better on this count.

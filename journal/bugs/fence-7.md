@@ -17,5 +17,10 @@ most of a small node's peers.
 **Test.** `peers_that_take_no_new_connections_neither_forbid_a_handover_nor_cause_one`, `one_peer_can_neither_move_the_lease_nor_keep_it_in_place`,
 `neither_many_small_peers_nor_one_huge_one_outweigh_the_rest`, `low_ids_whose_addresses_never_worked_do_not_crowd_out_one_that_has`.
 
+The script was wrong once at a later commit, on a machine shared with many others. A lease had expired before its fault, so the script stopped the active and not a
+standby, and counted both takeovers. The last instance then crashed once, 4 s into its turn. Its log was not kept, so that is not explained; a stall of the
+machine does that ([core 4](core-4.md)). No takeover had this bug's cause, `unreachable`. At `45d5f60` both forms of the script were right, and so were four runs
+of four that first moved the lease in the same way.
+
 **Cost.** Each host goes through its channels once a second. Two or more peers that hold over half of the tested weight can still cause handovers, as often as
 the back-off allows.

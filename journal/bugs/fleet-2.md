@@ -17,6 +17,7 @@ after 10 s of silence and has 5 s to answer.
 
 The tester's script no longer gets through its set-up at 2,048 files, probably because that has more live peers at once than their
 share holds. Dead connections were a wrong guess at the cause: finding them sooner changed nothing there. At 2,304 files the script
-is wrong without the fix and right with it.
+is wrong without the fix and right with it. Both held again at `45d5f60`. The script assumed the bug: its 2,858 peers must all connect to open their
+channels, and 2,048 files leave them 1,536 unless they take the node's own.
 
 **Cost.** At the limit a caller waits for a connection to end, and a peer that takes over 5 s to answer a ping is dropped.

@@ -19,7 +19,6 @@ checked on a later commit.
 - A fifth loss of the peers in two minutes, 11 s into the active's turn, was not handed over in 42 s, and `picket status` gave no reason.
   In another run, after five cuts, one of 10.7 s was not handed over. The manual has this back-off, but promise 5 says about 5 s.
 - By reading, an active that is cut off from under half of the 16 largest peers' weight never hands over. The manual says so, promise 5 does not.
-- By reading, `clock::OTHERS` never forgets a dead host. With both standbys down, a corrected clock stays outvoted.
 - With `store.quota_mb` at 16, 1,424 forwards failed as "nearly full" at 5 MB. See [crews 6](crews-6.md).
 - A tester's checker flagged these, which it put down to its own rig without a rerun: a close at 0.15 s a block, `no-balance` on drained
   channels, four forwards not in the ledger (three dust, one with a cheater), a forward that was never offered listed as `on-chain`, and
@@ -37,7 +36,6 @@ checked on a later commit.
 ## From the fixers, and the testers of their fixes
 
 - After an upgrade from 0.5.0, a withdrawal whose deposit vanished under the old active was not ended at six blocks.
-- `duties/vigil.rs` dates takeovers by the host's own clock, also when the others outvote it.
 - `internet.toml` with freezes took 4 to 20 s for 99% of channels on a very busy machine, and showed 10 to 13 balance mismatches that nobody traced: [core 16](core-16.md).
 - At a load of over 200, the scripts of store 15 and quota 3 were wrong on `4dbe479`, and those of quota 6, books 8 and books 16 could not fill the store. Store 15's has been right since.
 - With one instance left and a silent host, only 8 segments left the store in 13 s, since each round waits for that host.

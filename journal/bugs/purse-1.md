@@ -1,6 +1,6 @@
 # purse 1: a frozen acceptor that called through a standby keeps its seat
 
-Rank 3. Open.
+Rank 3. Fixed.
 
 **Found** by an independent tester, a model, in the fix of [api 5](api-5.md).
 
@@ -9,6 +9,10 @@ By reading, the seat is freed once a peer's offer has gone unanswered for 15 s, 
 
 **Cause.** The active pings only its own caller, which is the standby, and that answers.
 
-**Fix.** None has been tried. The standby would have to ping its own caller.
+**Fix.** The host that takes the call names itself and a number for its caller in a header. When a rival comes, the active also has that host ping that
+caller. A standby that hung up on a slow tool by itself was turned down: with the seat empty, the settings alone would decide.
 
-**Test.** None yet.
+**Test.** `a_frozen_process_gives_way_before_any_channel_is_offered` now also calls through a standby, and failed first.
+`a_tool_that_runs_behind_a_standby_keeps_its_seat_until_it_leaves` covers the other side. The tester's script is right.
+
+**Cost.** One request between hosts for each rival. Behind a standby of 0.5.0 a frozen tool still keeps its seat until it has left a question unanswered.

@@ -15,4 +15,6 @@ runbook says to wipe the old machine.
 
 **Cost.** A host at a new address becomes a standby only once another host's file has that address.
 
-**Left.** A machine that was replaced at the same address cannot be told from its successor.
+**Left.** A machine that was replaced at the same address cannot be told from its successor: both have a good certificate for that address. Telling them apart needs
+a list of revoked certificates that all hosts share before the store is up, which is a new stored format. That is reasoning; nothing was built.
+`a_machine_that_was_replaced_at_the_same_address_is_turned_away` is expected to fail.

@@ -15,4 +15,6 @@ keys that it does not know. An instance that reads another network there exits, 
 
 **Cost.** None.
 
-**Left.** Nothing is refused until two hosts have run this release, one of them as the active.
+**Left.** Nothing is refused until two hosts have run this release, one of them as the active. 0.5.0 logs no network, and one host's word is not enough:
+if the first upgraded host were the wrong one, it would lock the other two out for good. That is reasoning; nothing was built.
+`a_host_on_another_network_is_refused_by_the_log_of_an_active_of_0_5_0` is expected to fail.

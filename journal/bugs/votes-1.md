@@ -17,3 +17,7 @@ never does, and one that comes later still slows down, to a handover in 80 s.
 longest that such a fault can go without a sign. Slow links are new if commits were quick that far into the turn. `nor_does_a_third_fault_of_its_threads_or_links` failed first.
 
 **Left.** A third fault within 17 s of the second handover cannot be told from one that follows the lease, and waits out the hold.
+
+**Attempt.** With a calm of 1 s enough to make a fault new, that third fault is handed over at once. But a fault that comes with the lease and shows only after 10 s, as a
+stuck thread does, then moved the lease six times in about a minute of virtual time, and not twice. Until its signs are due, the two look the same to every host.
+`a_third_fault_early_in_a_turn_waits_for_no_back_off` is expected to fail.
