@@ -1,6 +1,6 @@
 # crews 1: a write-off vouches for an unverified file
 
-Rank 1. Partly fixed: the case that was found is, and one that needs more faults is not.
+Rank 1. Fixed, except where no host ever recorded the hash or all have lost it.
 
 **Found** by an independent tester, a model.
 
@@ -19,7 +19,15 @@ and no two agree, it refuses and names the segment. It also refuses if a host is
 
 **Cost.** A write-off fetches up to two more segments for each gap.
 
-**Left.** A host that lacks the segment below a gap fetches the first well formed copy. So if a
-second host has also lost that file, the damaged copy can become the majority, and the only copy that is left is always trusted. Either
-has the effects above. Until the write-off, reports that read below a gap still use the host's own copy.
-`a_damaged_header_in_the_only_copy_below_a_gap_costs_no_sound_segment` is expected to fail. The rest is from reading the code.
+**The rest.** A host that lacked the segment below a gap fetched the first well formed copy, so a damaged one could become the majority, and the only
+copy was always trusted. Each host now records the hashes that the log vouches for in `node/history/hashes`, when it saves a segment and at each check, so also those of 0.5.0's segments. Below a gap a
+segment must match what most hosts that have a record say. One that matches nowhere counts as lost, and costs no other. A penalty still tries its HTLCs.
+
+A hash in the log would need a record that 0.5.0 cannot read, or would itself end up in the lost segment.
+
+`the_only_copy_below_a_gap_is_written_off_if_it_is_damaged_and_costs_no_sound_segment` replaces the test that was expected to fail. It and
+`a_new_host_fetches_the_sound_copy_below_a_gap` fail without the fix. The two tests above now delete the record first. The tester's cases `neighbour`, `header`, `second` and `plain` are right.
+The record takes 64 bytes a segment.
+
+**Left.** If no host has a record, because the gap is older than the upgrade or all three lost that file too, only the vote among the copies remains. Nothing else then says what
+the bytes were, so no fix is possible. `damage_below_a_gap_that_is_older_than_the_record_of_hashes_is_seen` is expected to fail.

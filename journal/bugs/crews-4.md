@@ -1,6 +1,6 @@
 # crews 4: a segment that is damaged in place on all hosts cannot be written off at once, and raises no alert
 
-Rank 3. Open.
+Rank 3. Fixed.
 
 **Found** by an independent tester, a model, on 4dbe479.
 
@@ -13,6 +13,9 @@ In one run on a later build, the write-off still refused and `status` exited 0, 
 **Cause.** A reader's `Error::Lost` does not reach `Kept`. `mend` and `write_off` (`crates/history/src/loss.rs`, `was_lost ||
 !disk.has`) look only at the file's size.
 
-**Fix.** The tester suggested none. The cause points to recording a reader's verdict in `Kept`.
+**Fix.** A host no longer counts a file as sound once a read of it has failed, whether for its own query or for another host. The next check, within a second or so,
+reads it again, and fetches it or counts it as lost. A write-off reads every segment that does not count as sound.
 
-**Test.** None.
+**Test.** `damage_in_place_that_a_reader_meets_is_lost_on_each_host_and_can_be_written_off_at_once`, seen to fail. The tester's case `rot` is right.
+
+**Cost.** A host hashes each segment that it serves. Damage that nobody reads is still found only by the daily check.

@@ -1,6 +1,6 @@
 # crews 6: with one host down, history never leaves a small store, and all forwards fail
 
-Rank 2. Open.
+Rank 2. Fixed.
 
 **Found** by an independent tester, a model, on 4dbe479.
 
@@ -12,6 +12,8 @@ reason. It needs a quota of at most 128 MB: with 256 MB, forwards went on throug
 `crates/history/src/state.rs`), but the store is nearly full at a quarter of its quota. 899d60b left that number as it was.
 One run of the script after that commit ended the same way.
 
-**Suggested fix,** untried. Scale the number with the quota.
+**Fix.** The log waits for the third host with at most a sixteenth of the quota, and with nothing once the store is nearly full. See [reign 4](reign-4.md) for what happens then.
 
-**Test.** None.
+**Test.** `the_log_carries_few_segments_in_a_small_store_or_into_a_checkpoint`. The tester's script is right.
+
+**Cost.** With a quota under 512 MB and a host down, history is on two hosts' files alone sooner.

@@ -21,6 +21,11 @@ pub trait OtherHosts: Send + Sync {
     /// Each host's file for segment `number`, unverified, fetched as it is asked for. The error is
     /// [`ErrorKind::NotFound`] only if that host has said that it has none.
     fn copies(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_>;
+
+    /// The [`Archive::recorded_hash`] of each host that answers and has one.
+    fn recorded_hashes(&self, _number: u64) -> Vec<[u8; 32]> {
+        Vec::new()
+    }
 }
 
 /// Why history could not be read or kept. Trying again later may work.
@@ -97,9 +102,9 @@ impl Archive {
         }
     }
 
-    /// The file of segment `number` as it is, for another host to verify.
-    pub fn file(&self, number: u64) -> io::Result<Vec<u8>> {
-        self.disk.read(number)
+    /// The hash that the log last vouched for on this host, for that segment.
+    pub fn recorded_hash(&self, number: u64) -> Option<[u8; 32]> {
+        self.disk.read_hash(number).ok()
     }
 
     /// The summaries of all of `history`'s segments, oldest first.
@@ -132,8 +137,8 @@ impl Archive {
         (catalog, gap.err())
     }
 
-    /// Each segment's summary, newest first, with the segment if it had to be read. A hash is known
-    /// only from the segment after it, so **nothing vouches for what comes after an error**.
+    /// Each segment's summary, newest first, with the segment if it had to be read. The log vouches for
+    /// a hash only through the segment after it, so **what comes after an error may be unverified**.
     pub(crate) fn walk(&self, history: &History) -> impl Iterator<Item = Step> {
         self.steps(history).filter_map(|(_, step)| step)
     }
@@ -143,7 +148,7 @@ impl Archive {
         self.steps_trusting(history, |_| Ok(None))
     }
 
-    /// The same, where `below_gap` may name a segment for which no other vouches.
+    /// The same, where `below_gap` may name a segment for which no other vouches, and no record.
     pub(crate) fn steps_trusting(
         &self,
         history: &History,
@@ -156,7 +161,8 @@ impl Archive {
                 next = loss.previous.map(|hash| Tip { number: number - 1, hash });
                 return (number, None);
             }
-            let tip = next.take().map_or_else(|| below_gap(number), |tip| Ok(Some(tip)));
+            let tip = next.take().or_else(|| self.recorded(number));
+            let tip = tip.map_or_else(|| below_gap(number), |tip| Ok(Some(tip)));
             let step = tip.and_then(|tip| self.step(number, tip, history));
             if let Ok((summary, _)) = &step {
                 next = Some(summary.previous);
@@ -179,6 +185,14 @@ impl Archive {
 
     pub(crate) fn read(&self, tip: Tip, history: &History) -> Result<Segment, Error> {
         Ok(self.find(tip.number, Some(tip), history)?.segment)
+    }
+
+    /// The segment that two hosts have recorded under that number, or else the only one that has.
+    fn recorded(&self, number: u64) -> Option<Tip> {
+        let mut all = self.others.recorded_hashes(number);
+        all.extend(self.recorded_hash(number));
+        let is_most = |hash: &&_| 2 * all.iter().filter(|it| it == hash).count() > all.len();
+        all.iter().find(is_most).map(|&hash| Tip { number, hash })
     }
 
     /// The well formed file of that number that two hosts have, or else the only one that there is.
@@ -213,10 +227,12 @@ impl Archive {
             Some(tip) => Segment::verify(tip, bytes),
             None => Segment::well_formed(number, bytes),
         };
-        let unreadable = match self.disk.read(number).map(take) {
+        let error = match self.disk.read(number).map(take) {
             Ok(Some(segment)) => return Ok(Found { segment, is_on_disk: true }),
-            own => own.err().filter(|why| why.kind() != ErrorKind::NotFound),
+            own => own.err(),
         };
+        self.suspect(number, error.as_ref());
+        let unreadable = error.filter(|why| why.kind() != ErrorKind::NotFound);
         let mut have_all_answered = true;
         let fetched = |copy: io::Result<Vec<u8>>| {
             take(copy.map_err(|why| have_all_answered &= why.kind() == ErrorKind::NotFound).ok()?)

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 
+use crate::hashes;
 use crate::segment::{Segment, Tip};
 
 /// After this long a reader turns to the other hosts.
@@ -59,11 +60,21 @@ impl Disk {
         self.reading(move || fs::read(path))
     }
 
+    pub(crate) fn read_hash(&self, number: u64) -> io::Result<[u8; 32]> {
+        let folder = self.folder.clone();
+        self.reading(move || hashes::read(&folder, number))
+    }
+
+    /// Only for hashes that the log vouches for.
+    pub(crate) fn record_hashes(&self, tips: &[Tip]) -> io::Result<()> {
+        self.writes.during(|| hashes::record(&self.folder, tips))
+    }
+
     /// Reads on a thread of its own, which a hung disk may keep. No more are started meanwhile.
-    fn reading(
+    fn reading<T: Send + 'static>(
         &self,
-        read: impl FnOnce() -> io::Result<Vec<u8>> + Send + 'static,
-    ) -> io::Result<Vec<u8>> {
+        read: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
         let hung = || io::Error::new(ErrorKind::TimedOut, "the disk does not answer");
         if self.reads.has_waited(READ_WITHIN) {
             return Err(hung());

@@ -1,12 +1,13 @@
 //! Keeps every segment on this host's disk, and says how far that has got. No query waits for it.
 
 use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use crate::archive::{Archive, Error, Found};
-use crate::segment::{Segment, Tip};
+use crate::segment::{self, Segment, Tip};
 use crate::state::History;
 use crate::summary::Summary;
 
@@ -98,6 +99,10 @@ impl Archive {
             }
             written.push(tip);
         }
+        if written != earlier {
+            // The next check tries again, and reports a failure.
+            _ = self.disk.record_hashes(&written);
+        }
         let mut kept = self.kept.lock();
         (kept.held, kept.written) = (written.last().copied().unwrap_or_default(), written);
         kept.saving_fault = outcome.as_ref().err().map(Error::to_string);
@@ -116,18 +121,47 @@ impl Archive {
     }
 
     /// Whether the last check took that segment for lost.
-    pub(crate) fn is_lost(&self, number: u64) -> bool {
+    fn is_lost(&self, number: u64) -> bool {
         self.kept.lock().lost.contains(&number)
+    }
+
+    /// Whether that segment's file is still there, and was sound whenever it was read.
+    pub(crate) fn seems_sound(&self, summary: &Summary) -> bool {
+        self.was_sound(summary) && self.disk.has(summary.tip.number, summary.bytes)
+    }
+
+    fn was_sound(&self, Summary { tip, bytes, .. }: &Summary) -> bool {
+        self.kept.lock().sound.get(&tip.number) == Some(&(tip.hash, *bytes))
+    }
+
+    /// The file of segment `number` as it is, for another host to verify.
+    pub fn file(&self, number: u64) -> io::Result<Vec<u8>> {
+        let sound = self.kept.lock().sound.get(&number).copied();
+        let file = self.disk.read(number);
+        let is_same = |bytes: &Vec<u8>| sound.is_none_or(|(hash, _)| segment::hash(bytes) == hash);
+        if !file.as_ref().is_ok_and(is_same) {
+            self.suspect(number, file.as_ref().err());
+        }
+        file
+    }
+
+    /// A reader got no good file, so the next check reads it again, whatever its size. That check
+    /// finds a missing file or a hung disk by itself.
+    pub(crate) fn suspect(&self, number: u64, error: Option<&io::Error>) {
+        if !error.is_some_and(|it| matches!(it.kind(), ErrorKind::NotFound | ErrorKind::TimedOut)) {
+            self.kept.lock().sound.remove(&number);
+        }
     }
 
     fn check(&self, history: &History, reads_all: bool) -> Result<(), Error> {
         let (mut lost, mut outcome, mut fault) = (Vec::new(), Ok(()), None);
-        let (mut written_off, mut has_seen_all) = (Vec::new(), true);
+        let (mut written_off, mut vouched, mut has_seen_all) = (Vec::new(), Vec::new(), true);
         for (number, step) in self.steps(history) {
             let Some(step) = step else {
                 written_off.push(number);
                 continue;
             };
+            vouched.extend(step.iter().filter(|_| lost.is_empty()).map(|(summary, _)| summary.tip));
             let checked = step.and_then(|step| self.check_one(history, step, reads_all));
             let Err(error) = checked else { continue };
             if matches!(error, Error::Disk { .. } | Error::Unreadable { .. }) {
@@ -146,6 +180,7 @@ impl Archive {
             lost.push(number);
             outcome = outcome.and(Err(error));
         }
+        let recorded = self.disk.record_hashes(&vouched).map_err(|source| self.failed(source));
         let mut kept = self.kept.lock();
         lost.iter().chain(&written_off).for_each(|number| _ = kept.sound.remove(number));
         if !has_seen_all {
@@ -154,7 +189,7 @@ impl Archive {
             lost.extend(Vec::from_iter(earlier.copied()));
         }
         (kept.lost, kept.written_off, kept.mending_fault) = (lost, written_off.len() as u64, fault);
-        outcome
+        outcome.and(recorded)
     }
 
     fn check_one(
@@ -164,13 +199,10 @@ impl Archive {
         reads_all: bool,
     ) -> Result<(), Error> {
         let Tip { number, hash } = summary.tip;
-        let was_sound = self.kept.lock().sound.get(&number) == Some(&(hash, summary.bytes));
-        if number > history.saved_segments()
-            || was_sound && !reads_all && self.disk.has(number, summary.bytes)
-        {
+        if number > history.saved_segments() || !reads_all && self.seems_sound(&summary) {
             return Ok(());
         }
-        if was_sound && !self.disk.has(number, summary.bytes) {
+        if self.was_sound(&summary) && !self.disk.has(number, summary.bytes) {
             self.forget_all_that_are_gone();
         }
         let found = found.map_or_else(|| self.find(number, Some(summary.tip), history), Ok);
@@ -196,9 +228,12 @@ impl Archive {
         }
     }
 
+    fn failed(&self, source: io::Error) -> Error {
+        Error::Disk { path: self.disk.folder.clone(), source }
+    }
+
     fn write(&self, segment: &Segment) -> Result<(), Error> {
-        let failed = |source| Error::Disk { path: self.disk.folder.clone(), source };
-        self.disk.write(segment).map_err(failed)?;
+        self.disk.write(segment).map_err(|source| self.failed(source))?;
         self.kept
             .lock()
             .sound

@@ -14,6 +14,7 @@ pub mod clock;
 mod disk;
 mod entry;
 mod failures;
+mod hashes;
 mod keeping;
 mod loss;
 mod own;

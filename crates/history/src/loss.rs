@@ -86,9 +86,9 @@ impl Archive {
         let steps = self.steps_trusting(history, |number| self.agreed(number).map(Some));
         for step in steps.filter_map(|(_, step)| step) {
             // A summary outlives its segment.
-            let checked = step.and_then(|(summary, _)| {
-                let (tip, was_lost) = (summary.tip, self.is_lost(summary.tip.number));
-                if was_lost || !self.disk.has(tip.number, summary.bytes) {
+            let checked = step.and_then(|(summary, found)| {
+                let tip = summary.tip;
+                if found.is_none() && !self.seems_sound(&summary) {
                     self.read(tip, history).inspect_err(|_| unrecorded.extend(&summary.losses))?;
                 }
                 Ok(tip)

@@ -5,15 +5,13 @@ use std::path::PathBuf;
 
 use crate::disk::Disk;
 use crate::segment::{Segment, Tip};
-use crate::state::{History, MAX_UNSAVED_SEGMENTS};
+use crate::state::History;
 
 impl History {
-    /// The oldest segments that the log carries, as far as it should have let go of them. Each comes
-    /// packed for [`keep_parcel`].
-    pub fn overdue(&self) -> impl Iterator<Item = (Tip, Vec<u8>)> {
-        let count = self.unsaved.len().saturating_sub(MAX_UNSAVED_SEGMENTS);
+    /// The segments that the log carries, oldest first, each packed for [`keep_parcel`].
+    pub fn parcels(&self) -> impl Iterator<Item = (Tip, Vec<u8>)> {
         let pack = |segment| postcard::to_stdvec(segment).expect("writing to memory succeeds");
-        self.unsaved[..count].iter().map(move |segment| (segment.tip(), pack(segment)))
+        self.unsaved.iter().map(move |segment| (segment.tip(), pack(segment)))
     }
 }
 

@@ -58,8 +58,8 @@ impl Archive {
     /// Shows `visit` every retired HTLC and its channel, oldest first. One channel alone can have
     /// more of them than fit in memory.
     ///
-    /// Even with an error it has shown those of every segment that any host has. Those from before a
-    /// gap are unverified, which is enough to try them against a commitment's outputs.
+    /// Even with an error it has shown those of every segment that any host has. Those at or before a
+    /// gap may be unverified, which is enough to try them against a commitment's outputs.
     pub fn visit_retired_htlcs(
         &self,
         history: &History,
@@ -76,15 +76,18 @@ impl Archive {
         let steps = self.steps(history).map(|(number, step)| (number, step.map(tip)));
         let mut outcome = Ok(());
         for (number, tip) in Vec::from_iter(steps).into_iter().rev() {
-            let segment = match tip {
-                Some(tip) => tip.and_then(|tip| self.read(tip, history)).map(Some),
-                // It is written off, but a copy may have turned up since.
-                None => Ok(self.find(number, None, history).ok().map(|found| found.segment)),
+            // A damaged copy is better than none, and one may turn up after a write-off.
+            let any_copy = || self.find(number, None, history).ok().map(|found| found.segment);
+            let segment = match tip.map(|tip| self.read(tip?, history)) {
+                Some(Ok(segment)) => Some(segment),
+                Some(Err(gap)) => {
+                    let is_lost = matches!(gap, Error::Lost(_));
+                    outcome = Err(gap);
+                    is_lost.then(any_copy).flatten()
+                }
+                None => any_copy(),
             };
-            match segment {
-                Ok(segment) => segment.iter().for_each(|segment| take(segment.entries())),
-                Err(gap) => outcome = Err(gap),
-            }
+            segment.iter().for_each(|segment| take(segment.entries()));
         }
         take(&history.open);
         outcome

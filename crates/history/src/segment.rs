@@ -47,9 +47,7 @@ impl Segment {
     }
 
     pub(crate) fn hashed(number: u64, bytes: Vec<u8>) -> Self {
-        let digest = ring::digest::digest(&ring::digest::SHA256, &bytes);
-        let hash = digest.as_ref().try_into().expect("SHA-256 has 32 bytes");
-        Self { tip: Tip { number, hash }, bytes: Arc::new(bytes.into()) }
+        Self { tip: Tip { number, hash: hash(&bytes) }, bytes: Arc::new(bytes.into()) }
     }
 
     pub(crate) fn tip(&self) -> Tip {
@@ -68,4 +66,9 @@ impl Segment {
     pub(crate) fn entries(&self) -> &[u8] {
         &self.bytes[HEADER_BYTES..]
     }
+}
+
+pub(crate) fn hash(bytes: &[u8]) -> [u8; 32] {
+    let digest = ring::digest::digest(&ring::digest::SHA256, bytes);
+    digest.as_ref().try_into().expect("SHA-256 has 32 bytes")
 }

@@ -5,9 +5,6 @@ use serde::{Deserialize, Serialize};
 use crate::entry::Entry;
 use crate::segment::{SEGMENT_BYTES, Segment, Tip};
 
-/// Every checkpoint repeats the unsaved segments. Past this many, a majority of hosts is enough.
-pub(crate) const MAX_UNSAVED_SEGMENTS: usize = 32;
-
 /// A step of [`History`], as the log records it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -24,7 +21,7 @@ pub enum Change {
 pub enum Saving {
     /// Every host holds the segments up to this number.
     Everywhere(u64),
-    /// Only a majority does, but the store would fill if the log waited for the rest.
+    /// Only a majority does, but the log cannot afford to wait for the rest.
     OnMajority(u64),
 }
 
@@ -77,12 +74,13 @@ impl History {
     }
 
     /// How many it no longer carries.
-    pub(crate) fn saved_segments(&self) -> u64 {
+    pub fn saved_segments(&self) -> u64 {
         self.tip.number - self.unsaved.len() as u64
     }
 
-    /// What the log may forget, given the tip that each host, this one too, says that it holds.
-    pub fn saving(&self, held: &[Option<Tip>]) -> Option<Saving> {
+    /// What the log may forget, given the tip that each host, this one too, says that it holds. A
+    /// majority is enough only if the log carries over `most_unsaved` segments.
+    pub fn saving(&self, held: &[Option<Tip>], most_unsaved: usize) -> Option<Saving> {
         let is_unsaved = |tip: &Tip| self.unsaved.iter().any(|segment| segment.tip() == *tip);
         let mut numbers: Vec<u64> =
             held.iter().flatten().filter(|tip| is_unsaved(tip)).map(|tip| tip.number).collect();
@@ -91,6 +89,6 @@ impl History {
             return numbers.last().copied().map(Saving::Everywhere);
         }
         let majority = numbers.get(held.len() / 2).copied();
-        majority.filter(|_| self.unsaved.len() > MAX_UNSAVED_SEGMENTS).map(Saving::OnMajority)
+        majority.filter(|_| self.unsaved.len() > most_unsaved).map(Saving::OnMajority)
     }
 }

@@ -52,7 +52,7 @@ fn saved(root: &TempDir) -> History {
         archive.save(&history).unwrap();
         Some(archive.held())
     });
-    assert_eq!(history.saving(&held), Some(Saving::Everywhere(3)));
+    assert_eq!(history.saving(&held, 32), Some(Saving::Everywhere(3)));
     let mut history = Some(history);
     History::apply(&mut history, Change::Saved(3));
     history.unwrap()
@@ -149,8 +149,8 @@ fn a_majority_is_enough_only_when_the_store_is_filling() {
         let history = history(forwards);
         let tip = history.tip();
         let on_majority = filling.then_some(Saving::OnMajority(tip.number));
-        assert_eq!(history.saving(&[Some(tip), Some(tip), None]), on_majority);
-        assert_eq!(history.saving(&[Some(tip), None, None]), None);
+        assert_eq!(history.saving(&[Some(tip), Some(tip), None], 32), on_majority);
+        assert_eq!(history.saving(&[Some(tip), None, None], 32), None);
     }
 }
 

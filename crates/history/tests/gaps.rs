@@ -1,5 +1,6 @@
 //! Segments that are lost, unreadable or of another history.
 
+use std::sync::Arc;
 use std::{fs, io};
 
 use picket_history::{
@@ -179,6 +180,11 @@ impl OtherHosts for Twins {
     }
 }
 
+/// As 0.5.0 leaves a folder.
+fn forget_hashes(folder: &TempDir) {
+    fs::remove_file(folder.path().join("hashes")).unwrap();
+}
+
 fn written_off(archive: &Archive, history: History) -> (Vec<u64>, History) {
     let losses = archive.write_off(&history, 0, |_| 1_000_000).unwrap();
     let segments = losses.iter().map(|loss| loss.segment).collect();
@@ -199,6 +205,7 @@ fn a_write_off_takes_the_copy_below_the_gap_that_two_hosts_have() {
         let folders = [(); 2].map(|()| TempDir::new().unwrap());
         let [history, _] = folders.each_ref().map(|it| saved(it, forwards(0..200_000, 1)));
         folders.iter().for_each(|folder| fs::remove_file(file(folder, 3)).unwrap());
+        folders.iter().for_each(forget_hashes);
         let [own, others] = &folders;
         damage(own, in_header);
         let archive = Archive::new(own.path().into(), Box::new(Twins(others.path().into())));
@@ -221,6 +228,7 @@ fn a_write_off_is_refused_while_one_copy_below_the_gap_stands_against_another() 
     let folders = [(); 2].map(|()| TempDir::new().unwrap());
     let [history, _] = folders.each_ref().map(|it| saved(it, forwards(0..200_000, 1)));
     folders.iter().for_each(|folder| fs::remove_file(file(folder, 3)).unwrap());
+    folders.iter().for_each(forget_hashes);
     let [own, other] = &folders;
     damage(own, false);
     let archive = Archive::new(own.path().into(), Box::new(One(Twins(other.path().into()))));
@@ -279,12 +287,97 @@ fn a_failure_from_before_a_written_off_segment_is_not_the_outcome_of_its_hash() 
 }
 
 #[test]
+fn the_only_copy_below_a_gap_is_written_off_if_it_is_damaged_and_costs_no_sound_segment() {
+    for (in_header, is_upgraded) in [(false, false), (true, false), (true, true)] {
+        let folder = TempDir::new().unwrap();
+        let history = saved(&folder, forwards(0..200_000, 1));
+        if is_upgraded {
+            forget_hashes(&folder);
+            archive(&folder).mend(&history).unwrap();
+        }
+        fs::remove_file(file(&folder, 3)).unwrap();
+        damage(&folder, in_header);
+        let archive = archive(&folder);
+        assert!(archive.mend(&history).is_err());
+        let (segments, history) = written_off(&archive, history);
+        assert_eq!(segments, [2, 3]);
+        assert_eq!(archive.forwards(&history, 0..10, 0, 99).unwrap().len(), 10);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug")]
-fn a_damaged_header_in_the_only_copy_below_a_gap_costs_no_sound_segment() {
+fn damage_below_a_gap_that_is_older_than_the_record_of_hashes_is_seen() {
+    let folder = TempDir::new().unwrap();
+    let history = saved(&folder, forwards(0..200_000, 1));
+    forget_hashes(&folder);
+    fs::remove_file(file(&folder, 3)).unwrap();
+    damage(&folder, false);
+    assert_eq!(written_off(&archive(&folder), history).0, [2, 3], "known bug: crews 1");
+}
+
+/// Other hosts, which answer in this order.
+struct Hosts(Vec<Arc<Archive>>);
+
+impl OtherHosts for Hosts {
+    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+        Box::new(self.0.iter().map(move |host| host.file(number)))
+    }
+
+    fn recorded_hashes(&self, number: u64) -> Vec<[u8; 32]> {
+        self.0.iter().filter_map(|host| host.recorded_hash(number)).collect()
+    }
+}
+
+#[test]
+fn a_new_host_fetches_the_sound_copy_below_a_gap() {
+    let folders = [(); 3].map(|()| TempDir::new().unwrap());
+    let [new, damaged, sound] = &folders;
+    let [history, _] = [damaged, sound].map(|it| saved(it, forwards(0..200_000, 1)));
+    [damaged, sound].iter().for_each(|folder| fs::remove_file(file(folder, 3)).unwrap());
+    damage(damaged, false);
+    let others = Hosts([damaged, sound].map(|it| Arc::new(archive(it))).into());
+    assert!(Archive::new(new.path().into(), Box::new(others)).mend(&history).is_err());
+    assert!(fs::read(file(new, 2)).unwrap() == fs::read(file(sound, 2)).unwrap());
+}
+
+#[test]
+fn a_damaged_record_of_a_hash_costs_no_segment() {
     let folder = TempDir::new().unwrap();
     let history = saved(&folder, forwards(0..200_000, 1));
     fs::remove_file(file(&folder, 3)).unwrap();
-    damage(&folder, true);
-    let losses = archive(&folder).write_off(&history, 0, |_| 0).unwrap_or_default();
-    assert!(losses.iter().all(|loss| loss.segment != 1), "known bug: crews 1");
+    let path = folder.path().join("hashes");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[2 * 64] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_eq!(written_off(&archive(&folder), history).0, [3]);
+}
+
+#[test]
+fn a_penalty_tries_the_htlcs_of_a_damaged_copy() {
+    let folder = TempDir::new().unwrap();
+    let htlc = Entry::RetiredHtlc { channel: 7, htlc: vec![1] };
+    let entries = forwards(0..60_000, 1).chain([htlc]).chain(forwards(60_000..200_000, 1));
+    let history = saved(&folder, entries);
+    fs::remove_file(file(&folder, 3)).unwrap();
+    damage(&folder, false);
+    let mut seen = Vec::new();
+    assert!(archive(&folder).visit_retired_htlcs(&history, |it, _| seen.push(it)).is_err());
+    assert_eq!(seen, [7]);
+}
+
+#[test]
+fn damage_in_place_that_a_reader_meets_is_lost_on_each_host_and_can_be_written_off_at_once() {
+    let folders = [(); 2].map(|()| TempDir::new().unwrap());
+    let [history, _] = folders.each_ref().map(|it| saved(it, forwards(0..200_000, 1)));
+    let other = Arc::new(archive(&folders[1]));
+    let own = Archive::new(folders[0].path().into(), Box::new(Hosts(vec![other.clone()])));
+    [&own, &other].iter().for_each(|host| host.mend(&history).unwrap());
+    folders.iter().for_each(|folder| damage(folder, false));
+    assert!(matches!(own.forwards(&history, 60_000..60_001, 0, 1), Err(Error::Lost(2))));
+    assert_eq!(written_off(&own, history.clone()).0, [2]);
+    for host in [&own, &other] {
+        assert!(matches!(host.mend(&history), Err(Error::Lost(2))));
+        assert_eq!(host.holding(&history).lost, 1);
+    }
 }

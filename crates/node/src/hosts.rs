@@ -12,6 +12,7 @@ use picket_log::Report;
 use picket_mesh::{Bytes, Client, Error, StatusCode};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 
 const SMALL_ANSWER: Duration = Duration::from_secs(1);
 const LARGE_ANSWER: Duration = Duration::from_secs(5);
@@ -76,6 +77,14 @@ impl Hosts {
         client.post(*address, path, body, SMALL_ANSWER).await.ok()
     }
 
+    /// Whether the store member beside the first or the second of them answers promptly.
+    pub fn is_member_up(&self, config: &Config, other: usize) -> bool {
+        let (client, host) = (&self.patient[other].client, config.host.others()[other]);
+        let report = picket_store::report_of(config, client, host);
+        let answer = self.runtime.block_on(async { timeout(2 * SMALL_ANSWER, report).await });
+        matches!(answer, Ok(Ok(_)))
+    }
+
     /// Has the store member beside the first or the second of them keep a packed segment.
     pub fn hand_over_segment(
         &self,
@@ -89,7 +98,11 @@ impl Hosts {
 
     /// How much history each holds on its disk, if it answers.
     pub fn history_held(&self) -> [Option<Tip>; 2] {
-        [0, 1].map(|other| self.runtime.block_on(self.ask(other, "/history")))
+        self.ask_both("/history")
+    }
+
+    fn ask_both<T: DeserializeOwned>(&self, path: &str) -> [Option<T>; 2] {
+        self.runtime.block_on(async { tokio::join!(self.ask(0, path), self.ask(1, path)) }).into()
     }
 }
 
@@ -116,5 +129,10 @@ impl picket_history::OtherHosts for Hosts {
             Err(Error::Refused(_, StatusCode::NOT_FOUND, _)) => Err(io::ErrorKind::NotFound.into()),
             Err(error) => Err(io::Error::other(error)),
         }))
+    }
+
+    fn recorded_hashes(&self, number: u64) -> Vec<[u8; 32]> {
+        let answers = self.ask_both::<Option<_>>(&format!("/history/{number}/hash"));
+        answers.into_iter().flatten().flatten().collect()
     }
 }

@@ -64,6 +64,12 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
                 })
             }),
         )
+        .route(
+            "/history/{number}/hash",
+            get(async |State(node): Shared, Path(number)| {
+                Json(tokio::task::block_in_place(|| node.history.archive.recorded_hash(number)))
+            }),
+        )
         .with_state(instance.clone())
         .merge(verifiers::routes(Keys::from_seed(instance.config.seed()?.expose())))
         .merge(instance.api.mesh_routes());

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use picket_log::{GateState, Position};
 use picket_router::Shard;
 
+use super::saving;
 use crate::active::Active;
 use crate::instance::Instance;
 
@@ -34,6 +35,11 @@ pub fn keep(instance: &Arc<Instance>) {
         active.journal.measure_others(unmeasured_bytes);
         sleep(CHECK_EVERY);
         if log.needs_checkpoint() || log.wants_checkpoint() && is_quiet(instance, active) {
+            saving::await_short_image(instance, log);
+            if !log.wants_checkpoint() {
+                continue;
+            }
+            active.journal.measure_others(unmeasured_bytes);
             let mark = log.begin_checkpoint();
             let channel_bytes = active.workers.directory.state_bytes();
             let history_bytes = active.journal.checkpoint_history();

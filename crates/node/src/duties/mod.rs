@@ -12,6 +12,7 @@ pub mod graph;
 pub mod history;
 pub mod outages;
 pub mod reach;
+mod saving;
 pub mod shared;
 mod succession;
 pub mod vigil;

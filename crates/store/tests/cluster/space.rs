@@ -122,11 +122,9 @@ async fn a_member_keeps_a_sound_segment_of_history_where_its_instance_has_run() 
     let cluster = Cluster::running().await;
     let (config, host) = (cluster.config(ALL[0]), ALL[1]);
     let mut history = Some(History::default());
-    for _ in 0..33 {
-        let entry = Entry::RetiredHtlc { channel: 0, htlc: vec![0; 1 << 20] };
-        History::apply(&mut history, Change::Add(entry));
-    }
-    let (_, parcel) = history.unwrap().overdue().next().unwrap();
+    let entry = Entry::RetiredHtlc { channel: 0, htlc: vec![0; 1 << 20] };
+    History::apply(&mut history, Change::Add(entry));
+    let (_, parcel) = history.unwrap().parcels().next().unwrap();
     let client = picket_mesh::Client::new(&config.tls().unwrap());
     let hand_over = async |parcel| {
         let outcome = picket_store::hand_over_segment(config, &client, host, parcel).await;

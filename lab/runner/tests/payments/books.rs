@@ -1,12 +1,56 @@
 //! The books, when a segment of their history is lost or a host's clock is wrong.
 
+use std::path::PathBuf;
+use std::time::Instant;
+
 use picket_api::proto::lnrpc::Invoice;
 use picket_api::proto::lnrpc::htlc_attempt::HtlcStatus;
 use picket_config::Config;
+use picket_kv::{Request, Response};
+use picket_lab::Scenario;
 use picket_testbed::{Action, Fault, Host, Service, Target};
+use tokio::runtime::Runtime;
 
-use crate::client::AMOUNT_SAT;
+use crate::client::{AMOUNT_SAT, Client};
 use crate::{picket, round, standby, with_loops};
+
+fn segment(scenario: &Scenario, host: Host, number: u64) -> PathBuf {
+    let config = Config::load(&scenario.testbed.config_path(host)).unwrap();
+    config.node_dir().join(format!("history/{number:010}.segment"))
+}
+
+/// Each call is refused, and leaves some kilobytes in the record of actions.
+fn add_history(client: &Client, runtime: &Runtime, calls: usize) {
+    let refused = |_| {
+        let (mut lnd, memo) = (client.lnd(), "x".repeat(2_000));
+        tokio::spawn(async move { lnd.add_invoice(Invoice { memo, ..Invoice::default() }).await })
+    };
+    let calls = Vec::from_iter((0..calls).map(refused));
+    calls.into_iter().for_each(|call| _ = runtime.block_on(call));
+}
+
+#[test]
+fn with_an_instance_away_its_member_takes_the_history_and_a_checkpoint_repeats_little() {
+    with_loops(1, |scenario, runtime| {
+        let active = scenario.testbed.active();
+        let (client, away) = (Client::new(scenario, active), active.others()[0]);
+        scenario.testbed.inject(&[Fault::new(Target::Instance(away), Action::Kill, 600.0)]);
+        // The first checkpoint comes at 16 MB of log.
+        let began = Instant::now();
+        while !segment(scenario, active, 16).exists() {
+            assert!(began.elapsed() < 4 * Scenario::PATIENCE, "no history is made");
+            add_history(&client, runtime, 32);
+        }
+        scenario.eventually("a short log", || {
+            let Ok(Response::Status(status)) = scenario.testbed.ask_store(active, Request::Status)
+            else {
+                return None;
+            };
+            (status.size_bytes < 12 << 20).then_some(())
+        });
+        assert!(segment(scenario, away, 1).exists());
+    });
+}
 
 #[test]
 fn after_a_write_off_the_books_add_up_and_nothing_is_paid_twice() {
@@ -19,19 +63,9 @@ fn after_a_write_off_the_books_add_up_and_nothing_is_paid_twice() {
         let old = runtime.block_on(client.invoice());
         assert_eq!(pay(old.clone()).unwrap().status(), HtlcStatus::Succeeded);
 
-        let files = Host::ALL.map(|host| {
-            let config = Config::load(&scenario.testbed.config_path(host)).unwrap();
-            config.node_dir().join("history/0000000001.segment")
-        });
+        let files = Host::ALL.map(|host| segment(scenario, host, 1));
         scenario.eventually("refused calls to fill a segment", || {
-            let refused = |_| {
-                let (mut lnd, memo) = (client.lnd(), "x".repeat(2_000));
-                tokio::spawn(async move {
-                    lnd.add_invoice(Invoice { memo, ..Invoice::default() }).await
-                })
-            };
-            let calls = Vec::from_iter((0..32).map(refused));
-            calls.into_iter().for_each(|call| _ = runtime.block_on(call));
+            add_history(&client, runtime, 32);
             files.iter().all(|file| file.exists()).then_some(())
         });
         let ask = |line| scenario.ask(scenario.testbed.active(), line);
