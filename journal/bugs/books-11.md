@@ -12,5 +12,6 @@ Rank 3. Fixed.
 15 minutes, and ignores the zeros of 0.5.0.
 
 **Test.** `no_epoch_is_exported_before_one_is_known`. The rule itself is run only by the tester's script, which needs Prometheus.
+That script prints the epoch that is now left out, and so ends in its set-up. A copy that allows for that is right: no alert fires.
 
 **Cost.** None.

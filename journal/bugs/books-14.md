@@ -21,3 +21,4 @@ for the rejected rule. `one_wrong_clock_is_outvoted_whichever_host_has_it` cover
 
 **Left.** A host goes by its own clock until it has heard from both others since its start, which a host with 0.5.0 does not
 answer. An error of a second or less is not corrected.
+Of two clocks that differ, nothing says which is wrong, so no fix is possible without a third. `a_slow_clock_dates_no_line_while_only_one_other_host_has_answered` is expected to fail.

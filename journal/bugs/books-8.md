@@ -12,5 +12,6 @@ Rank 2. Fixed.
 healthy standbys.
 
 **Test.** `an_active_whose_store_is_full_is_unhealthy_by_every_sign`, whose first form failed before.
+The script fills the store with history through the API, which now stops short of that ([disks 2](disks-2.md)). A copy that instead lowers the quota to 16 MB under a log of 15.6 MB is right: both paths answer 503.
 
 **Cost.** None.

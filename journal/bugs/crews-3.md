@@ -11,6 +11,6 @@ forwards at the former fees failed at once with `fee-too-low`.
 
 **Fix.** It uses `clock::unix_ms` too.
 
-**Test.** None in the repository. The tester's script, which takes the steps above, failed before the fix and passes with it.
+**Test.** `the_former_default_fees_last_although_the_actives_clock_is_outvoted`, in the lab, seen to fail with the fix taken out. The tester's script, which takes the steps above, failed before the fix and passes with it.
 
 **Cost.** None.

@@ -14,6 +14,7 @@ no such channel still waits for a write.
 
 **Test.** `a_full_store_stops_no_penalty_no_close_and_no_claim_with_a_preimage`, in the lab, now also has the operator
 close a channel.
+The script fills the store with history through the API, which now stops short of that ([disks 2](disks-2.md)). A copy that instead lowers the quota to 16 MB under a log of 15.6 MB is right: the first `close --force` closes.
 
 **Cost.** None.
 

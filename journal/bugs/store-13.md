@@ -14,7 +14,7 @@ back if such a file goes.
 
 **Test.** `a_file_that_this_process_has_not_synced_is_written_anew_before_it_is_held` failed with the fix taken out. The script's
 set-up waits for a segment file while the pool is full, which no longer appears, so it reports that it did not run. A copy that
-also accepts the logged write error is right, and is wrong on 0.5.0.
+also accepts the logged write error is right, and is wrong on 0.5.0. On 45d5f60 it was right again, with all 640 actions there.
 
 **Cost.** A start rewrites the segments that the log still carries.
 

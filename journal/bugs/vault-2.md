@@ -9,6 +9,7 @@ and for 11 to 12 s in two random runs. Nothing was lost. There was no pause with
 
 **Cause.** `descent_by_last_write` in `consensus/src/member/forks.rs` needs a write that names its leader, and 0.5.0 writes none. Until the disk is read, nothing shows that the snapshot has its history.
 
-**Fix.** None that is safe is known. Votes 2 lists those that were rejected.
+**Fix.** None that is safe is known. Votes 2 lists those that were rejected. Each takes or acknowledges the snapshot before it is judged, which is ops 7 again. Here the end of the log holds only terms and
+indexes, which two histories can share, and what tells them apart is in the unread state. So no rule that reads only that end can do it.
 
-**Test.** None yet.
+**Test.** `a_member_with_a_disk_of_0_5_0_that_needs_an_image_helps_to_commit_while_it_reads_its_disk` is expected to fail. With a quick disk the same steps pass.

@@ -19,3 +19,5 @@ put back lacks the attempts of its own sweeps.
 **Cost.** None.
 
 **Left.** Books that are already short get the missing line only if the node still watches that close.
+Otherwise nothing that the node keeps says which line is wrong. Booking any difference at a start would hide every other fault that the books are there to show, so that was rejected.
+`books_that_an_earlier_release_left_short_of_a_deposit_are_made_whole` takes a line out by hand, and is expected to fail.

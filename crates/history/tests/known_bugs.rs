@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use picket_history::{Archive, Change, Entry, Forward, History, OtherHosts};
+use picket_history::{Archive, Change, Entry, Forward, History, OtherHosts, clock};
 use tempfile::TempDir;
 
 /// A host that counts the segments that it is asked for.
@@ -25,10 +25,9 @@ impl OtherHosts for Nobody {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug books 5")]
-fn the_first_report_after_a_start_reads_only_the_segments_of_its_period() {
-    let (root, mut history) = (TempDir::new().unwrap(), Some(History::default()));
+/// One forward each millisecond, whose segments only the archive holds.
+fn saved(root: &TempDir) -> (Archive, History) {
+    let mut history = Some(History::default());
     for unix_ms in 0..250_000 {
         let (incoming_scid, outgoing_scid, amount_msat, fee_msat) = (1, 2, 50_000, 1);
         let forward = Forward { unix_ms, incoming_scid, outgoing_scid, amount_msat, fee_msat };
@@ -37,8 +36,35 @@ fn the_first_report_after_a_start_reads_only_the_segments_of_its_period() {
     let other = Archive::new(root.path().join("other"), Box::new(Nobody));
     other.save(history.as_ref().unwrap()).unwrap();
     History::apply(&mut history, Change::Saved(other.held().number));
+    (other, history.unwrap())
+}
+
+#[test]
+#[should_panic(expected = "known bug books 5")]
+fn the_first_report_after_a_start_reads_only_the_segments_of_its_period() {
+    let root = TempDir::new().unwrap();
+    let (other, history) = saved(&root);
     let reads = Arc::<AtomicUsize>::default();
     let archive = Archive::new(root.path().join("own"), Box::new(Counting(other, reads.clone())));
-    assert_eq!(archive.earned_msat(&history.unwrap(), 249_990).unwrap(), 10);
+    assert_eq!(archive.earned_msat(&history, 249_990).unwrap(), 10);
     assert!(reads.load(Ordering::Relaxed) <= 1, "known bug books 5");
+}
+
+#[test]
+#[should_panic(expected = "known bug edge 19")]
+fn the_books_of_a_late_period_need_no_old_segment() {
+    let root = TempDir::new().unwrap();
+    let (_, history) = saved(&root);
+    let folder = root.path().join("other");
+    std::fs::remove_file(folder.join("0000000001.segment")).unwrap();
+    let books = Archive::new(folder, Box::new(Nobody)).books(&history, 249_990..250_000);
+    assert_eq!(books.expect("known bug edge 19").total_msat(), 250_000);
+}
+
+#[test]
+#[should_panic(expected = "known bug books 14")]
+fn a_slow_clock_dates_no_line_while_only_one_other_host_has_answered() {
+    let true_unix_ms = clock::own_unix_ms() + 600_000;
+    clock::hear(0, true_unix_ms);
+    assert!(clock::unix_ms() + 1_000 >= true_unix_ms, "known bug books 14");
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Address, Amount, FeeRate, Network, Script, ScriptBuf};
-use picket_history::Kind;
+use picket_history::{Booking, Books, Kind};
 
 use crate::host::KEY;
 use crate::tricks;
@@ -131,6 +131,25 @@ fn money_that_descends_from_a_close_and_is_not_our_claim_is_a_deposit() {
             assert_eq!(totals_sat(&world)[&Kind::Deposit], DEPOSIT as i64 + paid);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug wire 1")]
+fn books_that_an_earlier_release_left_short_of_a_deposit_are_made_whole() {
+    let mut world = World::open(false);
+    let owned_msat = world.hosts[US].books().total_msat();
+    world.deposit(US, 50_000);
+    world.mine(1);
+    assert_eq!(world.hosts[US].books().total_msat(), owned_msat + 50_000_000);
+    for booking in world.hosts[US].ties.bookings.lock().iter_mut() {
+        if let Booking::Connected(block) = booking {
+            block.lines.retain(|line| line.change_msat != 50_000_000);
+        }
+    }
+    world.hosts[US].take_over();
+    world.settle();
+    let total_msat = Books::of(world.hosts[US].ties.bookings.lock().clone()).total_msat();
+    assert_eq!(total_msat, owned_msat + 50_000_000, "known bug wire 1");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Members that take part from the end of their log, while a slow disk is still being read.
 
+use picket_consensus::lineage::Descent;
 use picket_kv::{Freshness, MemberId, Phase, Request, Response};
 use picket_quorum::{Disk, Stop, ms};
 
@@ -68,14 +69,28 @@ fn an_empty_disk_waits_for_an_image_until_its_leader_has_one() {
 }
 
 /// Whether a member that has missed more than the log keeps helps to commit soon after it returns.
-fn stands_in_after_a_long_absence(load: std::time::Duration) -> bool {
-    let store = &mut Store::new(0, |settings| settings.kept_log_bytes = 500);
+fn stands_in_after_a_long_absence(load: std::time::Duration, is_upgraded_now: bool) -> bool {
+    let store = &mut Store::new(0, |settings| {
+        settings.kept_log_bytes = 500;
+        if is_upgraded_now {
+            settings.descent_by_keys = |_, _| Ok(Descent::Direct);
+        }
+    });
     let leader = store.leader();
     let [lagging, gone] = leader.others();
     (0..6).for_each(|_| store.commits_within(leader, ms(300)));
     store.wait(ms(100));
     store.quorum.stop(lagging, Stop::Reboot, Disk::Sound, FOR_GOOD);
     store.wait(A_WHILE);
+    if is_upgraded_now {
+        for id in [gone, leader] {
+            store.quorum.stop(id, Stop::Crash, Disk::Sound, FOR_GOOD);
+        }
+        store.quorum.expect_loss();
+        MemberId::ALL.into_iter().for_each(|id| store.quorum.age(id));
+        [gone, leader].into_iter().for_each(|id| store.quorum.restart(id));
+        store.wait(A_WHILE);
+    }
     (0..200).for_each(|_| store.commits_within(leader, ms(300)));
     store.quorum.slow_load(lagging, load, 3);
     store.quorum.restart(lagging);
@@ -89,12 +104,20 @@ fn stands_in_after_a_long_absence(load: std::time::Duration) -> bool {
 
 #[test]
 fn a_member_that_needs_an_image_helps_to_commit_once_it_has_read_its_disk() {
-    assert!(stands_in_after_a_long_absence(ms(3_000)));
+    for is_upgraded_now in [false, true] {
+        assert!(stands_in_after_a_long_absence(ms(3_000), is_upgraded_now));
+    }
 }
 
 #[test]
 fn a_member_that_needs_an_image_helps_to_commit_while_it_reads_its_disk() {
-    assert!(stands_in_after_a_long_absence(LOAD));
+    assert!(stands_in_after_a_long_absence(LOAD, false));
+}
+
+#[test]
+#[should_panic(expected = "known bug vault 2")]
+fn a_member_with_a_disk_of_0_5_0_that_needs_an_image_helps_to_commit_while_it_reads_its_disk() {
+    assert!(stands_in_after_a_long_absence(LOAD, true), "known bug vault 2");
 }
 
 #[test]

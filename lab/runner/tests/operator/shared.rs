@@ -95,6 +95,24 @@ fn the_former_default_fees_outlast_a_second_change_and_a_takeover() {
 }
 
 #[test]
+fn the_former_default_fees_last_although_the_actives_clock_is_outvoted() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let (active, policy) = (scenario.testbed.active(), scenario.channels[1].policy);
+        let step = Action::ClockStep { step_s: -900.0 };
+        let struck = scenario.testbed.inject(&[Fault::new(Target::Instance(active), step, 300.0)]);
+        assert_eq!(struck[0].no_effect, None);
+        scenario.eventually("the host to notice", || {
+            scenario.testbed.log(active, Service::Node).contains("clock differs").then_some(())
+        });
+        picket(&scenario, "settings set fees.rate_ppm=5000");
+        let routing = Routing::AtPolicy(policy);
+        let payment = scenario.send(Payment { routing, ..scenario.payment(0, 1, 50_000) });
+        assert_eq!(scenario.outcome(payment), Outcome::Settled);
+    });
+}
+
+#[test]
 fn a_rotated_token_works_at_once_everywhere_and_the_old_one_never_again() {
     isolated(|| {
         let scenario = Scenario::with_peers(1);
