@@ -22,3 +22,7 @@ are dropped before LDK parses them.
 `a_refused_message_that_comes_back_sets_only_its_channel_aside`, in `crates/router`. They failed without the fix.
 
 **Cost.** None. LND and LDK still hang up by themselves every minute or two while a signature of theirs is unanswered.
+
+**What stays, with no fix possible.** An HTLC on such a channel ends on chain. Removing it otherwise takes a new commitment that the peer signs, and that signature
+covers the update that we refuse: the protocol cannot take back one update alone. Leaving the channel open past the deadline would let the peer claim after
+the source has expired. A preimage is still taken. `an_htlc_ends_off_chain_although_its_peer_repeats_a_malformed_update` is expected to fail.

@@ -20,3 +20,6 @@ format changes.
 
 **Cost.** Each try, and each takeover, costs such a peer one connection. Payments over its other channels wait about six
 seconds then.
+
+**What stays, with no fix possible.** A peer that has dropped a channel signs nothing more for it, so its HTLCs end on chain, as in [peers 3](peers-3.md).
+`an_htlc_ends_off_chain_although_its_peer_has_failed_the_channel` is expected to fail.

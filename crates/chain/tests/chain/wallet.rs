@@ -4,9 +4,10 @@ use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
 use picket_chain::Balance;
 use picket_channel::{ChannelKey, Side};
 use picket_onchain::deadlines::{CONFIRM, COOPERATIVE, GRACE};
-use picket_onchain::{ToChain, Watch};
+use picket_onchain::{Batch, ToChain, Watch};
 
-use crate::world::{DEPOSIT, PEER, US, World};
+use crate::host::KEY;
+use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
 
 /// The peer has us claim `small` HTLCs of 2,000 sat, while blocks need 10 sat/vB.
 fn timeout_behind_small_claims(coins: usize, small: u64, estimate_sat_vb: u64) {
@@ -417,4 +418,59 @@ fn a_child_whose_commitment_confirmed_without_it_frees_its_coin_while_fees_stay_
     world.mine(COOPERATIVE);
     (0..2).for_each(|_| world.block());
     assert!(world.hosts[US].wallet().to_sat() > DEPOSIT / 2);
+}
+
+/// One peer of two has signed. Also gives the other's output.
+fn in_mid_batch() -> (World, TxOut) {
+    let (mut world, key) = (World::new(false), ChannelKey(KEY.0 + 1));
+    let other =
+        TxOut { value: Amount::from_sat(100_000), script_pubkey: ScriptBuf::new().to_p2wsh() };
+    world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
+        let batch = Some(Batch { key: ChannelKey(99), channels: 2 });
+        for (key, output) in [(KEY, output), (key, other.clone())] {
+            world.hosts[US].service().send(ToChain::Fund { key, output, feerate: None, batch });
+        }
+        world.until("the wallet", |world| world.hosts[US].funded.is_some());
+        world.hosts[US].funded.take().unwrap().unwrap()
+    });
+    world.hosts[US].service().wait_for_review();
+    (world, other)
+}
+
+fn is_dropped(world: &World) -> bool {
+    world.hosts[US].channel.as_ref().is_none_or(|channel| channel.is_closed())
+}
+
+#[test]
+#[should_panic(expected = "known bug edge 26")]
+fn a_channel_of_a_batch_that_a_takeover_cut_is_dropped() {
+    let (mut world, _) = in_mid_batch();
+    world.hosts[US].take_over();
+    world.mine(1);
+    assert_eq!(world.hosts[US].wallet().to_sat(), DEPOSIT);
+    assert!(is_dropped(&world), "known bug edge 26");
+}
+
+/// The log is just as in the test above, because the disks were put back.
+#[test]
+fn a_channel_of_a_batch_that_only_a_lost_state_finished_is_kept() {
+    let (mut world, other) = in_mid_batch();
+    let kept = world.hosts[US].ties.log.lock().len();
+    // The outputs are shuffled, and only the watch that names the right one counts.
+    for vout in 0..3 {
+        let (key, output) = (ChannelKey(KEY.0 + 1 + u64::from(vout)), other.clone());
+        let (outpoint, worth) = (OutPoint::new(world.funding.txid, vout), other.value.into());
+        let watch =
+            Watch { key, outpoint, output, worth, funder: Side::Local, depth: 3, scid: None };
+        world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
+    }
+    world.funding_input();
+    world.hosts[US].crash();
+    world.hosts[US].ties.log.lock().truncate(kept);
+    world.hosts[US].take_over_with_a_new_gate();
+    world.chain.mine(10).unwrap();
+    world.until("the channel's fate", |world| {
+        is_dropped(world) || world.channel(US).scid().is_some()
+    });
+    assert!(!is_dropped(&world));
 }

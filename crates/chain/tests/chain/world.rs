@@ -164,7 +164,7 @@ impl World {
         self.hosts.iter_mut().for_each(|host| host.select(key));
     }
 
-    fn fund_with(
+    pub fn fund_with(
         &mut self,
         capacity: Amount,
         pay: impl FnOnce(&mut World, TxOut) -> OutPoint,

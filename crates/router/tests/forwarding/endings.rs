@@ -1,6 +1,6 @@
 //! Payments and channels that go wrong, and must take no healthy channel with them.
 
-use lightning::ln::msgs::ChannelUpdate;
+use lightning::ln::msgs::{ChannelUpdate, UpdateFee};
 use picket_channel::*;
 use picket_onchain::Finding;
 
@@ -154,4 +154,38 @@ fn a_replayed_onion_is_not_forwarded_even_by_a_successor() {
         node.settle();
         assert_eq!(node.peers[RECEIVER].received.len(), 2);
     }
+}
+
+/// The receiver holds a forward, and sends `message` on every connection until that has expired.
+fn closes_for_an_htlc_beside(message: impl Fn(ChannelId) -> Vec<u8>) -> bool {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(2));
+    node.settle();
+    for _ in 0..3 {
+        node.hang_up(RECEIVER);
+        node.connect(RECEIVER);
+        node.send_raw(RECEIVER, message(node.channel(RECEIVER).id()));
+        node.settle();
+    }
+    assert!(!node.channel(RECEIVER).is_closed());
+    let tip = node.channel(RECEIVER).outgoing().next().unwrap().expiry.plus(2);
+    node.turn(RECEIVER, |shard| shard.set_chain(view(tip, true)));
+    node.channel(RECEIVER).is_closed()
+}
+
+/// Only the peer's signature or the chain can remove an HTLC.
+#[test]
+#[should_panic(expected = "known bug peers 3")]
+fn an_htlc_ends_off_chain_although_its_peer_repeats_a_malformed_update() {
+    let cut_short = |id: ChannelId| {
+        encode(&UpdateFee { channel_id: id.into(), feerate_per_kw: 300 })[..36].to_vec()
+    };
+    assert!(!closes_for_an_htlc_beside(cut_short), "known bug peers 3");
+}
+
+#[test]
+#[should_panic(expected = "known bug resume 1")]
+fn an_htlc_ends_off_chain_although_its_peer_has_failed_the_channel() {
+    assert!(!closes_for_an_htlc_beside(|id| error(id, "unknown channel")), "known bug resume 1");
 }
