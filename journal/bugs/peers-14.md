@@ -18,3 +18,6 @@ instead would let a peer choose how little it has to lose.
 on an older channel. `a_funder_that_would_start_under_its_reserve_is_refused` was seen to fail.
 
 **Cost.** A peer must push a little less. Such a channel that is open already still carries nothing. No money is at risk.
+
+**What stays, with no safe fix.** The reserve is a signed term that cannot be changed. Only an HTLC of ours can lift the funder over it, and that is the
+failed attempt. Close such a channel by agreement. `an_old_channel_whose_funder_starts_under_its_reserve_carries_a_payment` is expected to fail.

@@ -232,9 +232,8 @@ fn a_peer_that_missed_our_last_closing_signed_gets_it_again() {
     assert_eq!(theirs.closure(), node.channel(RECEIVER).closure());
 }
 
-/// LDK force-closes over any HTLC that finds it under its reserve, and anyone can send one.
-#[test]
-fn a_funder_that_starts_under_its_reserve_is_offered_not_even_dust() {
+/// Two payments, one of them dust, have been sent towards a funder that began under its reserve.
+fn after_paying_a_funder_under_its_reserve() -> Fixture {
     let mut node = with_payer_alone();
     let push = (CAPACITY - Amount::from_sat(16_000)).into();
     node.open_by_peer(RECEIVER, Proposal { push, ..halved() });
@@ -253,6 +252,21 @@ fn a_funder_that_starts_under_its_reserve_is_offered_not_even_dust() {
         node.pay(Payment { amount: Amount::from_sat(sat).into(), ..Payment::new(number) });
         node.settle();
     }
+    node
+}
+
+/// Nothing tells whether the funder would bear it, or close as LDK does.
+#[test]
+#[should_panic(expected = "known bug peers 14")]
+fn an_old_channel_whose_funder_starts_under_its_reserve_carries_a_payment() {
+    let node = after_paying_a_funder_under_its_reserve();
+    assert!(!node.peers[RECEIVER].received.is_empty(), "known bug peers 14");
+}
+
+/// LDK force-closes over any HTLC that finds it under its reserve, and anyone can send one.
+#[test]
+fn a_funder_that_starts_under_its_reserve_is_offered_not_even_dust() {
+    let node = after_paying_a_funder_under_its_reserve();
     assert_eq!(node.peers[RECEIVER].received, []);
     assert_eq!(node.ledger().len(), 0);
     assert!(node.channel(RECEIVER).is_live());
