@@ -316,3 +316,27 @@ fn an_invoice_names_private_channels_on_request_and_a_bad_one_is_refused() {
         }
     });
 }
+
+#[test]
+fn the_fee_reports_periods_go_by_the_agreed_clock() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let (active, runtime) = (scenario.testbed.active(), Runtime::new().unwrap());
+        let _entered = runtime.enter();
+        let client = standby(&scenario, 0);
+        let today_sat = || {
+            let request = FeeReportRequest {};
+            runtime.block_on(client.lnd().fee_report(request)).unwrap().into_inner().day_fee_sum
+        };
+        scenario.pay(0, 1, 50_000);
+        let earned = scenario.eventually("the fee", || Some(today_sat()).filter(|sat| *sat > 0));
+        let two_days = Action::ClockStep { step_s: 172_800.0 };
+        let step = Fault::new(Target::Instance(active), two_days, 300.0);
+        assert_eq!(scenario.testbed.inject(&[step])[0].no_effect, None);
+        scenario.eventually("the host to notice", || {
+            let log = scenario.testbed.log(active, picket_testbed::Service::Node);
+            log.contains("clock differs").then_some(())
+        });
+        assert_eq!(today_sat(), earned);
+    });
+}
