@@ -31,7 +31,8 @@ not resolved just then, cause an ARP request. The successor's next announcement,
 **Test.** `the_address_of_a_frozen_holder_lapses_by_itself`, in `crates/transport`, which failed without the lifetime. So did
 `a_host_answers_no_arp_request_past_its_holders_deadline` without the ARP rules. The script is right, also with `--loss`.
 `a_host_answers_nothing_at_the_floating_address_past_its_holders_deadline` takes the place of an expected failure that asked for the
-address itself to go within a lease, which Linux cannot do.
+address itself to go within a lease, which Linux cannot do. At first it tried for 20 s to find the host silent, and a reviewer, a model, saw that this
+bounded nothing. It now renews once, for the shortest lease, and allows no answer from that deadline until a second later.
 
 **Cost.** One more table, and a lookup for each incoming IPv4 packet. Five netlink requests a second, which `ip monitor` shows. An active whose address thread stands still for
 800 ms lacks the address until it runs again.

@@ -2,13 +2,14 @@
 
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use picket_log::{Position, Time};
+use picket_log::{Position, Time, Timings};
 use picket_testbed::isolated;
 use picket_transport::Event;
 use picket_transport::floating::FloatingAddress;
 use picket_transport::noise::{Initiator, KeyPair};
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::fixture::*;
 use crate::hosts::*;
@@ -262,6 +263,11 @@ fn a_host_answers_no_arp_request_past_its_holders_deadline() {
     });
 }
 
+/// The packet filter's timeouts count the kernel's ticks, as this clock does.
+fn filter_time() -> Duration {
+    clock_gettime(ClockId::MonotonicCoarse).try_into().unwrap()
+}
+
 /// A neighbour that has missed the takeover would have its connection to the successor reset.
 #[test]
 fn a_host_answers_nothing_at_the_floating_address_past_its_holders_deadline() {
@@ -273,12 +279,15 @@ fn a_host_answers_nothing_at_the_floating_address_past_its_holders_deadline() {
         activate(&mut node);
 
         // The address stays all through this, as a frozen holder's does for a second.
-        let is_silent = || {
-            filter.pass_until(Time::now());
-            std::thread::sleep(QUIET);
-            !host_has(ADDRESS)
-        };
-        wait_until("the host is silent", is_silent);
+        filter.pass_until(Time::now() + Timings::SHORTEST_LEASE);
+        let deadline = filter_time() + Timings::SHORTEST_LEASE;
+        wait_until("the lease is over", || filter_time() >= deadline);
+        loop {
+            assert!(!host_has(ADDRESS), "it answers {:?} too late", filter_time() - deadline);
+            if filter_time() >= deadline + Duration::from_secs(1) {
+                break;
+            }
+        }
         wait_until("its own address answers", || host_has([192, 0, 2, 1].into()));
         assert!(on_host(&node, || ip("address")).contains(&ADDRESS.to_string()));
 
