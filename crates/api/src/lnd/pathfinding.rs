@@ -82,10 +82,12 @@ pub fn cltv_limit(instance: &Instance, asked: u32) -> u32 {
 }
 
 /// A search knows both directions of a channel by our id. This is the one for the onion: a peer
-/// forwards to us only by the real id, or by the alias that it chose itself.
+/// forwards to us only by the real id, or by the alias that it chose itself. LND takes only that
+/// on a private channel.
 pub fn id_at_sender(view: &View, to: NodeId, scid: ShortChannelId) -> ShortChannelId {
+    let needs_alias = |it: &&Channel| it.alias == scid || !it.terms.public;
     let channel =
-        view.with_scid(scid.0).filter(|it| to == view.snapshot.node_id && it.alias == scid);
+        view.with_scid(scid.0).filter(|it| to == view.snapshot.node_id && needs_alias(it));
     channel.and_then(|it| it.peer_alias).unwrap_or(scid)
 }
 

@@ -236,12 +236,29 @@ fn a_loop_comes_back_by_the_alias_that_the_peer_chose() {
                 (true, Some(ShortChannelId(70 + channel.key.0)));
         }
     });
+    assert_eq!(ids_of_a_loop(&cluster), [u64::MAX, 71]);
+}
+
+/// LND refuses the real id of any private channel, once it has given that an alias.
+#[test]
+fn a_loop_comes_back_by_the_peers_alias_over_any_private_channel() {
+    let cluster = Cluster::start(&[Stage::Active; 2]);
+    cluster.world.lock().edit = Some(|snapshot| {
+        one_peer(snapshot);
+        for channel in &mut snapshot.channels {
+            (channel.terms.public, channel.peer_alias) =
+                (false, Some(ShortChannelId(70 + channel.key.0)));
+        }
+    });
+    assert_eq!(ids_of_a_loop(&cluster), [scid(0), 71]);
+}
+
+fn ids_of_a_loop(cluster: &Cluster) -> Vec<u64> {
     let (dest, outgoing_chan_id) = (node_id(0).0.to_vec(), scid(0));
     let round =
         SendPaymentRequest { dest, outgoing_chan_id, allow_self_payment: true, ..request(1000) };
-    start(&cluster, SendPaymentRequest { fee_limit_sat: 10, ..round });
-    let hops = attempts(&cluster, 1).remove(0).1.hops;
-    assert_eq!(Vec::from_iter(hops.iter().map(|hop| hop.scid.0)), [u64::MAX, 71]);
+    start(cluster, SendPaymentRequest { fee_limit_sat: 10, ..round });
+    attempts(cluster, 1).remove(0).1.hops.iter().map(|hop| hop.scid.0).collect()
 }
 
 fn orphan(call: u64, sat: u64) -> Attempt {
