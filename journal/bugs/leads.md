@@ -39,3 +39,14 @@ checked on a later commit.
 - `internet.toml` with freezes took 4 to 20 s for 99% of channels on a very busy machine, and showed 10 to 13 balance mismatches that nobody traced: [core 16](core-16.md).
 - At a load of over 200, the scripts of store 15 and quota 3 were wrong on `4dbe479`, and those of quota 6, books 8 and books 16 could not fill the store. Store 15's has been right since.
 - By reading, the table `ip picket` is not restored if it alone is deleted.
+
+## From three later testers, on 45d5f60
+
+- Seen once: a withdrawal that was sent to a reindexing bitcoind was refused as `non-final`, and waited for the next block.
+- By reading, `pay` can give a final "insufficient balance" from a view that is 1 s old, and splitting by halves can leave about 2% unsendable.
+- By reading, `close-all` reports a balance that a peer's penalty took as swept before, and walks of the history are quadratic after a huge write-off.
+- By reading, with one host silent a penalty's lookup waits 5 s for each lost segment.
+- In one overloaded run five dust forwards were missing from the ledger, and six rebalances with a timeout of 15 s gave no answer in 40 s.
+  Nineteen forwards that were never on the wire were listed as `on-chain`.
+- In a run that killed LDK, six payments succeeded that it did not list as received. The script probably cancelled them after settling.
+- Not tried: reordered packets, Eclair, `update_fee` from LND, several real bitcoinds or a pruned one, and a power loss under history files.

@@ -38,6 +38,9 @@ requires that no other has come. The first version moved the head with the renam
 power losses showed the doubt dispelled. The rename now leaves the head alone. The simulation puts notices in quick succession, restarts a standby among them, and
 fails with `later_doubt_dispelled` or `weighed_doubt_unheeded`.
 
+**The twin,** with the active as the cut-off host, was run by a reviewer, a model, on real processes. 0.5.0 reopened the old epoch and broadcast a revoked commitment. With the fix
+nothing revoked went out, in two runs.
+
 **Cost.** When two members start together, or an operator gives a floor, and not all three instances ran throughout, there is one handover, and every
 channel is in doubt until its peer reconnects. Frames between members have six more bytes, and the store has two more keys; 0.5.0 ignores all of them.
 A member of 0.5.0 counts as sure and puts no notice, so the fix holds only once all three members are upgraded.

@@ -80,6 +80,9 @@ fn after_a_write_off_the_books_add_up_and_nothing_is_paid_twice() {
         for refusal in [pay(old).unwrap_err(), again.unwrap_err()] {
             assert!(refusal.message().contains("written off"), "{refusal}");
         }
+        let chosen = Invoice { r_preimage: vec![7; 32], ..Invoice::default() };
+        let refusal = runtime.block_on(client.lnd().add_invoice(chosen)).unwrap_err();
+        assert!(refusal.message().contains("written off"), "{refusal}");
         let new = runtime.block_on(client.invoice());
         assert_eq!(pay(new).unwrap().status(), HtlcStatus::Succeeded);
         scenario.eventually("the books to add up", || ask("balance").ok());
