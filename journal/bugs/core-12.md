@@ -10,6 +10,9 @@ Open.
 
 **Bearing.** It happens once after a slow start, and stops commits only if a third host is missing too. Nothing is lost.
 
+**Tried.** Opening the next engine first, and taking the lock only to swap them. raft-engine refuses with "Failed to lock file", and three tests of the log's end failed. Without
+its lock the new engine would miss the appends that were made while it read.
+
 **Not tried.** Reading the older entries without an engine, which needs a reader of our own for raft-engine's format, and keeping the first engine, which could never free the files that it was not shown.
 
 **Test.** `appends_go_on_while_the_whole_log_is_opened` stalls the opening, and is expected to fail.

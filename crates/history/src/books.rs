@@ -22,6 +22,8 @@ pub struct Books {
     pub blocks: Vec<Block>,
     /// See [`Booking::Stranded`].
     pub stranded: HashSet<Incoming>,
+    /// Since the last write-off, a block that these books do not have has left the chain.
+    pub has_undone_unknown_block: bool,
 }
 
 impl Books {
@@ -39,13 +41,17 @@ impl Books {
                     (books.lines, credits) = (vec![line], Vec::new());
                     books.stranded.clear();
                 }
-                Booking::Line(line) => books.lines.push(line),
+                Booking::Line(line) => {
+                    books.has_undone_unknown_block &= line.kind != Kind::LostHistory;
+                    books.lines.push(line);
+                }
                 Booking::Connected(block) => {
                     books.lines.extend(block.lines.iter().cloned());
                     books.blocks.push(block);
                 }
                 Booking::Disconnected(height, unix_ms) => {
                     let block = books.blocks.pop_if(|block| block.height == height);
+                    books.has_undone_unknown_block |= block.is_none();
                     let lines = block.into_iter().flat_map(|block| block.lines);
                     books.lines.extend(lines.map(|line| reversal(line, unix_ms)));
                 }

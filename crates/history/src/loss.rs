@@ -112,8 +112,13 @@ impl Archive {
             History::apply(&mut after, Change::Add(entry));
         }
         let books = self.books(&after.unwrap_or_default(), 0..u64::MAX)?;
+        let change_msat = owned_msat(&books) - books.total_msat();
         if let Some(last) = losses.last_mut() {
-            last.change_msat = owned_msat(&books) - books.total_msat();
+            last.change_msat = change_msat;
+        } else if change_msat != 0 && books.has_undone_unknown_block {
+            // Its lines may be part of an earlier write-off's sum, and nothing has reversed them.
+            let earlier = all_losses(&self.catalog(history)?, history).last();
+            losses.extend(earlier.map(|it| Loss { unix_ms, change_msat, ..it }));
         }
         Ok(losses)
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use picket_history::{
-    Action, Answer, Archive, Change, Entry, Error, Forward, History, Kind, Loss, OtherHosts, Own,
-    OwnKind,
+    Action, Answer, Archive, Block, Booking, Change, Entry, Error, Forward, History, Kind, Line,
+    Loss, OtherHosts, Own, OwnKind,
 };
 use tempfile::TempDir;
 
@@ -256,6 +256,39 @@ fn a_write_off_outlasts_the_loss_of_the_segment_that_records_it() {
     let (segments, history) = written_off(&running, history);
     assert_eq!(segments, [2, record]);
     assert_eq!(archive(&folder).books(&history, 0..u64::MAX).unwrap().total_msat(), 1_000_000);
+}
+
+#[test]
+fn a_write_off_can_be_repeated_only_to_book_what_a_reorganisation_has_undone_of_it() {
+    let folder = TempDir::new().unwrap();
+    let (history, archive) = (saved(&folder, forwards(0..150_000, 1)), archive(&folder));
+    let undo = |history| grown(history, [Entry::Booking(Booking::Disconnected(7, 0))]);
+    let history = undo(history);
+    assert_eq!(archive.write_off(&history, 0, |_| 5).unwrap(), []);
+    fs::remove_file(file(&folder, 2)).unwrap();
+    let (_, history) = written_off(&archive, history);
+    assert_eq!(archive.write_off(&history, 0, |_| 5).unwrap(), []);
+    let history = undo(history);
+    assert_eq!(archive.write_off(&history, 0, |_| 1_000_000).unwrap(), []);
+    let again = archive.write_off(&history, 0, |_| 5).unwrap();
+    let history = grown(history, again.iter().flat_map(Loss::entries));
+    assert_eq!(archive.books(&history, 0..u64::MAX).unwrap().total_msat(), 5);
+    assert_eq!(archive.write_off(&history, 0, |_| 6).unwrap(), []);
+}
+
+#[test]
+#[should_panic(expected = "known bug desk 1")]
+fn undoing_a_block_of_a_written_off_segment_reverses_its_lines() {
+    let folder = TempDir::new().unwrap();
+    let lines = vec![Line::new(0, Kind::Deposit, 850_000)];
+    let block = Block { height: 7, hash: [0; 32], unix_s: 0, transactions: Vec::new(), lines };
+    let entries = forwards(0..60_000, 1).chain([Entry::Booking(Booking::Connected(block))]);
+    let history = saved(&folder, entries.chain(forwards(60_000..150_000, 1)));
+    fs::remove_file(file(&folder, 2)).unwrap();
+    let (_, history) = written_off(&archive(&folder), history);
+    let history = grown(history, [Entry::Booking(Booking::Disconnected(7, 0))]);
+    let books = archive(&folder).books(&history, 0..u64::MAX).unwrap();
+    assert_eq!(books.total_msat(), 150_000, "known bug desk 1");
 }
 
 #[test]
