@@ -189,6 +189,17 @@ fn a_share_near_the_dust_limits_closes_cooperatively() {
     }
 }
 
+/// LDK drops an output that equals its dust limit, which BOLT 3 and LND keep.
+#[test]
+#[should_panic(expected = "known bug ports 2")]
+fn a_peer_whose_share_equals_its_dust_limit_closes_cooperatively() {
+    let mut network = Network::with(Setup { push: Msat(354_000), ..Setup::default() });
+    assert_eq!(network.channel(OPENED).terms().remote.dust_limit.to_sat(), 354);
+    start_close(&mut network, OPENED, Side::Local);
+    network.step_until(|network| !network.closes.is_empty());
+    assert!(their_close(&network, OPENED).is_some(), "known bug ports 2");
+}
+
 /// LDK waits for the fee update, so its two messages are taken from a twin that had none.
 #[test]
 fn a_close_is_agreed_although_the_funder_never_revokes_for_its_last_fee_update() {
