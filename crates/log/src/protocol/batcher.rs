@@ -24,6 +24,10 @@ pub(super) struct Sealed {
 }
 
 impl Sealed {
+    pub fn size_bytes(&self) -> usize {
+        self.value.len()
+    }
+
     pub fn pair(&self) -> Pair {
         (keys::batch(self.sequence), self.value.to_vec())
     }

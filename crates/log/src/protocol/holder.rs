@@ -377,7 +377,7 @@ impl Holder {
             queue.waiting_bytes() >= self.batch_size.full_bytes(is_slow)
         });
         // On a slow store, answers to what was just released would miss this write by a moment, and
-        // wait for two. A quarter of a commit lets them join it.
+        // wait for two. A quarter of a commit, and more after a large batch, lets them join it.
         if now < self.lease.unhurried_until(self.last_sent) && !is_full && self.leaving.is_none() {
             return;
         }
@@ -406,6 +406,7 @@ impl Holder {
     }
 
     fn write(&mut self, now: Time, batch: Option<Sealed>) {
+        self.lease.batch_bytes = batch.as_ref().map_or(0, Sealed::size_bytes);
         let term = self.lease.next_term(now);
         let mut next = Head {
             lease_ms: term.length_ms,

@@ -13,6 +13,10 @@ const UNCHALLENGED_PATIENCE: u32 = 4;
 /// How long a late renewal keeps the lease at its wary length.
 const WARY_FOR: Duration = Duration::from_secs(3_600);
 
+/// A batch releases messages in proportion to its size. The peers, and four cores of ours, need about
+/// this long for the answers to each byte of it.
+const ANSWERING_PER_BYTE: Duration = Duration::from_nanos(125);
+
 /// What one head asks for.
 #[derive(Clone, Copy)]
 pub(super) struct Term {
@@ -38,6 +42,8 @@ pub(super) struct Lease {
     pub is_long_parked: bool,
     /// Until when the lease has at least its wary length.
     pub wary_until: Time,
+    /// The size of the latest write's batch.
+    pub batch_bytes: usize,
     timings: Timings,
     deadline: Time,
     /// `None` while the gate is open.
@@ -61,6 +67,7 @@ impl Lease {
             parked_since,
             health: Health::default(),
             wary_until: Time::default(),
+            batch_bytes: 0,
             advanced: now,
             longest_pause: Duration::ZERO,
         }
@@ -73,7 +80,7 @@ impl Lease {
     /// The term for a head that is first sent now. It never ends before the current one, which
     /// the holder may still be acting on when a standby sees the new head.
     pub fn next_term(&self, now: Time) -> Term {
-        let length = self.timings.lease_for(self.health.term());
+        let length = self.timings.lease_for(self.health.term() + self.answering());
         let length =
             if now < self.wary_until { length.max(self.timings.wary_lease) } else { length };
         Term::new(now, self.deadline.max(now + length))
@@ -85,11 +92,16 @@ impl Lease {
         if self.is_store_slow() { pace } else { Duration::ZERO }
     }
 
+    /// How much longer a slow store's next write waits, for the answers to a large batch.
+    fn answering(&self) -> Duration {
+        (ANSWERING_PER_BYTE * self.batch_bytes as u32).min(self.pace() / 3)
+    }
+
     /// Until when the holder may hold back what would follow a write that it sent at `sent`. This
     /// ends before standbys begin to probe, because they count on the usual resends.
     pub fn unhurried_until(&self, sent: Time) -> Time {
         let spare = self.deadline.since(sent + self.timings.probed_before_deadline());
-        sent + spare.min(self.pace() * 5 / 4)
+        sent + spare.min(self.pace() * 5 / 4 + self.answering())
     }
 
     pub fn is_store_slow(&self) -> bool {
@@ -232,6 +244,20 @@ mod tests {
             let opens = (0..9).map(|it| write(lease, it * took_ms, (it + 1) * took_ms).1);
             assert!(opens.skip(2).all(|is_open| is_open), "with commits of {took_ms} ms");
         }
+    }
+
+    #[test]
+    fn a_slow_store_waits_for_the_answers_to_a_large_batch_and_the_lease_covers_that() {
+        let wait_and_length_ms = |took_ms: u64, batch_bytes| {
+            let lease = &mut Lease { batch_bytes, ..lease() };
+            let lengths = (0..9).map(|it| write(lease, it * took_ms, (it + 1) * took_ms).0);
+            let length_ms = lengths.last().unwrap();
+            (lease.unhurried_until(at(8 * took_ms)).since(at(9 * took_ms)).as_millis(), length_ms)
+        };
+        assert_eq!(wait_and_length_ms(300, 0), (75, 1_050));
+        assert_eq!(wait_and_length_ms(300, 400_000), (125, 1_100));
+        assert_eq!(wait_and_length_ms(300, 1_400_000), (175, 1_150));
+        assert_eq!(wait_and_length_ms(20, 1_400_000), (0, 500));
     }
 
     /// While a write is late by the last head, the standbys' probes keep the disk busy, and the next
