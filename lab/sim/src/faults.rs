@@ -25,6 +25,8 @@ pub enum Weather {
     /// Every fault, and clocks that run at any rate or stop. A superseded instance may then
     /// speak, but only of what is committed: money does not rest on a clock.
     LyingClocks,
+    /// No random fault, so that one [outage](crate::Outage) can be timed.
+    Calm,
 }
 
 impl Weather {
@@ -128,7 +130,8 @@ impl<A: App> World<A> {
 
     /// Now and then kills or freezes a process in the middle of a step, and says whether it did.
     pub fn interrupt(&mut self, host: usize) -> bool {
-        let is_calm = self.weather == Weather::StoreStalls || self.schedule.now >= FAULTS_UNTIL;
+        let is_calm = matches!(self.weather, Weather::StoreStalls | Weather::Calm)
+            || self.schedule.now >= FAULTS_UNTIL;
         let is_holder =
             self.hosts[host].process.as_mut().is_some_and(|process| process.active().is_some());
         if is_calm || !self.schedule.one_in(if is_holder { 500 } else { 3_000 }) {

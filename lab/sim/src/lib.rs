@@ -10,6 +10,7 @@ mod faults;
 mod kernel;
 mod links;
 mod members;
+mod outage;
 mod process;
 mod schedule;
 mod store;
@@ -23,6 +24,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use crate::apps::{Counters, Payments};
+pub use crate::outage::Outage;
 use crate::world::World;
 
 /// What the node and its peers do.

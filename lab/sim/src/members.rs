@@ -26,8 +26,12 @@ fn client(process: Option<ProcessId>) -> ClientId {
 }
 
 impl Members {
-    pub fn new(schedule: &mut Schedule) -> Self {
-        let quorum = Quorum::new(schedule.rng.random(), Quorum::cramp);
+    pub fn new(schedule: &mut Schedule, is_cramped: bool) -> Self {
+        let quorum = Quorum::new(schedule.rng.random(), |settings, rng| {
+            if is_cramped {
+                Quorum::cramp(settings, rng);
+            }
+        });
         let mut members = Self { quorum, calls: BTreeMap::new(), due: None };
         members.wake(schedule);
         members

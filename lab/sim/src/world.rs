@@ -38,7 +38,7 @@ pub struct World<A: App> {
     pub links: Links,
     pub app: A,
     pub audit: Audit<A>,
-    batch_bytes: usize,
+    pub batch_bytes: usize,
     is_store_restored: bool,
     /// Whether the next epoch must begin in doubt.
     is_doubt_due: bool,
@@ -61,8 +61,12 @@ pub struct Host<A: App> {
 
 impl<A: App> World<A> {
     pub fn new(seed: u64) -> Self {
+        Self::in_weather(seed, Weather::draw)
+    }
+
+    pub fn in_weather(seed: u64, weather: impl FnOnce(&mut Schedule) -> Weather) -> Self {
         let mut schedule = Schedule::new(seed);
-        let weather = Weather::draw(&mut schedule);
+        let weather = weather(&mut schedule);
         let hosts = [(); HOSTS].map(|()| Host {
             process: None,
             clock: weather.draw_clock(&mut schedule),
@@ -94,7 +98,7 @@ impl<A: App> World<A> {
 
     /// Has the production members do the store's work.
     pub fn on_members(mut self) -> Self {
-        self.store.real = Some(Members::new(&mut self.schedule));
+        self.store.real = Some(Members::new(&mut self.schedule, self.weather != Weather::Calm));
         self
     }
 
@@ -194,7 +198,7 @@ impl<A: App> World<A> {
         is_sound.then_some(()).ok_or(Violation::Undoubted)
     }
 
-    fn check_finished(&mut self) -> Result<(), String> {
+    pub fn check_finished(&mut self) -> Result<(), String> {
         let epoch = self.audit.epoch();
         let processes = self.hosts.iter_mut().flat_map(|host| &mut host.process);
         let is_serving =
@@ -227,7 +231,7 @@ impl<A: App> World<A> {
         self.run_until(self.schedule.now + ms(3_000))
     }
 
-    fn run_until(&mut self, end: Duration) -> Result<(), Violation> {
+    pub fn run_until(&mut self, end: Duration) -> Result<(), Violation> {
         while let Some(event) = self.schedule.pop_before(end) {
             self.handle(event)?;
         }
@@ -272,7 +276,7 @@ impl<A: App> World<A> {
                 self.links.send_from_peer(peer, messages, &mut self.schedule);
                 self.schedule.within(0..=A::LOAD_GAP_MS, Event::Load);
             }
-            Event::Fault if self.schedule.now < FAULTS_UNTIL => {
+            Event::Fault if self.schedule.now < FAULTS_UNTIL && self.weather != Weather::Calm => {
                 self.schedule.within(0..=2_000, Event::Fault);
                 return self.inject_fault();
             }

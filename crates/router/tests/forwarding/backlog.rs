@@ -119,6 +119,19 @@ fn overload_fails_most_offers_back_but_only_past_the_allowance_and_while_it_last
     }
 }
 
+/// Each try takes 4 s, so the third is the last to begin within 10 s.
+#[test]
+#[should_panic(expected = "known bug core 5")]
+fn a_channel_forwards_within_ten_seconds_of_each_takeover_in_overload() {
+    let mut node = Fixture::with(Backlog { allowance: 0, ..IN_LINE });
+    for takeover in 0..4 {
+        take_over_and_reconnect(&mut node);
+        let before = node.peers[RECEIVER].received.len();
+        (0..3).for_each(|attempt| pay_while_behind(&mut node, 2 * (3 * takeover + attempt)));
+        assert!(node.peers[RECEIVER].received.len() > before, "known bug core 5");
+    }
+}
+
 #[test]
 fn a_payer_is_given_the_preimage_although_the_line_stands_still() {
     let mut node = Fixture::with(IN_LINE);
