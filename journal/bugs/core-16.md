@@ -17,7 +17,10 @@ up to 20% of CPU time stolen, and the lab started payments late in every run. So
 The second row had up to 7,120 updates in flight as a fault struck, against 616 in the first. Side by side the builds do not differ, so we put that row down to the machine. An idle one has not confirmed it.
 
 No message of a superseded instance was seen, and no channel closed. Each full run counted 7 to 9 payments as lost, and 10 to 13 channels as out of balance. In the one that was traced, every such payment
-was still pending at the end, for one of four wallets that had been reset at the last freeze, 55 s earlier, and may take 60 s to call again. The balances were not traced.
+was still pending at the end, for one of four wallets that had been reset at the last freeze, 55 s earlier, and may take 60 s to call again.
+
+**The balances are no loss.** A rerun counted 12 mismatches. Those that the lab names had HTLCs pending at both ends, and most are on the routes that it names for the 8 unresolved payments. The drain of 30 s ends 55 s after the last freeze.
+Three runs that might drain for 120 s, and were otherwise the same, ended after 29, 35 and 37 s with no mismatch, lost payment or closed channel. On twelve cores, two at a time, 99% of channels took 2.2 to 4.7 s.
 
 **Cause.** A peer that sends anything during a freeze is reset, even for a ping, and that is over 1% of channels among those that we cannot dial. Their own wait to call again is the p99.
 

@@ -6,7 +6,19 @@ Rank 2. Open.
 
 **Cause.** Some member must read the state, and each payment then needs about ten commits in turn: see [store-cold-start](../store-cold-start.md).
 
-**Fix.** None has been tried since 0.5.0. `experiments/slow-disk-drain.patch`, which gave 11.3 to 13.7 s, no longer applies. [Core 6](core-6.md) changed the lease on slow disks,
-and this case has not been timed since.
+**Attempt.** Four of the five changes of `experiments/slow-disk-drain.patch` were ported, as [`experiments/resumption/switches.patch`](../../experiments/resumption/README.md). The fifth, an image that waits for a lull, was not.
+The runs were as in [core 6](core-6.md), on the lab's capped disks, but two or three at a time on the same cores. The state was small, which flatters them. Seconds to 99% of channels:
 
-**Test.** None yet.
+| Build | The active's host loses power | Two hosts | All three |
+|---|---|---|---|
+| Before | 11.0 | 14.8, 17.8, 13.9, 14.2 | |
+| The log's three changes | | 14.2, 17.5 | |
+| Those, and long runs of zeros | 7.5 | 11.7 | 11.8 |
+| With only the fix of [core 7](core-7.md), as it is now | 9.5 | 18.3, 13.1, 15.3 | 18.0, in an invalid run |
+
+Only the zeros gain, and not enough. They change how the store's log files end, which recovery depends on, so they stay out. The shipped limits were not run.
+
+**What bounds it.** In the run of 11.7 s, opening the logs took about 1.5 s, the election 0.8 s and the lease and the swap 1 s. The backlog then took 8 s, of which five commits of 0.5 to 0.9 s
+were half. They came while two members were still reading their disks, or just after. With a real state and all three hosts, 10.7 s pass before the first commit.
+
+**Test.** `a_cold_start_fits_on_disks_of_22_operations_a_second` in `lab/sim` is expected to fail. With such a disk's measured times as its inputs, and no backlog, the first payment takes 12.9 s of virtual time.

@@ -1,6 +1,6 @@
 # core 6: a lease that slow commits have lengthened delays a takeover by 3 s
 
-Rank 3. Partly fixed.
+Rank 3. Fixed, as far as one machine can show.
 
 **Found** before 0.5.0, in `freeze-even.toml`: 10.9 to 11.0 s on 4-core hosts. It came back as [ci 6](ci-6.md).
 
@@ -39,5 +39,13 @@ in `crates/log`. The second failed with the old sightings. The model dates heads
 | `freeze-even.toml`, all three instances on the same four cores, before | 4.8 s | 19.3 s |
 | After | 3.8 s | 12.0 s |
 
-**Left.** `freeze-even.toml` has not been seen under 10 s on four cores, and was not run on an idle machine or with the default limits. Its clock runs for the 3 s of slow disks, then for
-a lease of up to three syncs, and then for a backlog of 18,500 that is bound by the CPU. No test shows the miss.
+**Measured as it is now,** on twelve cores that ran nothing else. Each host's instance and member had four of their own, the lab's peers ran across all twelve, and the data was in memory.
+The machine's other twenty cores were busy, with no CPU time stolen. [`experiments/resumption`](../../experiments/resumption/README.md) has the set-up. All six runs of `freeze-even.toml` were valid and passed.
+
+| Limits | 99% of channels, from the slow disks | From the freeze |
+|---|---|---|
+| The lab's | 8.2, 8.1, 8.5 s | 6.1, 5.8, 6.5 s |
+| Shipped | 7.9, 7.6, 7.1 s | 7.4, 6.8, 5.9 s |
+
+**Left.** These cores are quicker than those of the separate hosts, where it has not been run again. With all three instances on the same four cores and the data on a disk that builds shared,
+an invalid run took 13.1 s. No test runs this workload.

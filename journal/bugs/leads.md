@@ -36,7 +36,6 @@ checked on a later commit.
 ## From the fixers, and the testers of their fixes
 
 - After an upgrade from 0.5.0, a withdrawal whose deposit vanished under the old active was not ended at six blocks.
-- `internet.toml` with freezes took 4 to 20 s for 99% of channels on a very busy machine, and showed 10 to 13 balance mismatches that nobody traced: [core 16](core-16.md).
 - At a load of over 200, the scripts of store 15 and quota 3 were wrong on `4dbe479`, and those of quota 6, books 8 and books 16 could not fill the store. Store 15's has been right since.
 - By reading, the table `ip picket` is not restored if it alone is deleted.
 
