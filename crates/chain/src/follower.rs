@@ -194,6 +194,11 @@ impl Follower {
         mempools
     }
 
+    /// Whether a source that refused a broadcast while it was behind has just reached `tip`.
+    pub fn take_recoveries(&self, tip: Height) -> bool {
+        self.sources.iter().filter(|source| source.take_recovery(tip)).count() > 0
+    }
+
     /// Sends `package` to every source, once the log has committed up to `position`.
     pub fn broadcast(&self, package: &[Transaction], position: Position) {
         let txid = package.last().expect("a package is never empty").compute_txid();

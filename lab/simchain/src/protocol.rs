@@ -124,6 +124,8 @@ pub enum Service {
     HidesSpenders,
     /// Its mempool stays as it is now, and what it is sent reaches no miner.
     CutOff,
+    /// As `StuckAt`, and it refuses what it is sent, since that builds on later blocks.
+    Reindexing(u32),
 }
 
 /// One JSON-RPC call that the chain received.

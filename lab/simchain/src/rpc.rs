@@ -62,7 +62,7 @@ impl Session<'_> {
         let height = match self.service {
             Service::Normal | Service::WithoutEstimates | Service::HidesSpenders => headers,
             Service::CutOff => headers,
-            Service::StuckAt(height) => height.min(headers),
+            Service::StuckAt(height) | Service::Reindexing(height) => height.min(headers),
             Service::WarmingUp => return Err(error(IN_WARMUP, "Loading block index…")),
         };
         let (ledger, fees) = (&self.chain.ledger, self.chain.fees);
@@ -126,6 +126,11 @@ impl Session<'_> {
             }),
             "sendrawtransaction" | "submitpackage" if matches!(self.service, Service::CutOff) => {
                 Err(error(VERIFY_REJECTED, "txn-mempool-conflict"))
+            }
+            "sendrawtransaction" | "submitpackage"
+                if matches!(self.service, Service::Reindexing(_)) =>
+            {
+                Err(error(VERIFY_REJECTED, "non-final"))
             }
             "sendrawtransaction" => self.send(decode(&param::<String>(params, 0)?)?),
             "submitpackage" => {

@@ -132,7 +132,7 @@ impl Case {
                     review.has_new_close |= self.sent_at.is_none() && tx.is_some();
                     let sent_at = tx.as_ref().map(|_| height);
                     let is_new_tip = std::mem::replace(&mut self.sent_at, sent_at) != sent_at;
-                    if is_new_tip || review.vacated.contains(&funding) {
+                    if is_new_tip || review.resends || review.vacated.contains(&funding) {
                         review.broadcasts.extend(tx.map(|tx| vec![tx]));
                     }
                 }

@@ -47,6 +47,8 @@ pub(crate) struct Review {
     pub watched: HashSet<OutPoint>,
     /// The outputs that have lost their unconfirmed spender since the last review.
     pub vacated: HashSet<OutPoint>,
+    /// Whether all that is unconfirmed goes out again, as it does at a new tip.
+    pub resends: bool,
     /// Whether a close waits to hear from the mempools, so that another review must follow.
     pub awaits_mempools: bool,
     /// Commitments of ours that must not go out.

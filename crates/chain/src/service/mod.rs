@@ -305,7 +305,8 @@ impl Running {
         let Some((height, hash)) = self.tip().filter(|_| self.follower.best().is_some()) else {
             return;
         };
-        if self.reviewed.replace(hash) == Some(hash) {
+        let resends = self.follower.take_recoveries(height);
+        if self.reviewed.replace(hash) == Some(hash) && !resends {
             return;
         }
         for (key, finding) in self.fundings.review(&self.journal, height) {
@@ -313,7 +314,8 @@ impl Running {
         }
         self.cancel_stranded_payments(height);
         let mempools = self.follower.mempools();
-        let mut review = Review { vacated: std::mem::take(&mut self.vacated), ..Review::default() };
+        let vacated = std::mem::take(&mut self.vacated);
+        let mut review = Review { vacated, resends, ..Review::default() };
         self.closes.review(&self.fundings, &self.wallet, &mempools, height, &mut review);
         let bidder = Bidder::new(&self.journal, &mut self.wallet, &mempools, height, self.market);
         let round = bidder.run(review.claims.clone(), &self.fundings);
@@ -341,7 +343,7 @@ impl Running {
 
     /// Watches our unconfirmed transactions. Each is sent when due, at a new tip, and once it has gone.
     fn add_live_attempts(&mut self, review: &mut Review, tip: BlockHash) {
-        let is_new_tip = self.rebroadcast.replace(tip) != Some(tip);
+        let sends_all = self.rebroadcast.replace(tip) != Some(tip) || review.resends;
         let unsent = std::mem::take(&mut self.unsent);
         let sent = review.broadcasts.iter().filter_map(|package| package.last());
         let sent: HashSet<_> = sent.map(Transaction::compute_txid).collect();
@@ -356,7 +358,7 @@ impl Running {
         for (txid, attempt) in due {
             review.watched.extend(attempt.inputs().next());
             let has_gone = attempt.inputs().any(|outpoint| review.vacated.contains(&outpoint));
-            if (is_new_tip || has_gone || unsent.contains(txid)) && !sent.contains(txid) {
+            if (sends_all || has_gone || unsent.contains(txid)) && !sent.contains(txid) {
                 let mut package = attempt.package.clone();
                 let tx = package.last_mut().expect("a package is never empty");
                 if let Some(input) = urgent.get(&tx.input[0].previous_output) {

@@ -110,6 +110,8 @@ struct Shared {
     /// Why the latest call failed.
     error: Mutex<Option<String>>,
     queue: Mutex<Queue>,
+    /// The lowest height at which it has refused a broadcast while it was loading blocks.
+    refused_at: Mutex<Option<u32>>,
     mempool: Lookout,
     is_dropped: AtomicBool,
 }
@@ -130,6 +132,7 @@ impl Source {
             recency: Mutex::default(),
             error: Mutex::default(),
             queue: Mutex::default(),
+            refused_at: Mutex::default(),
             mempool: Lookout::default(),
             is_dropped: AtomicBool::new(false),
         });
@@ -160,6 +163,13 @@ impl Source {
 
     pub fn mempool(&self) -> &Lookout {
         &self.shared.mempool
+    }
+
+    /// Whether it refused a broadcast while it was below `tip`, and has now got there. It says so once.
+    pub fn take_recovery(&self, Height(tip): Height) -> bool {
+        let is_at_tip = self.reading().is_some_and(|reading| reading.info.blocks >= tip);
+        let mut refused_at = self.shared.refused_at.lock();
+        refused_at.take_if(|at| is_at_tip || *at >= tip).is_some_and(|at| at < tip)
     }
 
     /// Queues `package`, which ends in the transaction `txid`.

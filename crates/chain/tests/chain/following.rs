@@ -221,6 +221,44 @@ fn a_broadcast_that_got_no_answer_is_sent_again_without_waiting_for_a_block() {
     world.confirm(world.funding);
 }
 
+/// Has `send` broadcast while both sources are reindexing, and lets them finish. No block is mined.
+fn refused_while_reindexing<T>(world: &mut World, send: impl FnOnce(&mut World) -> T) -> T {
+    let set = |world: &World, service| {
+        (0..2).for_each(|endpoint| world.chain.set_service(endpoint, service).unwrap())
+    };
+    let sends = |world: &World| {
+        let requests = world.chain.requests().unwrap();
+        requests.iter().filter(|it| it.method == "sendrawtransaction").count()
+    };
+    world.settle();
+    set(world, Service::Reindexing(world.height().0 - 5));
+    world.until("both to be behind", |world| world.hosts[US].service().pulse().obstacle.is_some());
+    let before = sends(world);
+    let sent = send(world);
+    world.until("the refusals", |world| sends(world) >= before + 2);
+    world.settle();
+    assert!(world.chain.mempool().unwrap().is_empty());
+    set(world, Service::Normal);
+    sent
+}
+
+#[test]
+fn a_withdrawal_that_a_reindexing_source_refused_is_sent_again_once_it_has_caught_up() {
+    let mut world = World::new(false);
+    let to = world.hosts[PEER].service().new_address().unwrap();
+    let paid = refused_while_reindexing(&mut world, |world| {
+        world.hosts[US].service().withdraw(&to, Amount::from_sat(1_000_000), None).unwrap()
+    });
+    world.until("the withdrawal", |world| world.chain.transaction(paid).unwrap().is_some());
+}
+
+#[test]
+fn a_commitment_that_a_reindexing_source_refused_is_sent_again_once_it_has_caught_up() {
+    let mut world = World::open(false);
+    refused_while_reindexing(&mut world, |world| world.hosts[US].force_close());
+    world.confirm(world.funding);
+}
+
 #[test]
 fn a_block_with_a_huge_witness_is_followed() {
     let mut world = World::new(false);
