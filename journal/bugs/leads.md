@@ -41,11 +41,16 @@ checked on a later commit.
 
 ## From three later testers, on 45d5f60
 
-- Seen once: a withdrawal that was sent to a reindexing bitcoind was refused as `non-final`, and waited for the next block.
 - By reading, `pay` can give a final "insufficient balance" from a view that is 1 s old, and splitting by halves can leave about 2% unsendable.
 - By reading, `close-all` reports a balance that a peer's penalty took as swept before, and walks of the history are quadratic after a huge write-off.
 - By reading, with one host silent a penalty's lookup waits 5 s for each lost segment.
-- In one overloaded run five dust forwards were missing from the ledger, and six rebalances with a timeout of 15 s gave no answer in 40 s.
-  Nineteen forwards that were never on the wire were listed as `on-chain`.
+- In one overloaded run six rebalances with a timeout of 15 s gave no answer in 40 s.
+- Nineteen forwards that no peer had read were listed as `on-chain`. No bug was found. Only two things give that reason: the chain decides an HTLC that the node has signed for,
+  or its source nearly expires first, which logs a warning that the checker's summaries lack. So they were most likely signed and lost on the way, and the node cannot know that the peer lacks them.
+  In the router's fixture such a forward is listed as `on-chain`, and one that still waited as `closed`. The checker took "not read by the peer" for "never offered".
+- Five dust forwards were missing from the ledger in one run. No bug was found, but this is inferred: the run's records are gone, and only the checker's summary is left.
+  Each left by a channel that was force-closed. The checker expects a line once the next peer has *sent* its preimage. If that never arrives, dust has no output to show it on chain,
+  so the node fails the source and rightly lists no forward. That is the loss of dust which promise 6 allows. A settled source is logged in one record with its line,
+  and a missing fee would have failed the books' check, which passed. The summary cannot show why those preimages did not arrive.
 - In a run that killed LDK, six payments succeeded that it did not list as received. The script probably cancelled them after settling.
 - Not tried: reordered packets, Eclair, `update_fee` from LND, several real bitcoinds or a pruned one, and a power loss under history files.

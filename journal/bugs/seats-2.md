@@ -8,7 +8,14 @@ Rank 3. Open.
 
 **Cause.** That a channel [sits out a connection](peers-3.md) is kept only in memory, so its session is never at rest.
 
-**Why it stays.** The session's memo could name such channels, in a form that makes 0.5.0 hang up. But the channel works again only on a new connection, so the node itself hangs up on that peer 40 s
-after it finds the channel down, and a successor counts afresh. Resuming would put the same reset off by 40 s. To gain more, the whole quarrel must be logged, which is a new stored format.
+**Attempts.** Two were built and undone. With each, the connection was resumed. Each was then compared with an instance that goes on, 30 s after a channel was set aside for the fourth time.
+
+1. `Channel::is_at_rest` accepts a channel that is set aside. The successor takes it for working: it offered a forward there, which its predecessor fails at once as `peer-offline`,
+   and in 400 s it never tried a new connection. The refused update is forgotten, so the two sides would disagree on the next commitment. A successor on 0.5.0 would carry it on likewise.
+2. The session's memo also names such channels, and the successor sets them aside again. Forwards fail as before. But it hung up after 40 s, where its predecessor does after 130 s,
+   so the reset is only put off. And the memo must be one that 0.5.0 cannot read, so that it hangs up: it ignores a field that is added at the end.
+
+**Why it stays.** To act as its predecessor, a successor needs the whole quarrel and the running count of its wait. That is a new stored format, which 0.5.0 could not read.
+The reset is safe: `channel_reestablish` follows, and the channel needs a new connection anyway.
 
 **Test.** `a_channel_that_is_set_aside_leaves_its_peers_connection_to_be_resumed` is expected to fail.
