@@ -1,6 +1,6 @@
 # core 3: faults within a backlog take forwarding past 10 s
 
-Rank 2. Open. This file is about one part, the time that it takes to notice a cut uplink.
+Rank 2. Open. The attempt was on one part, the time that it takes to notice a cut uplink.
 
 **Found** by the independent check of 0.5.0, whose author is a model.
 
@@ -28,5 +28,18 @@ That makes 3.45 to 4.45 s. A test during which the active parks is void, and add
 
 So one second can be had, and then any loss of 2 s costs a takeover, whose resets do not get out. That would not have brought the runs of 18 and 19 s near 10 s, and further takeovers
 within a backlog are what made those long. It was left as it is.
+
+**On one machine,** set up as in [core 6](core-6.md), with the workloads of `experiments/resumption`. The worst fault's 99% of channels, in seconds:
+
+| Workload | The lab's limits | Shipped limits |
+|---|---|---|
+| `seed-10634.toml`: the two partitions, 9 s apart | 5.0 | 4.5 |
+| `seed-10603.toml`: 90 s around the worst case | 8.6, 7.0 | 8.7, 5.0 |
+| `interrupted.toml`: `backlog.toml`, a cut uplink 1.5 s into it, and a crash 6 s later | **13.6** | **13.9** |
+
+The first two are no sign of a fix. They are excerpts, timed by the lab and not by the check, and the second lacks the handovers and piles up 12,500 payments where the original had 29,600. Neither seed was run whole.
+
+**What bounds it.** In `interrupted.toml` the cut stops forwarding for 3.6 to 3.9 s. The last successor then needs 6.5 to 7.6 s for what is left, with every peer to reconnect.
+A further fault does not restart the clock, so no one part can be cut by enough. Nothing more was tried.
 
 **Test.** `a_cut_is_noticed_soon_enough_to_leave_time_for_a_backlog` is expected to fail.

@@ -54,3 +54,4 @@ checked on a later commit.
   and a missing fee would have failed the books' check, which passed. The summary cannot show why those preimages did not arrive.
 - In a run that killed LDK, six payments succeeded that it did not list as received. The script probably cancelled them after settling.
 - Not tried: reordered packets, Eclair, `update_fee` from LND, several real bitcoinds or a pruned one, and a power loss under history files.
+- On the shipped limits, 4,500 offers a second cut completions to about 400 a second with no fault, and little is shed: [core 5](core-5.md).
