@@ -18,4 +18,4 @@ refused by the wall clock, which is reversible.
 [tills 5](tills-5.md).
 
 **Left.** A host whose clock is already wrong when it takes over is believed.
-Since [books 14](books-14.md) that is so only if it has not heard from both others, or a second clock is wrong too. This is by reading.
+Since [books 14](books-14.md) that is so only if it has not heard from both others, or a second clock is wrong too. `a_successor_whose_clock_is_ahead_cancels_no_invoice` is expected to fail.

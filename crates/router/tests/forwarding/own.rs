@@ -253,6 +253,16 @@ fn an_invoice_outlives_a_wall_clock_that_is_briefly_ahead() {
 }
 
 #[test]
+#[should_panic(expected = "known bug load 2")]
+fn a_successor_whose_clock_is_ahead_cancels_no_invoice() {
+    let mut node = Fixture::new();
+    let hash = node.invoice(Some(AMOUNT)).hash;
+    take_over_and_reconnect(&mut node);
+    node.wait_with_clock_ahead(2, Duration::from_secs(2 * 3600));
+    assert!(node.shards[HOME].state().own().invoices.contains_key(&hash), "known bug load 2");
+}
+
+#[test]
 fn an_outage_is_not_taken_for_a_step_of_the_wall_clock() {
     let mut node = Fixture::new();
     let hash = node.invoice(Some(AMOUNT)).hash;
