@@ -44,26 +44,21 @@ impl Channel {
     /// Queues an HTLC for [`Channel::sign`], which must follow before anything else is done to
     /// the channel. As funder it keeps back only what BOLT 2 asks for.
     pub fn offer(&mut self, env: &Env, htlc: NewHtlc) -> Result<(), Refusal> {
-        self.queue(env, htlc, Msat::ZERO, |_, feerate, outputs, _| spike_cost(feerate, outputs))
+        let most_dust = Some(env.limits.dust_for(self.terms.capacity));
+        self.queue(env, htlc, most_dust, |_, feerate, outputs, _| spike_cost(feerate, outputs))
     }
 
-    /// As [`Channel::offer`], on a channel with so much incoming dust that is locked in but
-    /// `unrouted`. Losing that costs us nothing. The caller must count our offers before it routes any.
-    /// As funder it keeps back the whole [`Terms::fee_buffer`].
-    pub fn offer_beside(
-        &mut self,
-        env: &Env,
-        htlc: NewHtlc,
-        unrouted: Msat,
-    ) -> Result<(), Refusal> {
-        self.queue(env, htlc, unrouted, Terms::fee_buffer)
+    /// As [`Channel::offer`], for a caller that holds the bound on dust itself, as only it knows
+    /// what it has paid for. As funder it keeps back the whole [`Terms::fee_buffer`].
+    pub fn offer_routed(&mut self, env: &Env, htlc: NewHtlc) -> Result<(), Refusal> {
+        self.queue(env, htlc, None, Terms::fee_buffer)
     }
 
     fn queue(
         &mut self,
         env: &Env,
         htlc: NewHtlc,
-        unrouted: Msat,
+        most_dust: Option<Msat>,
         buffer: Buffer,
     ) -> Result<(), Refusal> {
         if self.is_closed() || self.is_shutting_down() {
@@ -87,9 +82,9 @@ impl Channel {
         if in_flight + htlc.amount > theirs.max_in_flight {
             return Err(Refusal::InFlight);
         }
-        let most_dust = env.limits.dust_for(self.terms.capacity);
         if self.is_dust(htlc.amount)
-            && (self.dust_exposure(&contents.htlcs) + htlc.amount > most_dust + unrouted
+            && (most_dust
+                .is_some_and(|most| self.dust_exposure(&contents.htlcs) + htlc.amount > most)
                 || self.pauses_dust(env, htlc.amount))
             || !self.bears(env, contents.feerate.max(self.local.feerate), Some(htlc.amount))
         {

@@ -1,8 +1,9 @@
 //! The bound on a channel's dust, which both directions share.
 //!
-//! There is one rule: dust takes its room on both of its channels in the step that offers it, or on
-//! neither. What waits holds nothing, so room is only ever held by HTLCs that need no more of it,
-//! and no ring of channels can block itself. Room that comes free is kept for the oldest that lack it.
+//! Dust takes its room on both of its channels in the step that offers it, or on neither. What waits
+//! holds nothing, so no ring of our channels can block itself. What we have offered may still need
+//! room at the peer, so our offers leave the peer's a share: see [`Batch`]. Room is kept for the
+//! oldest that lack it, once those that went before them have left enough.
 //!
 //! Nothing here is logged. Each shard counts what its channels hold before it routes anything.
 
@@ -17,6 +18,8 @@ use crate::mail::Letter;
 
 /// A line is tried at every tick. Room is not kept for one that no longer asks for it.
 const KEPT_FOR: Duration = Duration::from_secs(2);
+/// If no dust has ended for so long, what is in an older one's way is held, and the room is given out.
+const KEPT_IDLE_FOR: Duration = Duration::from_secs(5);
 
 /// What an HTLC takes up on a channel where it is dust.
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +34,47 @@ impl Need {
     pub(super) fn of(channel: &Channel, amount: Msat, most: Msat) -> Option<Self> {
         is_dust(channel, amount).then_some(Self { channel: channel.key(), amount, most })
     }
+
+    fn half(self) -> Msat {
+        Msat(self.most.0 / 2)
+    }
 }
+
+/// The dust that one signature offers.
+///
+/// A peer with a bound like ours passes our dust on only if its own offers have left room, and so
+/// do we. So an offer leaves room for the peer's dust that waits, up to half of the bound, on both
+/// of its channels, since that dust may be for the one that the offer came over. Each side may have
+/// one signature on its way that the other has not seen, so that takes half of any bound at most.
+#[derive(Debug, Default)]
+pub(super) struct Batch {
+    pub(super) peers_dust: Msat,
+    taken: HashMap<(ChannelKey, Direction), Msat>,
+}
+
+impl Batch {
+    /// Whether it is dust that must wait for the next signature, as then must that behind it.
+    pub(super) fn defers(&mut self, request: &Request) -> bool {
+        request.sides().any(|(direction, need)| {
+            self.taken.get_mut(&(need.channel, direction)).is_some_and(|taken| {
+                let is_full = *taken + need.amount > need.half();
+                if is_full {
+                    *taken = need.most;
+                }
+                is_full
+            })
+        })
+    }
+
+    pub(super) fn add(&mut self, request: &Request) {
+        for (direction, need) in request.sides() {
+            *self.taken.entry((need.channel, direction)).or_default() += need.amount;
+        }
+    }
+}
+
+/// Orders those that want room, oldest first.
+type Place = (Duration, Source);
 
 /// An HTLC that is about to be offered, or to be taken as a payment.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +84,8 @@ pub(super) struct Request {
     pub(super) line: (ChannelKey, Duration),
     pub(super) incoming: Option<Need>,
     pub(super) outgoing: Option<Need>,
+    /// The dust that has come over the outgoing channel, and has no room yet.
+    pub(super) peers_dust: Msat,
 }
 
 impl Request {
@@ -64,7 +109,18 @@ impl Request {
         needs.into_iter().flatten()
     }
 
-    fn place(&self) -> (Duration, Source) {
+    fn sides(&self) -> impl Iterator<Item = (Direction, Need)> + use<> {
+        let sides = [(Direction::Incoming, self.incoming), (Direction::Outgoing, self.outgoing)];
+        sides.into_iter().filter_map(|(direction, need)| Some((direction, need?)))
+    }
+
+    /// The same need, under the limit that leaves the peer's dust its share. One always fits.
+    fn beside_peer(&self, need: Need) -> Need {
+        let most = need.most.saturating_sub(self.peers_dust.min(need.half()));
+        Need { most: most.max(need.amount), ..need }
+    }
+
+    fn place(&self) -> Place {
         (self.line.1, self.source)
     }
 }
@@ -84,26 +140,47 @@ pub(crate) struct Rooms(HashMap<ChannelKey, Room>);
 
 #[derive(Debug, Default)]
 struct Room {
-    held: Msat,
-    /// The incoming HTLCs that have been given a part of that.
+    all: Pool,
+    /// The parts of that which came in, and which we have offered.
+    inward: Pool,
+    outward: Pool,
+    /// The incoming HTLCs that have been given room.
     incoming: BTreeSet<HtlcId>,
-    /// Those that lack room here, oldest first.
-    wishes: BTreeMap<(Duration, Source), Wish>,
     shortage: Shortage,
+}
+
+/// What is held under one limit, and who lacks room there.
+#[derive(Debug, Default)]
+struct Pool {
+    held: Msat,
+    /// The parts of that which were taken while an older one lacked room.
+    passers: BTreeMap<Place, Msat>,
+    wishes: BTreeMap<Place, Wish>,
 }
 
 #[derive(Debug)]
 struct Wish {
     amount: Msat,
+    most: Msat,
     line: ChannelKey,
     made_at: Duration,
 }
 
-impl Room {
+/// The dust that a channel holds.
+#[derive(Debug, Default)]
+struct Holdings {
+    /// It counts if it has been given room.
+    incoming: Vec<(HtlcId, Msat)>,
+    offered: Vec<(Source, Msat)>,
+    /// Incoming dust that a lost state may have paid for.
+    in_doubt: Msat,
+}
+
+impl Pool {
     /// Whether `need` fits beside what is held, and what is kept for older ones.
-    fn ask(&mut self, request: &Request, need: Need, now: Duration) -> bool {
-        let wish = |amount| Wish { amount, line: request.line.0, made_at: now };
-        let (place, mut sum) = (request.place(), self.held + need.amount);
+    fn ask(&mut self, request: &Request, need: Need, moved_at: Duration, now: Duration) -> bool {
+        let wish = |amount| Wish { amount, most: need.most, line: request.line.0, made_at: now };
+        let (place, sum) = (request.place(), self.held + need.amount);
         if sum > need.most {
             self.wishes.insert(place, wish(need.amount));
             return false;
@@ -112,15 +189,55 @@ impl Room {
         if need.channel == request.line.0 {
             self.wishes.remove(&place);
         }
-        let fits = self.wishes.range(..place).all(|(_, older)| {
-            sum += older.amount;
-            sum <= need.most
-        });
+        let is_idle = now >= moved_at.max(request.line.1) + KEPT_IDLE_FOR;
+        let fits = is_idle || sum + self.kept_before(place) <= need.most;
         // It asks only to be woken. Wishes that kept each other alive would idle an empty room.
         if !fits {
             self.wishes.entry(place).or_insert(wish(Msat::ZERO));
         }
         fits
+    }
+
+    /// The room for older ones that fit once those that passed them have ended. Keeping any for the
+    /// rest would not help them: they wait for HTLCs that went before them.
+    fn kept_before(&self, place: Place) -> Msat {
+        let mut elders = self.held.saturating_sub(self.passers.values().copied().sum());
+        let (mut passers, mut kept) = (self.passers.iter().peekable(), Msat::ZERO);
+        for (older, wish) in self.wishes.range(..place) {
+            while let Some((_, amount)) = passers.next_if(|(passer, _)| *passer < older) {
+                elders += *amount;
+            }
+            if elders + kept + wish.amount <= wish.most {
+                kept += wish.amount;
+            }
+        }
+        kept
+    }
+
+    fn add(&mut self, place: Place, amount: Msat) {
+        self.held += amount;
+        if self.wishes.range(..place).next().is_some() {
+            self.passers.insert(place, amount);
+        }
+    }
+}
+
+impl Room {
+    /// The pool of one direction, or of both.
+    fn pool(&mut self, direction: Option<Direction>) -> &mut Pool {
+        match direction {
+            None => &mut self.all,
+            Some(Direction::Incoming) => &mut self.inward,
+            Some(Direction::Outgoing) => &mut self.outward,
+        }
+    }
+
+    fn pools(&mut self) -> [&mut Pool; 3] {
+        [&mut self.all, &mut self.inward, &mut self.outward]
+    }
+
+    fn wishes(&self) -> impl Iterator<Item = &Wish> {
+        [&self.all, &self.inward, &self.outward].into_iter().flat_map(|pool| pool.wishes.values())
     }
 }
 
@@ -132,65 +249,106 @@ impl Rooms {
         now: Duration,
         go: impl FnOnce() -> Result<(), E>,
     ) -> Result<Result<(), E>, Shortage> {
-        let mut shortage = None;
-        for need in request.needs() {
-            let room = self.0.entry(need.channel).or_default();
-            if !room.ask(request, need, now) {
-                let Shortage { outage_at, moved_at } = shortage.get_or_insert(room.shortage);
-                *outage_at = room.shortage.outage_at.max(*outage_at);
-                *moved_at = room.shortage.moved_at.max(*moved_at);
+        let shares = || request.sides().map(|(way, need)| (Some(way), request.beside_peer(need)));
+        let wholes = || request.needs().map(|need| (None, need));
+        if let Err(shortage) = self.ask(request, shares(), now) {
+            // What it must leave to the peer's dust is not kept for it.
+            for need in request.needs() {
+                self.0.entry(need.channel).or_default().all.wishes.remove(&request.place());
             }
+            return Err(shortage);
         }
-        shortage.map_or(Ok(()), Err)?;
+        self.ask(request, wholes(), now)?;
         let verdict = go();
-        for need in request.needs() {
+        self.withdraw(request);
+        for (direction, need) in shares().chain(wholes()).filter(|_| verdict.is_ok()) {
             let room = self.0.entry(need.channel).or_default();
-            room.wishes.remove(&request.place());
-            if verdict.is_ok() {
-                room.held += need.amount;
-                if request.incoming.is_some_and(|it| it.channel == need.channel) {
-                    room.incoming.insert(request.source.htlc);
-                }
+            room.pool(direction).add(request.place(), need.amount);
+            if direction == Some(Direction::Incoming) {
+                room.incoming.insert(request.source.htlc);
             }
         }
         Ok(verdict)
     }
 
-    /// Takes what a channel holds: `incoming` dust, which counts if it has been given room, and
-    /// `other` dust. Returns the lines to try again.
-    fn recount(
+    fn ask(
         &mut self,
-        key: ChannelKey,
-        (incoming, other): (&[(HtlcId, Msat)], Msat),
+        request: &Request,
+        needs: impl Iterator<Item = (Option<Direction>, Need)>,
         now: Duration,
-    ) -> BTreeSet<ChannelKey> {
-        if other == Msat::ZERO && !self.0.contains_key(&key) {
+    ) -> Result<(), Shortage> {
+        let mut shortage = None;
+        for (direction, need) in needs {
+            let room = self.0.entry(need.channel).or_default();
+            let here = room.shortage;
+            if !room.pool(direction).ask(request, need, here.moved_at, now) {
+                let Shortage { outage_at, moved_at } = shortage.get_or_insert(here);
+                *outage_at = here.outage_at.max(*outage_at);
+                *moved_at = here.moved_at.max(*moved_at);
+            }
+        }
+        shortage.map_or(Ok(()), Err)
+    }
+
+    /// Keeps no more room for the request.
+    pub(super) fn withdraw(&mut self, request: &Request) {
+        for need in request.needs() {
+            for pool in self.0.get_mut(&need.channel).into_iter().flat_map(Room::pools) {
+                pool.wishes.remove(&request.place());
+            }
+        }
+    }
+
+    /// Takes what a channel holds. Returns the lines to try again.
+    fn recount(&mut self, key: ChannelKey, has: &Holdings, now: Duration) -> BTreeSet<ChannelKey> {
+        let offered: Msat = has.offered.iter().map(|(_, amount)| *amount).sum();
+        if offered + has.in_doubt == Msat::ZERO && !self.0.contains_key(&key) {
             return BTreeSet::new();
         }
         let room = self.0.entry(key).or_default();
-        let counted = Vec::from_iter(incoming.iter().filter(|(id, _)| room.incoming.contains(id)));
+        let counted =
+            Vec::from_iter(has.incoming.iter().filter(|(id, _)| room.incoming.contains(id)));
         room.incoming = counted.iter().map(|(id, _)| *id).collect();
-        let held = other + counted.iter().map(|(_, amount)| *amount).sum();
-        if held >= std::mem::replace(&mut room.held, held) {
+        let sources = counted.iter().map(|(htlc, _)| Source { channel: key, htlc: *htlc });
+        let sources = BTreeSet::from_iter(sources.chain(has.offered.iter().map(|it| it.0)));
+        for pool in room.pools() {
+            pool.passers.retain(|(_, source), _| sources.contains(source));
+        }
+        room.outward.held = offered;
+        room.inward.held = has.in_doubt + counted.iter().map(|(_, amount)| *amount).sum();
+        let held = room.outward.held + room.inward.held;
+        if held >= std::mem::replace(&mut room.all.held, held) {
             return BTreeSet::new();
         }
         room.shortage.moved_at = now;
-        room.wishes.values().map(|wish| wish.line).collect()
+        room.wishes().map(|wish| wish.line).collect()
     }
 
     /// Forgets old wishes and empty rooms. Returns the channels that still lack room.
     fn review(&mut self, now: Duration) -> Vec<ChannelKey> {
+        let is_wanted = |room: &Room| room.wishes().next().is_some();
         self.0.retain(|_, room| {
-            room.wishes.retain(|_, wish| now < wish.made_at + KEPT_FOR);
-            room.held > Msat::ZERO || !room.incoming.is_empty() || !room.wishes.is_empty()
+            for pool in room.pools() {
+                pool.wishes.retain(|_, wish| now < wish.made_at + KEPT_FOR);
+            }
+            room.all.held > Msat::ZERO || !room.incoming.is_empty() || is_wanted(room)
         });
-        self.0.iter().filter(|(_, room)| !room.wishes.is_empty()).map(|(key, _)| *key).collect()
+        self.0.iter().filter(|(_, room)| is_wanted(room)).map(|(key, _)| *key).collect()
     }
 }
 
 impl Shard {
     pub(super) fn dust_need(&self, channel: &Channel, amount: Msat) -> Option<Need> {
         Need::of(channel, amount, self.settings.limits.dust_for(channel.terms().capacity))
+    }
+
+    pub(super) fn dust_batch(&self, channel: &Channel) -> Batch {
+        let has_room = |id| {
+            let rooms = self.directory.dust.lock();
+            rooms.0.get(&channel.key()).is_some_and(|room| room.incoming.contains(&id))
+        };
+        let waiting = incoming_dust(channel).filter(|it| !it.is_settled() && !has_room(it.id));
+        Batch { peers_dust: waiting.map(|it| it.amount).sum(), ..Batch::default() }
     }
 
     /// After a takeover: what has been `forwarded` or paid holds its room again.
@@ -215,20 +373,20 @@ impl Shard {
     }
 
     fn count_dust(&self, key: ChannelKey) -> BTreeSet<ChannelKey> {
-        let (mut incoming, mut other) = (Vec::new(), Msat::ZERO);
+        let mut has = Holdings::default();
         if let Some(channel) = self.channel(key) {
-            let offered = channel.outgoing().filter(|it| !it.is_resolved()).map(|it| it.amount);
-            other = offered.filter(|amount| is_dust(channel, *amount)).sum();
+            let offered =
+                channel.outgoing().filter(|it| !it.is_resolved() && is_dust(channel, it.amount));
+            has.offered = offered.map(|it| (it.source, it.amount)).collect();
             for htlc in incoming_dust(channel) {
-                // A lost state may have paid for it.
                 if self.is_unrouted_in_doubt(key, htlc) {
-                    other += htlc.amount;
+                    has.in_doubt += htlc.amount;
                 } else if is_at_stake(htlc) {
-                    incoming.push((htlc.id, htlc.amount));
+                    has.incoming.push((htlc.id, htlc.amount));
                 }
             }
         }
-        self.directory.dust.lock().recount(key, (&incoming, other), self.now.online)
+        self.directory.dust.lock().recount(key, &has, self.now.online)
     }
 
     fn is_unrouted_in_doubt(&self, key: ChannelKey, htlc: &IncomingHtlc) -> bool {
@@ -278,7 +436,7 @@ mod tests {
         let need = |key| Some(Need { channel: ChannelKey(key), amount: Msat(amount), most: MOST });
         let source = Source { channel: ChannelKey(from), htlc: HtlcId(number) };
         let line = (ChannelKey(to), Duration::from_nanos(number));
-        Request { source, line, incoming: need(from), outgoing: need(to) }
+        Request { source, line, incoming: need(from), outgoing: need(to), peers_dust: Msat::ZERO }
     }
 
     fn goes(rooms: &mut Rooms, request: &Request) -> bool {
@@ -286,10 +444,16 @@ mod tests {
     }
 
     /// What the `pending` forwards hold on a channel, each way.
-    fn held(pending: &[Request], key: ChannelKey) -> (Vec<(HtlcId, Msat)>, Msat) {
+    fn held(pending: &[Request], key: ChannelKey) -> Holdings {
         let here = |need: Option<Need>| Some(need.filter(|it| it.channel == key)?.amount);
         let incoming = pending.iter().filter_map(|it| Some((it.source.htlc, here(it.incoming)?)));
-        (incoming.collect(), pending.iter().filter_map(|it| here(it.outgoing)).sum())
+        let offered = pending.iter().filter_map(|it| Some((it.source, here(it.outgoing)?)));
+        Holdings { incoming: incoming.collect(), offered: offered.collect(), in_doubt: Msat::ZERO }
+    }
+
+    fn at_stake(pending: &[Request], key: ChannelKey) -> Msat {
+        let needs = pending.iter().flat_map(Request::needs);
+        needs.filter(|it| it.channel == key).map(|it| it.amount).sum()
     }
 
     /// No time passes, and a line is tried only when it gets a forward or is woken.
@@ -313,8 +477,7 @@ mod tests {
                     3 if !pending.is_empty() => {
                         let ended = pending.swap_remove(rng.random_range(0..pending.len()));
                         for Need { channel, .. } in ended.needs() {
-                            let (incoming, other) = held(&pending, channel);
-                            let holds = (&incoming[..], other);
+                            let holds = &held(&pending, channel);
                             woken.extend(rooms.recount(channel, holds, Duration::ZERO));
                         }
                     }
@@ -324,12 +487,137 @@ mod tests {
                     _ => {}
                 }
                 for key in (0..channels).map(ChannelKey) {
-                    let (incoming, other) = held(&pending, key);
-                    assert!(other + incoming.iter().map(|it| it.1).sum() <= MOST, "seed {seed}");
+                    assert!(at_stake(&pending, key) <= MOST, "seed {seed}");
                 }
             }
             assert_eq!(waiting.len(), 0, "seed {seed}");
         }
+    }
+
+    /// A node with channel 0 to another like it, and channel 1 to a peer that takes everything.
+    #[derive(Default)]
+    struct Node {
+        rooms: Rooms,
+        waiting: Vec<Request>,
+        pending: Vec<Request>,
+        /// The dust of a signature that the other node has not yet read.
+        sent: Vec<Request>,
+        /// By how much the bound of channel 0 is above that of channel 1.
+        wider_by: Msat,
+    }
+
+    impl Node {
+        fn try_line(&mut self, key: ChannelKey, now: Duration) -> Vec<Request> {
+            let bound = |key| if key == ChannelKey(0) { MOST + self.wider_by } else { MOST };
+            let came = self.waiting.iter().filter_map(|it| it.incoming);
+            let peers_dust = came.filter(|it| it.channel == key).map(|it| it.amount).sum();
+            let mut batch = Batch { peers_dust, ..Batch::default() };
+            let goes = |it: &mut Request| {
+                it.peers_dust = peers_dust;
+                for need in it.incoming.iter_mut().chain(&mut it.outgoing) {
+                    need.most = bound(need.channel);
+                }
+                let goes = it.line.0 == key
+                    && !batch.defers(it)
+                    && self.rooms.take(it, now, || Ok::<_, ()>(())).is_ok();
+                goes.then(|| batch.add(it)).is_some()
+            };
+            let gone = Vec::from_iter(self.waiting.extract_if(.., goes));
+            self.pending.extend(&gone);
+            assert!((0..2).map(ChannelKey).all(|key| at_stake(&self.pending, key) <= bound(key)));
+            gone
+        }
+
+        fn end(&mut self, id: HtlcId, now: Duration) {
+            self.pending.retain(|it| it.source.htlc != id);
+            for key in [0, 1].map(ChannelKey) {
+                self.rooms.recount(key, &held(&self.pending, key), now);
+            }
+        }
+    }
+
+    /// Their signatures cross, and nothing is failed or forgotten to make room.
+    #[test]
+    fn dust_both_ways_between_two_nodes_with_this_rule_drains_in_any_order() {
+        for seed in 0..300 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let (mut nodes, now) = (<[Node; 2]>::default(), Duration::ZERO);
+            nodes.iter_mut().for_each(|it| it.wider_by = Msat(rng.random_range(0..2) * 8_000));
+            let (mut sent, mut ended, mut clock) = (0, 0, 0);
+            for _ in 0..5_000 {
+                let [one, other] = &mut nodes;
+                let (node, peer) = if rng.random() { (one, other) } else { (other, one) };
+                match rng.random_range(0..5) {
+                    0 if sent < 60 => {
+                        for _ in 0..rng.random_range(1..10) {
+                            let mut request = forward(sent, (1, 0), rng.random_range(1..500));
+                            request.line.1 = Duration::from_nanos(clock);
+                            node.waiting.push(request);
+                            (sent, clock) = (sent + 1, clock + 1);
+                        }
+                    }
+                    1 if node.sent.is_empty() => node.sent = node.try_line(ChannelKey(0), now),
+                    2 => {
+                        for it in peer.sent.drain(..) {
+                            let amount = it.outgoing.unwrap().amount.0;
+                            let mut request = forward(it.source.htlc.0, (0, 1), amount);
+                            request.line.1 = Duration::from_nanos(clock);
+                            node.waiting.push(request);
+                            clock += 1;
+                        }
+                    }
+                    3 => _ = node.try_line(ChannelKey(1), now),
+                    4 => {
+                        let delivered = node.pending.iter().find(|it| it.line.0 == ChannelKey(1));
+                        if let Some(id) = delivered.map(|it| it.source.htlc) {
+                            [node, peer].into_iter().for_each(|it| it.end(id, now));
+                            ended += 1;
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            assert_eq!(ended, sent, "seed {seed}");
+        }
+    }
+
+    /// Some dust is held for good, and small dust keeps coming and ending, in the same line.
+    #[test]
+    fn small_dust_passes_large_dust_that_cannot_fit_and_starves_none_that_can() {
+        for seed in 0..300 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let (mut node, now) = (Node::default(), Duration::ZERO);
+            let (key, left) = (ChannelKey(0), rng.random_range(300..700));
+            let large_at = rng.random_range(1..30);
+            node.waiting.push(forward(0, (1, 0), MOST.0 - left));
+            node.try_line(key, now);
+            let mut has_gone = false;
+            for number in 1..100 {
+                let amount = if number == large_at { 520 } else { rng.random_range(50..100) };
+                node.waiting.push(forward(number, (1, 0), amount));
+                if node.pending.len() > 3 || left >= 520 && node.waiting.len() > 2 {
+                    let oldest = node.pending.get(1).map(|it| it.source.htlc);
+                    oldest.into_iter().for_each(|id| node.end(id, now));
+                }
+                has_gone |= node.try_line(key, now).iter().any(|it| it.source.htlc.0 == large_at);
+                let is_large = |it: &Request| it.source.htlc.0 == large_at;
+                assert!(left >= 520 || node.waiting.iter().all(is_large), "seed {seed}");
+            }
+            assert_eq!(has_gone, left >= 520, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn room_is_not_kept_for_long_behind_dust_that_passed_and_is_held() {
+        let (mut node, key) = (Node::default(), ChannelKey(0));
+        for (number, amount) in [(0, 1_400), (1, 200), (2, 520), (3, 300)] {
+            node.waiting.push(forward(number, (1, 0), amount));
+            node.try_line(key, Duration::ZERO);
+        }
+        node.end(HtlcId(1), Duration::ZERO);
+        node.waiting.push(forward(4, (1, 0), 5));
+        assert_eq!(node.try_line(key, KEPT_IDLE_FOR).len(), 0);
+        assert_eq!(node.try_line(key, KEPT_IDLE_FOR + Duration::from_millis(1)).len(), 1);
     }
 
     #[test]
@@ -338,7 +626,7 @@ mod tests {
         let [first, older, newer] = [(0, (1, 0)), (1, (0, 2)), (2, (3, 0))]
             .map(|(number, way)| forward(number, way, 1_500));
         assert!(goes(&mut rooms, &first) && !goes(&mut rooms, &older));
-        assert_eq!(rooms.recount(key, (&[], Msat::ZERO), Duration::ZERO), [older.line.0].into());
+        assert_eq!(rooms.recount(key, &Holdings::default(), Duration::ZERO), [older.line.0].into());
         assert!(!goes(&mut rooms, &newer));
         rooms.review(KEPT_FOR);
         assert!(goes(&mut rooms, &newer));
@@ -351,7 +639,7 @@ mod tests {
             .map(|(number, way)| forward(number, way, 1_500));
         assert!(goes(&mut rooms, &jam) && goes(&mut rooms, &passing) && !goes(&mut rooms, &stuck));
         for key in [0, 3] {
-            rooms.recount(ChannelKey(key), (&[], Msat::ZERO), Duration::ZERO);
+            rooms.recount(ChannelKey(key), &Holdings::default(), Duration::ZERO);
         }
         assert!(!goes(&mut rooms, &stuck) && goes(&mut rooms, &newer));
     }

@@ -106,10 +106,13 @@ impl Gauge {
         } else if !request.can_fit() {
             return Err(Admission::Fail);
         }
-        let taken = self.directory.dust.lock().take(request, self.now, go);
-        taken.map_err(|Shortage { outage_at, moved_at }| {
-            let waits = self.wait.for_shared_room(request.line.1, outage_at, moved_at);
-            if waits { Admission::Wait } else { Admission::Fail }
+        let mut rooms = self.directory.dust.lock();
+        rooms.take(request, self.now, go).map_err(|Shortage { outage_at, moved_at }| {
+            if self.wait.for_shared_room(request.line.1, outage_at, moved_at) {
+                return Admission::Wait;
+            }
+            rooms.withdraw(request);
+            Admission::Fail
         })
     }
 
@@ -258,7 +261,8 @@ impl Shard {
         // A forward takes the room for its dust only as it is offered.
         if admission == Admission::Go && matches!(htlc.route(), Some(Route::Receive { .. })) {
             let (line, incoming) = ((gauge.key, *since), self.dust_need(channel, amount));
-            let request = Request { source, line, incoming, outgoing: None };
+            let request =
+                Request { source, line, incoming, outgoing: None, peers_dust: Msat::ZERO };
             let taken = gauge.with_room(&request, || Ok::<_, Infallible>(()));
             admission = taken.err().unwrap_or(admission);
         }

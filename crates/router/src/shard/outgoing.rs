@@ -115,8 +115,8 @@ impl Shard {
         let Some(channel) = self.channel(key) else { return };
         let (could_sign, owed) = (channel.can_sign(), channel.unsigned_updates());
         let (outgoing, incoming) = (channel.outgoing().len(), channel.incoming().len());
-        let capacity = channel.terms().capacity;
-        let most_dust = self.settings.limits.dust_for(capacity);
+        let most_dust = self.settings.limits.dust_for(channel.terms().capacity);
+        let mut batch = self.dust_batch(channel);
         let queue = if self.has_forwards(channel) { self.queues.remove(&key) } else { None };
         let (mut queue, mut waiting) = (queue.unwrap_or_default(), Queue::new());
         let (now, max_expiry) = (self.now.online, self.settings.max_expiry);
@@ -153,9 +153,13 @@ impl Shard {
                     line: (key, since),
                     incoming: source_dust,
                     outgoing: Need::of(channel, htlc.amount, most_dust),
+                    peers_dust: batch.peers_dust,
                 };
-                // The gauge holds the bound on dust. The channel cannot tell what we have paid for.
-                let offer = || channel.offer_beside(env, htlc.clone(), capacity.into());
+                if batch.defers(&request) {
+                    waiting.push_back((since, forward));
+                    continue;
+                }
+                let offer = || channel.offer_routed(env, htlc.clone());
                 let verdict = match gauge.admit(htlc.amount, since) {
                     Admission::Go => gauge.with_room(&request, offer),
                     held_up => Err(held_up),
@@ -164,6 +168,7 @@ impl Shard {
                     Ok(Ok(())) => {
                         gauge.add(htlc.amount, since);
                         gauge.wait.took_slot();
+                        batch.add(&request);
                         source_expiries.push(source_expiry);
                         (offered, waited) = (offered + 1, waited + (now - since));
                     }
@@ -172,6 +177,12 @@ impl Shard {
                         if why == Refusal::NoSlot {
                             waiting.append(&mut queue);
                         }
+                    }
+                    // A pause for a fee rate ends, however long ago the channel last took an HTLC.
+                    Ok(Err(why @ Refusal::DustExposure))
+                        if may_clear(why) && gauge.wait.for_room(since, Duration::ZERO) =>
+                    {
+                        waiting.push_back((since, forward))
                     }
                     Ok(Err(why)) => {
                         refused.push((htlc.source, scid, Grounds::by_channel(why, htlc.amount)))

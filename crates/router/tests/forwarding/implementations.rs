@@ -437,8 +437,9 @@ fn a_small_rise_of_the_fee_rate_waits_beside_more_dust_than_ldk_bears() {
 #[test]
 fn a_pressing_rise_pauses_dust_for_ldk_to_fail_its_excess_and_then_goes_out() {
     let rises = [(estimate as fn(&mut Fixture, u64), 600), (mempool_minimum, 254)];
-    for (rise, rate) in rises {
+    for ((rise, rate), idle_s) in rises.into_iter().flat_map(|it| [(it, 0), (it, 20)]) {
         let mut node = with_held_dust();
+        node.wait(idle_s);
         rise(&mut node, rate);
         pay_dust(&mut node, 110);
         node.wait(3);

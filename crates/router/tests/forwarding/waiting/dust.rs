@@ -143,3 +143,39 @@ fn dust_that_a_doubt_holds_takes_up_room() {
     node.wait(3);
     assert_eq!(ends(&node), (4, vec![]));
 }
+
+#[test]
+fn dust_that_fits_goes_at_once_behind_dust_that_waits_for_held_dust() {
+    let mut node = with_bound(1_000);
+    node.peers[RECEIVER].holds = true;
+    for (number, sat) in [(0, 300), (2, 300), (4, 520), (6, 5)] {
+        pay(&mut node, (PAYER, RECEIVER), number, sat);
+        (0..10).for_each(|_| node.wait_ms(20));
+    }
+    assert_eq!(node.peers[RECEIVER].received, [0, 2, 6].map(|it| Preimage([it; 32]).hash()));
+}
+
+/// A peer like us would pass none of our dust on while its own waited here.
+#[test]
+fn offers_leave_room_for_the_peers_dust_and_one_signature_adds_half_the_bound() {
+    for (peers, most) in [(0, 10), (1, 8), (9, 5)] {
+        let mut node = with_bound(2_000);
+        node.peers[RECEIVER].holds = true;
+        node.hang_up(RECEIVER);
+        (0..10).for_each(|half| pay(&mut node, (PAYER, RECEIVER), 2 * half, 190));
+        node.settle();
+        node.hang_up(PAYER);
+        node.connect(RECEIVER);
+        (0..peers).for_each(|half| pay(&mut node, (RECEIVER, PAYER), 20 + 2 * half, 300));
+        let mut offered = 0;
+        for _ in 0..20 {
+            while node.step() {
+                let before =
+                    std::mem::replace(&mut offered, node.channel(RECEIVER).outgoing().len());
+                assert!(offered <= before + 5, "{before} to {offered}");
+            }
+            node.wait_ms(20);
+        }
+        assert_eq!(node.channel(RECEIVER).outgoing().len(), most);
+    }
+}
