@@ -23,3 +23,5 @@ bound after each step. The old code failed its first seed, with 2,720 sat at sta
 drives the rule alone over up to six channels.
 
 **Cost.** Dust for a channel that is full of held dust fails after 10 s, not after one or two. Dust that waits now counts among the 966 forwards that may wait for a channel.
+
+This fix caused [mints 1](mints-1.md) and [mints 2](mints-2.md), which refine its rule.
