@@ -55,3 +55,12 @@ checked on a later commit.
 - In a run that killed LDK, six payments succeeded that it did not list as received. The script probably cancelled them after settling.
 - Not tried: reordered packets, Eclair, `update_fee` from LND, several real bitcoinds or a pruned one, and a power loss under history files.
 - On the shipped limits, 4,500 offers a second cut completions to about 400 a second with no fault, and little is shed: [core 5](core-5.md).
+
+## From the testers of their fixes
+
+- By reading, dust that waits could fill a line's 966 places and fail large forwards.
+- By reading, the alert for history that waits needs 8 segments, which a quota under 128 MB no longer reaches.
+- By reading, questions past 64 that a new acceptor inherits are dropped, so those channels are refused.
+- By reading, `transactions` dates an unconfirmed one by the host's own clock, also when that is outvoted.
+- By reading, if the active's history disk fails while only one absent instance's member takes segments, the same 8 are handed over for ever.
+- The script of fence 7 once saw a crash, and kept no log. Six further runs were right.

@@ -1,6 +1,6 @@
 # mints 1: dust both ways between two Picket nodes blocks itself for 10 s
 
-Rank 2. Fixed. It came from the fix of [purse 2](purse-2.md).
+Rank 2. Fixed between neighbours. It came from the fix of [purse 2](purse-2.md).
 
 **Found** by an independent tester, a model, on 540ff9c.
 
@@ -23,3 +23,4 @@ can be full of the same offers, and the peer's dust needs that too. A forward th
 **Not covered,** by reading only. The share is kept once the opposite dust has arrived, and only a neighbour's is sure to arrive in time. Bursts can still block each other for 10 s
 between nodes that are further apart, round a ring of three or more nodes with such bounds, or as opposite rebalances of one node. So can single HTLCs under a
 `max_dust_sat` of less than about four of them. Ruling out the first kinds would take room that no offer may ever use.
+`dust_both_ways_between_nodes_that_are_not_neighbours_moves` is expected to fail.

@@ -93,6 +93,20 @@ fn a_rival_that_has_left_unseats_nobody() {
     });
 }
 
+/// A tool that has ended behind a frozen standby looks just like this.
+#[test]
+#[should_panic(expected = "known bug stack 1")]
+fn the_settings_decide_again_once_nothing_answers_on_the_tools_connection() {
+    let cluster = Cluster::start(&[]);
+    let (relay, mut lnd) = Relay::to(&cluster, 0);
+    let mut gone = cluster.wait(lnd.channel_acceptor(pending())).unwrap();
+    relay.pass_only(relay.received());
+    offer_channel(&cluster);
+    await_question(&cluster, &mut gone);
+    let end = cluster.runtime.block_on(async { timeout(SCREENING_WITHIN, gone.message()).await });
+    assert!(end.is_ok() && !cluster.world.lock().is_screening, "known bug stack 1");
+}
+
 fn offer_channel(cluster: &Cluster) {
     let offer = [&[0; 120][..], &node_id(1).0.repeat(6), &[0]].concat();
     let offer = OpenChannel::read_from_fixed_length_buffer(&mut &offer[..]).unwrap();

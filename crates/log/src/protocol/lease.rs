@@ -238,6 +238,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug stack 2")]
+    fn the_gate_opens_although_each_commit_takes_three_syncs_of_2_s() {
+        let lease = &mut lease();
+        let mut opens = (0..9).map(|it| write(lease, it * 6_000, (it + 1) * 6_000).1);
+        assert!(opens.any(|is_open| is_open), "known bug stack 2");
+    }
+
+    #[test]
     fn commits_that_keep_taking_seconds_get_a_lease_that_outlasts_them() {
         for took_ms in [1_600, 2_000, 3_000, 4_500] {
             let lease = &mut lease();

@@ -581,6 +581,17 @@ mod tests {
         }
     }
 
+    /// A node between them answers every signature before the opposite burst arrives. Both ends are alike.
+    #[test]
+    #[should_panic(expected = "known bug mints 1")]
+    fn dust_both_ways_between_nodes_that_are_not_neighbours_moves() {
+        let (mut node, now) = (Node::default(), Duration::ZERO);
+        node.waiting.extend((0..10).map(|number| forward(number, (1, 0), 400)));
+        let offered: usize = (0..5).map(|_| node.try_line(ChannelKey(0), now).len()).sum();
+        node.waiting.extend((10..).take(offered).map(|number| forward(number, (0, 1), 400)));
+        assert!(!node.try_line(ChannelKey(1), now).is_empty(), "known bug mints 1");
+    }
+
     /// Some dust is held for good, and small dust keeps coming and ending, in the same line.
     #[test]
     fn small_dust_passes_large_dust_that_cannot_fit_and_starves_none_that_can() {

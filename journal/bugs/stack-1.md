@@ -1,0 +1,13 @@
+# stack 1: a frozen standby keeps the acceptor's seat for a tool that has ended
+
+Rank 3. Open. It is what the fixes of api 5 and [purse 1](purse-1.md) leave.
+
+**Found** by an independent tester, a model.
+
+**Showed** in 3 of 3 runs. The tool called through a standby, which was then frozen, and the tool was killed. Each offered channel was refused after 15 s, still 54 s later. The next tool that calls gets the seat.
+
+**Cause.** The holder is pinged only when a rival comes. Otherwise the listener's keep-alive ends the call, by reading after 10 minutes.
+
+**Fix.** None was built. The active cannot tell this from a tool that still runs behind that standby. Emptying the seat would then let the settings accept a channel that the tool would refuse.
+
+**Test.** `the_settings_decide_again_once_nothing_answers_on_the_tools_connection`, in `crates/api`, is expected to fail.
