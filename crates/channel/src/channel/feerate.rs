@@ -87,10 +87,16 @@ impl Channel {
     }
 
     /// Counts a second for which dust has held back a pressing rise. Returns whether it is now owed.
+    ///
+    /// A second does not count if one signature went unanswered all through it, since the peer then
+    /// had no chance to fail anything. A busy channel always awaits some answer, and does count.
     pub fn age_held_feerate(&mut self, env: &Env) -> bool {
         let is_held = self.is_live() && self.pauses_dust(env, Msat::ZERO);
+        let awaiting = self.awaits_revocation().then(|| self.remote_number());
+        let is_stalled = awaiting.is_some() && awaiting == self.session.held_awaiting;
+        self.session.held_awaiting = awaiting;
         self.session.held_ticks =
-            if is_held { self.session.held_ticks.saturating_add(1) } else { 0 };
+            if is_held { self.session.held_ticks.saturating_add((!is_stalled).into()) } else { 0 };
         self.session.held_ticks >= HELD_TICKS
     }
 

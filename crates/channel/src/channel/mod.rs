@@ -110,6 +110,8 @@ struct Session {
     may_repeat: bool,
     /// For how many seconds dust has held back a pressing rise of our fee rate.
     held_ticks: u8,
+    /// The commitment whose signature the peer had yet to answer a second ago.
+    held_awaiting: Option<CommitmentNumber>,
     /// The fee in our last `closing_signed`.
     closing_fee: Option<Amount>,
     /// Our per-commitment point that the peer was last sent, which its next signature uses.

@@ -18,8 +18,9 @@ impl Channel {
             closing_fee,
             // It only delays a close, and a channel that is closing is not at rest.
             may_repeat: _,
-            // It only delays a fee rate, and a successor counts afresh.
+            // These only delay a fee rate, and a successor counts afresh.
             held_ticks: _,
+            held_awaiting: _,
             // These only save work.
             next_point: _,
             peer_point: _,

@@ -7,6 +7,7 @@ mod backlogs;
 mod bad_messages;
 mod closing;
 mod data_loss;
+mod fee_rises;
 mod hub;
 mod network;
 mod payments;

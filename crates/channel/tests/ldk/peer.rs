@@ -31,6 +31,7 @@ pub const START: Height = Height(1_000);
 pub struct Host {
     pub feerate: AtomicU32,
     pub least_close_feerate: AtomicU32,
+    pub highest_feerate: AtomicU32,
     pub broadcasts: Mutex<Vec<Transaction>>,
     pub log: Mutex<Vec<String>>,
 }
@@ -67,7 +68,11 @@ pub struct Peer {
 
 impl Peer {
     pub fn new(seed: u8, hub: PublicKey, max_htlcs: u16) -> Peer {
-        let host = Arc::new(Host { feerate: 500.into(), ..Host::default() });
+        let host = Arc::new(Host {
+            feerate: 500.into(),
+            highest_feerate: 100_000.into(),
+            ..Host::default()
+        });
         let keys = Arc::new(KeysManager::new(&[seed; 32], 1, 1, true));
         let (h, k) = (|| host.clone(), || keys.clone());
         let monitor =
@@ -227,7 +232,7 @@ impl FeeEstimator for Host {
             ConfirmationTarget::ChannelCloseMinimum => {
                 self.least_close_feerate.load(Ordering::Relaxed).max(253)
             }
-            ConfirmationTarget::MaximumFeeEstimate => 100_000,
+            ConfirmationTarget::MaximumFeeEstimate => self.highest_feerate.load(Ordering::Relaxed),
             _ => 253,
         }
     }
