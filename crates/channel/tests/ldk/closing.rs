@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use bitcoin::Transaction;
+use lightning::ln::msgs::ClosingSigned;
 use picket_channel::*;
 
 use crate::network::{ACCEPTED, LINKS, Network, OPENED, Setup, Status};
@@ -168,6 +169,22 @@ fn fee_ranges_that_do_not_overlap_meet_at_what_a_forced_close_would_cost() {
 #[should_panic(expected = "known bug edge 15")]
 fn a_peer_that_wants_more_than_a_forced_close_would_cost_finishes_the_close() {
     assert!(fee_with_a_demanding_peer(5_000).is_some(), "known bug edge 15");
+}
+
+/// Core Lightning hangs up as it warns, so our answer is lost.
+#[test]
+#[should_panic(expected = "known bug edge 15")]
+fn a_peer_that_warns_and_hangs_up_is_offered_what_a_forced_close_would_cost() {
+    let mut network = Network::new();
+    network.hub.settings.feerate = Feerate(280);
+    network.peers[OPENED].host.least_close_feerate.store(1_000, Ordering::Relaxed);
+    start_close(&mut network, OPENED, Side::Local);
+    let warning = network.intercept(OPENED, WARNING);
+    network.hub.receive(OPENED, decode(&warning).unwrap()).unwrap();
+    network.disconnect(OPENED);
+    network.connect(OPENED);
+    let offer: ClosingSigned = read(&network.next_sent(OPENED, CLOSING_SIGNED)[2..]).unwrap();
+    assert_eq!(offer.fee_range.unwrap().max_fee_satoshis, FORCED_SAT, "known bug edge 15");
 }
 
 #[test]
