@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use lightning::util::config::ChannelConfig;
+use lightning::util::config::{ChannelConfig, MaxDustHTLCExposure};
 use picket_channel::*;
 
 use crate::network::{ACCEPTED, Network, OPENED, Setup};
@@ -111,4 +111,18 @@ fn ldk_takes_the_mempools_minimum_beside_few_htlcs_or_once_it_has_seen_the_spike
 #[should_panic(expected = "known bug locks 1")]
 fn ldk_takes_the_mempools_minimum_beside_many_htlcs_before_it_has_seen_the_spike() {
     assert_eq!(rate_in_a_spike(40, 3_050), Some(Feerate(7_500)), "known bug locks 1");
+}
+
+#[test]
+#[should_panic(expected = "known bug plugs 1")]
+fn ldk_with_a_lower_limit_on_dust_takes_a_rise() {
+    let mut network = holding(19, DUST);
+    let max_dust_htlc_exposure = MaxDustHTLCExposure::FixedLimitMsat(19 * DUST.0);
+    let config = ChannelConfig { max_dust_htlc_exposure, ..ChannelConfig::default() };
+    let peer = &network.peers[OPENED];
+    let id = peer.channel().unwrap().channel_id;
+    peer.manager.update_channel_config(&peer.hub, &[id], &config).unwrap();
+    send_until_signed(&mut network, DUST);
+    network.hub.settings.feerate = Feerate(1_250);
+    assert_eq!(rate_after_the_pause(&mut network), Some(Feerate(1_250)), "known bug plugs 1");
 }
