@@ -16,4 +16,8 @@ with the fee and anchors of its commitment if that is more. `fee_ranges_that_do_
 
 **Cost.** A peer that warns can make a close by agreement as dear for us as a forced one.
 
-**What stays.** Meeting any higher fee would let the peer give our balance to miners. The test that says `known bug edge 15` is expected to fail.
+**What stays.** Meeting any higher fee would let the peer give our balance to miners. The tests that say `known bug edge 15` are expected to fail.
+
+**Core Lightning** hangs up as it warns, and each connection starts again from our first range. A tester, a model, saw a close stall well under the cost of a forced one,
+and a second run confirmed it. With the node at 1 sat/vB and the peer at 4.5, it wanted 406 sat against our 366, where a forced close costs 944. Nothing was agreed in 40 s and three connections.
+Once our estimate was 2 sat/vB, the next connection ended the close. Keeping the warning across connections might fix this, and was not tried.

@@ -64,3 +64,8 @@ checked on a later commit.
 - By reading, `transactions` dates an unconfirmed one by the host's own clock, also when that is outvoted.
 - By reading, if the active's history disk fails while only one absent instance's member takes segments, the same 8 are handed over for ever.
 - The script of fence 7 once saw a crash, and kept no log. Six further runs were right.
+
+## From the tester of the fee and closing fixes
+
+- A drained channel stops short of the market: 4.3 sat/vB for 6, which `45d5f60` reaches. LDK with an Esplora or Electrum source may close after 144 blocks for a stale rate. With bitcoind it did not.
+- The lower default for `max_dust_sat` also tightens `Link::is_covered` by up to 150,000 sat on existing large channels.

@@ -1,6 +1,6 @@
 # plugs 1: our `update_fee` beside pending dust makes LDK force-close
 
-Rank 2. Fixed for ldk-node.
+Rank 2. Partly fixed: [locks 1](locks-1.md) and [locks 2](locks-2.md) have what stays for ldk-node.
 
 **Found** by an independent tester, a model, on 4dbe479.
 
@@ -30,3 +30,4 @@ forward waits as for a slot, so it fails if the channel has taken no HTLC for 10
 
 **Limit,** by reading. LDK's limit is 10 sat for each sat/kw of its highest estimate, to which ldk-node adds 2,500 sat/kw. Another program on LDK
 can have a lower limit, and one whose limit has fallen under the dust that it holds closes on any update.
+The test that says `known bug plugs 1` is expected to fail.
