@@ -69,3 +69,5 @@ checked on a later commit.
 
 - A drained channel stops short of the market: 4.3 sat/vB for 6, which `45d5f60` reaches. LDK with an Esplora or Electrum source may close after 144 blocks for a stale rate. With bitcoind it did not.
 - The lower default for `max_dust_sat` also tightens `Link::is_covered` by up to 150,000 sat on existing large channels.
+- At a load of 66 to 75, the scripts of ops 1, ops 3 and ops 15 were wrong once. In the two logs that were read, `close-all` refused because a host's port was still open just after `SIGKILL`. All were right on a rerun.
+- The script of ops 16 no longer finishes its set-up. By reading, it waits for 18 MB of history in the store, which [crews 6](crews-6.md) now lets go sooner.

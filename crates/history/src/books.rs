@@ -22,7 +22,7 @@ pub struct Books {
     pub blocks: Vec<Block>,
     /// See [`Booking::Stranded`].
     pub stranded: HashSet<Incoming>,
-    /// Since the last write-off, a block that these books do not have has left the chain.
+    /// Since the last write-off, a block that these books may not have has left the chain.
     pub has_undone_unknown_block: bool,
 }
 
@@ -35,6 +35,8 @@ impl Books {
     /// All but the forwards.
     pub fn of(bookings: impl IntoIterator<Item = Booking>) -> Self {
         let (mut books, mut credits) = (Self::default(), Vec::new());
+        // A lost segment may have undone any block from before the last write-off.
+        let mut unsure_blocks = 0;
         for booking in bookings {
             match booking {
                 Booking::Opening(line) => {
@@ -42,7 +44,10 @@ impl Books {
                     books.stranded.clear();
                 }
                 Booking::Line(line) => {
-                    books.has_undone_unknown_block &= line.kind != Kind::LostHistory;
+                    if line.kind == Kind::LostHistory {
+                        (books.has_undone_unknown_block, unsure_blocks) =
+                            (false, books.blocks.len());
+                    }
                     books.lines.push(line);
                 }
                 Booking::Connected(block) => {
@@ -51,7 +56,8 @@ impl Books {
                 }
                 Booking::Disconnected(height, unix_ms) => {
                     let block = books.blocks.pop_if(|block| block.height == height);
-                    books.has_undone_unknown_block |= block.is_none();
+                    books.has_undone_unknown_block |=
+                        block.is_none() || books.blocks.len() < unsure_blocks;
                     let lines = block.into_iter().flat_map(|block| block.lines);
                     books.lines.extend(lines.map(|line| reversal(line, unix_ms)));
                 }

@@ -414,3 +414,21 @@ fn damage_in_place_that_a_reader_meets_is_lost_on_each_host_and_can_be_written_o
         assert_eq!(host.holding(&history).lost, 1);
     }
 }
+
+#[test]
+fn a_write_off_can_be_repeated_if_a_lost_segment_had_undone_the_block_already() {
+    let folder = TempDir::new().unwrap();
+    let lines = vec![Line::new(0, Kind::Deposit, 850_000)];
+    let (hash, transactions) = ([0; 32], Vec::new());
+    let block = Block { height: 7, hash, unix_s: 0, transactions, lines };
+    let undone = || [Entry::Booking(Booking::Disconnected(7, 0))];
+    let before =
+        [Entry::Booking(Booking::Connected(block))].into_iter().chain(forwards(0..60_000, 1));
+    let history = saved(&folder, before.chain(undone()).chain(forwards(60_000..150_000, 1)));
+    fs::remove_file(file(&folder, 2)).unwrap();
+    let archive = archive(&folder);
+    let history = grown(written_off(&archive, history).1, undone());
+    let again = archive.write_off(&history, 0, |_| 1_000_000).unwrap();
+    let history = grown(history, again.iter().flat_map(Loss::entries));
+    assert_eq!(archive.books(&history, 0..u64::MAX).unwrap().total_msat(), 1_000_000);
+}

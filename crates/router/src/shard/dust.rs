@@ -592,6 +592,30 @@ mod tests {
         assert!(!node.try_line(ChannelKey(1), now).is_empty(), "known bug mints 1");
     }
 
+    /// The peer's dust comes over channel 2, between two of our signatures on channel 0.
+    #[test]
+    #[should_panic(expected = "known bug tides 1")]
+    fn offers_leave_room_for_the_dust_on_a_peers_other_channel() {
+        let (mut node, now) = (Node::default(), Duration::ZERO);
+        node.waiting.extend((0..10).map(|number| forward(number, (1, 0), 400)));
+        node.try_line(ChannelKey(0), now);
+        node.waiting.extend((10..12).map(|number| forward(number, (2, 1), 400)));
+        (0..5).for_each(|_| _ = node.try_line(ChannelKey(0), now));
+        assert!(!node.try_line(ChannelKey(1), now).is_empty(), "known bug tides 1");
+    }
+
+    /// The peer of channel 3 is away, so its line is never tried.
+    #[test]
+    #[should_panic(expected = "known bug tides 3")]
+    fn dust_that_waits_for_an_absent_peer_keeps_out_no_other() {
+        let (mut node, now) = (Node::default(), Duration::ZERO);
+        node.waiting.extend((0..2).map(|number| forward(number, (1, 2), 500)));
+        assert_eq!(node.try_line(ChannelKey(2), now).len(), 2);
+        node.waiting.extend((2..4).map(|number| forward(number, (0, 3), 500)));
+        node.waiting.push(forward(4, (1, 0), 5));
+        assert_eq!(node.try_line(ChannelKey(0), now).len(), 1, "known bug tides 3");
+    }
+
     /// Some dust is held for good, and small dust keeps coming and ending, in the same line.
     #[test]
     fn small_dust_passes_large_dust_that_cannot_fit_and_starves_none_that_can() {
