@@ -6,7 +6,8 @@ Figures here are those that a decision was made on, often from a busy machine. C
 
 [`bugs/`](bugs) has one file for each bug that was worked on or found since 0.5.0: who found it, its cause, its fix and its test. Rank 1 loses
 data or money, or acts on stale state. Rank 2 stops the node, fails accepted payments or answers wrongly. Rank 3 breaks a smaller promise. "The script" is the
-tester's own reproduction, which is not in this repository.
+tester's own reproduction, which is not in this repository. "The brief" is the project's original statement of requirements.
+[Weaker promises](bugs/weaker-promises.md) says where the manual falls short of it, and [leads](bugs/leads.md) has what was not followed up.
 
 ## The baseline
 

@@ -2,7 +2,7 @@
 
 Rank 3. Partly fixed.
 
-**Found** by a model that read the project's own documents. Part G of its other list, on tests that were loosened or never run, is here too.
+**Found** by a model that read the project's own documents. It also listed tests that were loosened or never run.
 
 **Showed.** The last check of 0.5.0 called a run safe in which the lab had counted four payments as lost, and nobody traced them.
 

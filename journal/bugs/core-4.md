@@ -1,6 +1,6 @@
 # core 4: a starved worker can stop the lease's thread
 
-Rank 2. Fixed for the locks that workers hold.
+Rank 2. Partly fixed: for the locks that workers hold, and not for a stall of the machine.
 
 **Found** by a test of 0.5.0, which was then given a longer lease.
 

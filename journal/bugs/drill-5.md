@@ -1,6 +1,6 @@
 # drill 5: `recover close-all` takes a new cluster on the same hosts for the old one
 
-Rank 3. Fixed.
+Rank 3. Partly fixed: another program on the peers' port still blocks it.
 
 **Found** by an independent tester, a model.
 

@@ -1,6 +1,6 @@
 # edge 19: a segment that is lost on all three hosts stops all own payments for good
 
-Fixed. History is still never pruned.
+Partly fixed: history is still never pruned.
 
 **Found** by a model that read the project's own documents.
 

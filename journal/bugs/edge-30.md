@@ -4,8 +4,8 @@ Partly fixed.
 
 **Found** by a model that read the manual and the journal.
 
-**Showed.** `export --summary` gave each kind a running total, which the node never owned and which could be negative. The entry
-lists other gaps too.
+**Showed.** `export --summary` gave each kind a running total, which the node never owned and which could be negative. The other
+gaps are below.
 
 **Cause.** The summary added up the kinds in the order of their names.
 

@@ -1,6 +1,6 @@
 # fence 3: an active that is cut off from all peers calls itself fit after 75 s
 
-Rank 2. Fixed, unless no peer has an IP address.
+Rank 2. Partly fixed: not if no peer has an IP address, or the active still reaches half of them.
 
 **Found** by an independent tester, a model.
 
@@ -18,3 +18,6 @@ alone moves nothing: `a_cut_from_peers_that_cannot_be_dialled_moves_the_lease` i
 **Why that stays.** With nobody to dial, the hosts see the same whether the active is cut off or the peers have left: its connections fall silent, and no standby has any. An idle
 connection shows that only after 60 s, with a ping at 30 s, so even a handover on the off chance would miss the 10 s. It would also let a sole peer move the lease by leaving.
 Trying the addresses from which peers have called gives no answer behind NAT or Tor, which is where such peers are. This is reasoning; nothing was built.
+
+**Also open, by reading.** A standby counts as better only if it reaches over twice the active's share of the tested peers (`PEERS_ADVANTAGE`). So an active that has lost up to half of them keeps the lease, and
+those channels stay down, against promise 5. No fix was tried, and no test shows it.

@@ -17,8 +17,8 @@ checked on a later commit.
 
 - Three pauses of 11 to 14 s at a load average over 200, two after killing the active and a standby together. Eight runs at lower load had none.
 - A fifth loss of the peers in two minutes, 11 s into the active's turn, was not handed over in 42 s, and `picket status` gave no reason.
-  In another run, after five cuts, one of 10.7 s was not handed over. The manual has this back-off, but promise 5 says about 5 s.
-- By reading, an active that is cut off from under half of the 16 largest peers' weight never hands over. The manual says so, promise 5 does not.
+  In another run, after five cuts, one of 10.7 s was not handed over. This is the back-off of [votes 1](votes-1.md).
+- By reading, an active that is cut off from under half of the 16 largest peers' weight never hands over. See [fence 3](fence-3.md).
 - With `store.quota_mb` at 16, 1,424 forwards failed as "nearly full" at 5 MB. See [crews 6](crews-6.md).
 - A tester's checker flagged these, which it put down to its own rig without a rerun: a close at 0.15 s a block, `no-balance` on drained
   channels, four forwards not in the ledger (three dust, one with a cheater), a forward that was never offered listed as `on-chain`, and
@@ -27,13 +27,13 @@ checked on a later commit.
 ## The operator's tools
 
 - By reading, a payee whose clock is far ahead could be paid twice across `write-off-history`.
-- Midway through a rolling change of `ports.api`, commands on a changed host fail with "transport error". The manual does not except that port.
-- With a lost segment, an upgraded host always has a REASON, so the upgrade runbook's wait for none never ends. `/health/standby` passes.
-- `picket history` dates a takeover by an outvoted clock.
+- Midway through a rolling change of `ports.api`, commands on a changed host fail with "transport error". See [ops 10](ops-10.md).
+- With a lost segment, an upgraded host always has a REASON, so a wait for none never ends. The upgrade runbook now waits for `/health/standby`, which passes.
+- `picket history` dated a takeover by an outvoted clock, until `35ebd94`.
 - Not tried: cheats across a gap or a write-off, `close-all` with Core Lightning, a real Prometheus, systemd and the package, and a
   write-off of thousands of segments.
 
-## From the fixers, and the testers of their fixes
+## From the models that made the fixes, and their testers
 
 - After an upgrade from 0.5.0, a withdrawal whose deposit vanished under the old active was not ended at six blocks.
 - At a load of over 200, the scripts of store 15 and quota 3 were wrong on `4dbe479`, and those of quota 6, books 8 and books 16 could not fill the store. Store 15's has been right since.

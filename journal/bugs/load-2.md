@@ -1,6 +1,6 @@
 # load 2: a clock that is ahead for 2 s cancels open invoices
 
-Rank 2. Fixed.
+Rank 2. Partly fixed: a clock that is ahead at a takeover and not outvoted is believed.
 
 **Found** by an independent tester, a model.
 

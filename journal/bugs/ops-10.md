@@ -16,4 +16,6 @@ key; that was not built, and the script's `--port` case stays wrong. `a_host_who
 **Test.** `a_host_whose_certificate_lacks_the_floating_address_does_not_start`, which failed first. It replaces a test that expected
 `Config::tls` to refuse: that would also have stopped the store and every command.
 
+**Also left.** A standby passes calls on at its own `ports.api`. So in a rolling change of that port, a tester saw commands on a changed host fail with "transport error". The manual says so, and no fix was tried.
+
 **Cost.** A host that already runs with such a certificate needs `picket certify` before it is upgraded.

@@ -1,6 +1,6 @@
 # peers 3: one refused message that LND repeats cuts off all its channels
 
-Rank 2. Fixed, with resume 1 and resume 5.
+Rank 2. Partly fixed: the channel's own HTLCs still end on chain. The rest is fixed with resume 1 and resume 5.
 
 **Found** by an independent tester, a model.
 

@@ -1,6 +1,6 @@
 # peers 4: a clock that is ahead for 5 s stops all later channel updates from reaching the network
 
-Rank 2. Fixed.
+Rank 2. Partly fixed: a clock that is ahead at a takeover and not outvoted is believed.
 
 **Found** by an independent tester, a model.
 

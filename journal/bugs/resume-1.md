@@ -1,6 +1,6 @@
 # resume 1: a channel that Core Lightning has dropped cuts off its others
 
-Rank 2. Fixed, with peers 3 and resume 5.
+Rank 2. Partly fixed: the channel's own HTLCs still end on chain. The rest is fixed with peers 3 and resume 5.
 
 **Found** by an independent tester, a model.
 

@@ -1,6 +1,6 @@
 # units 4: a machine that was replaced takes the lease when it boots
 
-Rank 2. Fixed.
+Rank 2. Partly fixed: not at the same address.
 
 **Found** by an independent tester, a model.
 

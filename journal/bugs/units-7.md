@@ -1,6 +1,6 @@
 # units 7: a host with another `network` is not refused, and takes over
 
-Rank 3. Fixed.
+Rank 3. Partly fixed: only once two hosts are upgraded.
 
 **Found** by an independent tester, a model.
 

@@ -1,6 +1,6 @@
 # votes 1: the third fault in an hour is not handed over for a minute
 
-Rank 2. Fixed. The fix of [fence 12](fence-12.md) caused it, and no release had it.
+Rank 2. Partly fixed: a fault early in a turn still waits. The fix of [fence 12](fence-12.md) caused it, and no release had it.
 
 **Found** by an independent tester, a model.
 

@@ -1,6 +1,6 @@
 # wire 1: a deposit that descends from a close is taken for our own sweep
 
-Rank 2. Fixed.
+Rank 2. Partly fixed: books that 0.5.0 left short can stay so.
 
 **Found** by an independent tester, a model.
 
