@@ -177,10 +177,9 @@ impl Channel {
         }
     }
 
-    /// As funder, answers a warning about our closing fee with the most that we would pay today, or
-    /// with what the peer can make us pay anyway by closing with its commitment. LDK refuses a fee
-    /// under its estimate, and force-closes if it gets no other. If it is going through the close
-    /// again, the close on record stays the agreed one, and either may confirm.
+    /// As funder, answers a warning about our closing fee with the most that we would pay. LDK
+    /// refuses a fee under its estimate, and force-closes if it gets no other. If it is going through
+    /// the close again, the close on record stays the agreed one, and either may confirm.
     pub fn raise_close(&mut self, env: &Env, effects: &mut Effects) {
         let is_negotiating = self.session.link == Link::Recounting
             || self.session.link == Link::Up && !self.is_closed() && !self.stopped;
@@ -188,8 +187,8 @@ impl Channel {
             return;
         }
         let Some(last) = self.session.closing_fee else { return };
-        let forced = funder_cost(self.remote.feerate, 0).min(self.share(Side::Local));
-        let fee = forced.max(*self.closing_fees(env).end());
+        self.session.is_closing_fee_refused = true;
+        let fee = *self.closing_fees(env).end();
         let transaction = self.closing_transaction(fee);
         if fee > last && self.can_hurry(&transaction) {
             self.send_closing_signed(env, fee, fee..=fee, &transaction, effects);
@@ -281,12 +280,15 @@ impl Channel {
         self.closing_transaction(Amount::ZERO).weight().to_wu() + WITNESS_WEIGHT
     }
 
-    /// Anything that relays if the peer pays, and up to twice our estimate if we do.
+    /// Anything that relays if the peer pays, and up to twice our estimate if we do. A peer that has
+    /// refused that may also have what it can make us pay anyway by closing with its commitment.
     fn closing_fees(&self, env: &Env) -> RangeInclusive<Amount> {
+        let twice = self.closing_cost(Feerate(env.feerate.max(Feerate::FLOOR).0.saturating_mul(2)));
         let most = match self.terms.funder {
-            Side::Local => {
-                self.closing_cost(Feerate(env.feerate.max(Feerate::FLOOR).0.saturating_mul(2)))
+            Side::Local if self.session.is_closing_fee_refused => {
+                twice.max(funder_cost(self.remote.feerate, 0).min(self.share(Side::Local)))
             }
+            Side::Local => twice,
             Side::Remote => self.share(Side::Remote),
         };
         // At its own lowest rate LDK counts a smaller witness, and still pays a satoshi a byte.

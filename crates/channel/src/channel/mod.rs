@@ -114,6 +114,9 @@ struct Session {
     held_awaiting: Option<CommitmentNumber>,
     /// The fee in our last `closing_signed`.
     closing_fee: Option<Amount>,
+    /// Whether the peer has warned about a closing fee of ours. This outlasts the connection, because
+    /// Core Lightning hangs up as it warns.
+    is_closing_fee_refused: bool,
     /// Our per-commitment point that the peer was last sent, which its next signature uses.
     next_point: Option<(CommitmentNumber, PublicKey)>,
     /// The per-commitment point that the peer last sent, parsed.

@@ -42,7 +42,8 @@ impl Channel {
 
     /// Forgets the peer's unsigned updates, as the peer does.
     pub fn disconnected(&mut self) {
-        self.session = Session { next_point: self.session.next_point, ..Session::default() };
+        let Session { next_point, is_closing_fee_refused, .. } = self.session;
+        self.session = Session { next_point, is_closing_fee_refused, ..Session::default() };
     }
 
     /// Takes the channel out of the present connection, which goes on for the peer's other ones.

@@ -16,8 +16,9 @@ impl Channel {
             owes_shutdown,
             peer_shutdown,
             closing_fee,
-            // It only delays a close, and a channel that is closing is not at rest.
+            // These only bear on a close, and a channel that is closing is not at rest.
             may_repeat: _,
+            is_closing_fee_refused: _,
             // These only delay a fee rate, and a successor counts afresh.
             held_ticks: _,
             held_awaiting: _,

@@ -173,7 +173,6 @@ fn a_peer_that_wants_more_than_a_forced_close_would_cost_finishes_the_close() {
 
 /// Core Lightning hangs up as it warns, so our answer is lost.
 #[test]
-#[should_panic(expected = "known bug edge 15")]
 fn a_peer_that_warns_and_hangs_up_is_offered_what_a_forced_close_would_cost() {
     let mut network = Network::new();
     network.hub.settings.feerate = Feerate(280);
@@ -184,7 +183,10 @@ fn a_peer_that_warns_and_hangs_up_is_offered_what_a_forced_close_would_cost() {
     network.disconnect(OPENED);
     network.connect(OPENED);
     let offer: ClosingSigned = read(&network.next_sent(OPENED, CLOSING_SIGNED)[2..]).unwrap();
-    assert_eq!(offer.fee_range.unwrap().max_fee_satoshis, FORCED_SAT, "known bug edge 15");
+    assert_eq!(offer.fee_range.unwrap().max_fee_satoshis, FORCED_SAT);
+    network.finish();
+    assert!(our_close(&network, OPENED).is_some());
+    assert_eq!(our_close(&network, OPENED), their_close(&network, OPENED));
 }
 
 #[test]
