@@ -10,6 +10,7 @@ Rank 3. Fixed.
 
 **Fix.** It replaces only the outputs that it spends.
 
-**Test.** `a_raised_withdrawal_to_our_own_address_still_counts_as_unconfirmed`, which failed without the fix. The close is shown only by the tester's script.
+**Test.** `a_raised_withdrawal_to_our_own_address_still_counts_as_unconfirmed`, and for the close
+`a_child_holds_only_the_output_that_it_spends_of_a_close_that_pays_us_twice`. Both failed without the fix.
 
 **Cost.** None.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Address, Amount, FeeRate, Network, Script, ScriptBuf};
+use picket_channel::Env;
 use picket_history::{Booking, Books, Kind};
 
 use crate::host::KEY;
@@ -186,8 +187,21 @@ fn the_wallet_says_how_much_of_a_close_its_unconfirmed_sweeps_hold() {
 
 #[test]
 fn the_wallet_says_how_much_of_a_cooperative_close_its_child_holds() {
-    let mut world = World::open(false);
-    world.hosts[PEER].act(|channel, env, effects| channel.shutdown(env, effects));
+    let world = World::open(false);
+    let theirs = world.hosts[PEER].view().unwrap().close_script;
+    raise_a_close_that_pays_the_peer_at(&theirs, world);
+}
+
+#[test]
+fn a_child_holds_only_the_output_that_it_spends_of_a_close_that_pays_us_twice() {
+    let world = World::open(false);
+    let deposit = world.hosts[US].service().new_address().unwrap().script_pubkey();
+    raise_a_close_that_pays_the_peer_at(&deposit, world);
+}
+
+fn raise_a_close_that_pays_the_peer_at(close_script: &Script, mut world: World) {
+    world.hosts[PEER]
+        .act(|channel, env, effects| channel.shutdown(&Env { close_script, ..*env }, effects));
     world.set_fees(1, 20, 1);
     world.exchange();
     world.hosts[PEER].crash();
