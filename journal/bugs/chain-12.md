@@ -26,4 +26,4 @@ inputs follow the checkpoint's record in its bytes, which 0.5.0's decoder leaves
 `a_successor_ends_a_payment_whose_only_coin_went_to_somebody_else` and
 `a_successor_that_loads_a_later_checkpoint_ends_a_payment_whose_only_coin_is_gone` were seen to fail without this.
 
-It stays as it was if an instance of 0.5.0 is active at the time. Ending the payment after a time alone is unsafe, as the deposit may yet confirm.
+It stays as it was if an instance of 0.5.0 is active at the time: [seals 1](seals-1.md). Ending the payment after a time alone is unsafe, as the deposit may yet confirm.

@@ -35,7 +35,6 @@ checked on a later commit.
 
 ## From the models that made the fixes, and their testers
 
-- After an upgrade from 0.5.0, a withdrawal whose deposit vanished under the old active was not ended at six blocks.
 - At a load of over 200, the scripts of store 15 and quota 3 were wrong on `4dbe479`, and those of quota 6, books 8 and books 16 could not fill the store. Store 15's has been right since.
 - By reading, the table `ip picket` is not restored if it alone is deleted.
 

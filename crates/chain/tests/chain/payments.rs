@@ -306,7 +306,7 @@ fn lose_the_only_coin(interrupt: fn(&mut Host), still_pays_us: bool) {
     assert!(is_listed(&world), "the deposit may come back");
     interrupt(&mut world.hosts[US]);
     world.mine(FINAL);
-    assert!(!is_listed(&world));
+    assert!(!is_listed(&world), "the payment has not ended");
 }
 
 #[test]
@@ -329,6 +329,24 @@ fn a_successor_ends_a_payment_whose_only_coin_went_to_somebody_else() {
 fn a_successor_that_loads_a_later_checkpoint_ends_a_payment_whose_only_coin_is_gone() {
     lose_the_only_coin(Host::take_over_from_a_checkpoint, true);
     lose_the_only_coin(Host::take_over_from_a_checkpoint, false);
+}
+
+/// A known bug, seals 1. A record of 0.5.0 ends where it can first be read, so its checkpoint lacks
+/// the deposit.
+#[test]
+#[should_panic(expected = "the payment has not ended")]
+fn an_upgraded_successor_ends_a_payment_whose_only_coin_is_gone() {
+    let upgrade = |host: &mut Host| {
+        host.take_over_from_a_checkpoint();
+        host.crash();
+        for record in host.ties.log.lock().iter_mut() {
+            let is_whole =
+                |end: &usize| picket_chain::State::default().apply(&record[..*end]).is_ok();
+            record.truncate((1..=record.len()).find(is_whole).unwrap());
+        }
+        host.take_over();
+    };
+    lose_the_only_coin(upgrade, true);
 }
 
 #[test]
