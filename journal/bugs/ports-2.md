@@ -12,4 +12,8 @@ with LDK as funder, and with LND or Core Lightning, the close is agreed.
 **Failed attempt.** With such an output dropped, ldk-node agreed, and the same close with LND, whose limit is also 354 sat, was never agreed. One signature cannot
 suit both, the funder must sign first, and nothing in the protocol names the peer's program. The node stays with the BOLT.
 
+**Read again, for an order of offers that suits both.** There is none. LDK checks the first signature before it looks at the fee, and only against transactions without its output.
+So the first offer must lack it. LND checks a signature as soon as it likes the fee, and only against the transaction with its output (`ReceiveClosingSigned`), and its
+negotiation ends there. Offering the BOLT's transaction on the next connection would thus mend LDK at the price of a signature that BOLT 3 forbids and a stalled close with LND.
+
 **Test.** `a_peer_whose_share_equals_its_dust_limit_closes_cooperatively`, against LDK in `crates/channel`, is expected to fail.
