@@ -1,6 +1,6 @@
 # edge 26: a takeover in mid-batch leaves dead channels listed as `opening` for 2,016 blocks
 
-Rank 3. Open.
+Rank 3. Partly fixed: the listings are right, and the channel is still kept.
 
 **Found** by reading, by a model. The test below shows it.
 
@@ -10,8 +10,20 @@ channels like any other. Nothing is spent.
 **Failed attempt.** `forget_strays` also voided each funding that was not due. That dropped the dead channel. But it also dropped a channel whose funding had
 confirmed, when the disks were put back to mid-batch after the other peers had signed. The log is the same in both cases, and the second loses the channel's money.
 
-**Left to try.** Void only after a takeover that raised no doubt. The chain service is not told of doubt, and a peer that agrees lifts it without saying whether the
-funding went out. So that needs a mark that lasts through further takeovers, in a form that 0.5.0 can read.
+**Voiding only after a takeover that raised no doubt is unsafe too**, by reading. The shards start before the chain service has loaded its wallet. So an active that began in doubt
+can have that lifted by the peer, which does not say whether the funding went out, and die before it has logged the end of the batch. Its successor has no doubt, and
+the same log as after a plain cut. A mark would tell them apart, but an active of 0.5.0 writes none.
 
-**Test.** `a_channel_of_a_batch_that_a_takeover_cut_is_dropped`, in `crates/chain`, is expected to fail.
-`a_channel_of_a_batch_that_only_a_lost_state_finished_is_kept` failed with the attempt.
+**Voiding once the coins are spent elsewhere** is safe only when that is 288 blocks deep, and the batch's inputs leave the log at the takeover. It was not built.
+
+**Fix.** The channel is kept and watched, but not listed. `channels --pending`, `wallet`, `PendingChannels`, `ChannelBalance` and `GetInfo` leave out a channel that
+is ours to fund while its funding is neither in a block nor a transaction that the wallet has out. That also covers a funding that lost its coin to a reorganisation.
+If the funding turns up in a block, the channel is listed again. Nothing new is logged.
+
+**What stays.** For 2,016 blocks the channel counts in the metric of channels, and its peer keeps it too.
+
+**Cost.** After the disks were put back, a funding that only the lost state sent is not listed until it confirms. Its coins show in the wallet until then.
+
+**Test.** `a_takeover_before_the_last_commitment_of_a_batch_spends_nothing`, in the lab, now reads the listings, and was seen to fail without the fix.
+In `crates/chain`, `a_channel_of_a_batch_that_a_takeover_cut_is_dropped` is still expected to fail, and
+`a_channel_of_a_batch_that_only_a_lost_state_finished_is_kept` failed with the first attempt.

@@ -54,6 +54,9 @@ pub struct Channel {
     pub peer_alias: Option<ShortChannelId>,
     /// Where it is in its life.
     pub stage: Stage,
+    /// It was ours to fund, and the wallet has given that up. It holds no money, so it is not listed
+    /// unless its funding turns up in a block.
+    pub is_given_up: bool,
     /// How our commitment divides the capacity.
     pub balances: Balances,
     /// Running totals.
@@ -191,6 +194,15 @@ impl View {
 
     pub fn open_channels(&self) -> impl Iterator<Item = &Channel> {
         self.snapshot.channels.iter().filter(|channel| channel.is_open())
+    }
+
+    /// Those that are opening or have closed.
+    pub fn pending_channels(&self) -> impl Iterator<Item = &Channel> {
+        self.snapshot.channels.iter().filter(|channel| !channel.is_open() && !channel.is_given_up)
+    }
+
+    pub fn opening_channels(&self) -> impl Iterator<Item = &Channel> {
+        self.pending_channels().filter(|channel| channel.stage == Stage::Opening)
     }
 
     pub fn with_scid(&self, scid: u64) -> Option<&Channel> {

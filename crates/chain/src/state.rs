@@ -272,6 +272,13 @@ impl State {
         &self.closes
     }
 
+    /// Whether the channel's funding transaction is neither in the chain nor one that we have out.
+    /// A state that was lost may still have sent it, so this is no reason to drop the channel.
+    pub fn lacks_funding(&self, key: ChannelKey, funding: Txid) -> bool {
+        self.awaited.contains_key(&key)
+            && self.attempts.get(&funding).is_none_or(|attempt| attempt.ended.is_some())
+    }
+
     /// The tip since which the payment `tx` has waited: when it was made, or last lost its block.
     pub(crate) fn waiting_since(&self, tx: &Transaction) -> Height {
         let made = Height(tx.lock_time.to_consensus_u32());

@@ -104,10 +104,8 @@ fn constraints(terms: &Terms, side: Side) -> ChannelConstraints {
 }
 
 pub fn balance(view: &View) -> ChannelBalanceResponse {
-    let opening =
-        || view.snapshot.channels.iter().filter(|channel| channel.stage == Stage::Opening);
     let open = |side| total(view.open_channels().map(|channel| channel.spendable(side)));
-    let pending = |side| total(opening().map(|channel| channel.spendable(side)));
+    let pending = |side| total(view.opening_channels().map(|channel| channel.spendable(side)));
     let unsettled = |direction| {
         let htlcs = view.open_channels().flat_map(|channel| &channel.htlcs);
         total(htlcs.filter(|htlc| htlc.direction == direction).map(|htlc| htlc.amount))

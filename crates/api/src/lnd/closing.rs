@@ -18,7 +18,7 @@ pub fn any_is_closed(view: &View) -> bool {
 
 pub fn pending(view: &View, closes: &BTreeMap<ChannelKey, Close>) -> PendingChannelsResponse {
     let mut pending = PendingChannelsResponse::default();
-    for channel in view.snapshot.channels.iter().filter(|channel| !channel.is_open()) {
+    for channel in view.pending_channels() {
         let summary = Some(summarise(channel));
         let confirmed =
             closes.get(&channel.key).and_then(|close| Some((close, close.confirmed?.0)));

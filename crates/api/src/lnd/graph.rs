@@ -25,7 +25,7 @@ pub fn info(view: &View, config: &Config, synced_to_graph: bool) -> GetInfoRespo
     GetInfoResponse {
         identity_pubkey: node_id.to_string(),
         alias: config.node.alias.clone(),
-        num_pending_channels: count(Stage::Opening),
+        num_pending_channels: view.opening_channels().count() as u32,
         num_active_channels: count(Stage::Active),
         num_inactive_channels: view.open_channels().count() as u32 - count(Stage::Active),
         num_peers: peers.values().filter(|peer| peer.connection.is_some()).count() as u32,

@@ -365,6 +365,7 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
         alias: ShortChannelId(u64::MAX - index),
         peer_alias: None,
         stage,
+        is_given_up: false,
         balances: Balances {
             local: Msat(600_000_500),
             remote: Msat(389_999_500),

@@ -441,6 +441,21 @@ fn is_dropped(world: &World) -> bool {
     world.hosts[US].channel.as_ref().is_none_or(|channel| channel.is_closed())
 }
 
+fn lacks_funding(world: &World) -> bool {
+    world.hosts[US].service().with_state(|state| state.lacks_funding(KEY, world.funding.txid))
+}
+
+#[test]
+fn a_channel_of_a_batch_lacks_its_funding_only_once_a_takeover_has_cut_that() {
+    let (mut world, _) = in_mid_batch();
+    world.mine(1);
+    assert!(!lacks_funding(&world));
+    for _ in 0..2 {
+        world.hosts[US].take_over_from_a_checkpoint();
+        world.until("the funding to be missed", lacks_funding);
+    }
+}
+
 #[test]
 #[should_panic(expected = "known bug edge 26")]
 fn a_channel_of_a_batch_that_a_takeover_cut_is_dropped() {
@@ -472,5 +487,5 @@ fn a_channel_of_a_batch_that_only_a_lost_state_finished_is_kept() {
     world.until("the channel's fate", |world| {
         is_dropped(world) || world.channel(US).scid().is_some()
     });
-    assert!(!is_dropped(&world));
+    assert!(!is_dropped(&world) && !lacks_funding(&world));
 }

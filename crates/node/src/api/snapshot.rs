@@ -1,7 +1,7 @@
 //! Copies channels and peers out of the shards, a few at a time.
 
 use picket_api::model::{Channel, Htlc, Peer, Policy, Snapshot, Stage, Tip};
-use picket_channel::{ChannelKey, Direction, NodeId};
+use picket_channel::{ChannelKey, Direction, NodeId, Side};
 use picket_router::{Link, Shard};
 
 use super::CHANNELS_PER_TURN;
@@ -35,6 +35,13 @@ pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
             snapshot.peers.entry(id).or_default().connection = Some((address, inbound));
         }
     }
+    chain.with_state(|chain| {
+        let is_ours_to_fund =
+            |it: &&mut Channel| it.terms.funder == Side::Local && it.scid.is_none();
+        for channel in snapshot.channels.iter_mut().filter(is_ours_to_fund) {
+            channel.is_given_up = chain.lacks_funding(channel.key, channel.terms.funding.txid);
+        }
+    });
     snapshot
 }
 
@@ -79,6 +86,7 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
         alias: channel.alias(),
         peer_alias: channel.peer_alias(),
         stage: stage(shard, link),
+        is_given_up: false,
         balances: channel.balances(),
         counters: channel.counters(),
         updates: channel.local_number().0,

@@ -113,6 +113,12 @@ fn a_takeover_before_the_last_commitment_of_a_batch_spends_nothing() {
         });
         stage.mine(1);
         wait_until_wallet_is_whole(stage);
+        stage.eventually("the other channel to leave the listings", || {
+            let listed = count(stage, &["channels", "--pending", "--json"], "stage")?;
+            let wallet = stage.try_picket(&["wallet", "--json"]).ok()?;
+            let wallet: serde_json::Value = serde_json::from_str(&wallet).unwrap();
+            (listed == 0 && wallet[0]["opening_sat"] == 0).then_some(())
+        });
         assert!(stage.chain.broadcasts().unwrap().iter().all(|sent| sent.from == Sender::Lab));
     });
 }
