@@ -415,7 +415,7 @@ impl Shard {
     }
 }
 
-fn is_dust(channel: &Channel, amount: Msat) -> bool {
+pub(super) fn is_dust(channel: &Channel, amount: Msat) -> bool {
     amount.floor() < channel.dust_limit()
 }
 

@@ -10,7 +10,7 @@ use picket_channel::{
 use picket_history::Reason;
 
 use super::Shard;
-use super::dust::{Need, Request};
+use super::dust::{Need, Request, is_dust};
 use super::exposure::Admission;
 use super::observing::Grounds;
 use crate::mail::{Forward, Letter, Settle};
@@ -41,13 +41,12 @@ impl Shard {
     }
 
     pub(super) fn enqueue(&mut self, key: ChannelKey, forward: Forward) {
-        let is_full = self.queues.get(&key).is_some_and(|queue| queue.len() >= MAX_WAITING);
         let admitted = match self.state.link(key) {
             None => Err(FailureCode::UnknownNextPeer.into()),
             Some(_) if self.scheduler.store().is_short_of_room => {
                 Err(Grounds::temporarily(Reason::Overload))
             }
-            Some(_) if is_full && !self.wait(key, Direction::Outgoing).follows_outage() => {
+            Some(link) if self.is_line_full(&link.channel, &forward) => {
                 Err(Grounds::temporarily(Reason::NoSlot))
             }
             Some(link) if forward.htlc.source.is_own() => self.check_usable(link),
@@ -64,6 +63,17 @@ impl Shard {
             }
             Err(why) => self.refuse(key, forward.htlc.source, forward.scid, why),
         }
+    }
+
+    /// Dust may wait for room that others do not need, so it takes none of their places.
+    fn is_line_full(&self, channel: &Channel, forward: &Forward) -> bool {
+        let is_large = |it: &Forward| it.source_dust.is_none() && !is_dust(channel, it.htlc.amount);
+        self.queues.get(&channel.key()).is_some_and(|queue| {
+            let mut large = queue.iter().filter(|(_, it)| is_large(it));
+            queue.len() >= MAX_WAITING
+                && !self.wait(channel.key(), Direction::Outgoing).follows_outage()
+                && (!is_large(forward) || large.nth(MAX_WAITING - 1).is_some())
+        })
     }
 
     /// Whether a forward may hope to leave over this channel.

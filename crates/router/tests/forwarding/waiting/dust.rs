@@ -179,3 +179,42 @@ fn offers_leave_room_for_the_peers_dust_and_one_signature_adds_half_the_bound() 
         assert_eq!(node.channel(RECEIVER).outgoing().len(), most);
     }
 }
+
+/// The node's own payment joins the same line as a forward, and needs no slot of a payer's.
+fn send(node: &mut Fixture, number: u16, sat: u64) -> PaymentHash {
+    let (peer, total) = (node.channel(RECEIVER).peer(), Msat(sat * 1000));
+    let hop = Hop { node: peer, scid: scid(RECEIVER), amount: total, expiry: TIP.plus(100) };
+    let hash = Preimage(std::array::from_fn(|at| number.to_be_bytes()[at % 2])).hash();
+    node.send(hash, &Path { hops: vec![hop], total, ..Path::default() }).unwrap();
+    node.settle();
+    hash
+}
+
+#[test]
+fn a_line_that_is_full_of_dust_takes_a_large_htlc_and_no_more_dust() {
+    let mut node = with_bound(500);
+    node.wait(100);
+    node.peers[RECEIVER].holds = true;
+    let held = send(&mut node, 0, 500);
+    for from in [PAYER, RECEIVER] {
+        (0..483).for_each(|_| pay(&mut node, (from, RECEIVER), 2, 100));
+    }
+    node.wait(2);
+    assert_eq!(node.shards[RECEIVER].waiting_forwards(), 966);
+    send(&mut node, 1, 100);
+    assert_eq!(node.shards[RECEIVER].waiting_forwards(), 966);
+    let large = send(&mut node, 2, 5_000);
+    node.wait(1);
+    assert_eq!(node.peers[RECEIVER].received, [held, large]);
+}
+
+#[test]
+fn a_line_that_is_full_of_larger_htlcs_takes_neither_kind() {
+    let receivers = Limits { max_htlcs: Some(1), ..Limits::uniform() };
+    let mut node = Fixture::with_peers([Limits::uniform(), receivers], |_| ());
+    node.wait(100);
+    node.peers[RECEIVER].holds = true;
+    (0..970).for_each(|number| _ = send(&mut node, number, 600));
+    send(&mut node, 970, 100);
+    assert_eq!(node.shards[RECEIVER].waiting_forwards(), 966);
+}
