@@ -57,7 +57,6 @@ checked on a later commit.
 
 ## From the testers of their fixes
 
-- By reading, dust that waits could fill a line's 966 places and fail large forwards.
 - By reading, the alert for history that waits needs 8 segments, which a quota under 128 MB no longer reaches.
 - By reading, questions past 64 that a new acceptor inherits are dropped, so those channels are refused.
 - By reading, `transactions` dates an unconfirmed one by the host's own clock, also when that is outvoted.
