@@ -68,6 +68,11 @@ impl History {
         self.unsaved.len()
     }
 
+    /// Whether that is one of them.
+    pub fn carries(&self, tip: &Tip) -> bool {
+        self.unsaved.iter().any(|segment| segment.tip() == *tip)
+    }
+
     /// About the size of its image.
     pub fn image_bytes(&self) -> usize {
         self.unsaved.len() * SEGMENT_BYTES + self.open.len()
@@ -81,9 +86,8 @@ impl History {
     /// What the log may forget, given the tip that each host, this one too, says that it holds. A
     /// majority is enough only if the log carries over `most_unsaved` segments.
     pub fn saving(&self, held: &[Option<Tip>], most_unsaved: usize) -> Option<Saving> {
-        let is_unsaved = |tip: &Tip| self.unsaved.iter().any(|segment| segment.tip() == *tip);
         let mut numbers: Vec<u64> =
-            held.iter().flatten().filter(|tip| is_unsaved(tip)).map(|tip| tip.number).collect();
+            held.iter().flatten().filter(|tip| self.carries(tip)).map(|tip| tip.number).collect();
         numbers.sort_unstable_by(|a, b| b.cmp(a));
         if numbers.len() == held.len() {
             return numbers.last().copied().map(Saving::Everywhere);

@@ -27,7 +27,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(20);
 pub fn keep(instance: &Instance) {
     let journal = &instance.active.wait().journal;
     let (log, quota_mb) = (&journal.log, instance.config.store.quota_mb);
-    let mut hosts = Cluster { instance, log, refusals: [None, None] };
+    let mut hosts = Cluster { instance, log, refusals: [None, None], first: 0 };
     loop {
         let most = most_unsaved(quota_mb, log.wants_checkpoint(), log.is_short_of_room());
         let saving = saving(&mut hosts, most);
@@ -88,6 +88,8 @@ trait Hosts {
     /// Whether its store member may be handed the segments that are sealed by now.
     fn is_member_ready(&mut self, other: usize) -> bool;
     fn hand_over(&mut self, other: usize, parcel: Vec<u8>) -> bool;
+    /// The one whose member is tried first.
+    fn first(&mut self) -> &mut usize;
 }
 
 fn saving(hosts: &mut impl Hosts, most: usize) -> Option<Saving> {
@@ -103,21 +105,28 @@ fn saving(hosts: &mut impl Hosts, most: usize) -> Option<Saving> {
         hosts.rest();
         return by_instances(hosts, most);
     }
-    for (other, held) in held[1..].iter_mut().enumerate() {
-        if held.is_some() || !hosts.is_member_ready(other) {
-            continue;
+    let holds_any = |held: &Option<Tip>| held.is_some_and(|tip| history.carries(&tip));
+    let (needs_both, first) = (!held.iter().any(holds_any), *hosts.first());
+    for other in [first, 1 - first] {
+        let held = &mut held[1 + other];
+        if held.is_none() && hosts.is_member_ready(other) {
+            let began = Instant::now();
+            for (tip, parcel) in history.parcels().take(HANDED_AT_ONCE) {
+                if !hosts.hand_over(other, parcel) {
+                    break;
+                }
+                *held = Some(tip);
+                match began.elapsed() >= HAND_OVER_WITHIN {
+                    true if saving.is_some() => return by_instances(hosts, most),
+                    true => break,
+                    false => {}
+                }
+            }
         }
-        let began = Instant::now();
-        for (tip, parcel) in history.parcels().take(HANDED_AT_ONCE) {
-            if !hosts.hand_over(other, parcel) {
-                break;
-            }
-            *held = Some(tip);
-            match began.elapsed() >= HAND_OVER_WITHIN {
-                true if saving.is_some() => return by_instances(hosts, most),
-                true => break,
-                false => {}
-            }
+        if needs_both && !holds_any(held) {
+            // Until this one takes some, the other would be handed the same ones in vain.
+            *hosts.first() = other;
+            return None;
         }
     }
     history.saving(&held, most)
@@ -132,6 +141,7 @@ struct Cluster<'a> {
     instance: &'a Instance,
     log: &'a Log,
     refusals: [Option<String>; 2],
+    first: usize,
 }
 
 impl Hosts for Cluster<'_> {
@@ -170,6 +180,10 @@ impl Hosts for Cluster<'_> {
         self.refusals[other] = refusal;
         self.refusals[other].is_none()
     }
+
+    fn first(&mut self) -> &mut usize {
+        &mut self.first
+    }
 }
 
 #[cfg(test)]
@@ -186,6 +200,8 @@ mod tests {
         /// An instance that holds nothing until the active has rested.
         Late,
         Member(usize),
+        /// A member that takes none.
+        Full,
         Off,
     }
 
@@ -194,12 +210,15 @@ mod tests {
         others: [Host; 2],
         handed: [usize; 2],
         seals_while_asked: usize,
+        own: Host,
+        first: usize,
     }
 
     impl Mock {
         fn new(segments: usize, others: [Host; 2]) -> Self {
             let history = Some(History::default());
-            let mut mock = Self { history, others, handed: [0; 2], seals_while_asked: 0 };
+            let (own, handed) = (Host::Running, [0; 2]);
+            let mut mock = Self { history, others, handed, seals_while_asked: 0, own, first: 0 };
             mock.seal(segments);
             mock
         }
@@ -219,10 +238,10 @@ mod tests {
 
         fn held(&mut self) -> [Option<Tip>; 3] {
             self.seal(self.seals_while_asked);
-            [Host::Running, self.others[0], self.others[1]].map(|host| match host {
+            [self.own, self.others[0], self.others[1]].map(|host| match host {
                 Host::Running => Some(self.history().tip()),
                 Host::Late => Some(Tip::default()),
-                Host::Member(_) | Host::Off => None,
+                Host::Member(_) | Host::Full | Host::Off => None,
             })
         }
 
@@ -236,10 +255,18 @@ mod tests {
         }
 
         fn hand_over(&mut self, other: usize, _: Vec<u8>) -> bool {
-            let Host::Member(taken) = self.others[other] else { panic!("it waits for a host") };
+            let taken = match self.others[other] {
+                Host::Member(taken) => taken,
+                Host::Full => return false,
+                _ => panic!("it waits for a host"),
+            };
             // A member that has refused one segment would take the next.
             self.handed[other] += 1;
             self.handed[other] != taken + 1
+        }
+
+        fn first(&mut self) -> &mut usize {
+            &mut self.first
         }
     }
 
@@ -259,6 +286,21 @@ mod tests {
             ([Host::Member(9), Host::Member(9)], Some(Saving::Everywhere(8))),
         ] {
             assert_eq!(saving(&mut Mock::new(37, others), MOST_UNSAVED), expected);
+        }
+    }
+
+    #[test]
+    fn a_member_is_not_handed_the_same_segments_again_while_no_second_host_takes_any() {
+        for (taker, third) in [(0, Host::Off), (0, Host::Full), (0, Host::Late), (1, Host::Full)] {
+            let mut hosts = Mock { own: Host::Late, ..Mock::new(9, [third; 2]) };
+            hosts.others[taker] = Host::Member(99);
+            (0..3).for_each(|_| assert_eq!(saving(&mut hosts, 4), None));
+            assert!(hosts.handed[taker] <= HANDED_AT_ONCE, "{:?}", hosts.handed);
+
+            hosts.others[1 - taker] = Host::Member(99);
+            assert_eq!(saving(&mut hosts, 4), Some(Saving::OnMajority(8)));
+            (hosts.own, hosts.others[1 - taker]) = (Host::Running, Host::Off);
+            assert_eq!(saving(&mut hosts, 4), Some(Saving::OnMajority(8)));
         }
     }
 
