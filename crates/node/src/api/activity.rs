@@ -9,8 +9,11 @@ use super::snapshot::stage;
 use crate::active::Active;
 use crate::instance::Instance;
 
-/// With every host present, the log carries a sealed segment for a few seconds at most.
-const MANY_UNSAVED_SEGMENTS: usize = 8;
+/// With every host present, the log carries a sealed segment for a few seconds at most. In a small
+/// store the alert must come before they stop forwards, at a quarter of the quota.
+fn many_unsaved_segments(quota_mb: u64) -> usize {
+    (quota_mb / 8).clamp(3, 8) as usize
+}
 
 pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     let mut totals = (Activity::default(), 0, 0);
@@ -65,7 +68,11 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
             "transactions are refused by every chain source; `picket transactions` lists them, \
              and the log has bitcoind's reasons",
         ),
-        (unsaved, MANY_UNSAVED_SEGMENTS, "history segments wait in the store for a missing host"),
+        (
+            unsaved,
+            many_unsaved_segments(instance.config.store.quota_mb),
+            "history segments wait in the store for a missing host",
+        ),
     ];
     let raised = alerts.into_iter().filter(|(count, threshold, _)| count >= threshold);
     activity.alerts = raised.map(|(count, _, text)| format!("{count} {text}")).collect();
@@ -91,4 +98,15 @@ fn add(mut total: Activity, shard: &Shard) -> Activity {
     (total.block_height, total.chain_healthy) =
         (shard.chain().height.0.into(), shard.chain().is_fresh);
     total
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn history_that_waits_raises_its_alert_before_it_fills_a_quarter_of_any_store() {
+        for quota_mb in 16..=2_048 {
+            let many = super::many_unsaved_segments(quota_mb) as u64;
+            assert!(many < quota_mb / 4, "{many} segments in {quota_mb} MB");
+        }
+    }
 }
