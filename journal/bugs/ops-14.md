@@ -11,8 +11,13 @@ Rank 2. Partly fixed.
 **Fix.** The migration uses the node's own threshold. In a rolling upgrade, `/health/standby` stays shut on a host whose disk is
 short, and `picket status` says so, which stops the upgrade at its first host. Refusing to start would take hosts away.
 
-**Test.** `a_migration_needs_the_room_without_which_the_node_would_not_forward` checks the sum only, and was not run
-without the fix. The tester's case of the migration is now right. The gate's test is
+**Test.** `a_migration_needs_the_room_without_which_the_node_would_not_forward` checks the sum only, and was seen to fail
+without the node's threshold. The tester's case of the migration is now right. The gate's test is
 `the_gate_for_the_next_host_needs_a_whole_member_and_room_on_the_disk`.
 
 **Cost.** A migration needs more free space.
+
+**Left.** A rolling upgrade from 0.4.0 that waits for neither that gate nor `picket status` still goes through. The tester's script does that, and 0 of 10
+payments then settle until room is made. By reading, no small fix is safe: a lower threshold gives up the room that claims need, and a refusal to start
+would also keep a host with a short disk from claiming. `disks_that_were_enough_for_0_4_0_still_let_the_node_forward`, in `crates/node`, is expected to fail.
+It shows the threshold's effect on the tester's disks, and runs no upgrade.

@@ -155,6 +155,15 @@ mod tests {
         assert_eq!(steps, [Space::Ample, Space::Ample, Space::Scarce, Space::Spent, Space::Scarce]);
     }
 
+    /// 0.4.0 forwards on such disks, and nothing keeps an upgraded instance from starting on one.
+    #[test]
+    #[should_panic(expected = "known bug ops 14")]
+    fn disks_that_were_enough_for_0_4_0_still_let_the_node_forward() {
+        let disks = Disks::default();
+        (0..3).for_each(|host| disks.note(host, Some(space(600 << 20, 40 << 30, 2 << 30))));
+        assert_eq!(disks.of_quorum().trouble(), None, "known bug ops 14");
+    }
+
     #[test]
     fn a_small_disk_keeps_a_twentieth_and_one_that_does_not_count_keeps_nothing() {
         assert_eq!([50, 49].map(|free| space(free, 1_000, 1 << 30)), [Space::Ample, Space::Scarce]);
