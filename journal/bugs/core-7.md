@@ -24,7 +24,7 @@ No rule of the fencing changes, and a store that commits in under 117 ms is not 
 A fixed wait would slow a lightly loaded node for nothing. `slow-disks.toml` took 6.7 s with and without the fix, side by side.
 `peak.toml` passed. `host-loss.toml` missed its limits on these twelve cores with either build, and side by side took 2.5 to 3.0 s with the fix and 2.6 to 2.9 s without.
 
-**Test.** `a_slow_store_waits_for_the_answers_to_a_large_batch_and_the_lease_covers_that` in `crates/log` checks the rule. Only the runs above show its gain.
+**Test.** `a_slow_store_waits_for_the_answers_to_a_large_batch_and_the_lease_covers_that` in `crates/log` checks the rule, and was seen to fail without the longer wait. Only the runs above show its gain.
 `a_lost_active_fits_when_every_sync_takes_600_ms` in `lab/sim` is expected to fail: in virtual time, with no backlog, the first payment takes 11.3 s.
 
 **Cost.** Under load on a slow store, a takeover is up to a third of a commit later.

@@ -14,6 +14,6 @@ One run of the script after that commit ended the same way.
 
 **Fix.** The log waits for the third host with at most a sixteenth of the quota, and with nothing once the store is nearly full. See [reign 4](reign-4.md) for what happens then.
 
-**Test.** `the_log_carries_few_segments_in_a_small_store_or_into_a_checkpoint`. The tester's script is right.
+**Test.** `the_log_carries_few_segments_in_a_small_store_or_into_a_checkpoint` checks the rule, and was seen to fail without the quota's part. The tester's script is right.
 
 **Cost.** With a quota under 512 MB and a host down, history is on two hosts' files alone sooner.

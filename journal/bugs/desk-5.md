@@ -10,6 +10,6 @@ Rank 3. Fixed.
 
 **Fix.** After a write-off the node cannot tell, so it refuses a preimage that the caller chose.
 
-**Test.** `after_a_write_off_the_books_add_up_and_nothing_is_paid_twice`.
+**Test.** `after_a_write_off_the_books_add_up_and_nothing_is_paid_twice`, seen to fail without the refusal.
 
 **Cost.** A tool that chooses its own preimages can make no invoice after a write-off.

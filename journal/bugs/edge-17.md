@@ -12,6 +12,6 @@ Rank 1. Fixed.
 see units-1.
 
 **Test.** `after_a_total_loss_the_seed_and_an_old_list_recover_every_balance` now waits for all three hosts' lists. It
-passes, and was not run without the fix.
+was seen to fail.
 
 **Cost.** One pass over each shard's channels and peers a second.

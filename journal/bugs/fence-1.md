@@ -13,6 +13,6 @@ disk after 2 s. Saving, checking and releasing segments have a thread each. A di
 shows in `status` and an alert.
 
 **Test.** `a_disk_that_takes_no_writes_answers_every_query_and_holds_nothing` failed with the write put back into reads.
-`a_read_that_hangs_is_answered_by_another_host` covers a hung read, and was not run without the fix. All six scripts are right.
+`a_read_that_hangs_is_answered_by_another_host` covers a hung read, and was seen to hang without the time limit. All six scripts are right.
 
 **Cost.** A thread for each file that is read. The active does not hand over for this, since it does all its work.

@@ -12,7 +12,7 @@ Rank 1. Fixed.
 service reports it and leaves the channel unresolved, and the node halts as for [a peer's proof](fence-2.md). That includes one whose number the peer has revoked on its own
 side, which passed for a breach.
 
-**Test.** `a_later_commitment_of_our_own_proves_the_state_old`. It was not run without the fix, since it waits for a finding that is new. The tester's script is right.
+**Test.** `a_later_commitment_of_our_own_proves_the_state_old`. It was seen to fail with no commitment taken for a later one. The tester's script is right.
 
 **Cost.** The halt returns if it is cleared on the same store. The newest store, or `picket recover`, gets the balance. A later commitment with no balance of
 ours is not recognised.

@@ -11,7 +11,7 @@ Rank 2. Fixed.
 **Fix.** The command asks for the active's version first, and refuses.
 
 **Test.** `newer_flags_are_refused_while_an_old_instance_is_active_or_may_become_so` checks the verdict only, and was
-not run without the fix. The tester's script is now right.
+seen to fail with no version taken for old. The tester's script is now right.
 
 **Cost.** One more call. A takeover by an instance of 0.4.0 between the two calls would still drop the flag, and direct
 users of the API are not covered.

@@ -11,6 +11,6 @@ Rank 2. Fixed.
 **Fix.** The settlement books it as a deposit. Refusing such a channel, as suggested, would not mend those that are open, and
 the peer harms only itself.
 
-**Test.** `the_output_of_a_peer_that_has_copied_our_key_is_a_deposit`, which was not run without the fix.
+**Test.** `the_output_of_a_peer_that_has_copied_our_key_is_a_deposit`, seen to fail.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Rank 2. Fixed.
 
 **Fix.** After 1 s without the leader's status, the holder takes that of any healthy member.
 
-**Test.** `a_holder_that_cannot_reach_the_stores_leader_still_knows_how_full_it_is`, which was not run without the fix. The script is
+**Test.** `a_holder_that_cannot_reach_the_stores_leader_still_knows_how_full_it_is`, seen to fail. The script is
 right.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ Rank 2. Fixed.
 **Fix.** Each round reads from the highest source that is up to date and has the blocks, and broadcasts to all. A source
 whose chain funds no listed channel is dropped.
 
-**Test.** `the_scan_reads_from_a_source_that_has_the_channels_blocks_or_fails`, which was not run without the fix. The
+**Test.** `the_scan_reads_from_a_source_that_has_the_channels_blocks_or_fails`, seen to fail with only the first source used. The
 tester's script is now right.
 
 **Cost.** None.
