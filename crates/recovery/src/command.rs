@@ -151,7 +151,7 @@ fn progress(list: &ChannelList, sweeper: &Sweeper, standing: &Standing, has_prox
     text
 }
 
-fn last_words(list: &ChannelList, sweeper: &Sweeper, is_whole: bool) -> String {
+pub(crate) fn last_words(list: &ChannelList, sweeper: &Sweeper, is_whole: bool) -> String {
     let (progress, verdict) = (sweeper.progress(), if is_whole { "Done" } else { "So far" });
     let mut text =
         format!("{verdict}: {} sat swept to the address, after fees.\n", progress.swept.to_sat());
@@ -161,6 +161,10 @@ fn last_words(list: &ChannelList, sweeper: &Sweeper, is_whole: bool) -> String {
              see `picket recover wallet`.\n",
             progress.elsewhere.to_sat()
         );
+    }
+    if progress.forfeited > Amount::ZERO {
+        let sat = progress.forfeited.to_sat();
+        text += &format!("Peers took {sat} sat as penalties for revoked commitments of ours.\n");
     }
     if progress.unswept > Amount::ZERO {
         let sat = progress.unswept.to_sat();

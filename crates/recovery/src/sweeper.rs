@@ -31,6 +31,7 @@ pub struct Sweeper<'a> {
     to: &'a Script,
     swept: Amount,
     elsewhere: Amount,
+    forfeited: Amount,
     last_change: Height,
 }
 
@@ -43,6 +44,8 @@ pub struct Progress {
     pub swept: Amount,
     /// Balances that went to another address: the node's own wallet, or that of an earlier run.
     pub elsewhere: Amount,
+    /// Balances on revoked commitments of ours that peers took.
+    pub forfeited: Amount,
 }
 
 impl<'a> Sweeper<'a> {
@@ -51,7 +54,8 @@ impl<'a> Sweeper<'a> {
         for (key, listed) in &list.channels {
             unspent.entry(listed.terms.funding).or_default().push(*key);
         }
-        let (funded, mismatched, closes, balances, swept, elsewhere) = Default::default();
+        let (funded, mismatched, closes, balances, swept, elsewhere, forfeited) =
+            Default::default();
         let last_change = Height(0);
         Sweeper {
             list,
@@ -64,6 +68,7 @@ impl<'a> Sweeper<'a> {
             to,
             swept,
             elsewhere,
+            forfeited,
             last_change,
         }
     }
@@ -85,7 +90,10 @@ impl<'a> Sweeper<'a> {
             let (mut taken, mut found) = (Amount::ZERO, Vec::new());
             for spent in tx.input.iter().map(|input| input.previous_output) {
                 if let Some((input, _)) = self.balances.remove(&spent) {
-                    taken += input.value;
+                    match input.is_rivalled_by(tx) {
+                        true => self.forfeited += input.value,
+                        false => taken += input.value,
+                    }
                     self.last_change = height;
                 }
                 // An HTLC transaction of ours pays to the script of our balance on its commitment.
@@ -189,6 +197,7 @@ impl<'a> Sweeper<'a> {
             unswept,
             swept: self.swept,
             elsewhere: self.elsewhere,
+            forfeited: self.forfeited,
         }
     }
 

@@ -124,6 +124,30 @@ fn the_outputs_of_our_htlc_transactions_are_swept_after_their_delay() {
 }
 
 #[test]
+fn a_balance_that_a_penalty_took_does_not_count_as_swept_before() {
+    let ((list, funding), keys, to) = (one_channel(), keys(), to());
+    let (terms, secrets) = (&list.channels[&KEY].terms, keys.channel(KEY));
+    let number = terms.commitment_number(&spend(terms.funding, Vec::new())).unwrap();
+    let point = curve::public_key(&secrets.commitment_secret(number));
+    let local = CommitmentKeys::local(&Keyring::new(terms, &secrets), number, point, false);
+    let script = to_local_script(&local, DELAY);
+    let ours = spend(terms.funding, vec![paying(500_000, &script)]);
+    for is_penalty in [false, true] {
+        let mut sweeper = Sweeper::new(&list, &keys, &to);
+        mine(&mut sweeper, 1, vec![funding.clone(), ours.clone()]);
+        let mut spender = sweeper.sweeps(Height(50), CHEAP).remove(0);
+        spender.output[0].script_pubkey = Script::from_bytes(b"another").to_p2wsh();
+        if is_penalty {
+            spender.input[0].witness = [&[0x30; 71][..], &[1], script.as_bytes()][..].into();
+        }
+        mine(&mut sweeper, 51, vec![spender]);
+        let words = crate::command::last_words(&list, &sweeper, true);
+        assert_eq!(words.contains("500000 sat had been swept before"), !is_penalty, "{words}");
+        assert_eq!(words.contains("500000 sat as penalties"), is_penalty, "{words}");
+    }
+}
+
+#[test]
 fn a_small_balance_waits_for_a_fee_spike_to_pass() {
     let ((list, funding), keys, to) = (one_channel(), keys(), to());
     let (spike, tip) = (FeeRate::from_sat_per_kwu(500 * 250), Height(50));
