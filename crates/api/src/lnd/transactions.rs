@@ -1,13 +1,12 @@
 //! The wallet's transactions and coins.
 
 use std::collections::HashSet;
-use std::time::SystemTime;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{Address, Network, Script, TxOut};
 use picket_chain::Purse;
 use picket_config::Config;
-use picket_history::{Block, Kind};
+use picket_history::{Block, Kind, clock};
 use tonic::Status;
 
 use super::sat;
@@ -107,7 +106,7 @@ fn transaction(
     };
     let output_details: Vec<_> = (0..).zip(&tx.output).map(output).collect();
     let addresses = output_details.iter().map(|output| output.address.clone());
-    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+    let now_s = (clock::unix_ms() / 1000) as i64;
     Transaction {
         tx_hash: tx.compute_txid().to_string(),
         amount: record.amount_sat,
@@ -186,4 +185,35 @@ pub async fn unspent(
     });
     let wanted = i64::from(min_confs)..=i64::from(max_confs);
     Ok(utxos.filter(|utxo| wanted.contains(&utxo.confirmations)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::Amount;
+    use bitcoin::constants::genesis_block;
+    use picket_channel::Height;
+    use picket_config::init;
+
+    use super::*;
+
+    #[test]
+    fn an_unconfirmed_transaction_is_not_dated_by_an_outvoted_clock() {
+        let (folder, hosts) =
+            (tempfile::tempdir().unwrap(), [1, 2, 3].map(|n| [127, 0, 0, n].into()));
+        let args = init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
+        let record = picket_history::Transaction {
+            raw: bitcoin::consensus::serialize(&genesis_block(Network::Regtest).txdata[0]),
+            kind: Kind::Withdrawal,
+            amount_sat: 0,
+            fee_sat: None,
+            own_inputs: Vec::new(),
+            own_outputs: Vec::new(),
+        };
+        let (coins, unconfirmed) = Default::default();
+        let purse = Purse { height: Height(0), coins, unconfirmed, raised_closes: Amount::ZERO };
+        let true_unix_s = clock::own_unix_ms() / 1000 + 86_400;
+        (0..2).for_each(|other| clock::hear(other, true_unix_s * 1000));
+        let listed = transaction(&record, None, &purse, &init::write(&args).unwrap()[0]);
+        assert!(listed.time_stamp.abs_diff(true_unix_s as i64) < 3_600, "{}", listed.time_stamp);
+    }
 }
