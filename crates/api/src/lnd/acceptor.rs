@@ -18,6 +18,8 @@ use crate::proto::lnrpc::{ChannelAcceptRequest, ChannelAcceptResponse, Commitmen
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const GIVE_WAY_WITHIN: Duration = VERDICT_WITHIN.saturating_add(ASK_EVERY);
+/// As many offers as the node can hold at once. Room is taken only as it is needed.
+const MAX_UNREAD: usize = 16_384;
 const UNSEATED: &str = "this tool did not answer, and another has its seat";
 
 pub type Questions = BoxStream<'static, Result<ChannelAcceptRequest, Status>>;
@@ -49,7 +51,7 @@ pub async fn start(
     let open = tokio::time::timeout(GIVE_WAY_WITHIN, seat.open.clone().lock_owned()).await;
     let mut open =
         open.map_err(|_| Status::already_exists("another tool is accepting channels"))?;
-    let (questions, asked) = mpsc::channel(64);
+    let (questions, asked) = mpsc::channel(MAX_UNREAD);
     tokio::spawn(async move {
         let outcome = converse(&instance, &line, &mut open, answers, &questions).await;
         node.end_screening();

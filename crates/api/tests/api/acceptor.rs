@@ -72,6 +72,20 @@ fn the_next_tool_is_asked_what_a_frozen_one_left_open() {
     await_question(&cluster, &mut take_seat(&cluster, 0));
 }
 
+#[test]
+fn a_tool_is_asked_about_every_offer_of_a_burst_and_so_is_the_next() {
+    const BURST: usize = 500;
+    let cluster = Cluster::start(&[]);
+    let (stays, leaves) = tokio::sync::oneshot::channel::<()>();
+    let answers = pending().take_until(leaves);
+    (0..BURST).for_each(|_| offer_channel(&cluster));
+    let mut first = cluster.wait(cluster.lnd(0).channel_acceptor(answers)).unwrap();
+    (0..BURST).for_each(|_| await_question(&cluster, &mut first));
+    drop(stays);
+    let mut next = take_seat(&cluster, 0);
+    (0..BURST).for_each(|_| await_question(&cluster, &mut next));
+}
+
 /// With the seat empty, the settings alone would decide.
 #[test]
 fn a_rival_that_has_left_unseats_nobody() {
