@@ -287,6 +287,24 @@ impl Plan {
         progress: &mut Progress,
         deadline: Instant,
     ) -> Result<Vec<Path>, Obstacle> {
+        let size = progress.size;
+        match self.parts_in_view(active, progress, deadline).await {
+            // The kept view may be from before money came in, or before an attempt gave it back.
+            Err(Obstacle::Final(Reason::InsufficientBalance | Reason::NoRoute)) => {
+                active.note_change();
+                progress.size = size;
+                self.parts_in_view(active, progress, deadline).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn parts_in_view(
+        &self,
+        active: &Active,
+        progress: &mut Progress,
+        deadline: Instant,
+    ) -> Result<Vec<Path>, Obstacle> {
         let view = active.view().await.map_err(|_| Obstacle::Final(Reason::Error))?;
         let tip = view.snapshot.tip;
         if !tip.healthy || tip.height < progress.least_tip {

@@ -197,6 +197,21 @@ fn a_channel_that_refuses_a_payment_gives_way_to_another_with_the_same_peer() {
 }
 
 #[test]
+fn a_payment_is_not_given_up_over_a_balance_that_has_since_grown() {
+    // Alone, the drained channel cannot send enough. Beside another, there is no route.
+    for channels in [1, 2] {
+        let cluster = Cluster::start(&vec![Stage::Active; channels]);
+        cluster.world.lock().till.network = Some(|_, _| PAID);
+        cluster.world.lock().edit = Some(|it| it.channels[0].balances.local = Msat(5_000_000));
+        let mut router = RouterClient::new(cluster.connect(0, cluster.admin_token()));
+        cluster.wait(cluster.lnd(0).channel_balance(ChannelBalanceRequest {})).unwrap();
+        cluster.world.lock().edit = None;
+        cluster.wait(router.send_payment_v2(request(100_000))).unwrap();
+        assert_eq!(attempts(&cluster, 1)[0].1.amount(), Msat(100_000_000));
+    }
+}
+
+#[test]
 fn no_attempt_takes_its_expiry_from_a_stale_tip() {
     let cluster = Cluster::start(&[Stage::Active]);
     cluster.world.lock().is_tip_stale = true;
