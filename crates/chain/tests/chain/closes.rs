@@ -24,6 +24,40 @@ fn a_cooperative_close_pays_the_wallet() {
     });
 }
 
+#[test]
+#[should_panic(expected = "known bug shelf 5")]
+fn the_wallet_does_not_show_the_child_of_a_close_that_was_replaced() {
+    let mut world = World::open(false);
+    world.hosts[PEER].act(|channel, env, effects| channel.shutdown(env, effects));
+    world.set_fees(1, 500, 1);
+    world.exchange();
+    world.hosts[PEER].crash();
+    world.until_closing();
+    world.until("the close", |world| world.spender(world.funding).is_some());
+    world.set_fees(1, 500, 20);
+    world.mine(picket_onchain::deadlines::COOPERATIVE + 1);
+    let unconfirmed = |world: &World| world.hosts[US].service().purse().unwrap().unconfirmed;
+    world.until("the child", |world| !unconfirmed(world).is_empty());
+    world.settle();
+
+    let (terms, mut rival) = (world.channel(US).terms(), world.spender(world.funding).unwrap().tx);
+    rival.output.iter_mut().for_each(|output| output.value -= Amount::from_sat(10_000));
+    let mut signatures = [US, PEER].map(|host| {
+        let key = world.hosts[host].keys.channel(KEY).funding;
+        bitcoin::ecdsa::Signature::sighash_all(curve::sign(funding_digest(terms, &rival), &key))
+    });
+    if terms.local.keys.funding.0 > terms.remote.keys.funding.0 {
+        signatures.reverse();
+    }
+    let mut witness = rival.input[0].witness.to_vec();
+    witness.splice(1..3, signatures.map(|signature| signature.to_vec()));
+    rival.input[0].witness = witness.into();
+    world.chain.broadcast(vec![rival.clone()]).unwrap().remove(0).unwrap();
+    world.block();
+    assert_eq!(world.spender(world.funding).map(|it| (it.tx, it.height)), Some((rival, None)));
+    assert!(unconfirmed(&world).is_empty(), "known bug shelf 5");
+}
+
 /// LND sends no fee range, and comes down by a tenth each round.
 #[test]
 fn a_peer_that_asks_fifty_times_our_closing_fee_is_haggled_down() {
