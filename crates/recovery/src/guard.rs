@@ -1,6 +1,6 @@
 //! Keeps a recovery from closing the channels of a node that still runs.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,8 @@ use rustls::{CertificateError, ClientConfig, ClientConnection};
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// A firewall may hide any of them, so all are tried.
 const SERVICES: [Service; 4] = [Service::NodeMesh, Service::Api, Service::Health, Service::Peers];
+const HUNG_UP: [ErrorKind; 3] =
+    [ErrorKind::ConnectionReset, ErrorKind::BrokenPipe, ErrorKind::UnexpectedEof];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Answer {
@@ -23,16 +25,24 @@ enum Answer {
 }
 
 fn knock(address: SocketAddr, tls: Option<&Arc<ClientConfig>>) -> Answer {
-    match TcpStream::connect_timeout(&address, ANSWER_WITHIN) {
-        Ok(mut stream) => match tls.and_then(|tls| handshake_error(&mut stream, address, tls)) {
-            // The authority's name follows from the seed, so a known name means the same node.
-            Some(rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer)) => {
-                Answer::Foreign
-            }
-            _ => Answer::Accepted,
-        },
-        Err(error) if error.kind() == ErrorKind::ConnectionRefused => Answer::Refused,
-        Err(_) => Answer::Silent,
+    let call = || TcpStream::connect_timeout(&address, ANSWER_WITHIN);
+    let is_refusal = |error: io::Error| error.kind() == ErrorKind::ConnectionRefused;
+    let mut stream = match call().map_err(is_refusal) {
+        Ok(stream) => stream,
+        Err(true) => return Answer::Refused,
+        Err(false) => return Answer::Silent,
+    };
+    let Some(error) = tls.and_then(|tls| handshake_error(&mut stream, address, tls)) else {
+        return Answer::Accepted;
+    };
+    // A killed process's kernel takes calls until the process is gone, and then hangs up on them.
+    if HUNG_UP.contains(&error.kind()) && call().is_err_and(is_refusal) {
+        return Answer::Refused;
+    }
+    match error.downcast() {
+        // The authority's name follows from the seed, so a known name means the same node.
+        Ok(rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer)) => Answer::Foreign,
+        _ => Answer::Accepted,
     }
 }
 
@@ -40,10 +50,10 @@ fn handshake_error(
     stream: &mut TcpStream,
     address: SocketAddr,
     tls: &Arc<ClientConfig>,
-) -> Option<rustls::Error> {
+) -> Option<io::Error> {
     stream.set_read_timeout(Some(5 * ANSWER_WITHIN)).ok()?;
     let mut connection = ClientConnection::new(tls.clone(), address.ip().into()).ok()?;
-    connection.complete_io(stream).err()?.downcast().ok()
+    connection.complete_io(stream).err()
 }
 
 /// The port that shows a running node, unless the TLS ports show that it is another cluster's.
@@ -97,6 +107,8 @@ fn judge(
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
+
     use super::*;
 
     /// The TLS identity of a new cluster's first host.
@@ -117,6 +129,23 @@ mod tests {
             let serve = move || connection.complete_io(&mut listener.accept()?.0);
             std::thread::spawn(serve);
             assert_eq!(knock(address, Some(&ours.mutual_client)), answer);
+        }
+    }
+
+    #[test]
+    fn a_port_that_hangs_up_counts_as_stopped_only_if_it_has_closed() {
+        let tls = identity().0.mutual_client;
+        for (closes, answer) in [(true, Answer::Refused), (false, Answer::Accepted)] {
+            // An address of its own, so that no other test takes the port once it is free.
+            let ip = 0x7f05_0000 | std::process::id() & 0xffff;
+            let listener = std::net::TcpListener::bind((Ipv4Addr::from(ip), 0)).unwrap();
+            let address = listener.local_addr().unwrap();
+            let hang_up = std::thread::spawn(move || {
+                let _call = listener.accept().unwrap();
+                Some(listener).filter(|_| !closes)
+            });
+            assert_eq!(knock(address, Some(&tls)), answer);
+            hang_up.join().unwrap();
         }
     }
 
