@@ -8,7 +8,6 @@ checked on a later commit.
 - The search in `crates/graph/src/search.rs` can stop before it has seen an inbound discount. Once it paid 401 sat where it believed
   that about 20 would do. 0.5.0 does the same.
 - In `propose_overdue_closes` (`stalls.rs`), the count for `Repetition` survives a reconnection within one tick, so a proposal can come early.
-- While a raised close has replaced the agreed one and its child, `wallet` and `transactions` still show that child.
 - Of 1,176 random payments, 73 stayed `pending` and unpaid at a Core Lightning payer. For 71 it had not been given time to read the blocks; two are unexplained.
 - Of 158 random closes, two with LDK never began. Two with LND stuck, probably because the script settled too early.
 - Not tried: `update_fee` from LDK or LND, Eclair, and peers that were restored from their backups.
@@ -40,8 +39,8 @@ checked on a later commit.
 
 ## From three later testers, on 45d5f60
 
-- By reading, `pay` can give a final "insufficient balance" from a view that is 1 s old, and splitting by halves can leave about 2% unsendable.
-- By reading, `close-all` reports a balance that a peer's penalty took as swept before, and walks of the history are quadratic after a huge write-off.
+- By reading, `pay`'s splitting by halves can leave about 2% unsendable.
+- By reading, walks of the history are quadratic after a huge write-off.
 - By reading, with one host silent a penalty's lookup waits 5 s for each lost segment.
 - In one overloaded run six rebalances with a timeout of 15 s gave no answer in 40 s.
 - Nineteen forwards that no peer had read were listed as `on-chain`. No bug was found. Only two things give that reason: the chain decides an HTLC that the node has signed for,
@@ -58,8 +57,7 @@ checked on a later commit.
 ## From the testers of their fixes
 
 - By reading, the alert for history that waits needs 8 segments, which a quota under 128 MB no longer reaches.
-- By reading, questions past 64 that a new acceptor inherits are dropped, so those channels are refused.
-- By reading, `transactions` dates an unconfirmed one by the host's own clock, also when that is outvoted.
+- By reading, `pay` judges an invoice's expiry by the host's own clock, also when that is outvoted.
 - By reading, if the active's history disk fails while only one absent instance's member takes segments, the same 8 are handed over for ever.
 - The script of fence 7 once saw a crash, and kept no log. Six further runs were right.
 
@@ -67,5 +65,4 @@ checked on a later commit.
 
 - A drained channel stops short of the market: 4.3 sat/vB for 6, which `45d5f60` reaches. LDK with an Esplora or Electrum source may close after 144 blocks for a stale rate. With bitcoind it did not.
 - The lower default for `max_dust_sat` also tightens `Link::is_covered` by up to 150,000 sat on existing large channels.
-- At a load of 66 to 75, the scripts of ops 1, ops 3 and ops 15 were wrong once. In the two logs that were read, `close-all` refused because a host's port was still open just after `SIGKILL`. All were right on a rerun.
 - The script of ops 16 no longer finishes its set-up. By reading, it waits for 18 MB of history in the store, which [crews 6](crews-6.md) now lets go sooner.

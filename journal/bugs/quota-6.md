@@ -19,9 +19,10 @@ The script fills the store with history through the API, which now stops short o
 **Cost.** None.
 
 **Open.** `picket channels` still fails in a full store, so the operator needs the channel's name from the log or from `channels.json`. The active's memory holds records that the store has
-turned down, and an answer may show only what has committed. Three ways were weighed, and none was built.
+turned down, and an answer may show only what has committed. Four ways were weighed, and none was built.
 - Letting the read's proof use the room that is kept back: a tool that polls would use up what claims need.
 - Proving it by a renewal of the lease, which takes no room: the waiting records must still commit first, each in a batch of its own, out of the same room.
 - Answering from a standby, which has just the committed state: standbys build no view, so that is a new feature.
+- Answering from memory, as `close` finds its channel: that shows balances and stages that a takeover can undo.
 
 `a_full_store_lists_its_channels` asserts the failure, as `known bug quota 6`.

@@ -8,6 +8,8 @@ Rank 3. Open. It is what the fixes of api 5 and [purse 1](purse-1.md) leave.
 
 **Cause.** The holder is pinged only when a rival comes. Otherwise the listener's keep-alive ends the call, by reading after 10 minutes.
 
-**Fix.** None was built. The active cannot tell this from a tool that still runs behind that standby. Emptying the seat would then let the settings accept a channel that the tool would refuse.
+**Fix.** One was built and taken out again. It pinged the holder whenever a question was open, and emptied the seat after 2 s of silence. The test below then passed, but its tool still runs:
+the active cannot tell a tool that has ended from one that is paused, or runs behind that standby. So after any such pause the settings would accept channels that the tool would refuse.
+A refused offer can be repeated, and an accepted one cannot be taken back.
 
 **Test.** `the_settings_decide_again_once_nothing_answers_on_the_tools_connection`, in `crates/api`, is expected to fail.
