@@ -12,6 +12,6 @@ were stuck. A claim and a penalty still committed, with 60 kB to spare.
 **Fix.** Leaving out only calls that name an old epoch would not do, since `close` and `vouch` can be flooded too. While the store has no room, those three may log
 64 kB between them. Later ones are carried out, and noted in the host's own log.
 
-**Test.** `a_flood_of_urgent_calls_is_answered_and_takes_little_of_a_store_with_no_room`, in `crates/api`. It was not run without the fix, and the tester's script is gone.
+**Test.** `a_flood_of_urgent_calls_is_answered_and_takes_little_of_a_store_with_no_room`, in `crates/api`. It fails without the fix. The tester's script is gone.
 
 **Cost.** `picket actions` lacks those later calls.

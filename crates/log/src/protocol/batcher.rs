@@ -95,3 +95,116 @@ impl Batcher {
         (from < self.trimmed_to).then(|| keys::batch(from)..keys::batch(self.trimmed_to))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::super::queue::Queue;
+    use super::super::stream::Packed;
+    use super::super::{Reader, Room};
+    use super::*;
+    use crate::{Epoch, HolderId};
+
+    const KEY: [u8; 32] = [1; 32];
+    const QUOTA_BYTES: u64 = 16 << 20;
+    const RECORD_BYTES: usize = 64 << 10;
+    /// A state of 3 MB, which is well within a quarter of the quota.
+    const IMAGES: usize = 48;
+
+    /// What one holder leaves to the next.
+    struct Store {
+        head: Head,
+        batches: BTreeMap<String, Vec<u8>>,
+    }
+
+    impl Store {
+        /// Its log has just grown long enough for a checkpoint.
+        fn new() -> Self {
+            let head = Head {
+                epoch: Epoch(0),
+                host: "host-1".into(),
+                holder: HolderId([0; 8]),
+                sequence: Sequence(0),
+                start: Sequence(1),
+                lease_ms: 500,
+                renewed_ms: 0,
+                hash: Link::default(),
+                released: None,
+            };
+            let mut store = Self { head, batches: BTreeMap::new() };
+            let (mut queue, mut batcher) = store.take_over();
+            while !queue.needs_checkpoint() {
+                store.append(&mut queue, &mut batcher);
+            }
+            store
+        }
+
+        fn room(&self) -> Room {
+            let sizes = self.batches.iter().map(|(key, value)| (key.len() + value.len()) as u64);
+            Room { size_bytes: sizes.sum(), quota_bytes: QUOTA_BYTES }
+        }
+
+        fn take_over(&mut self) -> (Queue, Batcher) {
+            let mut reader = Reader::new(&KEY, self.head.start);
+            for value in self.batches.values() {
+                reader.read(value, &mut VecDeque::new()).unwrap();
+            }
+            assert!(reader.ends_at(&self.head));
+            self.head.epoch.0 += 1;
+            self.head.holder = HolderId(self.head.epoch.0.to_be_bytes());
+            let mut queue = Queue::default();
+            (queue.size, queue.room) = (reader.size(), Some(self.room()));
+            queue.state_bytes = Some((IMAGES * RECORD_BYTES) as u64);
+            (queue, Batcher::new(&KEY, reader.size()))
+        }
+
+        fn append(&mut self, queue: &mut Queue, batcher: &mut Batcher) {
+            queue.push(Packed::Short(&vec![0; RECORD_BYTES]));
+            self.commit(queue, batcher);
+        }
+
+        fn commit(&mut self, queue: &mut Queue, batcher: &mut Batcher) {
+            let batch = batcher.seal(&queue.take(2 * RECORD_BYTES), self.head.clone());
+            let Sealed { sequence, start, hash, .. } = batch;
+            self.head = Head { sequence, start, hash, ..self.head.clone() };
+            self.batches.extend([batch.pair()]);
+            while let Some(needless) = batcher.trim(start) {
+                self.batches.retain(|key, _| !needless.contains(key));
+            }
+            (queue.size, queue.room) = (batcher.size(), Some(self.room()));
+        }
+
+        /// A holder that logs nothing but a checkpoint, if one is due, and lives for so many images.
+        fn serve(&mut self, images: usize) {
+            let (mut queue, mut batcher) = self.take_over();
+            if queue.needs_checkpoint() {
+                let mark = queue.mark();
+                (0..images).for_each(|_| self.append(&mut queue, &mut batcher));
+                if images == IMAGES {
+                    queue.finish(mark, (IMAGES * RECORD_BYTES) as u64);
+                    self.commit(&mut queue, &mut batcher);
+                }
+            }
+        }
+    }
+
+    /// Whether the log is trimmed by a holder that stays, after so many died late in the checkpoint.
+    fn is_trimmed_after(takeovers: usize) -> bool {
+        let mut store = Store::new();
+        (0..takeovers).for_each(|_| store.serve(IMAGES - 1));
+        store.serve(IMAGES);
+        !store.take_over().0.is_short_of_room() && store.room().size_bytes < QUOTA_BYTES / 4
+    }
+
+    #[test]
+    fn a_small_store_has_room_for_a_checkpoint_beside_two_that_were_abandoned() {
+        assert_eq!([0, 1, 2].map(is_trimmed_after), [true; 3]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug disks 2")]
+    fn a_small_store_gets_its_checkpoint_after_three_takeovers_within_it() {
+        assert!(is_trimmed_after(3), "known bug disks 2");
+    }
+}
