@@ -19,5 +19,19 @@ alone moves nothing: `a_cut_from_peers_that_cannot_be_dialled_moves_the_lease` i
 connection shows that only after 60 s, with a ping at 30 s, so even a handover on the off chance would miss the 10 s. It would also let a sole peer move the lease by leaving.
 Trying the addresses from which peers have called gives no answer behind NAT or Tor, which is where such peers are. This is reasoning; nothing was built.
 
-**Also open, by reading.** A standby counts as better only if it reaches over twice the active's share of the tested peers (`PEERS_ADVANTAGE`). So an active that has lost up to half of them keeps the lease, and
-those channels stay down, against promise 5. No fix was tried, and no test shows it.
+**Also open.** A standby counts as better only if it reaches over twice the active's share of the tested peers (`PEERS_ADVANTAGE`). So an active that has lost up to half of them keeps the lease, and
+those channels stay down, against promise 5. `a_cut_from_under_half_of_the_peers_moves_the_lease` is expected to fail.
+
+**Attempt.** Smaller advantages were tried in virtual time, with 16 peers of one size and standbys that reach them all.
+
+| Advantage | Peers that the active must lose for a handover | Peers that can cause handovers by shutting out whichever host is active |
+|---|---|---|
+| 2 | 9 | 9 |
+| 1.5 | 6 | 6 |
+| 1.25 | 4 | 4 |
+| 1.1 | 2 | 2 |
+
+A real cut then moved the lease in 3.5 s, and the other tests passed. But the same number of peers moved it 8 times in an hour by refusing the active for good, and 10 times in 10 minutes by refusing it for 5 s in every 30.
+The columns are equal because the hosts see the same in both cases until the lease has moved. Each handover stops all channels for a moment and resets some peers, and a run of them brings the back-off, which a real fault may then have to wait out.
+Asking that the standby reach every peer changes nothing, since here it does. So the advantage stays, and `a_few_peers_that_shut_out_whichever_host_is_active_move_nothing` fails with each smaller one.
+Peers weigh by capacity, so two that hold most of it can move the lease even now.

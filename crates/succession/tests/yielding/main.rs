@@ -306,6 +306,22 @@ fn a_cut_from_peers_that_cannot_be_dialled_moves_the_lease() {
 }
 
 #[test]
+#[should_panic(expected = "known bug fence 3")]
+fn a_cut_from_under_half_of_the_peers_moves_the_lease() {
+    let count = |share| yields(60, |at| if at.host == 0 { reaching(share) } else { WELL }).len();
+    assert_eq!(count(7.0 / 16.0), 1);
+    assert_eq!(count(10.0 / 16.0), 1, "known bug fence 3");
+}
+
+#[test]
+fn a_few_peers_that_shut_out_whichever_host_is_active_move_nothing() {
+    for peers in [2.0, 4.0, 7.0] {
+        let fate = |at: At| if at.is_active { reaching(1.0 - peers / 16.0) } else { WELL };
+        assert_eq!(yields(60, fate), [], "{peers} of 16");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug votes 1")]
 fn a_third_fault_early_in_a_turn_waits_for_no_back_off() {
     let fate = |at: At| match (at.ms / 1_000, at.host) {
