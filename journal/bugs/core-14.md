@@ -9,3 +9,5 @@ and the simulation, with lying clocks, fails on any such halt.
 
 **What stays.** Until its next write is refused, such an instance can dial a peer or send committed bytes. A pause can fall between any check and the send, and the kernel timer and the packet filter run on the
 clock that was stopped. [Promise 2](../../docs/promises.md#2-a-superseded-instance-is-silent) says so.
+
+**Test.** `a_pause_that_outlasts_the_lease_shuts_out_senders_even_if_the_clock_stood_still`, on the gate, is expected to fail.

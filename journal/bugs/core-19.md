@@ -13,3 +13,5 @@ report doubt whenever they cannot rule that out ([quota 2](quota-2.md)): the mod
 **Damage that passes for a torn write** is now limited to the last append: a sound one behind it proves that it had been synced (`Findings::appends_synced`). The last is the same bytes either way. It makes one old disk, which is safe.
 
 **The model's bounds** are as [stated](../store-model.md). It now has a part for snapshots ([ops 7](ops-7.md)).
+
+**Test.** `both_copies_go_back_with_their_memories`, in the model, is expected to fail: a new leader commits over the write, and reports no doubt.

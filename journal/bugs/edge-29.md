@@ -6,3 +6,5 @@ Not fixed: they need calls that Picket does not have.
 
 **Evidence.** `bos report` wants LND's channel backups, and LNDg's balances page `PendingSweeps`. Both get `UNIMPLEMENTED`, which is true, and an empty answer would be a wrong one. Adding them is a feature.
 With a peer that is not in the graph, it is `bos` itself that crashes; what it misses was not traced. The [reference](../../docs/reference/api.md) lists all four. They were not run again.
+
+**Test.** `the_calls_behind_bos_report_and_the_balances_of_lndg_are_answered` is expected to fail. None shows the crash in `bos`.

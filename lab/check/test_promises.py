@@ -30,7 +30,18 @@ from allowance import is_healthy
 from finding import Result
 from promises import CHECKS, report
 from record import Call, Json, Record
-from wire import FAIL, FULFILL, FUNDING_SIGNED, NODE, PEER, REESTABLISH, REVOKE, SIGNED, Wire
+from wire import (
+    FAIL,
+    FULFILL,
+    FUNDING_SIGNED,
+    NODE,
+    PEER,
+    REESTABLISH,
+    REVOKE,
+    SIGNED,
+    Channel,
+    Wire,
+)
 
 Check = Callable[[Record], Result]
 Line = list[str]
@@ -259,15 +270,24 @@ class Breaches(Doctored):
         self.delay("128")
         self.caught_by(service.most_payments_pass)
 
+    def is_caught_idle(self, cut: Record, idle: Channel) -> bool:
+        for name, htlc in cut.wire.incoming.items():
+            if idle in (h.channel for h in (htlc, *cut.wire.outgoing.get(name, []))):
+                htlc.settled = None
+        return bool(service.most_channels_forward(cut).breaches)
+
     def test_a_channel_that_reconnects_and_never_forwards(self) -> None:
         for kind in ("router", "stubborn", "phone"):
             with self.subTest(kind):
                 cut = self.doctored()
                 idle = next(c for c in cut.channels if c.facts["class"] == kind and is_healthy(c))
-                for name, htlc in cut.wire.incoming.items():
-                    if idle in (h.channel for h in (htlc, *cut.wire.outgoing.get(name, []))):
-                        htlc.settled = None
-                self.assertTrue(service.most_channels_forward(cut).breaches)
+                self.assertTrue(self.is_caught_idle(cut, idle))
+
+    @unittest.expectedFailure
+    def test_a_channel_whose_peer_comes_and_goes_and_that_never_forwards(self) -> None:
+        cut = self.doctored()
+        idle = next(c for c in cut.channels if c.is_open and not c.facts["steady"])
+        self.assertTrue(self.is_caught_idle(cut, idle), "known bug core 21")
 
     def test_an_outage_that_other_faults_cut_into_pieces(self) -> None:
         self.calls["upgrade"], self.calls["handover"] = [], []

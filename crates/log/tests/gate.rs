@@ -47,6 +47,29 @@ fn the_deadline_shuts_out_senders_even_if_nobody_parks() {
     assert!(gate.enter().is_none());
 }
 
+/// A machine whose clock and timers stand at this time.
+struct StandingAt(Time);
+
+impl Kernel for StandingAt {
+    fn now(&self) -> Time {
+        self.0
+    }
+
+    fn kill_at(&self, _: Time) {}
+}
+
+#[test]
+#[should_panic(expected = "known bug core 14")]
+fn a_pause_that_outlasts_the_lease_shuts_out_senders_even_if_the_clock_stood_still() {
+    let (began, lease) = (Time::now(), Duration::from_millis(20));
+    let mut keepers = [Gate::detached().1, Gatekeeper::new(Box::new(StandingAt(began)))];
+    keepers.iter_mut().for_each(|keeper| keeper.open_until(began + lease));
+    thread::sleep(lease);
+    let [truthful, paused] = keepers.map(|keeper| keeper.gate().enter().is_some());
+    assert!(!truthful);
+    assert!(!paused, "known bug core 14");
+}
+
 #[test]
 fn a_subscriber_is_woken_at_its_position_and_at_each_change_of_state() {
     let (gate, mut keeper) = Gate::detached();

@@ -56,6 +56,24 @@ fn any_other_call_is_unimplemented_and_an_oversized_one_refused() {
 }
 
 #[test]
+#[should_panic(expected = "known bug edge 29")]
+fn the_calls_behind_bos_report_and_the_balances_of_lndg_are_answered() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let mut grpc = tonic::client::Grpc::new(cluster.connect(0, cluster.admin_token()));
+    let mut refusal = |path: &'static str| {
+        let codec = tonic_prost::ProstCodec::<_, Empty>::default();
+        let answer = cluster.wait(async {
+            grpc.ready().await.unwrap();
+            grpc.unary(tonic::Request::new(Empty {}), path.parse().unwrap(), codec).await
+        });
+        answer.err().map(|status| status.code())
+    };
+    assert_eq!(refusal("/lnrpc.Lightning/GetInfo"), None);
+    let paths = ["/lnrpc.Lightning/ExportAllChannelBackups", "/walletrpc.WalletKit/PendingSweeps"];
+    assert_eq!(paths.map(refusal), [None; 2], "known bug edge 29");
+}
+
+#[test]
 fn a_standby_passes_on_answers_and_errors_alike() {
     let cluster = Cluster::start(&[Stage::Active]);
     let ask = |chan_id| {

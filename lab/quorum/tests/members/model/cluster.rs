@@ -203,6 +203,12 @@ impl Cluster {
         self.delayed.retain(|message| message.can_matter(&hosts[message.to.index()]));
     }
 
+    /// The whole machine resumes as it was in `earlier`, with its memory, and its sessions end.
+    pub fn revert(&mut self, id: MemberId, earlier: &Self) {
+        self.hosts[id.index()] = earlier.host(id).clone();
+        self.end_sessions(id);
+    }
+
     /// Drops the counts that ended pacts leave behind, for a run in which no more are made.
     pub fn forget_ended_pacts(&mut self) {
         let is_over = |(id, peer): (MemberId, MemberId)| {
@@ -273,6 +279,10 @@ impl Cluster {
             let has_forgotten = host.has_forgotten || disk.is_some();
             *host = Host::start(id, disk.unwrap_or(host.disk), memory, has_forgotten);
         });
+        self.end_sessions(id);
+    }
+
+    fn end_sessions(&mut self, id: MemberId) {
         id.others().into_iter().for_each(|peer| self.is_connected[peer.index()] = false);
         self.delayed.retain(|message| message.to != id);
     }

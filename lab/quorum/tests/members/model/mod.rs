@@ -119,6 +119,7 @@ fn both_copies_of_a_write_are_emptied_or_founded_again() {
 /// Any disks forget, also two at once.
 mod doubt {
     use super::cluster::Action::{Connect, Sync};
+    use super::cluster::Cluster;
     use super::cluster::Request::Append;
     use super::*;
 
@@ -143,6 +144,18 @@ mod doubt {
         let lost = power_cut([A, B], first_disk());
         let opening = [&WRITTEN[..], &pacts(&[(B, C)]), &lost].concat();
         Bounds { elections: 1, ..NONE }.check_doubt_after(&opening);
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug core 19")]
+    fn both_copies_go_back_with_their_memories() {
+        let (mut cluster, earlier) = (Cluster::new(true), Cluster::new(true));
+        WRITTEN.into_iter().for_each(|action| cluster.take(action));
+        [A, B].into_iter().for_each(|id| cluster.revert(id, &earlier));
+        let vote = [Connect(B, C), Stand(B), Send(B, C, Vote, Prompt)];
+        let commit = [Send(B, C, Append(2), Prompt), Sync(B)];
+        vote.into_iter().chain(commit).for_each(|action| cluster.take(action));
+        assert!(!cluster.hides_a_loss, "known bug core 19");
     }
 
     #[test]
