@@ -56,9 +56,7 @@ checked on a later commit.
 
 ## From the testers of their fixes
 
-- By reading, the alert for history that waits needs 8 segments, which a quota under 128 MB no longer reaches.
 - By reading, `pay` judges an invoice's expiry by the host's own clock, also when that is outvoted.
-- By reading, if the active's history disk fails while only one absent instance's member takes segments, the same 8 are handed over for ever.
 - The script of fence 7 once saw a crash, and kept no log. Six further runs were right.
 
 ## From the tester of the fee and closing fixes
