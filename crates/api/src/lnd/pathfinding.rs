@@ -46,11 +46,17 @@ pub struct Wish {
 impl Wish {
     /// The query for a route from this node, by its channels' present balances.
     pub fn query(&self, view: &View, amount: Msat) -> Query {
-        self.query_over(view, amount, |stage| stage == Stage::Active)
+        self.query_over(view, amount, &[], is_active)
     }
 
-    /// The same, over the channels in the stages that are usable.
-    pub fn query_over(&self, view: &View, amount: Msat, is_usable: fn(Stage) -> bool) -> Query {
+    /// The same, with what the payment's `other` parts leave of the channels in usable stages.
+    pub fn query_over(
+        &self,
+        view: &View,
+        amount: Msat,
+        other: &[Path],
+        is_usable: fn(Stage) -> bool,
+    ) -> Query {
         let (us, tip) = (view.snapshot.node_id, view.snapshot.tip.height);
         let name = |id: &u64| view.with_scid(*id).map_or(ShortChannelId(*id), name);
         let first_hops: HashSet<_> =
@@ -58,7 +64,13 @@ impl Wish {
         let mut usable = Vec::from_iter(view.open_channels().filter(|it| is_usable(it.stage)));
         // Of equal channels the search takes the first, which should have the most slots free.
         usable.sort_by_key(|channel| channel.htlcs.len());
-        let own = usable.into_iter().flat_map(|it| edges(us, it, self.target == us, self.hash));
+        let taken = |to, scid| {
+            let way = (to, id_at_sender(view, to, scid));
+            let hops = other.iter().flat_map(|path| &path.hops);
+            hops.filter(|hop| (hop.node, hop.scid) == way).map(|hop| hop.amount).sum()
+        };
+        let own =
+            usable.into_iter().flat_map(|it| edges(us, it, self.target == us, self.hash, taken));
         // Most requests name their ends, and need two of thousands.
         let own = own.filter(|edge| match edge.pair[0] == us {
             true => first_hops.is_empty() || first_hops.contains(&edge.scid),
@@ -73,6 +85,10 @@ impl Wish {
             ..Query::new(us, self.target, amount, tip.plus(self.final_blocks))
         }
     }
+}
+
+pub fn is_active(stage: Stage) -> bool {
+    stage == Stage::Active
 }
 
 /// The most blocks for which an HTLC of ours may be out. The caller gives 0 for no limit.
@@ -101,12 +117,14 @@ fn name(channel: &Channel) -> ShortChannelId {
     channel.scid.filter(|_| !channel.terms.alias_only).unwrap_or(channel.alias)
 }
 
-/// Our direction of a channel and, for a loop, the peer's, each for as much as it can carry now.
+/// Our direction of a channel and, for a loop, the peer's, each for as much as it can carry now
+/// in one HTLC, beside what other parts have `taken` towards that node.
 fn edges(
     us: NodeId,
     channel: &Channel,
     is_loop: bool,
     hash: Option<PaymentHash>,
+    taken: impl Fn(NodeId, ShortChannelId) -> Msat,
 ) -> impl Iterator<Item = Edge> {
     let (terms, scid) = (&channel.terms, name(channel));
     let within_means = |side, policy: Policy| {
@@ -128,7 +146,8 @@ fn edges(
         }
         let kept = sender.reserve + if side == terms.funder { buffer } else { Default::default() };
         let most = spendable.saturating_sub(kept.into()).min(receiver.max_in_flight);
-        Policy { max_htlc: policy.max_htlc.min(most), ..policy }
+        let to = if side == Side::Local { channel.peer } else { us };
+        Policy { max_htlc: policy.max_htlc.min(most.saturating_sub(taken(to, scid))), ..policy }
     };
     // The operator's bounds are for forwards.
     let unbound = Policy {

@@ -17,7 +17,7 @@ use picket_router::own::{self, Attempt, Order, Reason, Refused};
 use tonic::Status;
 
 use super::invoices;
-use super::pathfinding::{self, Wish, now, optional};
+use super::pathfinding::{self, Wish, is_active, now, optional};
 use super::payments::{self, Updates, parse_hash};
 use super::routes::{check_first_hop, either_unit, failure_code};
 use crate::PaymentError;
@@ -335,8 +335,8 @@ impl Plan {
         let amount = if self.max_parts > 1 { SMALLEST_PART } else { unsent };
         let amount = amount.min(unsent).min(self.largest_part);
         let is_due = |stage| matches!(stage, Stage::Active | Stage::Inactive | Stage::InDoubt);
-        let present = self.beside(pending, view, self.wish.query(view, amount));
-        let all = self.beside(pending, view, self.wish.query_over(view, amount, is_due));
+        let present = self.beside(pending, view, amount, is_active);
+        let all = self.beside(pending, view, amount, is_due);
         if all.edges.len() == present.edges.len() || sendable(&all) < unsent {
             return false;
         }
@@ -359,7 +359,7 @@ impl Plan {
         while let unsent @ Msat(1..) = self.unsent(&parts) {
             let is_last = parts.len() + 1 >= self.max_parts;
             let amount = if is_last { unsent } else { progress.size.min(unsent) };
-            let mut query = self.beside(&parts, view, self.wish.query(view, amount));
+            let mut query = self.beside(&parts, view, amount, is_active);
             if parts.is_empty() && sendable(&query) < unsent {
                 return Err(Reason::InsufficientBalance);
             }
@@ -387,15 +387,16 @@ impl Plan {
         Ok(parts.split_off(progress.pending.len()))
     }
 
-    /// `query`, for one more part, with what the others leave of the fee limit and the channels.
-    fn beside(&self, others: &[Path], view: &View, mut query: Query) -> Query {
+    /// The query for one more part, with what the others leave of the fee limit and the channels.
+    fn beside(
+        &self,
+        others: &[Path],
+        view: &View,
+        amount: Msat,
+        is_usable: fn(Stage) -> bool,
+    ) -> Query {
+        let mut query = self.wish.query_over(view, amount, others, is_usable);
         query.fee_limit = self.fee_limit.saturating_sub(others.iter().map(Path::fee).sum());
-        for edge in &mut query.edges {
-            let way = (edge.pair[1], pathfinding::id_at_sender(view, edge.pair[1], edge.scid));
-            let hops = others.iter().flat_map(|path| &path.hops);
-            let taken = hops.filter(|hop| (hop.node, hop.scid) == way).map(|hop| hop.amount).sum();
-            edge.policy.max_htlc = edge.policy.max_htlc.saturating_sub(taken);
-        }
         // Parts on one channel may have to wait for each other's room.
         query
             .edges

@@ -276,6 +276,26 @@ fn ids_of_a_loop(cluster: &Cluster) -> Vec<u64> {
     attempts(cluster, 1).remove(0).1.hops.iter().map(|hop| hop.scid.0).collect()
 }
 
+/// The peer can send about 370,000 sat on each channel, and 60,000 in one HTLC.
+#[test]
+fn the_last_peers_largest_htlc_bounds_each_part_of_a_loop_and_its_balance_their_sum() {
+    let cluster = Cluster::start(&[Stage::Active; 3]);
+    cluster.world.lock().till.network = Some(|_, _| PAID);
+    cluster.world.lock().edit = Some(|snapshot| {
+        one_peer(snapshot);
+        let policies = snapshot.channels.iter_mut().flat_map(|it| &mut it.peer_policy);
+        policies.for_each(|policy| policy.max_htlc = Msat(60_000_000));
+    });
+    let (dest, outgoing_chan_id) = (node_id(0).0.to_vec(), scid(0));
+    let round =
+        SendPaymentRequest { dest, outgoing_chan_id, allow_self_payment: true, ..request(400_000) };
+    start(&cluster, SendPaymentRequest { fee_limit_sat: 1_000, ..round });
+    let ends = Vec::from_iter(attempts(&cluster, 8).into_iter().map(|(_, path)| path.hops[1]));
+    assert!(ends.iter().all(|hop| hop.amount == Msat(50_000_000)), "{ends:?}");
+    let parts = [1, 2].map(|index| ends.iter().filter(|hop| hop.scid.0 == scid(index)).count());
+    assert_eq!(parts, [7, 1]);
+}
+
 fn orphan(call: u64, sat: u64) -> Attempt {
     let (scid, amount) = (ShortChannelId(scid(0)), Msat(sat * 1000));
     let hops = vec![Hop { node: node_id(1), scid, amount, expiry: Height(583) }];
