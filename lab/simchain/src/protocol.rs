@@ -126,6 +126,8 @@ pub enum Service {
     CutOff,
     /// As `StuckAt`, and it refuses what it is sent, since that builds on later blocks.
     Reindexing(u32),
+    /// As `Reindexing`, but it has lost the later headers too, and takes itself to be up to date.
+    Crashed(u32),
 }
 
 /// One JSON-RPC call that the chain received.

@@ -58,10 +58,13 @@ impl Session<'_> {
     }
 
     fn dispatch(&mut self, method: &str, params: &Value) -> Result<Value, Error> {
-        let headers = self.chain.ledger.tip().height;
+        let headers = match self.service {
+            Service::Crashed(height) => height.min(self.chain.ledger.tip().height),
+            _ => self.chain.ledger.tip().height,
+        };
         let height = match self.service {
             Service::Normal | Service::WithoutEstimates | Service::HidesSpenders => headers,
-            Service::CutOff => headers,
+            Service::CutOff | Service::Crashed(_) => headers,
             Service::StuckAt(height) | Service::Reindexing(height) => height.min(headers),
             Service::WarmingUp => return Err(error(IN_WARMUP, "Loading block index…")),
         };
@@ -128,7 +131,7 @@ impl Session<'_> {
                 Err(error(VERIFY_REJECTED, "txn-mempool-conflict"))
             }
             "sendrawtransaction" | "submitpackage"
-                if matches!(self.service, Service::Reindexing(_)) =>
+                if matches!(self.service, Service::Reindexing(_) | Service::Crashed(_)) =>
             {
                 Err(error(VERIFY_REJECTED, "non-final"))
             }

@@ -110,7 +110,7 @@ struct Shared {
     /// Why the latest call failed.
     error: Mutex<Option<String>>,
     queue: Mutex<Queue>,
-    /// The lowest height at which it has refused a broadcast while it was loading blocks.
+    /// The lowest height at which it has refused a broadcast, until [`Source::take_recovery`].
     refused_at: Mutex<Option<u32>>,
     mempool: Lookout,
     is_dropped: AtomicBool,

@@ -93,14 +93,15 @@ impl Poller {
                 return false;
             }
         };
-        let loading_at = self.loading_at();
+        // One that has crashed may be behind without knowing it.
+        let height = self.shared.reading.lock().as_ref().map(|reading| reading.info.blocks);
         match self.rpc.broadcast(&package) {
             Ok(()) => self.shared.mempool.note_accepted(&package),
             // Refusals are routine: it may be mined already, or have lost a race.
             Err(error) if error.is::<Refused>() => {
                 info!("a broadcast was refused: {error:#}");
                 let mut refused_at = self.shared.refused_at.lock();
-                *refused_at = refused_at.iter().copied().chain(loading_at).min();
+                *refused_at = refused_at.iter().copied().chain(height).min();
             }
             // Parking cuts calls short, and the next block may be an hour away.
             Err(error) => {
@@ -111,13 +112,6 @@ impl Poller {
             }
         }
         true
-    }
-
-    /// The source's height, if it knows that it has more blocks to load.
-    fn loading_at(&self) -> Option<u32> {
-        let reading = self.shared.reading.lock();
-        let info = &reading.as_ref()?.info;
-        (info.blocks < info.headers || info.initialblockdownload).then_some(info.blocks)
     }
 
     /// Replaces the reading, but never its tip with one that was asked for earlier.

@@ -221,8 +221,12 @@ fn a_broadcast_that_got_no_answer_is_sent_again_without_waiting_for_a_block() {
     world.confirm(world.funding);
 }
 
-/// Has `send` broadcast while both sources are reindexing, and lets them finish. No block is mined.
-fn refused_while_reindexing<T>(world: &mut World, send: impl FnOnce(&mut World) -> T) -> T {
+/// Has `send` broadcast while both sources are `behind`, and lets them catch up. No block is mined.
+fn refused_while<T>(
+    behind: fn(u32) -> Service,
+    world: &mut World,
+    send: impl FnOnce(&mut World) -> T,
+) -> T {
     let set = |world: &World, service| {
         (0..2).for_each(|endpoint| world.chain.set_service(endpoint, service).unwrap())
     };
@@ -231,8 +235,14 @@ fn refused_while_reindexing<T>(world: &mut World, send: impl FnOnce(&mut World) 
         requests.iter().filter(|it| it.method == "sendrawtransaction").count()
     };
     world.settle();
-    set(world, Service::Reindexing(world.height().0 - 5));
-    world.until("both to be behind", |world| world.hosts[US].service().pulse().obstacle.is_some());
+    let is_held_up = |world: &World| world.hosts[US].service().pulse().obstacle.is_some();
+    let height = world.height().0 - 5;
+    set(world, Service::Reindexing(height));
+    world.until("both to be behind", |world| is_held_up(world));
+    set(world, behind(height));
+    let is_loading = matches!(behind(height), Service::Reindexing(_));
+    world.until("the node to hear of it", |world| is_held_up(world) == is_loading);
+    world.settle();
     let before = sends(world);
     let sent = send(world);
     world.until("the refusals", |world| sends(world) >= before + 2);
@@ -242,20 +252,29 @@ fn refused_while_reindexing<T>(world: &mut World, send: impl FnOnce(&mut World) 
     sent
 }
 
-#[test]
-fn a_withdrawal_that_a_reindexing_source_refused_is_sent_again_once_it_has_caught_up() {
+fn withdraws_in_spite_of(behind: fn(u32) -> Service) {
     let mut world = World::new(false);
     let to = world.hosts[PEER].service().new_address().unwrap();
-    let paid = refused_while_reindexing(&mut world, |world| {
+    let paid = refused_while(behind, &mut world, |world| {
         world.hosts[US].service().withdraw(&to, Amount::from_sat(1_000_000), None).unwrap()
     });
     world.until("the withdrawal", |world| world.chain.transaction(paid).unwrap().is_some());
 }
 
 #[test]
+fn a_withdrawal_that_a_reindexing_source_refused_is_sent_again_once_it_has_caught_up() {
+    withdraws_in_spite_of(Service::Reindexing);
+}
+
+#[test]
+fn a_withdrawal_that_a_crashed_source_refused_is_sent_again_once_it_has_caught_up() {
+    withdraws_in_spite_of(Service::Crashed);
+}
+
+#[test]
 fn a_commitment_that_a_reindexing_source_refused_is_sent_again_once_it_has_caught_up() {
     let mut world = World::open(false);
-    refused_while_reindexing(&mut world, |world| world.hosts[US].force_close());
+    refused_while(Service::Reindexing, &mut world, |world| world.hosts[US].force_close());
     world.confirm(world.funding);
 }
 
