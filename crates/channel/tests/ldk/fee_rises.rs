@@ -126,3 +126,30 @@ fn ldk_with_a_lower_limit_on_dust_takes_a_rise() {
     network.hub.settings.feerate = Feerate(1_250);
     assert_eq!(rate_after_the_pause(&mut network), Some(Feerate(1_250)), "known bug plugs 1");
 }
+
+/// The peer takes 37,100 sat of dust with a highest estimate of 4,150, which then becomes
+/// `peers_highest`, as our rate doubles.
+fn rate_beside_earlier_dust(peers_highest: u32) -> Option<Feerate> {
+    let mut network = holding(57, DUST);
+    network.peers[OPENED].host.highest_feerate.store(4_150, Ordering::Relaxed);
+    for _ in 57..70 {
+        network.pay(ACCEPTED, DUST);
+    }
+    network.deliver_all();
+    assert_eq!(network.held.len(), 70);
+    network.peers[OPENED].host.highest_feerate.store(peers_highest, Ordering::Relaxed);
+    network.hub.settings.feerate = Feerate(1_000);
+    rate_after_the_pause(&mut network)
+}
+
+#[test]
+fn ldk_takes_a_doubled_rate_beside_dust_that_its_estimate_still_allows() {
+    assert_eq!(rate_beside_earlier_dust(4_150), Some(Feerate(1_000)));
+}
+
+/// It fails back nothing that it has already taken.
+#[test]
+#[should_panic(expected = "known bug lines 2")]
+fn ldk_stays_open_beside_dust_that_it_took_under_a_higher_estimate() {
+    assert!(rate_beside_earlier_dust(3_600).is_some(), "known bug lines 2");
+}

@@ -162,6 +162,20 @@ fn a_repeated_call_gets_the_attempt_that_it_made_and_nothing_exceeds_the_total()
     assert_eq!(node.channel(RECEIVER).balances().pending, AMOUNT);
 }
 
+/// The payee holds the parts until it has them all, and small HTLCs may total 296,000 sat.
+#[test]
+#[should_panic(expected = "known bug lines 7")]
+fn no_part_of_a_payment_is_held_for_one_that_cannot_fit_beside_it() {
+    let mut node = Fixture::configured(|settings| settings.limits = Default::default());
+    node.peers[RECEIVER].holds = true;
+    let total = Msat(300_000_000);
+    let part = Path { total, ..to_receiver(&node, Msat(total.0 / 4)) };
+    (0..4).for_each(|call| _ = node.send_as(call, KNOWN.hash(), &part));
+    node.wait(11);
+    let held = node.channel(RECEIVER).balances().pending;
+    assert!([Msat::ZERO, total].contains(&held), "known bug lines 7: {held:?} is held");
+}
+
 #[test]
 fn a_copy_of_a_call_is_no_second_part_and_a_new_call_on_the_same_route_is() {
     let mut node = Fixture::new();
