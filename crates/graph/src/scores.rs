@@ -35,6 +35,8 @@ const AMEND_FOR: Duration = Duration::from_secs(60);
 /// So many failures are put down to a channel's amended terms. Then its sender is shunned.
 const MAX_EXCUSES: u32 = 64;
 const DECAY_EVERY: Duration = Duration::from_secs(300);
+/// A channel that seems empty may have been refilled, so it stays as the last resort.
+const LEAST_CHANCE: f64 = 1e-100;
 const PRIOR_STEPS: usize = 1_000;
 /// Stands for every channel that has not been tried. No channel is in the genesis block.
 const UNTRIED: ShortChannelId = ShortChannelId(0);
@@ -205,7 +207,7 @@ impl Scores {
         capacity: Msat,
     ) -> f64 {
         match self.tried.contains(&scid) {
-            true => self.estimate(scid, usize::from(to > from), amount),
+            true => self.estimate(scid, usize::from(to > from), amount).max(LEAST_CHANCE),
             false => self.prior(amount, capacity),
         }
     }

@@ -158,6 +158,19 @@ fn a_failure_rules_out_as_much_on_its_channel_until_time_passes() {
 }
 
 #[test]
+fn a_channel_that_its_scores_rule_out_is_still_the_last_resort() {
+    let query = Query { first_hops: [scid(101)].into(), ..query(2) };
+    let failure = Err(Fault { from: Some(1), code: 0x100e, data: Vec::new() });
+    for (outcome, times, after_s) in [(Ok(Preimage([0; 32])), 1_000, 0), (failure, 1, 60)] {
+        let network = network(&[(1, 2, 100)]).network;
+        let hops = network.find_route(&query, NOW).unwrap().hops;
+        (0..times).for_each(|_| network.learn(&hops, &outcome, NOW));
+        let again = network.find_route(&query, NOW + Duration::from_secs(after_s));
+        assert_eq!(channels(again), Some(vec![101, 0]), "after {outcome:?}");
+    }
+}
+
+#[test]
 fn a_new_fee_in_a_failure_is_paid_next_time_if_it_is_signed() {
     for is_signed in [true, false] {
         let (mut world, mut instance) = (World::new(4, &[Program::Lnd]), Instance::new());
