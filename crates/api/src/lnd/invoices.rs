@@ -66,11 +66,15 @@ pub async fn add(active: &Active, request: Invoice) -> Result<AddInvoiceResponse
     })
 }
 
-/// The private channels that can bring the most.
+/// The private channels that can bring the most. An invoice outlasts an absence, so those whose
+/// peers are away fill the places that are left.
 fn own_hints(view: &View) -> Vec<bolt11::RouteHint> {
-    let is_usable = |channel: &&Channel| channel.stage == Stage::Active && !channel.terms.public;
+    let is_usable =
+        |channel: &&Channel| channel.stage != Stage::ShuttingDown && !channel.terms.public;
     let mut channels: Vec<_> = view.open_channels().filter(is_usable).collect();
-    channels.sort_by_key(|channel| std::cmp::Reverse(channel.spendable(Side::Remote)));
+    channels.sort_by_key(|it| {
+        std::cmp::Reverse((it.stage == Stage::Active, it.spendable(Side::Remote)))
+    });
     let hint = |channel: &Channel| {
         let fees = channel.peer_policy?.fees;
         let real = channel.scid.filter(|_| !channel.terms.alias_only);

@@ -28,6 +28,8 @@ pub struct Till {
     on_success: Option<fn(&mut Snapshot)>,
     sent: Vec<(u64, Path)>,
     reason: Option<Reason>,
+    /// The channels that the last invoice was to name.
+    hinted: Vec<u64>,
 }
 
 /// Every hash has a payment that found no route.
@@ -41,7 +43,8 @@ impl Cashier {
 
 #[tonic::async_trait]
 impl Payments for Cashier {
-    async fn add_invoice(&self, _: NewInvoice) -> Result<Invoice, PaymentError> {
+    async fn add_invoice(&self, new: NewInvoice) -> Result<Invoice, PaymentError> {
+        self.0.lock().till.hinted = new.hints.iter().map(|it| it.0[0].short_channel_id).collect();
         Err(Refused::Exists.into())
     }
 
@@ -209,6 +212,17 @@ fn a_payment_is_not_given_up_over_a_balance_that_has_since_grown() {
         cluster.wait(router.send_payment_v2(request(100_000))).unwrap();
         assert_eq!(attempts(&cluster, 1)[0].1.amount(), Msat(100_000_000));
     }
+}
+
+#[test]
+fn an_invoice_names_private_channels_whose_peers_are_away_after_the_others() {
+    use Stage::*;
+    let cluster = Cluster::start(&[Inactive, InDoubt, ShuttingDown, Closed, Active]);
+    cluster.world.lock().edit =
+        Some(|it| it.channels.iter_mut().for_each(|channel| channel.terms.public = false));
+    let request = picket_api::proto::lnrpc::Invoice { private: true, ..Default::default() };
+    cluster.wait(cluster.lnd(0).add_invoice(request)).unwrap_err();
+    assert_eq!(cluster.world.lock().till.hinted, [4, 0, 1].map(scid));
 }
 
 #[test]
