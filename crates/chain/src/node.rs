@@ -67,7 +67,7 @@ pub trait Node: Send + Sync {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Needs {
     /// What the wallet must hold so that every pending HTLC can be enforced in a fee spike.
-    pub reserve: Amount,
+    pub reserve: Option<Amount>,
     /// What it has [towards that](picket_onchain::reserve::funds).
     pub funds: Amount,
     /// Transactions that no source has taken, although they were sent again at a new block.
@@ -83,6 +83,7 @@ pub(crate) type Audit = Box<dyn FnOnce(Worth, &Holdings) + Send>;
 pub(crate) enum Command {
     Audit(Audit),
     Purse(Sender<Option<Purse>>),
+    Reserve(Sender<Amount>),
     Shard(ToChain),
     NewAddress(Sender<Address>),
     Withdraw {
@@ -180,6 +181,16 @@ impl Handle {
     /// What the service needs, as of the last few seconds.
     pub fn needs(&self) -> Needs {
         *self.needs.lock()
+    }
+
+    /// [`Needs::reserve`], which the service is asked for until its first turn has given it.
+    pub fn reserve(&self) -> Result<Amount> {
+        if let Some(known) = self.needs().reserve {
+            return Ok(known);
+        }
+        let (reply, reserve) = mpsc::channel();
+        self.command(Command::Reserve(reply));
+        reserve.recv().context("the node is stopping")
     }
 
     /// Reads the state, which may be ahead of what the log has committed.

@@ -229,6 +229,7 @@ impl Running {
             Command::Wake => {}
             Command::Audit(audit) => self.audit(audit),
             Command::Purse(reply) => drop(reply.send(self.purse())),
+            Command::Reserve(reply) => _ = reply.send(self.reserve(0)),
             Command::Marker(marker) => self.markers.push(marker),
             Command::Stop => self.is_stopped = true,
             Command::NewAddress(reply) => {

@@ -91,7 +91,7 @@ impl Running {
 
     /// The reserve with `more` channels. Anybody can open one and never fund it, so only those
     /// count that have confirmed or that the wallet pays for.
-    fn reserve(&self, more: usize) -> Amount {
+    pub(super) fn reserve(&self, more: usize) -> Amount {
         let state = self.journal.state();
         let ours = state.live_attempts().filter(|(_, it)| it.key.is_some() && it.bid.is_none());
         let channels =
@@ -106,7 +106,7 @@ impl Running {
             self.sized_at = Some(Instant::now());
             let (reserve, refused) = (self.reserve(0), self.count_refused());
             let needs = &mut *self.needs.lock();
-            (needs.reserve, needs.funds, needs.refused) = (reserve, self.funds, refused);
+            (needs.reserve, needs.funds, needs.refused) = (Some(reserve), self.funds, refused);
         }
     }
 

@@ -59,7 +59,7 @@ fn flood(channels: u64, percent_of_reserve: u64) {
 
     // The wallet holds its share of what the node asks for before the spike, in two coins.
     let fees = world.hosts[US].ties.htlc_fees(picket_onchain::reserve::rate(&Default::default()));
-    world.until("the reserve", |world| world.hosts[US].service().needs().reserve == fees);
+    world.until("the reserve", |world| world.hosts[US].service().needs().reserve == Some(fees));
     world.set_fees(20, SPIKE_SAT_VB, SPIKE_SAT_VB / 2);
     world.mine(1);
     world.deposit(US, fees.to_sat() * percent_of_reserve / 100 - DEPOSIT);

@@ -210,6 +210,7 @@ fn a_successor_whose_shards_are_busy_keeps_the_reserve() {
     (0..20).for_each(|n| _ = world.lock_in(US, 80_000 + n, 100));
     world.hosts[US].has_busy_shards = true;
     world.hosts[US].take_over();
+    assert_eq!(world.hosts[US].service().reserve().unwrap().to_sat(), 1_370_200);
     let refusal = world.withdraw(5_000_000, None).unwrap_err();
     assert!(refusal.to_string().contains("must keep 1370200 sat"), "{refusal}");
 }

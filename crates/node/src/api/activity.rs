@@ -31,7 +31,8 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
 
     let (wallet, needs) = (active.chain.with_state(|chain| chain.balance()), active.chain.needs());
     let (starved, overdue) = (wallet.starved_claims as usize, needs.overdue_claims as usize);
-    activity.wallet_shortfall_sat = needs.reserve.to_sat().saturating_sub(needs.funds.to_sat());
+    activity.wallet_shortfall_sat =
+        needs.reserve.unwrap_or_default().to_sat().saturating_sub(needs.funds.to_sat());
     let unsaved = instance.history.state.lock().as_ref().map_or(0, |all| all.unsaved_segments());
     let alerts = [
         (

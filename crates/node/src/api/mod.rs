@@ -111,7 +111,8 @@ impl Node for Ties {
 
     fn wallet(&self) -> Result<(Balance, Amount), Failure> {
         let chain = &self.active().chain;
-        self.committed(async { (chain.with_state(|chain| chain.balance()), chain.needs().reserve) })
+        let reserve = chain.reserve().map_err(refused)?;
+        self.committed(async { (chain.with_state(|chain| chain.balance()), reserve) })
     }
 
     fn accounts(&self) -> &dyn picket_api::books::Accounts {
