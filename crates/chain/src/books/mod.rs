@@ -5,6 +5,7 @@
 
 mod classify;
 pub(crate) mod pruning;
+mod standing;
 
 use std::collections::BTreeMap;
 

@@ -142,7 +142,7 @@ impl Rpc {
     }
 
     /// The hashes of the blocks at `heights`, which it has even if it has pruned them.
-    pub fn hashes(&self, heights: RangeInclusive<u32>) -> Result<Vec<BlockHash>> {
+    pub fn hashes(&self, heights: impl Iterator<Item = u32>) -> Result<Vec<BlockHash>> {
         self.batch("getblockhash", heights.map(|height| json!([height])).collect())
     }
 

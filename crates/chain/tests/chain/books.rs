@@ -61,6 +61,26 @@ fn a_reorganisation_reverses_a_blocks_lines_until_its_transactions_confirm_again
     assert_eq!(blocks.iter().flat_map(|block| &block.transactions).count(), 2);
 }
 
+#[test]
+fn an_undone_block_is_told_from_those_that_stand_however_old_they_are() {
+    let mut world = World::new(true);
+    withdraw(&mut world, 30_000);
+    let mut booked = world.hosts[US].books().blocks;
+    world.chain.reorg(1, Vec::new()).unwrap();
+    world.mine(0);
+    world.block();
+    let standing = world.hosts[US].books().blocks;
+    assert!(!standing.contains(booked.last().unwrap()));
+    booked.extend(standing.clone());
+    for blocks in [0, 300] {
+        world.mine(blocks);
+        world.until("a source at the tip", |world| {
+            !world.hosts[US].service().sources_at_tip().is_empty()
+        });
+        assert_eq!(world.hosts[US].service().still_on_chain(booked.clone()).unwrap(), standing);
+    }
+}
+
 /// One deposit pays two coins, and only one is ever spent. More change addresses are used than a
 /// wallet looks ahead.
 #[test]

@@ -56,7 +56,14 @@ impl Accounts for Ties {
     }
 
     fn blocks(&self) -> Result<Vec<Block>, Failure> {
-        self.ledger(|archive, history| archive.blocks(history))
+        let (blocks, written_off) = self.ledger(|archive, history| {
+            Ok((archive.blocks(history)?, archive.written_off_unix_ms(history)?))
+        })?;
+        match written_off {
+            None => Ok(blocks),
+            // A lost segment may have undone some of them.
+            Some(_) => self.active().chain.still_on_chain(blocks).map_err(refused),
+        }
     }
 
     fn purse(&self) -> Result<Purse, Failure> {
