@@ -67,7 +67,6 @@ impl Books {
         }
         credits.retain(|(htlc, _)| !books.stranded.contains(htlc));
         books.lines.extend(credits.into_iter().map(|(_, line)| line));
-        name_rebalances(&mut books.lines, std::iter::empty());
         books
     }
 }
@@ -77,14 +76,10 @@ fn reversal(line: Line, unix_ms: u64) -> Line {
     Line { unix_ms, change_msat, moved_msat, note: "undone by a reorganisation".into(), ..line }
 }
 
-/// A payment whose hash this node also received went to itself. Those that are `known` to are named
-/// so before their second end is booked.
-fn name_rebalances(lines: &mut [Line], known: impl Iterator<Item = [u8; 32]>) {
-    let hashes = |kind| -> HashSet<_> {
-        lines.iter().filter(|line| line.kind == kind).map(|line| line.reference).collect()
-    };
-    let mut circular = &hashes(Kind::Payment) & &hashes(Kind::Receipt);
-    circular.extend(known.map(Some));
+/// Names the lines of the hashes that the node paid to itself. A hash that it has both paid and
+/// received need not be one: anybody who knows its preimage can make an invoice for it.
+fn name_rebalances(lines: &mut [Line], hashes: impl Iterator<Item = [u8; 32]>) {
+    let circular: HashSet<_> = hashes.map(Some).collect();
     for line in lines.iter_mut().filter(|line| circular.contains(&line.reference)) {
         line.kind = match line.kind {
             Kind::Payment | Kind::Receipt => Kind::Rebalance,
@@ -155,7 +150,8 @@ impl Archive {
         Ok(books)
     }
 
-    /// The blocks of the best chain that concern the node, oldest first. No segment is read.
+    /// The blocks of the best chain that concern the node, oldest first, and any that only a segment
+    /// that is written off had undone. No segment is read.
     pub fn blocks(&self, history: &History) -> Result<Vec<Block>, Error> {
         let catalog = self.catalog(history)?;
         let is_about_blocks =

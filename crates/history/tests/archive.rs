@@ -380,3 +380,15 @@ fn the_first_end_of_a_rebalance_is_never_shown_as_a_receipt() {
     let books = archive(&root, 0).books(&history.unwrap(), 0..1).unwrap();
     assert_eq!(books.lines[0].kind, Kind::Rebalance);
 }
+
+#[test]
+fn a_payment_and_a_strangers_payment_to_us_under_the_same_hash_are_no_rebalance() {
+    let (root, mut history) = (TempDir::new().unwrap(), Some(History::default()));
+    let kinds = [Kind::Payment, Kind::PaymentFee, Kind::Receipt];
+    for kind in kinds {
+        let line = Line { reference: Some([5; 32]), ..Line::new(0, kind, 7) };
+        History::apply(&mut history, Change::Add(Entry::Booking(Booking::Line(line))));
+    }
+    let books = archive(&root, 0).books(&history.unwrap(), 0..1).unwrap();
+    assert_eq!(Vec::from_iter(books.lines.iter().map(|line| line.kind)), kinds);
+}
