@@ -9,7 +9,7 @@ use crate::archive::{Archive, Error};
 use crate::entry::{self, Entry};
 use crate::state::{Change, History};
 use crate::summary::Summary;
-use crate::{Action, Answer, Books, Kind, Line};
+use crate::{Action, Answer, Books, Kind, Line, OwnKind};
 
 /// No call of the API has this name.
 const CALL: &str = "SegmentWrittenOff";
@@ -121,6 +121,23 @@ impl Archive {
             losses.extend(earlier.map(|it| Loss { unix_ms, change_msat, ..it }));
         }
         Ok(losses)
+    }
+
+    /// The latest time at which a payment can have begun that the history has lost. `None` if each of
+    /// the first `count` is in it or among the `open` ones, whose indexes and starts these are.
+    pub fn lost_payment_unix_s(
+        &self,
+        history: &History,
+        count: u64,
+        open: impl IntoIterator<Item = (u64, u64)>,
+    ) -> Result<Option<u64>, Error> {
+        let Some(lost_unix_ms) = self.written_off_unix_ms(history)? else { return Ok(None) };
+        let ended = self.own_marks(history, OwnKind::Payment, |_| true)?.into_iter();
+        let starts = BTreeMap::from_iter(ended.map(|it| (it.index, it.created_unix_s)).chain(open));
+        let lost = (1..=count).rfind(|index| !starts.contains_key(index));
+        // Payments are numbered in the order in which they begin.
+        let next_unix_s = |lost| starts.get(&(lost + 1)).copied().unwrap_or(u64::MAX);
+        Ok(lost.map(|lost| next_unix_s(lost).min(lost_unix_ms / 1000)))
     }
 
     /// When a segment was last written off. **A hash that was known by then may have been paid**,

@@ -291,22 +291,23 @@ fn undoing_a_block_of_a_written_off_segment_reverses_its_lines() {
     assert_eq!(books.total_msat(), 150_000, "known bug desk 1");
 }
 
+fn payment(index: u64, hash: u8, amount_msat: u64) -> Entry {
+    Entry::Own(Box::new(Own {
+        kind: OwnKind::Payment,
+        index,
+        hash: [hash; 32],
+        created_unix_s: 0,
+        unix_ms: 0,
+        amount_msat,
+        fee_msat: 0,
+        is_circular: false,
+        channels: Vec::new(),
+        detail: Vec::new(),
+    }))
+}
+
 #[test]
 fn a_failure_from_before_a_written_off_segment_is_not_the_outcome_of_its_hash() {
-    let payment = |index, hash, amount_msat| {
-        Entry::Own(Box::new(Own {
-            kind: OwnKind::Payment,
-            index,
-            hash: [hash; 32],
-            created_unix_s: 0,
-            unix_ms: 0,
-            amount_msat,
-            fee_msat: 0,
-            is_circular: false,
-            channels: Vec::new(),
-            detail: Vec::new(),
-        }))
-    };
     let folder = TempDir::new().unwrap();
     let entries = [payment(1, 1, 0), payment(2, 2, 7)].into_iter().chain(forwards(0..60_000, 1));
     let entries = entries.chain([payment(3, 1, 7)]).chain(forwards(60_000..150_000, 1));
@@ -317,6 +318,25 @@ fn a_failure_from_before_a_written_off_segment_is_not_the_outcome_of_its_hash() 
     let last = |hash| archive.last_payment(&history, [hash; 32]).map(|it| it.map(|it| it.index));
     assert!(matches!(last(1), Err(Error::OutcomeWrittenOff)));
     assert_eq!([2, 3, 4].map(|hash| last(hash).unwrap()), [Some(2), Some(4), None]);
+}
+
+#[test]
+fn a_lost_payment_began_before_the_next_one_and_before_the_write_off() {
+    let folder = TempDir::new().unwrap();
+    let entries = [payment(1, 1, 7)].into_iter().chain(forwards(0..60_000, 1));
+    let entries = entries.chain([payment(2, 2, 7)]).chain(forwards(60_000..150_000, 1));
+    let history = saved(&folder, entries);
+    fs::remove_file(file(&folder, 2)).unwrap();
+    let archive = archive(&folder);
+    let losses = archive.write_off(&history, 900_000, |_| 0).unwrap();
+    let history = grown(history, losses.iter().flat_map(Loss::entries));
+    let later = grown(history.clone(), [payment(3, 3, 0)]);
+    let lost = |history, count, open| archive.lost_payment_unix_s(history, count, open).unwrap();
+    assert_eq!(lost(&history, 1, None), None);
+    assert_eq!(lost(&history, 2, None), Some(900));
+    assert_eq!(lost(&history, 3, Some((3, 500))), Some(500));
+    assert_eq!(lost(&history, 3, Some((3, 950))), Some(900));
+    assert_eq!(lost(&later, 3, None), Some(0));
 }
 
 #[test]

@@ -20,6 +20,8 @@ use crate::history::Historian;
 use crate::instance::Instance;
 
 const QUERIES_AT_ONCE: usize = 16;
+/// No invoice that is dated further ahead is paid. This allows for a payee in any wrong time zone.
+const PAYEE_AHEAD_S: u64 = 24 * 60 * 60;
 
 pub struct Cashier {
     active: Active,
@@ -138,7 +140,13 @@ impl Cashier {
         match self.ended::<Payment>(OwnKind::Payment, hash, None).await? {
             Some(last) if last.preimage().is_some() || is_answer(&last) => Ok(Err(last)),
             _ => {
-                self.ensure_newer_than_losses(hash, order).await?;
+                let dated_unix_s = order.and_then(Order::dated_unix_s);
+                if dated_unix_s > Some(clock::unix_ms() / 1000 + PAYEE_AHEAD_S) {
+                    return Err(refused(
+                        "the invoice is dated over a day ahead; check the payee's clock, and ours",
+                    ));
+                }
+                self.ensure_newer_than_losses(hash, dated_unix_s).await?;
                 Ok(Ok(self.home(job).await))
             }
         }
@@ -152,21 +160,35 @@ impl Cashier {
     async fn ensure_newer_than_losses(
         &self,
         hash: PaymentHash,
-        order: Option<&Order>,
+        dated_unix_s: Option<u64>,
     ) -> Result<(), Failure> {
         let Some(lost_unix_ms) = self.written_off_unix_ms().await? else { return Ok(()) };
         let is_ours_and_unpaid = move |shard: &mut Shard| {
             shard.state().own().invoices.get(&hash).is_some_and(|it| it.state == InvoiceState::Open)
         };
-        let is_newer =
-            order.is_some_and(|order| order.is_dated_within(lost_unix_ms..clock::unix_ms()));
-        match is_newer || self.home(is_ours_and_unpaid).await {
-            true => Ok(()),
-            false => Err(refused(
-                "this may have been paid already, in history that is written off; \
-                 ask the payee for a new invoice",
-            )),
+        if self.home(is_ours_and_unpaid).await {
+            return Ok(());
         }
+        let payments = self.home(|shard| {
+            let book = shard.state().own();
+            let open = book.payments.values().map(|it| (it.index, it.created_unix_ms / 1000));
+            (book.counters.payments, Vec::from_iter(open))
+        });
+        let (count, open) = payments.await;
+        let lost = self.past(move |archive, past| archive.lost_payment_unix_s(past, count, open));
+        let after_lost_payments = lost.await?.map_or(0, |unix_s| unix_s + PAYEE_AHEAD_S + 1);
+        let safe_unix_s = after_lost_payments.max(lost_unix_ms.div_ceil(1000));
+        if dated_unix_s >= Some(safe_unix_s) {
+            return Ok(());
+        }
+        let when = match after_lost_payments.saturating_sub(clock::unix_ms() / 1000) {
+            0 => String::new(),
+            wait_s => format!(" in {} min", wait_s.div_ceil(60)),
+        };
+        Err(refused(format!(
+            "this may have been paid already, in history that is written off; \
+             ask the payee for a new invoice{when}"
+        )))
     }
 }
 

@@ -1,7 +1,5 @@
 //! A payment of this node's, and its attempts.
 
-use std::ops::Range;
-
 use lightning::bolt11_invoice::Bolt11Invoice;
 use picket_channel::{Fault, Msat, NodeId, Onion, Path, PaymentHash, Preimage};
 use picket_history::{Own, OwnKind};
@@ -23,17 +21,11 @@ pub struct Order {
 }
 
 impl Order {
-    /// Whether it has an invoice that was made within `unix_ms`. The payee's clock may be a little fast.
-    pub fn is_dated_within(&self, unix_ms: Range<u64>) -> bool {
-        const SKEW_MS: u64 = 60_000;
-        self.request
-            .to_ascii_lowercase()
-            .trim_start_matches("lightning:")
-            .parse::<Bolt11Invoice>()
-            .is_ok_and(|it| {
-                let made_unix_ms = it.duration_since_epoch().as_millis() as u64;
-                (unix_ms.start..unix_ms.end + SKEW_MS).contains(&made_unix_ms)
-            })
+    /// The date of its invoice, if it has one, by the payee's clock.
+    pub fn dated_unix_s(&self) -> Option<u64> {
+        let text = self.request.to_ascii_lowercase();
+        let invoice = text.trim_start_matches("lightning:").parse::<Bolt11Invoice>().ok()?;
+        Some(invoice.duration_since_epoch().as_secs())
     }
 }
 

@@ -1,8 +1,11 @@
 //! The books, when a segment of their history is lost or a host's clock is wrong.
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use bitcoin::hashes::Hash;
+use bitcoin::secp256k1::{Secp256k1, SecretKey};
+use lightning::bolt11_invoice::{Currency, InvoiceBuilder, PaymentSecret};
 use picket_api::proto::lnrpc::Invoice;
 use picket_api::proto::lnrpc::htlc_attempt::HtlcStatus;
 use picket_config::Config;
@@ -52,6 +55,20 @@ fn with_an_instance_away_its_member_takes_the_history_and_a_checkpoint_repeats_l
     });
 }
 
+/// A stranger's.
+fn invoice_dated_ahead(seconds: u64) -> String {
+    let key = SecretKey::from_slice(&[7; 32]).unwrap();
+    let invoice = InvoiceBuilder::new(Currency::Regtest)
+        .description(String::new())
+        .payment_hash(Hash::from_byte_array([8; 32]))
+        .payment_secret(PaymentSecret([9; 32]))
+        .amount_milli_satoshis(1_000)
+        .duration_since_epoch(UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(seconds))
+        .min_final_cltv_expiry_delta(80)
+        .build_signed(|message| Secp256k1::new().sign_ecdsa_recoverable(message, &key));
+    invoice.unwrap().to_string()
+}
+
 #[test]
 fn after_a_write_off_the_books_add_up_and_nothing_is_paid_twice() {
     with_loops(1, |scenario, runtime| {
@@ -80,6 +97,12 @@ fn after_a_write_off_the_books_add_up_and_nothing_is_paid_twice() {
         for refusal in [pay(old).unwrap_err(), again.unwrap_err()] {
             assert!(refusal.message().contains("written off"), "{refusal}");
         }
+        // One that is dated after the write-off may be as old, if its payee's clock is fast.
+        for (ahead_s, why) in [(30, "written off"), (2 * 86_400, "clock")] {
+            let refusal = runtime.block_on(client.search(invoice_dated_ahead(ahead_s)));
+            let refusal = refusal.unwrap_err();
+            assert!(refusal.message().contains(why), "{refusal}");
+        }
         let chosen = Invoice { r_preimage: vec![7; 32], ..Invoice::default() };
         let refusal = runtime.block_on(client.lnd().add_invoice(chosen)).unwrap_err();
         assert!(refusal.message().contains("written off"), "{refusal}");
@@ -95,7 +118,7 @@ fn a_slow_clock_adds_no_line_to_a_period_that_is_over() {
         let (active, client) = (scenario.testbed.active(), standby(scenario, 0));
         let over = picket(scenario, "export");
         // Another host's clock is known only to within a second.
-        std::thread::sleep(std::time::Duration::from_secs(1));
+        std::thread::sleep(Duration::from_secs(1));
         let step =
             Fault::new(Target::Instance(active), Action::ClockStep { step_s: -600.0 }, 300.0);
         assert_eq!(scenario.testbed.inject(&[step])[0].no_effect, None);

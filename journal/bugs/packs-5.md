@@ -1,0 +1,24 @@
+# packs 5: after a write-off, a paid invoice that is dated ahead is sent again
+
+Rank 2. Fixed.
+
+**Found** by an independent tester, a model, from another's lead.
+
+**Showed** in 2 of 2 runs. An invoice that was dated 100 s ahead was paid, and that segment was written off. Once its date had passed, `pay` sent a second HTLC for
+a hash whose preimage was out. LND refused it, and the node then reported the invoice as unpaid.
+
+**Cause.** `ensure_newer_than_losses` took an invoice that is dated after the write-off for a new one, and the first payment took any date.
+
+**Fix.** No invoice that is dated over a day ahead is paid. After a write-off, an invoice must also be dated over a day after the last lost payment can have begun.
+Payments are numbered, so the node knows whether one is lost, and that it began before the next one and before the write-off.
+
+**Not taken.** Refusing every invoice from the future, or allowing only minutes, would shut out payees with a fast clock or a wrong time zone, which 0.5.0 pays.
+A record of such invoices outside the history would need no wait, but is a new stored format.
+
+**Test.** `after_a_write_off_the_books_add_up_and_nothing_is_paid_twice` now offers invoices that are dated ahead, and was seen to fail.
+`a_lost_payment_began_before_the_next_one_and_before_the_write_off` covers the bound. The tester's script is right.
+
+**Cost.** If a write-off takes a payment, others' invoices are refused for up to a day, and the error says for how long. There is no wait if it takes none, or if a later payment
+is over a day old. An invoice that is dated over a day ahead is always refused.
+
+**Left.** No date was checked for what 0.5.0 or `SendToRoute` paid. If such an invoice was dated over a day ahead, nothing that remains can tell it from a new one.
