@@ -25,7 +25,6 @@ checked on a later commit.
 
 ## The operator's tools
 
-- By reading, a payee whose clock is far ahead could be paid twice across `write-off-history`.
 - Midway through a rolling change of `ports.api`, commands on a changed host fail with "transport error". See [ops 10](ops-10.md).
 - With a lost segment, an upgraded host always has a REASON, so a wait for none never ends. The upgrade runbook now waits for `/health/standby`, which passes.
 - `picket history` dated a takeover by an outvoted clock, until `35ebd94`.
