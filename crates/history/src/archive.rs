@@ -22,6 +22,11 @@ pub trait OtherHosts: Send + Sync {
     /// [`ErrorKind::NotFound`] only if that host has said that it has none.
     fn copies(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_>;
 
+    /// The same, but a host may take as long as it keeps sending.
+    fn copies_patiently(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+        self.copies(number)
+    }
+
     /// The [`Archive::recorded_hash`] of each host that answers and has one.
     fn recorded_hashes(&self, _number: u64) -> Vec<[u8; 32]> {
         Vec::new()
@@ -75,6 +80,15 @@ pub enum Error {
 }
 
 pub(crate) type Step = Result<(Arc<Summary>, Option<Found>), Error>;
+
+/// How long to wait for another host's copy.
+#[derive(Clone, Copy)]
+pub(crate) enum Wait {
+    /// A query or a penalty is held up meanwhile.
+    Briefly,
+    /// Nothing is, and the link may be slow.
+    Patiently,
+}
 
 /// A segment that has just been read.
 pub(crate) struct Found {
@@ -140,18 +154,31 @@ impl Archive {
     /// Each segment's summary, newest first, with the segment if it had to be read. The log vouches for
     /// a hash only through the segment after it, so **what comes after an error may be unverified**.
     pub(crate) fn walk(&self, history: &History) -> impl Iterator<Item = Step> {
-        self.steps(history).filter_map(|(_, step)| step)
+        self.steps(history, Wait::Briefly).filter_map(|(_, step)| step)
     }
 
     /// The same with each segment's number, and with no step for one that is written off.
-    pub(crate) fn steps(&self, history: &History) -> impl Iterator<Item = (u64, Option<Step>)> {
-        self.steps_trusting(history, |_| Ok(None))
+    pub(crate) fn steps(
+        &self,
+        history: &History,
+        wait: Wait,
+    ) -> impl Iterator<Item = (u64, Option<Step>)> {
+        self.steps_by(history, wait, |_| Ok(None))
     }
 
     /// The same, where `below_gap` may name a segment for which no other vouches, and no record.
     pub(crate) fn steps_trusting(
         &self,
         history: &History,
+        below_gap: impl Fn(u64) -> Result<Option<Tip>, Error>,
+    ) -> impl Iterator<Item = (u64, Option<Step>)> {
+        self.steps_by(history, Wait::Briefly, below_gap)
+    }
+
+    fn steps_by(
+        &self,
+        history: &History,
+        wait: Wait,
         below_gap: impl Fn(u64) -> Result<Option<Tip>, Error>,
     ) -> impl Iterator<Item = (u64, Option<Step>)> {
         let (mut next, mut losses) =
@@ -163,7 +190,7 @@ impl Archive {
             }
             let tip = next.take().or_else(|| self.recorded(number));
             let tip = tip.map_or_else(|| below_gap(number), |tip| Ok(Some(tip)));
-            let step = tip.and_then(|tip| self.step(number, tip, history));
+            let step = tip.and_then(|tip| self.step(number, tip, history, wait));
             if let Ok((summary, _)) = &step {
                 next = Some(summary.previous);
                 losses.extend(&summary.losses);
@@ -172,19 +199,19 @@ impl Archive {
         })
     }
 
-    fn step(&self, number: u64, tip: Option<Tip>, history: &History) -> Step {
+    fn step(&self, number: u64, tip: Option<Tip>, history: &History, wait: Wait) -> Step {
         let known = self.summaries.lock().get(&number).cloned();
         if let Some(known) = known.filter(|known| tip.is_none_or(|tip| tip == known.tip)) {
             return Ok((known, None));
         }
-        let found = self.find(number, tip, history)?;
+        let found = self.find(number, tip, history, wait)?;
         let summary = Arc::new(Summary::of(&found.segment));
         self.summaries.lock().insert(number, summary.clone());
         Ok((summary, Some(found)))
     }
 
     pub(crate) fn read(&self, tip: Tip, history: &History) -> Result<Segment, Error> {
-        Ok(self.find(tip.number, Some(tip), history)?.segment)
+        Ok(self.find(tip.number, Some(tip), history, Wait::Briefly)?.segment)
     }
 
     /// The segment that two hosts have recorded under that number, or else the only one that has.
@@ -219,6 +246,7 @@ impl Archive {
         number: u64,
         tip: Option<Tip>,
         history: &History,
+        wait: Wait,
     ) -> Result<Found, Error> {
         if let Some(segment) = history.unsaved.iter().find(|it| Some(it.tip()) == tip) {
             return Ok(Found { segment: segment.clone(), is_on_disk: false });
@@ -238,7 +266,11 @@ impl Archive {
             take(copy.map_err(|why| have_all_answered &= why.kind() == ErrorKind::NotFound).ok()?)
         };
         let aside = tip.and_then(|tip| take(self.disk.read_aside(tip).ok()?));
-        match (aside.or_else(|| self.others.copies(number).find_map(fetched)), unreadable) {
+        let copies = || match wait {
+            Wait::Briefly => self.others.copies(number),
+            Wait::Patiently => self.others.copies_patiently(number),
+        };
+        match (aside.or_else(|| copies().find_map(fetched)), unreadable) {
             (Some(segment), _) => Ok(Found { segment, is_on_disk: false }),
             (None, Some(source)) if source.kind() != ErrorKind::TimedOut => {
                 Err(Error::Unreadable { path: self.disk.path(number), source })

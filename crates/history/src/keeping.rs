@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use crate::archive::{Archive, Error, Found};
+use crate::archive::{Archive, Error, Found, Wait};
 use crate::segment::{self, Segment, Tip};
 use crate::state::History;
 use crate::summary::Summary;
@@ -156,7 +156,7 @@ impl Archive {
     fn check(&self, history: &History, reads_all: bool) -> Result<(), Error> {
         let (mut lost, mut outcome, mut fault) = (Vec::new(), Ok(()), None);
         let (mut written_off, mut vouched, mut has_seen_all) = (Vec::new(), Vec::new(), true);
-        for (number, step) in self.steps(history) {
+        for (number, step) in self.steps(history, Wait::Patiently) {
             let Some(step) = step else {
                 written_off.push(number);
                 continue;
@@ -205,7 +205,8 @@ impl Archive {
         if self.was_sound(&summary) && !self.disk.has(number, summary.bytes) {
             self.forget_all_that_are_gone();
         }
-        let found = found.map_or_else(|| self.find(number, Some(summary.tip), history), Ok);
+        let find = || self.find(number, Some(summary.tip), history, Wait::Patiently);
+        let found = found.map_or_else(find, Ok);
         if found.as_ref().is_ok_and(|found| found.is_on_disk) {
             self.kept.lock().sound.insert(number, (hash, summary.bytes));
             return Ok(());

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::archive::{Archive, Error, Step};
+use crate::archive::{Archive, Error, Step, Wait};
 use crate::entry::{self, Entry, Forward};
 use crate::state::History;
 
@@ -73,11 +73,12 @@ impl Archive {
             }
         };
         let tip = |step: Step| Ok(step?.0.tip);
-        let steps = self.steps(history).map(|(number, step)| (number, step.map(tip)));
+        let steps =
+            self.steps(history, Wait::Briefly).map(|(number, step)| (number, step.map(tip)));
         let mut outcome = Ok(());
         for (number, tip) in Vec::from_iter(steps).into_iter().rev() {
             // A damaged copy is better than none, and one may turn up after a write-off.
-            let any_copy = || self.find(number, None, history).ok().map(|found| found.segment);
+            let any_copy = || Some(self.find(number, None, history, Wait::Briefly).ok()?.segment);
             let segment = match tip.map(|tip| self.read(tip?, history)) {
                 Some(Ok(segment)) => Some(segment),
                 Some(Err(gap)) => {

@@ -19,6 +19,7 @@ use picket_config::Tls;
 use reqwest::RequestBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
 pub use crate::caller::Caller;
 use crate::listener::{Door, Port};
@@ -79,6 +80,26 @@ impl Client {
         send(to, self.0.get(format!("https://{to}{path}")).timeout(within)).await
     }
 
+    /// GETs `path` for as long as it takes, unless nothing comes for a span of `silence`.
+    pub async fn get_unless_silent(
+        &self,
+        to: SocketAddr,
+        path: &str,
+        silence: Duration,
+    ) -> Result<Bytes, Error> {
+        let silent = |_| Error::Unreachable(to, format!("silent for {silence:?}"));
+        let failed = |error| unreachable(to, error);
+        let request = self.0.get(format!("https://{to}{path}")).send();
+        let mut response = timeout(silence, request).await.map_err(silent)?.map_err(failed)?;
+        let mut body = Vec::new();
+        while let Some(part) =
+            timeout(silence, response.chunk()).await.map_err(silent)?.map_err(failed)?
+        {
+            body.extend_from_slice(&part);
+        }
+        answer(to, response.status(), body.into())
+    }
+
     /// POSTs `body` to `path`.
     pub async fn post(
         &self,
@@ -133,13 +154,17 @@ impl Client {
 }
 
 async fn send(to: SocketAddr, request: RequestBuilder) -> Result<Bytes, Error> {
-    let unreachable = |error: reqwest::Error| {
-        let root = iter::successors(error.source(), |&cause| cause.source()).last();
-        Error::Unreachable(to, root.unwrap_or(&error).to_string())
-    };
-    let response = request.send().await.map_err(unreachable)?;
-    let status = response.status();
-    let body = response.bytes().await.map_err(unreachable)?;
+    let failed = |error| unreachable(to, error);
+    let response = request.send().await.map_err(failed)?;
+    answer(to, response.status(), response.bytes().await.map_err(failed)?)
+}
+
+fn unreachable(to: SocketAddr, error: reqwest::Error) -> Error {
+    let root = iter::successors(error.source(), |&cause| cause.source()).last();
+    Error::Unreachable(to, root.unwrap_or(&error).to_string())
+}
+
+fn answer(to: SocketAddr, status: StatusCode, body: Bytes) -> Result<Bytes, Error> {
     if !status.is_success() {
         return Err(Error::Refused(to, status, String::from_utf8_lossy(&body).into_owned()));
     }

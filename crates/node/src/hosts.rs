@@ -101,6 +101,26 @@ impl Hosts {
         self.ask_both("/history")
     }
 
+    /// Each one's file for that segment, in the order in which `get` ends.
+    fn fetch<F: Future<Output = Result<Bytes, Error>> + Send + 'static>(
+        &self,
+        number: u64,
+        get: impl Fn(Host, String) -> F,
+    ) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+        let path = format!("/history/{number}");
+        // Asking both at once keeps a silent host from costing time.
+        let mut answers = tokio::task::JoinSet::new();
+        for host in self.others.clone() {
+            answers.spawn_on(get(host, path.clone()), &self.runtime);
+        }
+        let answers = std::iter::from_fn(move || self.runtime.block_on(answers.join_next()));
+        Box::new(answers.map(|answer| match answer? {
+            Ok(file) => Ok(file.into()),
+            Err(Error::Refused(_, StatusCode::NOT_FOUND, _)) => Err(io::ErrorKind::NotFound.into()),
+            Err(error) => Err(io::Error::other(error)),
+        }))
+    }
+
     fn ask_both<T: DeserializeOwned>(&self, path: &str) -> [Option<T>; 2] {
         self.runtime.block_on(async { tokio::join!(self.ask(0, path), self.ask(1, path)) }).into()
     }
@@ -115,24 +135,107 @@ impl picket_log::OtherHost for Host {
 
 impl picket_history::OtherHosts for Hosts {
     fn copies(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
-        let path = format!("/history/{number}");
-        // Asking both at once keeps a silent host from costing time.
-        let mut answers = tokio::task::JoinSet::new();
-        for Host { client, address } in self.others.clone() {
-            let path = path.clone();
-            let ask = async move { client.get(address, &path, LARGE_ANSWER).await };
-            answers.spawn_on(ask, &self.runtime);
-        }
-        let answers = std::iter::from_fn(move || self.runtime.block_on(answers.join_next()));
-        Box::new(answers.map(|answer| match answer? {
-            Ok(file) => Ok(file.into()),
-            Err(Error::Refused(_, StatusCode::NOT_FOUND, _)) => Err(io::ErrorKind::NotFound.into()),
-            Err(error) => Err(io::Error::other(error)),
-        }))
+        self.fetch(number, async |Host { client, address }, path| {
+            client.get(address, &path, LARGE_ANSWER).await
+        })
+    }
+
+    fn copies_patiently(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+        self.fetch(number, async |Host { client, address }, path| {
+            client.get_unless_silent(address, &path, LARGE_ANSWER).await
+        })
     }
 
     fn recorded_hashes(&self, number: u64) -> Vec<[u8; 32]> {
         let answers = self.ask_both::<Option<_>>(&format!("/history/{number}/hash"));
         answers.into_iter().flatten().flatten().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::Router;
+    use axum::body::Body;
+    use axum::routing::get;
+    use picket_config::init;
+    use picket_history::{Archive, Change, Entry, History};
+    use tokio::io::AsyncWriteExt;
+    use tokio::runtime::Runtime;
+    use tokio_util::io::ReaderStream;
+
+    use super::*;
+
+    /// Host 1's view of two hosts that serve `routes`.
+    fn hosts(runtime: &Runtime, routes: [Router; 2]) -> Hosts {
+        let (folder, _context) = (tempfile::tempdir().unwrap(), runtime.enter());
+        let (x, y) = (rand::random_range(1..255), rand::random());
+        let ips = [1, 2, 3].map(|host| [127, x, y, host].into());
+        let args = init::Args::regtest(folder.path(), ips, "http://127.0.0.1:1");
+        let [own, others @ ..] = init::write(&args).unwrap();
+        for (config, routes) in others.iter().zip(routes) {
+            let (address, tls) = (config.listen(Service::NodeMesh), config.tls().unwrap());
+            runtime.spawn(picket_mesh::serve(address, &tls, routes).unwrap());
+        }
+        Hosts::new(&own, &Client::new(&own.tls().unwrap()), runtime.handle().clone()).unwrap()
+    }
+
+    /// A history of one segment, which the log no longer carries, and that segment's file.
+    fn one_segment(runtime: &Runtime) -> (History, Vec<u8>) {
+        let mut history = Some(History::default());
+        while history.as_ref().unwrap().tip().number == 0 {
+            let entry = Entry::RetiredHtlc { channel: 1, htlc: vec![7; 1000] };
+            History::apply(&mut history, Change::Add(entry));
+        }
+        let (folder, hosts) = (tempfile::tempdir().unwrap(), hosts(runtime, Default::default()));
+        let archive = Archive::new(folder.path().into(), Box::new(hosts));
+        archive.save(history.as_ref().unwrap()).unwrap();
+        History::apply(&mut history, Change::Saved(1));
+        (history.unwrap(), archive.file(1).unwrap())
+    }
+
+    /// A host that sends the first `parts` twelfths of `file`, each after `pause`, and then no more.
+    fn sending(file: Vec<u8>, parts: usize, pause: Duration) -> Router {
+        let send = async move || {
+            let (mut writer, reader) = tokio::io::duplex(file.len());
+            tokio::spawn(async move {
+                for part in file.chunks(file.len().div_ceil(12)).take(parts) {
+                    tokio::time::sleep(pause).await;
+                    _ = writer.write_all(part).await;
+                }
+                if parts < 12 {
+                    std::future::pending::<()>().await;
+                }
+            });
+            Body::from_stream(ReaderStream::new(reader))
+        };
+        Router::new().route("/history/1", get(send))
+    }
+
+    #[test]
+    fn a_new_disk_gets_history_over_a_link_that_a_penalty_does_not_wait_for() {
+        let runtime = Runtime::new().unwrap();
+        let (history, file) = one_segment(&runtime);
+        let slow = sending(file, 12, LARGE_ANSWER / 8);
+        let hosts = hosts(&runtime, [slow.clone(), slow]);
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [mended, read] =
+            folders.each_ref().map(|it| Archive::new(it.path().into(), Box::new(hosts.clone())));
+        std::thread::scope(|scope| {
+            scope.spawn(|| mended.mend(&history).unwrap());
+            let lookup = read.visit_retired_htlcs(&history, |_, _| {});
+            assert!(matches!(lookup, Err(picket_history::Error::Unavailable(1))));
+        });
+        assert!(mended.holding(&history).is_complete());
+    }
+
+    #[test]
+    fn mending_gives_up_on_a_host_that_is_silent_or_falls_silent() {
+        let runtime = Runtime::new().unwrap();
+        let (history, file) = one_segment(&runtime);
+        let silent = Router::new().route("/history/1", get(std::future::pending::<()>));
+        let hosts = hosts(&runtime, [silent, sending(file, 6, Duration::ZERO)]);
+        let folder = tempfile::tempdir().unwrap();
+        let outcome = Archive::new(folder.path().into(), Box::new(hosts)).mend(&history);
+        assert!(matches!(outcome, Err(picket_history::Error::Unavailable(1))));
     }
 }
