@@ -16,7 +16,10 @@ use crate::{Epoch, Error, Head, Sequence, Time, keys};
 const DESCRIBE_PATIENCE: Duration = Duration::from_millis(50);
 /// After this long with no new head, the watched member may have stalled: ask another.
 const QUIET: Duration = Duration::from_millis(300);
+/// How long a member has to send a page before another is asked too,
 const PAGE_PATIENCE: Duration = Duration::from_millis(500);
+/// and the most that is added to that because the last page was slow.
+const SLOW_PAGE_PATIENCE: Duration = Duration::from_secs(2);
 const PAGE_BYTES: u64 = 4 << 20;
 const PAGE_BATCHES: std::ops::RangeInclusive<u64> = 16..=4096;
 /// Batches that a watch brings during a load are kept up to this, and otherwise read later.
@@ -41,6 +44,13 @@ pub enum Observed {
     Head(Head),
 }
 
+/// A read of batches that is under way.
+struct Page {
+    call: CallId,
+    first: Sequence,
+    sent: Time,
+}
+
 pub(crate) struct Tail {
     pub description: Description,
     pub observed: VecDeque<Observed>,
@@ -54,12 +64,15 @@ pub(crate) struct Tail {
     verified: Option<Head>,
     unread: BTreeMap<Sequence, Vec<u8>>,
     unread_bytes: usize,
-    /// The watch. Pages are read from its member too.
+    /// The watch. Pages are asked of its member too.
     watch: Option<CallId>,
     describing: Vec<CallId>,
     next_member: usize,
     describe_at: Time,
-    page: Option<(CallId, Time)>,
+    /// It outlasts the watch, whose news wait behind it on a slow link.
+    page: Option<Page>,
+    /// Pages that are no longer waited for, but are read if they come.
+    late_pages: Vec<Page>,
     page_batches: u64,
     page_patience: Duration,
     /// Pages in a row that lacked the next batch.
@@ -84,6 +97,7 @@ impl Tail {
             next_member: 0,
             describe_at: Time::default(),
             page: None,
+            late_pages: Vec::new(),
             page_batches: *PAGE_BATCHES.start(),
             page_patience: PAGE_PATIENCE,
             misses: 0,
@@ -121,15 +135,16 @@ impl Tail {
         (self.reader, self.verified, self.watch, self.page) = (None, None, None, None);
         self.description = Description::default();
         self.describing.clear();
+        self.late_pages.clear();
         self.unread.clear();
         (self.unread_bytes, self.misses) = (0, 0);
     }
 
     pub fn advance(&mut self, now: Time, outbox: &mut Outbox) {
-        if self.page.take_if(|(_, sent)| now.since(*sent) > self.page_patience).is_some() {
+        if let Some(page) = self.page.take_if(|page| now.since(page.sent) > self.page_patience) {
             self.page_patience *= 2;
-            self.watch = None;
-            self.describe_at = now;
+            self.leave(now, page.call.to);
+            self.late_pages.push(page);
         }
         if now >= self.describe_at {
             self.describing.push(outbox.send(self.next_member, Request::Read(keys::description())));
@@ -137,12 +152,13 @@ impl Tail {
             self.describe_at = now + DESCRIBE_PATIENCE;
         }
         if let (Some(reader), Some(head), Some(watch), None) =
-            (&self.reader, &self.description.head, self.watch, self.page)
+            (&self.reader, &self.description.head, self.watch, &self.page)
             && reader.next <= head.sequence
         {
             let end = Sequence(reader.next.0 + self.page_batches);
             let read = Request::Read(keys::batch(reader.next)..keys::batch(end));
-            self.page = Some((outbox.send(watch.to, read), now));
+            self.page =
+                Some(Page { call: outbox.send(watch.to, read), first: reader.next, sent: now });
         }
     }
 
@@ -154,39 +170,56 @@ impl Tail {
         outbox: &mut Outbox,
     ) -> Result<(), Error> {
         let is_watch = self.watch == Some(call);
-        let is_page = self.page.take_if(|(page, _)| *page == call).is_some();
+        let awaited = self.page.take_if(|page| page.call == call);
+        let is_awaited = awaited.is_some();
+        let page = awaited.or_else(|| self.late_pages.extract_if(.., |it| it.call == call).next());
         let is_description = self.describing.contains(&call);
         self.describing.retain(|other| *other != call);
-        match answer {
-            Answer::Changed(pairs) if is_watch => self.handle_changes(now, pairs)?,
-            Answer::Read { pairs, .. } if is_page => self.handle_page(now, pairs),
-            Answer::Read { revision, pairs } if is_description => {
+        match (answer, page) {
+            (Answer::Changed(pairs), _) if is_watch => self.handle_changes(now, pairs)?,
+            (Answer::Read { pairs, .. }, Some(page)) => self.handle_page(now, page, pairs),
+            (Answer::Read { revision, pairs }, _) if is_description => {
                 let follow_it = self.handle_description(now, pairs)?;
                 if follow_it {
                     let watch = Request::Watch { after_revision: revision };
-                    (self.watch, self.page) = (Some(outbox.send(call.to, watch)), None);
+                    self.watch = Some(outbox.send(call.to, watch));
                     self.read_on(now);
                 }
             }
-            Answer::Failed if is_watch || is_page => (self.watch, self.describe_at) = (None, now),
+            (Answer::Failed, _) if is_watch || is_awaited => self.leave(now, call.to),
             _ => {}
         }
         Ok(())
     }
 
+    /// Looks for another member to follow, unless the watch has moved on from `member` already.
+    fn leave(&mut self, now: Time, member: usize) {
+        if self.watch.is_none_or(|watch| watch.to == member) {
+            (self.watch, self.describe_at) = (None, now);
+        }
+    }
+
     /// Returns whether to follow the member that answered from here on.
     fn handle_description(&mut self, now: Time, pairs: Vec<Pair>) -> Result<bool, Error> {
         let known = self.description.head.clone();
+        let its_head = pairs.iter().find(|(key, _)| key == keys::HEAD);
+        let its_last = its_head.and_then(|(_, head)| Head::parse(head)).map(|head| head.sequence);
         for (key, value) in pairs {
             self.description.learn(&self.identity, &key, &value)?;
         }
-        self.describe_at = now + QUIET;
         let start = self.description.head.as_ref().map_or(Sequence(1), |head| head.start);
         if self.reader.as_ref().is_none_or(|reader| reader.next < start) {
             (self.reader, self.verified) = (Some(Reader::new(&self.key, start)), None);
             self.misses = 0;
             self.observed.push_back(Observed::Reset);
         }
+        // A member that has yet to get the next batch can neither send it nor show it to be lost.
+        let last = self.description.head.as_ref().map(|head| head.sequence);
+        let next = self.reader.as_ref().map(|reader| reader.next);
+        if its_last < next && next <= last {
+            return Ok(false);
+        }
+        self.describe_at = now + QUIET;
         Ok(self.watch.is_none() || self.description.head != known)
     }
 
@@ -208,29 +241,35 @@ impl Tail {
         Ok(())
     }
 
-    fn handle_page(&mut self, now: Time, pairs: Vec<Pair>) {
+    fn handle_page(&mut self, now: Time, page: Page, pairs: Vec<Pair>) {
         let page_bytes: u64 = pairs.iter().map(|(_, value)| value.len() as u64).sum();
         let fitting =
             (pairs.len() as u64 * PAGE_BYTES / page_bytes.max(1)).min(self.page_batches * 4);
         self.page_batches = fitting.clamp(*PAGE_BATCHES.start(), *PAGE_BATCHES.end());
-        self.page_patience = PAGE_PATIENCE;
+        if self.needs(page.first) {
+            self.page_patience = PAGE_PATIENCE + (2 * now.since(page.sent)).min(SLOW_PAGE_PATIENCE);
+        }
         for (key, value) in pairs {
             if let Some(sequence) = keys::sequence_of(&key) {
                 self.keep(sequence, value);
             }
         }
-        let before = self.sequence();
         self.read_on(now);
-        if self.reader.is_none() || self.sequence() > before || self.is_loaded() {
+        if !self.needs(page.first) {
             self.misses = 0;
             return;
         }
         // The batch was trimmed, which a fresh description will show, or this member is stale.
         self.misses += 1;
-        (self.watch, self.describe_at) = (None, now);
+        self.leave(now, page.call.to);
         if self.misses as usize > 2 * self.members {
-            self.give_up_load(now, format!("batch {} is missing", before.0 + 1));
+            self.give_up_load(now, format!("batch {} is missing", page.first));
         }
+    }
+
+    /// Whether `sequence` is the batch to read next.
+    fn needs(&self, sequence: Sequence) -> bool {
+        self.reader.as_ref().is_some_and(|reader| reader.next == sequence)
     }
 
     fn keep(&mut self, sequence: Sequence, value: Vec<u8>) {
@@ -260,6 +299,7 @@ impl Tail {
         }
         self.observed.push_back(Observed::Head(head.clone()));
         (self.verified, self.damage) = (Some(head.clone()), None);
+        self.page_patience = PAGE_PATIENCE;
     }
 
     fn give_up_load(&mut self, now: Time, damage: String) {
@@ -270,3 +310,6 @@ impl Tail {
         (self.damage, self.describe_at) = (Some(damage), now + RELOAD_DELAY);
     }
 }
+
+#[cfg(test)]
+mod tests;
