@@ -146,3 +146,31 @@ fn a_member_that_is_loading_finishes_that_to_say_goodbye() {
         store.commits_within(other, ms(1_000));
     });
 }
+
+/// With one host gone, the others lose power in turn, and the first again after `pause`.
+fn goes_on_after_three_power_losses(pause: std::time::Duration) -> bool {
+    let store = &mut Store::new(0, |_| {});
+    let other = store.leader();
+    let [gone, loading] = other.others();
+    (0..6).for_each(|_| store.commits_within(other, ms(300)));
+    store.quorum.stop(gone, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+    store.wait(A_WHILE);
+    lose_power(store, loading);
+    store.commits_within(other, ms(2_000));
+    store.quorum.stop(other, Stop::PowerLoss, Disk::Sound, ms(0));
+    store.commits_within(other, ms(5_000));
+    store.wait(pause);
+    lose_power(store, loading);
+    store.time_to_commit(other, LOAD * 2).is_some()
+}
+
+#[test]
+fn a_member_that_has_read_its_disk_repeats_its_promise_to_a_new_witness() {
+    assert!(goes_on_after_three_power_losses(LOAD));
+}
+
+#[test]
+#[should_panic(expected = "known bug forge 3")]
+fn a_member_that_reads_its_disk_repeats_its_promise_to_a_new_witness() {
+    assert!(goes_on_after_three_power_losses(ms(1_000)), "known bug forge 3");
+}
