@@ -13,6 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use lightning::bolt11_invoice::Bolt11Invoice;
 use picket_channel::{Fault, Height, Msat, Path, PaymentHash, ShortChannelId};
 use picket_graph::Query;
+use picket_history::clock;
 use picket_router::own::{self, Attempt, Order, Reason, Refused};
 use tonic::Status;
 
@@ -151,7 +152,7 @@ impl Plan {
                     "Picket cannot pay this invoice, which may need AMP or a blinded path: {why}"
                 ))
             })?;
-            if invoice.would_expire(now()) {
+            if invoice.would_expire(Duration::from_millis(clock::unix_ms())) {
                 // A caller that repeats its call must not conclude that it has not paid.
                 let hash = parse_hash(invoice.payment_hash().as_ref())?;
                 let last = instance.active()?.node.payments().payment(hash, None).await?;

@@ -10,6 +10,7 @@ use picket_api::proto::routerrpc::SendPaymentRequest;
 use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_api::{Changes, Failure, Page, PaymentError, Payments};
 use picket_channel::{Height, Keys, Msat, PaymentHash, Preimage, ShortChannelId};
+use picket_history::clock;
 use picket_router::own::*;
 use tokio::sync::broadcast;
 
@@ -349,4 +350,16 @@ fn the_read_after_a_payment_shows_the_new_balance() {
     cluster.runtime.block_on(updates.message()).unwrap().unwrap();
     let balance = cluster.wait(lnd.channel_balance(ChannelBalanceRequest {})).unwrap();
     assert_eq!(balance.local_balance.unwrap().sat, 4_000);
+}
+
+#[test]
+fn an_outvoted_clock_does_not_decide_whether_an_invoice_has_expired() {
+    // The clock is the whole process's.
+    picket_testbed::isolated(|| {
+        let cluster = Cluster::start(&[]);
+        let true_unix_ms = clock::own_unix_ms() + 3_600_000;
+        (0..2).for_each(|other| clock::hear(other, true_unix_ms));
+        let error = cluster.picket(&pay_command()).unwrap_err();
+        assert!(error.contains("invoice expired"), "{error}");
+    });
 }
