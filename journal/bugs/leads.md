@@ -55,7 +55,6 @@ checked on a later commit.
 
 ## From the testers of their fixes
 
-- By reading, `pay` judges an invoice's expiry by the host's own clock, also when that is outvoted.
 - The script of fence 7 once saw a crash, and kept no log. Six further runs were right.
 
 ## From the tester of the fee and closing fixes
