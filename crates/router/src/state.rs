@@ -118,6 +118,8 @@ pub struct State {
     pub(crate) own: Book,
     /// The channels that the latest batch of the log force-closed.
     last_closed: BTreeSet<ChannelKey>,
+    /// Those of the batch before. To an [`Item::Doubt`] that is read from the log, that was the last one.
+    closed_before: BTreeSet<ChannelKey>,
 }
 
 impl State {
@@ -154,8 +156,10 @@ impl State {
                 self.change(key, |link| link.peer_update = Some(update))
             }
             Item::Swept(key) => self.change(key, |link| link.swept = true),
-            Item::Doubt => self.links.values_mut().for_each(|link| {
-                link.in_doubt = true;
+            Item::Doubt => self.links.iter_mut().for_each(|(key, link)| {
+                // No `Vouched` follows for the closes that stand if 0.5.0 logged this.
+                let is_recent = self.last_closed.contains(key) || self.closed_before.contains(key);
+                link.in_doubt |= !link.is_forced() || is_recent;
                 link.doubted_below = link.channel.counters().incoming_htlcs;
             }),
             Item::Vouched(key) => self.change(key, |link| link.in_doubt = false),
@@ -169,7 +173,7 @@ impl State {
 
     /// The items that follow are of a later batch of the log than those before.
     pub fn begin_batch(&mut self) {
-        self.last_closed.clear();
+        self.closed_before = std::mem::take(&mut self.last_closed);
     }
 
     /// Puts every channel in doubt, and returns the record that says so.

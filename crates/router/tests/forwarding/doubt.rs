@@ -1,6 +1,6 @@
 //! The node gives nothing for an HTLC that it could not enforce.
 
-use picket_channel::{Closure, Height, Hop, HtlcId, Msat, Outcome, Path};
+use picket_channel::{ChannelKey, Closure, Height, Hop, HtlcId, Msat, Outcome, Path};
 use picket_onchain::{Finding, ToChain};
 use picket_router::own::Status;
 use picket_router::{Item, Record, State};
@@ -205,6 +205,46 @@ fn a_close_in_the_last_batch_before_a_doubt_is_withheld_until_the_operator_vouch
     node.shards[RECEIVER].vouch(key);
     let said = node.shards[RECEIVER].finish_turn(|_, _, _| ()).chain;
     assert!(matches!(said[..], [ToChain::Release(released)] if released == key));
+}
+
+/// As [`with_a_close_in_the_last_batch`], but 0.5.0 takes over and logs the doubt alone.
+fn after_a_doubt_of_0_5_0() -> (State, [ChannelKey; 2]) {
+    let (mut node, mut state, mut read) = (Fixture::new(), State::default(), 0);
+    let keys = [PAYER, RECEIVER].map(|peer| node.key(peer));
+    for (peer, key) in [PAYER, RECEIVER].into_iter().zip(keys) {
+        node.hang_up(peer);
+        node.turn(peer, |shard| shard.force_close(key, "asked"));
+        state.begin_batch();
+        let items = node.log[read..].iter().flat_map(|record| Record::decode(record).unwrap());
+        items.for_each(|item| state.apply(item));
+        read = node.log.len();
+    }
+    state.begin_batch();
+    state.apply(Item::Doubt);
+    (state, keys)
+}
+
+#[test]
+fn a_doubt_of_0_5_0_withholds_only_the_closes_of_the_last_batch() {
+    let (mut state, keys) = after_a_doubt_of_0_5_0();
+    for _ in 0..3 {
+        assert_eq!(keys.map(|key| state.link(key).unwrap().is_close_withheld()), [false, true]);
+        state.begin_batch();
+        state.apply(Item::Doubt);
+    }
+}
+
+/// The images of 0.5.0 have every channel in doubt, and do not say when it was closed.
+#[test]
+#[should_panic(expected = "known bug packs 4")]
+fn a_close_that_stands_is_not_withheld_after_a_checkpoint_of_0_5_0() {
+    let (state, [key, _]) = after_a_doubt_of_0_5_0();
+    let mut image = postcard::to_stdvec(state.link(key).unwrap()).unwrap();
+    let in_doubt = image.last_mut().unwrap();
+    *in_doubt = 1;
+    let mut successor = State::default();
+    successor.apply(Item::Link(postcard::from_bytes(&image).unwrap()));
+    assert!(!successor.link(key).unwrap().is_close_withheld(), "known bug packs 4");
 }
 
 #[test]
