@@ -16,5 +16,5 @@ returns, would have believed the very witness that quota 2 shows to prove nothin
 **Test.** `while_the_members_run_an_instance_that_saw_nothing_and_hears_nobody_is_not_in_doubt`, and `doubt::restarts_in_turn_and_crashes_together_raise_no_doubt`
 in `lab/quorum`. The tester's script is right, with and without `--partition`.
 
-**Cost.** The key is never taken back. If members return to 0.5.0 after it was put, instances of this release beside them raise no doubt at all
-while one of those members leads. So go back with both services of a host together.
+**Cost.** The key is never taken back. If members returned to 0.5.0 after it was put, instances of this release beside them raised no doubt at all
+while one of those members led. That became [packs 3](packs-3.md).

@@ -30,6 +30,13 @@ pub struct Frame(
     pub(crate) Option<Origin>,
 );
 
+impl Frame {
+    /// What 0.5.0 reads of it, and would have sent in its place.
+    pub fn as_of_0_5_0(self) -> Self {
+        Self(self.0, None, None)
+    }
+}
+
 fn if_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     rest: D,
 ) -> Result<Option<T>, D::Error> {

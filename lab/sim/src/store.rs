@@ -274,6 +274,13 @@ impl Store {
         self.write(Change { delete: None, puts: vec![(keys::DOUBT.into(), Vec::new())] }, schedule);
     }
 
+    /// What a leader leaves behind once all three members have been upgraded. This store is like one
+    /// that has since gone back to 0.5.0: it vouches for nothing.
+    pub fn put_declaration(&mut self, schedule: &mut Schedule) {
+        let puts = vec![(keys::REPORTS_DOUBT.into(), Vec::new())];
+        self.write(Change { delete: None, puts }, schedule);
+    }
+
     pub fn has_notice(&self) -> bool {
         [keys::DOUBT, keys::DOUBT_WEIGHED].iter().any(|key| self.latest.contains_key(*key))
     }

@@ -130,6 +130,7 @@ impl<A: App> World<A> {
         }
         match (self.schedule.one_in(10), &self.store.real) {
             (false, None) if self.schedule.one_in(10) => self.put_notices(),
+            (false, None) if self.seed.is_multiple_of(10) => self.restart_after_going_back(),
             (false, _) => Ok(()),
             (true, None) => self.restore_old_store(),
             (true, Some(_)) => self.leave_only_disks(),
@@ -149,6 +150,16 @@ impl<A: App> World<A> {
                 self.kill(host, true, 0..=1_000);
             }
         }
+        self.is_doubt_due = true;
+        self.run_until(self.schedule.now + ms(4_000))
+    }
+
+    /// All three hosts lose power, and the store's leader runs 0.5.0 again, so it gives no notice.
+    fn restart_after_going_back(&mut self) -> Result<(), Violation> {
+        self.store.put_declaration(&mut self.schedule);
+        self.run_until(self.schedule.now.max(HEALED) + ms(500))?;
+        (0..HOSTS).for_each(|host| self.kill(host, true, 500..=1_000));
+        self.run_until(self.schedule.now + ms(400))?;
         self.is_doubt_due = true;
         self.run_until(self.schedule.now + ms(4_000))
     }

@@ -43,6 +43,11 @@ fn a_takeover_that_overlooks_the_stores_doubt_is_seen() {
 }
 
 #[test]
+fn a_takeover_that_trusts_the_silence_of_0_5_0_is_seen() {
+    assert_caught("gap_unheeded", "counters", "Undoubted");
+}
+
+#[test]
 fn a_write_that_takes_a_later_notice_away_is_seen() {
     assert_caught("later_doubt_dispelled", "counters", "Undoubted");
 }

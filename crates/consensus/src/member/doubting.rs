@@ -1,12 +1,13 @@
 //! The writes that a leader makes by itself, by the rules of [`crate::doubt`].
 
 use bytes::Bytes;
-use picket_kv::{DOUBT_KEY, MemberId, Phase, REPORTS_DOUBT_KEY, Txn};
+use picket_kv::{DOUBT_KEY, GAP_KEY, MemberId, Phase, REPORTS_DOUBT_KEY, Txn};
 use raft::StateRole;
 use raft::prelude::Message;
 use raft::prelude::MessageType::{MsgAppend, MsgHeartbeat};
 
 use super::Member;
+use crate::clients::{Command, encode};
 use crate::doubt::{Doubts, Word};
 
 impl Member {
@@ -17,6 +18,7 @@ impl Member {
     /// What a frame from `peer` says, or stands for if it comes from 0.5.0.
     pub(super) fn hear_word(&mut self, peer: MemberId, word: Option<Word>) -> Word {
         self.words[peer.index()] = word;
+        self.gaps.handle_frame(peer, word.is_some());
         let is_whole = || self.sessions.report(peer).is_some_and(|it| it.phase == Phase::Whole);
         word.unwrap_or_else(|| Word::assumed(is_whole()))
     }
@@ -61,6 +63,9 @@ impl Member {
             self.put(DOUBT_KEY);
         }
         self.doubts.handle_commit(self.node.raft.raft_log.committed, &mut self.recovery);
+        if self.takes_proposals() && self.gaps.take_change() {
+            self.put(GAP_KEY);
+        }
 
         let all_report = self.id().others().iter().all(|peer| self.words[peer.index()].is_some());
         if all_report && !self.has_declared && !self.is_loading() && self.takes_proposals() {
@@ -69,6 +74,17 @@ impl Member {
                 self.put(REPORTS_DOUBT_KEY);
             }
         }
+    }
+
+    /// Answers a write that asks whether a loss would have been reported: see [`REPORTS_DOUBT_KEY`].
+    pub(super) fn vouch(&self, data: Bytes) -> Bytes {
+        let Ok(mut command) = postcard::from_bytes(&data) else { return data };
+        let Command::Write { txn, .. } = &mut command;
+        match txn.absent.iter_mut().find(|key| *key == REPORTS_DOUBT_KEY) {
+            Some(key) if self.gaps.are_marked() => *key = GAP_KEY.into(),
+            _ => return data,
+        }
+        encode(&command)
     }
 
     fn put(&mut self, key: &str) {

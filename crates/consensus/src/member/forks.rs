@@ -5,12 +5,14 @@
 //! member stops with its disk as it is. Only an override has settled the matter: the disk is then
 //! set aside, and so kept. So is one of which the leader's image [cannot tell](crate::lineage).
 
-use picket_kv::{MemberId, REPORTS_DOUBT_KEY};
+use bytes::Bytes;
+use picket_kv::{GAP_KEY, MemberId, REPORTS_DOUBT_KEY};
 use picket_sabotage::sabotaged;
 use raft::prelude::MessageType::MsgAppend;
 use raft::prelude::{Entry, Message};
 
 use super::Member;
+use crate::disk::FOUNDING_TERM;
 use crate::lineage::{Descent, Lineage, Origin, REIGNS_KEPT, Reign, signer};
 use crate::{Damage, Image, LogId};
 
@@ -33,10 +35,20 @@ impl Member {
         let unsynced = self.node.raft.raft_log.unstable_entries();
         let stored_end = unsynced.first().map_or(self.standing().last.index + 1, |it| it.index);
         let stored = (log.base().index + 1..stored_end).filter_map(|index| log.entry(index));
-        let last_write = stored.chain(unsynced).rfind(|entry| !entry.data.is_empty());
+        let entries = stored.chain(unsynced);
+        let last_write = entries.clone().rfind(|entry| !entry.data.is_empty());
         let after = last_write.map_or(log.base().index, |entry| entry.index);
+        let before = entries.map(|it| it.term).rfind(|it| *it < term).unwrap_or(log.base().term);
+        let follows_old_leader = match last_write {
+            Some(write) => write.term != before || signer(&write.data).is_none(),
+            None if before == FOUNDING_TERM => false,
+            None => !matches!(Reign::of(before, self.image()), Ok(Some(_))),
+        };
         let txn = Reign { term, leader: self.settings.incarnation, after }.record(self.image());
-        if let Some(txn) = self.sound(txn) {
+        if let Some(mut txn) = self.sound(txn) {
+            if self.gaps.begin_reign(follows_old_leader) {
+                txn.puts.push((GAP_KEY.into(), Bytes::new()));
+            }
             let data = self.clients.own_write(txn);
             self.propose(data);
         }

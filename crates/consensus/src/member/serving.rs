@@ -79,7 +79,7 @@ impl Member {
     }
 
     pub(super) fn propose(&mut self, data: Bytes) {
-        let data = signed(data, self.settings.incarnation);
+        let data = signed(self.vouch(data), self.settings.incarnation);
         let entries = vec![Entry { data, ..Entry::default() }].into();
         let (msg_type, from) = (MessageType::MsgPropose, self.node.raft.id);
         let proposal = Message { msg_type, from, entries, ..Message::default() };

@@ -7,11 +7,13 @@ use crate::{Epoch, HolderId, Sequence};
 
 /// The cluster's name and a fingerprint of its key.
 pub const CLUSTER: &str = "picket/cluster";
-/// Put by the store once it can be relied on to put [`DOUBT`].
+/// Put by the store once all its members have run a release that puts [`DOUBT`].
 pub const REPORTS_DOUBT: &str = picket_kv::REPORTS_DOUBT_KEY;
 /// Put by the store when it may have lost a write. It sorts just before [`EPOCHS`], so that a takeover
 /// deletes it with the oldest of those.
 pub const DOUBT: &str = picket_kv::DOUBT_KEY;
+/// Put by the store when it may have failed to put [`DOUBT`]. A takeover or a living holder deletes it.
+pub const GAP: &str = picket_kv::GAP_KEY;
 /// What a holder turns [`DOUBT`] into before it asks the other hosts. A later notice is then a new key,
 /// which their answers cannot take away.
 pub const DOUBT_WEIGHED: &str = "picket/doubt/weighed";

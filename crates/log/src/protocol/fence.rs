@@ -54,6 +54,11 @@ impl Txn {
         }
     }
 
+    /// Keeps it from committing unless the store's leader vouches that any loss would have been reported.
+    pub(crate) fn forbid_gap(&mut self) {
+        self.absent.extend((!sabotaged("gap_unheeded")).then(|| keys::REPORTS_DOUBT.into()));
+    }
+
     /// Sets the store's notice apart from any later one. One copy commits at most. The head stays,
     /// since a new one would make a witness of an instance that has just started.
     pub(crate) fn weigh_doubt(head: &Head, round: u64) -> Self {

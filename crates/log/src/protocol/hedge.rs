@@ -20,6 +20,7 @@ pub(super) enum Outcome {
     /// The quorum has this other head, or none that can be read, so no copy can commit any more.
     Lost(Option<Head>),
     /// The store may have lost a write. Until there is another head, some key says so, and no copy can commit.
+    /// Or its leader could not vouch for it. A copy may then still commit under one that can.
     Doubted,
 }
 
@@ -120,7 +121,9 @@ impl HedgedWrite {
                 return Some(if is_ours { Outcome::Committed } else { Outcome::Lost(head) });
             }
             Answer::Full => self.obstacle = Some(Offline::StoreFull),
-            Answer::Occupied(key) if key.starts_with(keys::DOUBT) => return Some(Outcome::Doubted),
+            Answer::Occupied(key) if key.starts_with(keys::DOUBT) || key == keys::REPORTS_DOUBT => {
+                return Some(Outcome::Doubted);
+            }
             Answer::Occupied(key) => self.obstacle = Some(Offline::head_is_behind(key)),
             // The first member is plainly down, so there is nothing to wait for.
             Answer::Failed if call == self.first_copy => self.next_round = self.first_sent,

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Callback, Cause, Counters, Ended, GateState, Gatekeeper, Halt, Head, Log, Mark, Offline,
-    Report, Role, Status, Takeovers, Time,
+    Report, Role, Status, Takeovers, Time, keys,
 };
 
 /// How long records that nobody hurries wait for company.
@@ -423,7 +423,8 @@ impl Holder {
         match self.doubt {
             None => {
                 txn.forbid_doubt();
-                txn.delete = self.batcher.trim(self.head().start);
+                let trimmed = self.batcher.trim(self.head().start);
+                txn.delete = trimmed.or_else(|| Some(keys::only(keys::GAP)));
             }
             Some(Doubt::Dispelled) => txn.dispel_doubt(self.doubt_round),
             Some(Doubt::Noticed(..) | Doubt::Asking(..) | Doubt::Stands) => {}

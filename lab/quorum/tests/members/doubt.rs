@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use picket_consensus::Order;
-use picket_kv::{DOUBT_KEY, MemberId, REPORTS_DOUBT_KEY, Request, Response, Txn};
+use picket_kv::{DOUBT_KEY, GAP_KEY, MemberId, REPORTS_DOUBT_KEY, Request, Response, Txn};
 use picket_quorum::{Disk, Stop, ms};
 
 use crate::fixture::{A_WHILE, FOR_GOOD, Store, in_every_order, put};
@@ -155,4 +155,46 @@ fn a_missing_host_that_returns_during_a_witnessed_reboot_raises_no_doubt() {
         store.heals();
         assert!(!takes_notice(store, witness));
     });
+}
+
+/// Whether the store vouches that it would have reported a loss. Any gap's mark is then taken away.
+fn vouches(store: &mut Store, through: MemberId) -> bool {
+    store.heals();
+    let trusting = Txn { absent: vec![REPORTS_DOUBT_KEY.into()], ..put("state", "acted on") };
+    let response = store.write(through, trusting);
+    assert!(matches!(response, Response::Committed | Response::Occupied { .. }), "{response:?}");
+    let delete = Some(GAP_KEY.into()..format!("{GAP_KEY}\0"));
+    assert_eq!(store.write(through, Txn { delete, ..Txn::default() }), Response::Committed);
+    response == Response::Committed
+}
+
+#[test]
+fn the_store_vouches_for_no_time_in_which_a_member_had_gone_back() {
+    on_a_sure_store(|store, [old, a, b]| {
+        for id in [old, a, b] {
+            store.quorum.stop(id, Stop::Reboot, Disk::Sound, ms(100));
+            assert!(vouches(store, a));
+        }
+        for is_old in [true, false] {
+            store.quorum.stop(old, Stop::Reboot, Disk::Sound, ms(100));
+            store.wait(ms(50));
+            store.quorum.set_old(old, is_old);
+            assert!(!vouches(store, a), "the gap is hidden");
+            assert_eq!(vouches(store, b), !is_old);
+        }
+    });
+}
+
+#[test]
+fn a_leader_that_never_heard_0_5_0_sees_in_the_log_that_it_led() {
+    for has_led in [false, true] {
+        on_a_sure_store(|store, members| {
+            store.wait(ms(20));
+            members
+                .into_iter()
+                .for_each(|id| store.quorum.stop(id, Stop::Crash, Disk::Sound, ms(100)));
+            members.into_iter().filter(|_| has_led).for_each(|id| store.quorum.age(id));
+            assert_eq!(vouches(store, members[0]), !has_led, "the gap is hidden");
+        });
+    }
 }

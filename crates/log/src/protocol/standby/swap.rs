@@ -67,11 +67,15 @@ impl Standby {
                 && self.others.miss_holder(now, head)
     }
 
+    /// Members of 0.5.0 report nothing. An instance that saw some write is then the best sign.
+    fn has_witness(&self) -> bool {
+        self.is_witness() || self.others.include_a_witness()
+    }
+
     fn memory_survived(&self) -> bool {
         let Some(head) = &self.newest else { return true };
         let log = &self.tail.description;
-        // Members of 0.5.0 report nothing. An instance that saw some write is then the best sign.
-        let would_know = log.reports_doubt || self.is_witness() || self.others.include_a_witness();
+        let would_know = log.reports_doubt || self.has_witness();
         // A holder that began in doubt has said so in its first batch, or else the doubt is ours.
         let last = &log.takeovers[&head.epoch];
         would_know && !self.found_doubt && (last.memory_survived || head.sequence > last.after)
@@ -124,6 +128,9 @@ impl Standby {
         let mut txn = Txn::swap(previous, &next, puts);
         if previous.is_some() && takeover.memory_survived {
             txn.forbid_doubt();
+            if !self.has_witness() {
+                txn.forbid_gap();
+            }
         }
         let forgotten = next.epoch.0.saturating_sub(TAKEOVERS_KEPT);
         txn.delete = Some(keys::DOUBT.into()..keys::epoch(Epoch(forgotten + 1)));

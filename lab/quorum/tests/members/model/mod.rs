@@ -6,6 +6,7 @@
 
 mod cluster;
 mod forks;
+mod gaps;
 mod host;
 mod search;
 
