@@ -6,11 +6,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::bail;
 use picket_config::{Config, Service};
 use picket_history::Tip;
 use picket_log::Report;
 use picket_mesh::{Bytes, Client, Error, StatusCode};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
@@ -94,6 +95,23 @@ impl Hosts {
     ) -> Result<(), Error> {
         let (client, host) = (&self.patient[other].client, config.host.others()[other]);
         self.runtime.block_on(picket_store::hand_over_segment(config, client, host, parcel))
+    }
+
+    /// Fails unless both answer, and neither runs 0.5.0 or older. Those have no `/seen`.
+    pub fn ensure_upgraded(&self) -> anyhow::Result<()> {
+        for other in 0..2 {
+            match self.runtime.block_on(self.ask_patiently::<IgnoredAny>(other, "/seen")) {
+                Ok(_) => {}
+                Err(Error::Refused(address, StatusCode::NOT_FOUND, _)) => {
+                    bail!(
+                        "the host at {} runs an older release; finish the upgrade first",
+                        address.ip()
+                    )
+                }
+                Err(error) => bail!("all three hosts must be up: {error}"),
+            }
+        }
+        Ok(())
     }
 
     /// How much history each holds on its disk, if it answers.
@@ -237,5 +255,18 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let outcome = Archive::new(folder.path().into(), Box::new(hosts)).mend(&history);
         assert!(matches!(outcome, Err(picket_history::Error::Unavailable(1))));
+    }
+
+    #[test]
+    fn a_host_counts_as_upgraded_only_if_it_answers_as_one() {
+        let runtime = Runtime::new().unwrap();
+        let new = || Router::new().route("/seen", get("{}"));
+        let check = |routes| hosts(&runtime, routes).ensure_upgraded().map_err(|it| it.to_string());
+        check([new(), new()]).unwrap();
+        for routes in [[Router::new(), new()], [new(), Router::new()]] {
+            assert!(check(routes).unwrap_err().contains("finish the upgrade"));
+        }
+        let failing = Router::new().route("/seen", get(StatusCode::SERVICE_UNAVAILABLE));
+        assert!(check([new(), failing]).unwrap_err().contains("must be up"));
     }
 }

@@ -1,5 +1,7 @@
 //! All through a rolling upgrade, a standby of the real 0.5.0 can take over from today's active.
 
+use std::process::Command;
+
 use picket_lab::{Scenario, Setup, executable};
 use picket_peers::Outcome;
 use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
@@ -59,6 +61,14 @@ fn a_standby_of_the_last_release_takes_over_with_all_that_todays_active_has_logg
         scenario.pay(2, 0, 1_000);
 
         make_active(&scenario, first);
+        scenario.eventually("a write-off to be put off", || {
+            // The testbed's own command line is that of 0.5.0, which has no such command.
+            let old = scenario.testbed.command(first, &["write-off-history", "--accept-data-loss"]);
+            let output = Command::new(executable("picket").unwrap()).args(old.get_args()).output();
+            String::from_utf8_lossy(&output.unwrap().stderr)
+                .contains("finish the upgrade")
+                .then_some(())
+        });
         upgrade(&scenario, second);
         make_active(&scenario, last);
         for payment in held {
