@@ -12,4 +12,4 @@ Rank 3. Fixed.
 
 **Test.** `a_successor_whose_shards_are_busy_keeps_the_reserve`, in `crates/chain`, now reads it straight after the takeover, and was seen to fail.
 
-**Cost.** After a takeover, `wallet` can wait for the wallet to load, or for the chain thread's first turn.
+**Cost.** After a takeover, `wallet` can wait for the wallet to load. At first it could wait for bitcoind too: [sieve 1](sieve-1.md).

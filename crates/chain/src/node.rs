@@ -183,7 +183,7 @@ impl Handle {
         *self.needs.lock()
     }
 
-    /// [`Needs::reserve`], which the service is asked for until its first turn has given it.
+    /// [`Needs::reserve`], which the service is asked for until it has started.
     pub fn reserve(&self) -> Result<Amount> {
         if let Some(known) = self.needs().reserve {
             return Ok(known);

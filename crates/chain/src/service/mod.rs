@@ -175,6 +175,9 @@ impl Running {
         self.take_commands();
         self.forget_strays();
         self.funds = self.balance(0).1;
+        // The first turn can wait for a source, and no caller that asks for the reserve should.
+        self.size_reserve();
+        self.take_commands();
         while !self.is_stopped {
             self.open_books();
             let outcome = self.catch_up();

@@ -461,6 +461,17 @@ fn a_slow_call_does_not_keep_the_tip_from_being_read() {
 }
 
 #[test]
+fn a_successor_knows_its_reserve_however_long_its_first_turn_takes() {
+    let mut world = World::open(false);
+    world.hosts[US].crash();
+    let ties = world.hosts[US].ties.clone();
+    let _stalled = ties.stall.lock();
+    world.hosts[US].take_over();
+    let reserve = eventually("the reserve", || world.hosts[US].service().needs().reserve);
+    assert!(reserve > Amount::ZERO);
+}
+
+#[test]
 fn a_successor_reports_a_lost_funding_before_it_shows_a_view() {
     let mut world = World::open(false);
     world.chain.reorg(3, Vec::new()).unwrap();

@@ -32,6 +32,8 @@ pub struct Ties {
     worths: Mutex<HashMap<ChannelKey, (Msat, Msat)>>,
     pub is_store_stalled: Mutex<bool>,
     pub view: Mutex<Option<View>>,
+    /// While this is held, the service's turn stands still just after it has asked for blocks.
+    pub stall: Mutex<()>,
     findings: Mutex<Vec<(ChannelKey, Finding)>>,
     /// What its HTLCs cost to enforce, for each channel.
     htlc_fees: Mutex<HashMap<ChannelKey, Amount>>,
@@ -68,6 +70,7 @@ impl Node for Ties {
     }
 
     fn show(&self, view: View) {
+        drop(self.stall.lock());
         *self.view.lock() = Some(view);
     }
 
@@ -139,6 +142,7 @@ impl Host {
                 worths: Mutex::default(),
                 is_store_stalled: Mutex::default(),
                 view: Mutex::default(),
+                stall: Mutex::default(),
                 findings: Mutex::default(),
                 htlc_fees: Mutex::default(),
                 are_fees_known: Mutex::default(),
