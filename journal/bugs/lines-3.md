@@ -8,7 +8,7 @@ Rank 2. Fixed.
 
 **Cause.** Only channels whose peers were connected were named, and a call that waits out a takeover is let go just before they are.
 
-**Fix.** Private channels whose peers are away, or that are in doubt, take the places that connected ones leave.
+**Fix.** Private channels whose peers are away, or that are in doubt, take the places that connected ones leave. [Sieve 2](sieve-2.md) is what that missed.
 
 **Test.** `an_invoice_names_private_channels_whose_peers_are_away_after_the_others`, in `crates/api`, was seen to fail.
 

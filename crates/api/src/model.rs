@@ -139,6 +139,8 @@ pub struct Peer {
     pub announced_unix_s: u32,
     /// Its address and whether it dialled, while it is connected.
     pub connection: Option<(SocketAddr, bool)>,
+    /// Whether it has stayed away for longer than a reconnection takes.
+    pub is_absent: bool,
 }
 
 /// A snapshot, with the look-ups that thousands of calls share.

@@ -67,13 +67,14 @@ pub async fn add(active: &Active, request: Invoice) -> Result<AddInvoiceResponse
 }
 
 /// The private channels that can bring the most. An invoice outlasts an absence, so those whose
-/// peers are away fill the places that are left.
+/// peers are away fill the places that are left, first those that may only be reconnecting.
 fn own_hints(view: &View) -> Vec<bolt11::RouteHint> {
     let is_usable =
         |channel: &&Channel| channel.stage != Stage::ShuttingDown && !channel.terms.public;
     let mut channels: Vec<_> = view.open_channels().filter(is_usable).collect();
     channels.sort_by_key(|it| {
-        std::cmp::Reverse((it.stage == Stage::Active, it.spendable(Side::Remote)))
+        let is_absent = view.snapshot.peers.get(&it.peer).is_some_and(|peer| peer.is_absent);
+        (it.stage != Stage::Active, is_absent, std::cmp::Reverse(it.spendable(Side::Remote)))
     });
     let hint = |channel: &Channel| {
         let fees = channel.peer_policy?.fees;

@@ -219,11 +219,13 @@ fn a_payment_is_not_given_up_over_a_balance_that_has_since_grown() {
 fn an_invoice_names_private_channels_whose_peers_are_away_after_the_others() {
     use Stage::*;
     let cluster = Cluster::start(&[Inactive, InDoubt, ShuttingDown, Closed, Active]);
-    cluster.world.lock().edit =
-        Some(|it| it.channels.iter_mut().for_each(|channel| channel.terms.public = false));
+    cluster.world.lock().edit = Some(|it| {
+        it.channels.iter_mut().for_each(|channel| channel.terms.public = false);
+        it.peers.get_mut(&node_id(1)).unwrap().is_absent = true;
+    });
     let request = picket_api::proto::lnrpc::Invoice { private: true, ..Default::default() };
     cluster.wait(cluster.lnd(0).add_invoice(request)).unwrap_err();
-    assert_eq!(cluster.world.lock().till.hinted, [4, 0, 1].map(scid));
+    assert_eq!(cluster.world.lock().till.hinted, [4, 1, 0].map(scid));
 }
 
 #[test]

@@ -67,6 +67,7 @@ fn peer(shard: &Shard, id: NodeId) -> Peer {
         alias: known.alias,
         announced_unix_s: known.announced_at,
         connection: None,
+        is_absent: known.absent,
     }
 }
 
