@@ -62,3 +62,16 @@ checked on a later commit.
 - A drained channel stops short of the market: 4.3 sat/vB for 6, which `45d5f60` reaches. LDK with an Esplora or Electrum source may close after 144 blocks for a stale rate. With bitcoind it did not.
 - The lower default for `max_dust_sat` also tightens `Link::is_covered` by up to 150,000 sat on existing large channels.
 - The script of ops 16 no longer finishes its set-up. By reading, it waits for 18 MB of history in the store, which [crews 6](crews-6.md) now lets go sooner.
+
+## From the testers of the release
+
+- In two runs with channels in doubt, LDK closed one honest payer's channel each. One was the case of [reign 3](reign-3.md), and the other was not traced. Blocks came every 0.15 s.
+- One run had 6,468 early failures unlisted, probably past the list's cap, and one dust forward to a cheater that was not in the ledger. Neither was run again.
+- By reading, a standby that reloads the log falls back to the tokens in its files meanwhile.
+- By reading, `QueryRoutes` and `BuildRoute` fail while peers reconnect after a takeover, and early parts of a payment can use up its fee limit.
+- By reading, waits for a slow store count towards the pause before a pressing fee rise, and an invoice can name a closing channel that is in doubt.
+- By reading, a block that is undone between a write-off's count and its record could forbid the repeat.
+- A listing that a crash cuts is not retried on another host.
+- Each `pay` that finds no route now rebuilds the view. That was not timed with 4,000 channels.
+- In mid-upgrade, standbys of the other release verify no signatures for the active. No large backlog was tried then.
+- Not tried: Eclair, `update_fee` from LDK, a power loss under history files, systemd and the package, and a real Prometheus.

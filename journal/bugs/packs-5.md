@@ -1,6 +1,6 @@
 # packs 5: after a write-off, a paid invoice that is dated ahead is sent again
 
-Rank 2. Fixed.
+Rank 2. Partly fixed: not for what 0.5.0 or `SendToRoute` paid.
 
 **Found** by an independent tester, a model, from another's lead.
 
@@ -22,3 +22,4 @@ A record of such invoices outside the history would need no wait, but is a new s
 is over a day old. An invoice that is dated over a day ahead is always refused.
 
 **Left.** No date was checked for what 0.5.0 or `SendToRoute` paid. If such an invoice was dated over a day ahead, nothing that remains can tell it from a new one.
+No test shows that, since it would have to outlast the day.
