@@ -17,6 +17,8 @@ use crate::{Damage, Image};
 /// Sorts after all that the node's log watches.
 const REIGNS: &str = "picket/term/";
 const REIGNS_END: &str = "picket/term0";
+/// Put with the record of a reign that follows an unrecorded one, such as that of a leader of 0.5.0.
+pub(crate) const UNRECORDED_KEY: &str = "picket/term-unrecorded";
 
 /// How many reigns the store keeps.
 pub const REIGNS_KEPT: usize = 256;

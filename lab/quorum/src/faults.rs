@@ -108,8 +108,19 @@ impl Quorum {
     /// Leaves a stopped member's log as leaders of 0.5.0 would have: with no reign and no signature.
     pub fn age(&mut self, id: MemberId) {
         self.forge(id, b"picket/term/", b"picket/void/");
+        self.unsign(id, |_| true);
+    }
+
+    /// The same for one term, as if its leader had gone back to 0.5.0.
+    pub fn age_term(&mut self, id: MemberId, term: u64) {
+        let [key, void] = ["term", "void"].map(|it| format!("picket/{it}/{term:020}"));
+        self.forge(id, key.as_bytes(), void.as_bytes());
+        self.unsign(id, |it| it == term);
+    }
+
+    fn unsign(&mut self, id: MemberId, is_old: impl Fn(u64) -> bool) {
         let Backup(_, mut stored) = self.back_up(id);
-        for entry in &mut stored.entries {
+        for entry in stored.entries.iter_mut().filter(|entry| is_old(entry.id.term)) {
             entry.data.truncate(entry.data.len().saturating_sub(size_of::<u64>()));
         }
         self.put_back(Backup(id, stored));

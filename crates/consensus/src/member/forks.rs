@@ -13,7 +13,7 @@ use raft::prelude::{Entry, Message};
 
 use super::Member;
 use crate::disk::FOUNDING_TERM;
-use crate::lineage::{Descent, Lineage, Origin, REIGNS_KEPT, Reign, signer};
+use crate::lineage::{Descent, Lineage, Origin, REIGNS_KEPT, Reign, UNRECORDED_KEY, signer};
 use crate::{Damage, Image, LogId};
 
 /// Takes a store that goes on without some of its data past every term that the missing host has seen.
@@ -49,6 +49,7 @@ impl Member {
             if self.gaps.begin_reign(follows_old_leader) {
                 txn.puts.push((GAP_KEY.into(), Bytes::new()));
             }
+            txn.puts.extend(follows_old_leader.then(|| (UNRECORDED_KEY.into(), Bytes::new())));
             let data = self.clients.own_write(txn);
             self.propose(data);
         }
@@ -164,10 +165,13 @@ impl Member {
     }
 
     /// The next reign's record would count what a leader of 0.5.0 wrote in between as this one's. So
-    /// all three members must have had a later release by the time of the write.
+    /// all three members must have had a later release by the time of the write, and none that has
+    /// gone back may have led since.
     fn descent_by_last_write(&self, image: &Image, theirs: &Lineage) -> Option<Descent> {
         let write = self.committed_writes().next()?;
         let is_kept = image.put_at(REPORTS_DOUBT_KEY)? <= write.index
+            && image.put_at(UNRECORDED_KEY).is_none_or(|index| index <= write.index)
+            && theirs.reigns.last()?.term == theirs.term
             && theirs.keeps(write.term, signer(&write.data)?, write.index);
         is_kept.then_some(Descent::Direct)
     }

@@ -1,7 +1,7 @@
 //! Disks with different histories: none is overwritten, and only an override decides between them.
 
 use picket_consensus::lineage::{Descent, REIGNS_KEPT};
-use picket_consensus::{Damage, Order};
+use picket_consensus::{Damage, Image, Order};
 use picket_kv::{Freshness, MemberId, Request, Response, Waiting};
 use picket_quorum::{Disk, Stop, ms};
 
@@ -135,6 +135,14 @@ fn a_member_that_is_loading_appends_nothing_of_another_history() {
     }
 }
 
+/// Stands for the node's takeover records.
+fn by_newest_value(later: &Image, earlier: &Image) -> Result<Descent, Damage> {
+    let range = "key".into().."kez".into();
+    let [later, earlier] = [later, earlier].map(|it| it.pairs(&range).next());
+    let is_lost = earlier == Some(Ok(("key", b"newest"))) && later != earlier;
+    Ok(if is_lost { Descent::Forked } else { Descent::Unknown })
+}
+
 #[test]
 fn a_disk_of_0_5_0_is_kept_unless_its_keys_show_that_the_image_has_all_of_it() {
     let mut set_aside = 0;
@@ -143,12 +151,7 @@ fn a_disk_of_0_5_0_is_kept_unless_its_keys_show_that_the_image_has_all_of_it() {
         let store = &mut Store::new(seed, |settings| {
             settings.kept_log_bytes = 500;
             if can_tell {
-                settings.descent_by_keys = |later, earlier| {
-                    let range = "key".into().."kez".into();
-                    let [later, earlier] = [later, earlier].map(|it| it.pairs(&range).next());
-                    let is_lost = earlier == Some(Ok(("key", b"newest"))) && later != earlier;
-                    Ok(if is_lost { Descent::Forked } else { Descent::Unknown })
-                };
+                settings.descent_by_keys = by_newest_value;
             }
         });
         fork_and(store, &[newest], 100, |store| {
@@ -163,6 +166,26 @@ fn a_disk_of_0_5_0_is_kept_unless_its_keys_show_that_the_image_has_all_of_it() {
         set_aside += store.quorum.damage.len();
     }
     assert!(set_aside > 0);
+}
+
+/// By its reigns, the old store has kept all of the last one that both know.
+#[test]
+fn old_disks_that_0_5_0_has_led_since_do_not_overwrite_a_member_that_is_loading() {
+    for (seed, newest) in (0..12).zip(MemberId::ALL.into_iter().cycle()) {
+        let store = &mut Store::new(seed, |settings| {
+            settings.kept_log_bytes = 5_000;
+            settings.descent_by_keys = by_newest_value;
+        });
+        write(store, newest, 2, "shared");
+        let shared = store.quorum.status(newest).unwrap().term;
+        fork_and(store, &[newest], 400, |store| {
+            for id in newest.others() {
+                (shared + 1..shared + 10).for_each(|term| store.quorum.age_term(id, term));
+            }
+            store.quorum.slow_load(newest, ms(500), 3);
+        });
+        assert_kept(store, newest);
+    }
 }
 
 #[test]
