@@ -34,6 +34,4 @@ if that host was cut off. An instance of 0.5.0 reads no notice and holds no clos
 **Cost.** While a member runs 0.5.0, a restart of all instances puts every channel in doubt, as it does under 0.5.0. So does a restart of all instances if, before any has taken over,
 a leader dies between its first two entries. Each write of the log that trims nothing names one key to delete, about 40 bytes, and the leader decodes each write once more. 0.5.0 ignores the key.
 
-**A lead, older than this fix.** The simulation's `together` runs report `Undoubted` for about one seed in 3,000, none of them among CI's: 2695 and 4955 with the fix, and 4814 on a build
-from before it. In 2695 a witness sent its swap 0.5 s into the outage of two members. It committed as they returned, and the new holder went on with no doubt. Probably the swap
-was ahead of the notice in the surviving leader's log, and the restarted instance that saw it then counted as having followed the epoch. No write was lost there. It was not tried on the real programs.
+**Two leads** became [backs 1](backs-1.md), which is older than this fix, and [backs 2](backs-2.md), where the same key was trusted.

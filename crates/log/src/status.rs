@@ -133,4 +133,8 @@ pub struct Report {
     pub ready: bool,
     /// Whether its process has watched batches commit, so that its mark is more than a disk's word.
     pub witness: bool,
+    /// Whether it is a witness of one write only. That may have been under way since before the store
+    /// lost others, and before this process began.
+    #[serde(default)]
+    pub saw_one_write: bool,
 }

@@ -62,6 +62,11 @@ impl Members {
         self.wake(schedule);
     }
 
+    /// The log's writes that have been sent so far.
+    pub fn writes(&self) -> impl Iterator<Item = Arc<Txn>> {
+        self.calls.values().filter_map(|(_, txn)| txn.clone())
+    }
+
     pub fn end_watch(&mut self, process: ProcessId) {
         self.quorum.end_client(client(Some(process)));
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use picket_kv::MemberId;
-use picket_log::protocol::{Answer, Call, CallId, Config, Remembered, Request, TICK, Txn};
-use picket_log::{Ended, Epoch, HolderId, Timings, keys};
+use picket_log::protocol::{Answer, Call, CallId, Config, Pair, Remembered, Request, TICK, Txn};
+use picket_log::{Ended, Epoch, Head, HolderId, Timings, keys};
 use picket_quorum::{Disk, Stop};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -42,6 +42,10 @@ pub struct World<A: App> {
     is_store_restored: bool,
     /// Whether the next epoch must begin in doubt.
     is_doubt_due: bool,
+    /// The writes that were sent before two members came back. One may commit ahead of their notice.
+    under_way: Vec<Arc<Txn>>,
+    /// Whether a swap did. Its epoch may do nothing but release the lease, and the doubt is still due.
+    is_epoch_void: bool,
     /// While the fake store's last notice of doubt stands: which host has since answered which.
     since_notice: Option<[[bool; HOSTS]; HOSTS]>,
     /// The processes that ran when it was put. Only they could know of a lost epoch.
@@ -90,6 +94,8 @@ impl<A: App> World<A> {
             batch_bytes: *A::BATCH_BYTES.choose(&mut schedule.rng).expect("there are sizes"),
             is_store_restored: false,
             is_doubt_due: false,
+            under_way: Vec::new(),
+            is_epoch_void: false,
             since_notice: None,
             ran_at_notice: [None; HOSTS],
             schedule,
@@ -151,7 +157,14 @@ impl<A: App> World<A> {
             }
         }
         self.is_doubt_due = true;
-        self.run_until(self.schedule.now + ms(4_000))
+        let end = self.schedule.now + ms(4_000);
+        self.run_until(self.schedule.now + ms(1_190))?;
+        self.under_way = self.store.real.iter().flat_map(Members::writes).collect();
+        self.run_until(end)?;
+        if self.is_epoch_void {
+            self.run_until(end + RECOVERY)?;
+        }
+        if self.is_epoch_void { Err(Violation::Undoubted) } else { Ok(()) }
     }
 
     /// All three hosts lose power, and the store's leader runs 0.5.0 again, so it gives no notice.
@@ -296,15 +309,35 @@ impl<A: App> World<A> {
         Ok(())
     }
 
+    fn audit_due_doubt(&mut self, txn: &Txn) -> Result<(), Violation> {
+        let put = |prefix| txn.puts.iter().find(|(key, _)| key.starts_with(prefix));
+        let was_under_way = self.under_way.iter().any(|it| std::ptr::eq(&**it, txn));
+        match put(keys::EPOCHS) {
+            Some((_, takeover)) if is_in_doubt(takeover) => {
+                self.schedule.coverage.note("takeovers with only disks to go by");
+                (self.is_doubt_due, self.is_epoch_void) = (false, false);
+            }
+            Some(_) if was_under_way && !self.is_epoch_void => {
+                self.schedule.coverage.note("swaps that committed ahead of a notice");
+                self.is_epoch_void = true;
+            }
+            Some(_) => return Err(Violation::Undoubted),
+            None => {
+                let holds =
+                    |(_, head): &Pair| Head::parse(head).is_none_or(|it| it.released.is_none());
+                let acts = put(keys::BATCHES).is_some() || put(keys::HEAD).is_some_and(holds);
+                if self.is_epoch_void && acts {
+                    return Err(Violation::Undoubted);
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn audit_commit(&mut self, txn: &Txn) -> Result<(), Violation> {
         self.audit_notice(txn)?;
-        if let Some((_, takeover)) = txn.puts.iter().find(|(key, _)| key.starts_with(keys::EPOCHS))
-            && std::mem::take(&mut self.is_doubt_due)
-        {
-            self.schedule.coverage.note("takeovers with only disks to go by");
-            if !is_in_doubt(takeover) {
-                return Err(Violation::Undoubted);
-            }
+        if self.is_doubt_due {
+            self.audit_due_doubt(txn)?;
         }
         if !self.is_store_restored {
             return self.audit.committed(txn, &mut self.schedule);

@@ -80,6 +80,11 @@ fn a_holder_whose_batch_finds_no_room_is_not_taken_for_dead() {
 }
 
 #[test]
+fn a_swap_that_commits_ahead_of_a_notice_does_not_dispel_it() {
+    run(Workload::Together, 2_695..2_696).unwrap();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for workload in [Workload::Counters, Workload::Payments, Workload::Together, Workload::Store] {
         assert_eq!(pass(workload, 10), pass(workload, 10));

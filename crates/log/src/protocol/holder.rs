@@ -515,6 +515,7 @@ impl Holder {
             halt,
             ready: false,
             witness: true,
+            saw_one_write: false,
         }
     }
 }

@@ -127,10 +127,14 @@ impl Others {
     }
 
     /// Whether no epoch has followed that of `head`, if every host has had a question since `time`.
-    /// Whoever won one would know of it, or would have restarted and seen no write since.
+    /// Whoever won one would know of it, or would have restarted since. It could then have seen only the
+    /// write that was under way, since each is sent after the last has committed, and so after the notice.
     pub fn rule_out_successor(&self, time: Time, head: &Head) -> Option<bool> {
-        let follows =
-            |it: &Report| it.witness && it.mark.is_some_and(|mark| mark.holder == head.holder);
+        let follows = |it: &Report| {
+            it.witness
+                && !it.saw_one_write
+                && it.mark.is_some_and(|mark| mark.holder == head.holder)
+        };
         (self.hosts.iter().all(|host| host.answered >= Some(time)))
             .then(|| self.reachable().filter(|report| follows(report)).count() == self.hosts.len())
     }

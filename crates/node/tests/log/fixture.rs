@@ -226,8 +226,9 @@ impl Instance {
 
     pub fn wait_hot(self) -> Self {
         wait_until("a hot standby", || {
-            let status = self.handle.status();
-            status.role == Role::Standby && status.offline.is_none() && self.handle.report().witness
+            let (status, report) = (self.handle.status(), self.handle.report());
+            let has_followed = report.witness && !report.saw_one_write;
+            status.role == Role::Standby && status.offline.is_none() && has_followed
         });
         self
     }

@@ -36,6 +36,8 @@ pub struct Standby {
     doubting_since: Option<Time>,
     /// What the first of our writes to be answered found: the head as this process joined.
     joined_at: Option<Option<Head>>,
+    /// Whether the head has moved again since this process became a witness.
+    saw_second_write: bool,
     /// The member that last answered a write.
     member: usize,
     started: Option<Time>,
@@ -60,6 +62,7 @@ impl Standby {
             probes: Probes::default(),
             doubting_since: None,
             joined_at: None,
+            saw_second_write: false,
             member: 0,
             started: None,
             quorum_seen: None,
@@ -196,6 +199,8 @@ impl Standby {
         if self.joined_at.is_some() {
             (self.quorum_seen, self.found_full) = (Some(now), false);
         }
+        let moves = head.as_ref().zip(self.newest.as_ref()).is_some_and(|(to, at)| to.is_after(at));
+        self.saw_second_write |= moves && self.is_witness();
         self.found_doubt = false;
         (self.newest, self.probes, self.doubting_since) = (head, Probes::default(), None);
     }
@@ -295,5 +300,54 @@ impl Standby {
             return false;
         };
         joined_at.as_ref().is_none_or(|joined_at| newest.is_after(joined_at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::Request;
+    use crate::{HolderId, Report, Timings};
+
+    fn head(renewed_ms: u64) -> String {
+        let (holder, hash) = ("0".repeat(16), "A".repeat(22));
+        format!("v1 epoch=1 holder=a/{holder} seq=0 from=1 lease=200 at={renewed_ms} hash={hash}")
+    }
+
+    /// Whether a holder takes a notice away on the word of a standby whose probes found these heads.
+    fn dispels(renewals_ms: &[u64]) -> bool {
+        let config = Config {
+            cluster: "test".into(),
+            key: [0; 32],
+            host: "b".into(),
+            holder: HolderId([1; 8]),
+            members: 1,
+            other_hosts: 0,
+            timings: Timings::with_lease(Timings::SHORTEST_LEASE),
+            batch_bytes: 1_000,
+            unix_ms: || 0,
+        };
+        let (mut standby, mut now) = (Standby::new(config, Remembered::default()), Time::default());
+        for renewed_ms in renewals_ms {
+            now = now + Duration::from_secs(1);
+            standby.advance(now);
+            let mut calls = std::iter::from_fn(|| standby.poll_call());
+            let probe = calls.find(|call| matches!(call.request, Request::Write(_))).unwrap();
+            let refusal = Answer::Refused { head: Some(head(*renewed_ms).into()) };
+            standby.handle_answer(now, probe.id, refusal).unwrap();
+        }
+        let head = standby.newest.clone().unwrap();
+        let report = Report { mark: Some((&head).into()), ..standby.report(&standby.status(now)) };
+        let (mut others, mut outbox) = (Others::new(1), Outbox::default());
+        others.advance(now, now, &mut outbox);
+        others.handle(outbox.pop().unwrap().id, &Answer::Report(report), &outbox);
+        others.rule_out_successor(now, &head).unwrap()
+    }
+
+    #[test]
+    fn one_write_does_not_show_that_a_process_ran_before_the_store_lost_others() {
+        assert!(!dispels(&[30]));
+        assert!(!dispels(&[30, 60]), "the write that was under way dispels the doubt");
+        assert!(dispels(&[30, 60, 90]));
     }
 }

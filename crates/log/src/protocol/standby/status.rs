@@ -55,6 +55,7 @@ impl Standby {
             halt: self.remembered.halt.clone(),
             ready: self.eligible && status.is_hot(),
             witness: self.is_witness(),
+            saw_one_write: self.is_witness() && !self.saw_second_write,
         }
     }
 }

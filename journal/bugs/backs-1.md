@@ -1,0 +1,25 @@
+# backs 1: the write that was under way makes a restarted instance vouch for the store
+
+Rank 1. Fixed.
+
+**Found** by the simulation, in about one `together` run in 3,000, and traced by a model. It was not shown on the real programs, and no run lost a write.
+
+**Showed.** Seed 2695: two members lost power and the active died. A standby's swap waited in the surviving leader's log, behind a probe of the restarted
+instance. Both committed ahead of the notice of doubt. The new holder met the notice, asked the others, took it away, and went on with no doubt.
+
+**Cause.** A holder takes a notice away if both other instances have followed its epoch throughout. An instance counted as such once it had seen the head move.
+But one move can come ahead of the notice ([quota 2](quota-2.md)), so a process that began after a loss can see it. By reading, a frozen active's renewal does as well as
+a swap. A loss needs two disks that go back with their marks. That is more than the store survives, but it is the case for which doubt is promised.
+
+**Fix.** Each move of the head is sent after the last has committed, so at most one lies between a loss and its notice. A standby that has seen only one says so
+(`saw_one_write`), and does not count. The holder then hands over, and the next epoch is in doubt. Until then it commits nothing, as its writes require the notice's absence.
+
+**Rejected.** A stricter `witness` needs no new field. But it also decides takeovers beside members of 0.5.0, and when a holder is missed.
+
+**The judge was wrong too.** It asked that the first takeover after the outage be in doubt. No code can give that: a leader cannot drop an entry that may have committed.
+A swap that was sent before the members returned may now commit with no doubt, once. Its epoch may then only release the lease, and a takeover in doubt must follow.
+
+**Test.** `one_write_does_not_show_that_a_process_ran_before_the_store_lost_others`, and seed 2695 under the new judge, fail without the fix.
+
+**Cost.** If a notice comes when an instance has seen just one write, there is a handover, and every channel is in doubt. That already held one write earlier. 0.5.0 ignores
+the field. A standby of 0.5.0 does not send it, and counts as before.
