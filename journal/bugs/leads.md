@@ -75,3 +75,8 @@ checked on a later commit.
 - Each `pay` that finds no route now rebuilds the view. That was not timed with 4,000 channels.
 - In mid-upgrade, standbys of the other release verify no signatures for the active. No large backlog was tried then.
 - Not tried: Eclair, `update_fee` from LDK, a power loss under history files, systemd and the package, and a real Prometheus.
+
+## From the work on [backs 1](backs-1.md)
+
+- Seed 15095 of `together` ends in `Flapped`, also before that fix. A standby took over from a living holder after the store had been down for 4 s. It was not traced further.
+- `a_full_store_stops_records_but_neither_the_lease_nor_a_takeover` timed out once in 22 runs, after its members' restart, on a machine loaded several times over. The cause is not known. It may be such a takeover.
