@@ -2,10 +2,12 @@
 
 Rank 1. Fixed.
 
-**Found** by the simulation, in about one `together` run in 3,000, and traced by a model. It was not shown on the real programs, and no run lost a write.
+**Found** by the simulation, in about one `together` run in 3,000, and traced by a model. An independent tester, a model, then showed it on the real programs, as latch 1.
 
 **Showed.** Seed 2695: two members lost power and the active died. A standby's swap waited in the surviving leader's log, behind a probe of the restarted
 instance. Both committed ahead of the notice of doubt. The new holder met the notice, asked the others, took it away, and went on with no doubt.
+The tester paused the store's leader, let the other two hosts go on, and put their old disks back. All instances started, and the leader woke just before the other members.
+The node broadcast a revoked commitment, and LND took 2,552,000 sat.
 
 **Cause.** A holder takes a notice away if both other instances have followed its epoch throughout. An instance counted as such once it had seen the head move.
 But one move can come ahead of the notice ([quota 2](quota-2.md)), so a process that began after a loss can see it. By reading, a frozen active's renewal does as well as
@@ -20,6 +22,10 @@ a swap. A loss needs two disks that go back with their marks. That is more than 
 A swap that was sent before the members returned may now commit with no doubt, once. Its epoch may then only release the lease, and a takeover in doubt must follow.
 
 **Test.** `one_write_does_not_show_that_a_process_ran_before_the_store_lost_others`, and seed 2695 under the new judge, fail without the fix.
+The tester's script raised no doubt in three runs of three before the fix. With it, it is right in nine of nine, and in both controls. In eight of the nine the holder met the notice and handed over.
+
+**What is left, by reading.** The holder asks the others, but not whether it has run throughout itself. That matters only if its own host won the lost epoch and lost its mark,
+both other disks went back while their instances ran on and saw none of that epoch, and its swap is ahead of the notice. Letting no holder dispel before its first renewal should close that. It was not tried.
 
 **Cost.** If a notice comes when an instance has seen just one write, there is a handover, and every channel is in doubt. That already held one write earlier. 0.5.0 ignores
 the field. A standby of 0.5.0 does not send it, and counts as before.
