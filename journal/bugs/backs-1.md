@@ -24,8 +24,9 @@ A swap that was sent before the members returned may now commit with no doubt, o
 **Test.** `one_write_does_not_show_that_a_process_ran_before_the_store_lost_others`, and seed 2695 under the new judge, fail without the fix.
 The tester's script raised no doubt in three runs of three before the fix. With it, it is right in nine of nine, and in both controls. In eight of the nine the holder met the notice and handed over.
 
-**What is left, by reading.** The holder asks the others, but not whether it has run throughout itself. That matters only if its own host won the lost epoch and lost its mark,
-both other disks went back while their instances ran on and saw none of that epoch, and its swap is ahead of the notice. Letting no holder dispel before its first renewal should close that. It was not tried.
+**The first fix missed a case,** found by reading. The holder asked the others, but not whether it had run throughout itself. That matters only if its own host won the lost epoch and lost its mark,
+both other disks went back while their instances ran on and saw none of that epoch, and its swap is ahead of the notice. Now no holder dispels before its first write after the swap.
+`a_swap_alone_does_not_show_that_its_process_ran_before_the_store_lost_others` was seen to fail. The simulation's judge demands it too, but 60,000 seeds without the rule did not reach the case.
 
-**Cost.** If a notice comes when an instance has seen just one write, there is a handover, and every channel is in doubt. That already held one write earlier. 0.5.0 ignores
+**Cost.** If a notice comes when an instance has seen just one write, or straight after a takeover, there is a handover, and every channel is in doubt. That already held one write earlier. 0.5.0 ignores
 the field. A standby of 0.5.0 does not send it, and counts as before.

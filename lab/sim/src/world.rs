@@ -46,6 +46,8 @@ pub struct World<A: App> {
     under_way: Vec<Arc<Txn>>,
     /// Whether a swap did. Its epoch may do nothing but release the lease, and the doubt is still due.
     is_epoch_void: bool,
+    /// Whether the last write was a swap, which may have been sent by a process that began after a loss.
+    is_holder_new: bool,
     /// While the fake store's last notice of doubt stands: which host has since answered which.
     since_notice: Option<[[bool; HOSTS]; HOSTS]>,
     /// The processes that ran when it was put. Only they could know of a lost epoch.
@@ -96,6 +98,7 @@ impl<A: App> World<A> {
             is_doubt_due: false,
             under_way: Vec::new(),
             is_epoch_void: false,
+            is_holder_new: false,
             since_notice: None,
             ran_at_notice: [None; HOSTS],
             schedule,
@@ -215,7 +218,8 @@ impl<A: App> World<A> {
                 let host = self.store.head().expect("a holder wrote it").host;
                 let holder =
                     (0..HOSTS).find(|it| host == format!("host-{it}")).expect("it is ours");
-                (0..HOSTS).all(|other| other == holder || answered[holder][other])
+                !self.is_holder_new
+                    && (0..HOSTS).all(|other| other == holder || answered[holder][other])
             }
         };
         self.since_notice.take_if(|_| !self.store.has_notice());
@@ -336,6 +340,10 @@ impl<A: App> World<A> {
 
     fn audit_commit(&mut self, txn: &Txn) -> Result<(), Violation> {
         self.audit_notice(txn)?;
+        let puts = |prefix| txn.puts.iter().any(|(key, _)| key.starts_with(prefix));
+        if puts(keys::HEAD) {
+            self.is_holder_new = puts(keys::EPOCHS);
+        }
         if self.is_doubt_due {
             self.audit_due_doubt(txn)?;
         }

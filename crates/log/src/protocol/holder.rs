@@ -328,7 +328,10 @@ impl Holder {
             write.advance(now, &mut self.outbox);
         }
         let Some(Doubt::Asking(since, batch)) = &self.doubt else { return };
-        match self.others.rule_out_successor(*since, self.head()) {
+        // Its swap may have committed ahead of the notice, so this process may have begun after the loss.
+        let has_run_throughout = self.counters.commits > 0;
+        let are_ruled_out = self.others.rule_out_successor(*since, self.head());
+        match are_ruled_out.map(|by_others| by_others && has_run_throughout) {
             None => {}
             // The head must differ from the last one.
             Some(true) if now.since(self.last_sent) < TICK => {}

@@ -306,16 +306,15 @@ impl Standby {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::Request;
-    use crate::{HolderId, Report, Timings};
+    use crate::protocol::{Request, TICK};
+    use crate::{Gate, HolderId, Report, Timings, keys};
 
     fn head(renewed_ms: u64) -> String {
         let (holder, hash) = ("0".repeat(16), "A".repeat(22));
         format!("v1 epoch=1 holder=a/{holder} seq=0 from=1 lease=200 at={renewed_ms} hash={hash}")
     }
 
-    /// Whether a holder takes a notice away on the word of a standby whose probes found these heads.
-    fn dispels(renewals_ms: &[u64]) -> bool {
+    fn standby() -> Standby {
         let config = Config {
             cluster: "test".into(),
             key: [0; 32],
@@ -327,7 +326,12 @@ mod tests {
             batch_bytes: 1_000,
             unix_ms: || 0,
         };
-        let (mut standby, mut now) = (Standby::new(config, Remembered::default()), Time::default());
+        Standby::new(config, Remembered::default())
+    }
+
+    /// Whether a holder takes a notice away on the word of a standby whose probes found these heads.
+    fn dispels(renewals_ms: &[u64]) -> bool {
+        let (mut standby, mut now) = (standby(), Time::default());
         for renewed_ms in renewals_ms {
             now = now + Duration::from_secs(1);
             standby.advance(now);
@@ -349,5 +353,36 @@ mod tests {
         assert!(!dispels(&[30]));
         assert!(!dispels(&[30, 60]), "the write that was under way dispels the doubt");
         assert!(dispels(&[30, 60, 90]));
+    }
+
+    /// Whether a holder that meets a notice after so many renewals hands over, with no other host against it.
+    fn hands_over(renewals: usize) -> bool {
+        let (mut standby, mut now) = (standby(), Time::default());
+        standby.send_swap(now);
+        let swap = standby.poll_call().unwrap();
+        standby.handle_answer(now, swap.id, Answer::Committed).unwrap();
+        let (mut holder, _log) =
+            standby.into_holder(now, Gate::detached().1, std::sync::Arc::new(|| {}));
+        // The write after the notice sets it apart, and the next shows what the holder has decided.
+        let mut answers = std::iter::repeat_n(Answer::Committed, renewals)
+            .chain([Answer::Occupied(keys::DOUBT.into()), Answer::Committed]);
+        loop {
+            now = now + TICK;
+            holder.advance(now);
+            let Some(Call { id, request: Request::Write(txn) }) = holder.poll_call() else {
+                continue;
+            };
+            let Some(answer) = answers.next() else {
+                let (_, head) = txn.puts.iter().find(|(key, _)| key == keys::HEAD).unwrap();
+                return Head::parse(head).unwrap().released.is_some();
+            };
+            holder.handle_answer(now, id, answer);
+        }
+    }
+
+    #[test]
+    fn a_swap_alone_does_not_show_that_its_process_ran_before_the_store_lost_others() {
+        assert!(hands_over(0), "the swap that was under way dispels the doubt");
+        assert!(!hands_over(1));
     }
 }
