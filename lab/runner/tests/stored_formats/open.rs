@@ -42,6 +42,11 @@ fn an_aged_cluster_of_0_5_0() {
     isolated(|| opens_whole("0.5.0-aged"));
 }
 
+#[test]
+fn an_aged_cluster_of_0_6_0() {
+    isolated(|| opens_whole("0.6.0-aged"));
+}
+
 fn opens_whole(name: &str) {
     Unpacked::new(name).opens_whole();
 }
