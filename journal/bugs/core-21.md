@@ -11,7 +11,7 @@ Rank 3. Partly fixed.
 **Fix.** Each payment in the lab's `accepted_lost` must be one that the check saw end rightly on a closed channel, and it prints where the money went. Any other fails the run.
 The two tests of the simulated peers that nothing ran are back in `lab/runner/tests/peers.rs`. The starved active's test has the default lease again ([core 4](core-4.md)).
 
-**Test.** `lab/check/test_opinion.py`, on a true record with each kind of case written in. It was written with the fix. No live run of `make check` has used it yet.
+**Test.** `lab/check/test_opinion.py`, on a true record with each kind of case written in. It was written with the fix. A live run before the release accounted for all three of the lab's `accepted_lost`.
 
 **Cost.** `judge` needs a run that has ended.
 
