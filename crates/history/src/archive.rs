@@ -50,6 +50,9 @@ pub enum Error {
          `picket write-off-history --help`"
     )]
     Lost(u64),
+    /// A block of a run cannot be had.
+    #[error(transparent)]
+    Gap(crate::run::Gap),
     /// No hash vouches for a segment, and the hosts' files contradict each other.
     #[error(
         "the hosts' copies of history segment {0} differ, and the segment that could tell which is \

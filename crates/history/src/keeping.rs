@@ -174,6 +174,7 @@ impl Archive {
                 Error::Disk { .. }
                 | Error::Disputed(_)
                 | Error::OutcomeWrittenOff
+                | Error::Gap(_)
                 | Error::Abandoned => false,
             };
             if !is_lost {

@@ -21,10 +21,12 @@ mod loss;
 mod own;
 mod parcel;
 mod query;
+pub mod run;
 mod segment;
 mod state;
 mod stored;
 mod summary;
+pub mod tables;
 
 pub use action::{Action, Answer};
 pub use archive::{Archive, Error, OtherHosts};

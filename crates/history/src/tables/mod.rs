@@ -1,0 +1,1 @@
+//! The tables that segments are folded into, one file for each lifetime of data.
