@@ -11,6 +11,7 @@ use crate::{ApiName, Config, Fees};
 pub(crate) fn settings(config: &Config) -> Result<()> {
     ensure!(!config.data_dir.as_os_str().is_empty(), "`data_dir` is empty; name a folder");
     addresses(config)?;
+    crate::entry::check(config)?;
     node(config)?;
     config.shared().check()?;
     chain(config)?;
@@ -53,7 +54,7 @@ fn addresses(config: &Config) -> Result<()> {
         );
     }
     let mut taken = HashMap::new();
-    for (key, port) in config.ports.by_key() {
+    for (key, port) in config.ports.by_key(config.entry.is_some()) {
         within(&format!("ports.{key}"), port.into(), 1..=65_535)?;
         if let Some(other) = taken.insert(port, key) {
             bail!("`ports.{key}` and `ports.{other}` are both {port}; each needs its own");

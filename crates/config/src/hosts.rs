@@ -72,6 +72,10 @@ pub enum Service {
     NodeMesh,
     /// Requests for the store member's report, and operators' orders to it.
     StoreMesh,
+    /// The relay's health check, for a balancer.
+    Entry,
+    /// The relay: datagrams over UDP, and their keys over TCP.
+    Tunnel,
 }
 
 /// The address that follows the active instance, with its network's prefix length.

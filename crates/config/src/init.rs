@@ -29,6 +29,9 @@ pub struct Args {
     /// Go without: LDK and LND peers can then lock a successor out for 10 to 90 s
     #[arg(long, conflicts_with = "floating_address")]
     pub no_floating_address: bool,
+    /// The layout in a routed network.
+    #[command(flatten)]
+    pub entry: crate::EntryArgs,
     /// Further DNS names or addresses by which clients call the API, such as a balancer's
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub api_names: Vec<ApiName>,
@@ -54,6 +57,7 @@ impl Args {
             hosts: hosts.to_vec(),
             floating_address: None,
             no_floating_address: true,
+            entry: Default::default(),
             api_names: Vec::new(),
             network: Network::Regtest,
             chain: vec![chain.to_owned()],
@@ -85,8 +89,9 @@ pub fn run(args: Args) -> Result<()> {
 /// Writes the files, never over existing ones, and returns each host's configuration.
 pub fn write(args: &Args) -> Result<[Config; 3]> {
     ensure!(
-        args.floating_address.is_some() || args.no_floating_address,
-        "give --floating-address IP/PREFIX, or waive it with --no-floating-address: without one, \
+        args.floating_address.is_some() || args.no_floating_address || args.entry.entry.is_some(),
+        "give --floating-address IP/PREFIX, or --entry in a cloud, or waive both with \
+         --no-floating-address: without one, \
          LDK and LND peers can lock a successor out for 10 to 90 s after a host goes silent"
     );
     text::check(&args.alias, text::is_writable).map_err(|it| anyhow!("--alias has {it}"))?;
@@ -167,6 +172,7 @@ fn render(args: &Args, host: HostId, id: &str, chain: &str) -> String {
         hosts = hosts.join(", "),
         floating_address = args.floating_address.map_or("none".into(), |at| at.to_string()),
         api_names = format_args!("{comment}api_names = [{}]", names.join(", ")),
+        entry = args.entry.render(),
         chain = chain,
         alias = quoted(&args.alias),
     )

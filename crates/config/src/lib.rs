@@ -6,6 +6,7 @@ mod callers;
 mod certificates;
 pub mod certify;
 mod check;
+mod entry;
 mod hosts;
 pub mod init;
 mod names;
@@ -23,6 +24,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use picket_channel::Limits;
 use serde::Deserialize;
 
+pub use entry::{Entry, EntryArgs, Layout};
 pub use hosts::{FloatingAddress, HostId, Service};
 pub use names::ApiName;
 pub use secrets::{Files, Secret, Seed};
@@ -66,6 +68,8 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// What the three hosts share.
     pub cluster: Cluster,
+    /// How peers' packets reach the hosts, in a routed network.
+    pub entry: Option<Entry>,
     /// Ports, the same on every host.
     #[serde(default)]
     pub ports: Ports,
@@ -195,12 +199,13 @@ impl Config {
         self.address(self.host, service)
     }
 
-    /// Where peers can dial the node: as configured, or the floating address, or else every host.
+    /// Where peers can dial the node: as configured, or its one address, or else every host.
     pub fn peer_addresses(&self) -> Vec<picket_channel::PeerAddress> {
         let port = self.ports.of(Service::Peers);
-        match (&self.node.announce, self.cluster.floating_address) {
+        let entry = self.entry.as_ref().and_then(|entry| entry.address).map(IpAddr::V4);
+        match (&self.node.announce, self.cluster.floating_address.map(|it| it.ip).or(entry)) {
             (Some(addresses), _) => addresses.clone(),
-            (None, Some(floating)) => vec![SocketAddr::new(floating.ip, port).into()],
+            (None, Some(ip)) => vec![SocketAddr::new(ip, port).into()],
             (None, None) => {
                 HostId::ALL.map(|host| self.address(host, Service::Peers).into()).to_vec()
             }

@@ -109,6 +109,9 @@ pub struct Ports {
     store_mesh: u16,
     store_client: u16,
     store_peer: u16,
+    entry: u16,
+    tunnel: u16,
+    first_dial: u16,
     #[serde(rename = "etcd_client")]
     _etcd_client: Retired,
     #[serde(rename = "etcd_peer")]
@@ -125,6 +128,9 @@ impl Default for Ports {
             store_mesh: 9738,
             store_client: 9739,
             store_peer: 9740,
+            entry: 9741,
+            tunnel: 9742,
+            first_dial: 9750,
             _etcd_client: IgnoredAny,
             _etcd_peer: IgnoredAny,
         }
@@ -142,10 +148,19 @@ impl Ports {
             Service::StoreMesh => self.store_mesh,
             Service::StoreClient => self.store_client,
             Service::StorePeer => self.store_peer,
+            Service::Entry => self.entry,
+            Service::Tunnel => self.tunnel,
         }
     }
 
-    pub(crate) fn by_key(&self) -> [(&'static str, u16); 7] {
+    /// The ports from which peers are dialled through a relay.
+    pub fn dials(&self) -> std::ops::RangeInclusive<u16> {
+        self.first_dial..=self.first_dial.saturating_add(15)
+    }
+
+    /// The ports in use.
+    pub(crate) fn by_key(&self, has_relay: bool) -> impl Iterator<Item = (&'static str, u16)> {
+        let relays = [("entry", self.entry), ("tunnel", self.tunnel)];
         [
             ("peers", self.peers),
             ("api", self.api),
@@ -155,6 +170,8 @@ impl Ports {
             ("store_client", self.store_client),
             ("store_peer", self.store_peer),
         ]
+        .into_iter()
+        .chain(relays.into_iter().filter(move |_| has_relay))
     }
 }
 
