@@ -13,26 +13,11 @@ use crate::disk::Disk;
 use crate::entry;
 use crate::keeping::Kept;
 use crate::loss;
+use crate::others::OtherHosts;
 use crate::segment::{Segment, Tip};
+use crate::shelf::Shelf;
 use crate::state::History;
 use crate::summary::Summary;
-
-/// Where to get a segment that this host lacks.
-pub trait OtherHosts: Send + Sync {
-    /// Each host's file for segment `number`, unverified, fetched as it is asked for. The error is
-    /// [`ErrorKind::NotFound`] only if that host has said that it has none.
-    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_>;
-
-    /// The same, but a host may take as long as it keeps sending.
-    fn copies_patiently(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
-        self.copies(number)
-    }
-
-    /// The [`Archive::recorded_hash`] of each host that answers and has one.
-    fn recorded_hashes(&self, _number: u64) -> Vec<[u8; 32]> {
-        Vec::new()
-    }
-}
 
 /// Why history could not be read or kept. Trying again later may work.
 #[derive(Debug, thiserror::Error)]
@@ -105,9 +90,10 @@ pub(crate) struct Found {
 
 /// This host's copy of the sealed segments. Its methods block on the disk and on other hosts.
 pub struct Archive {
-    pub(crate) disk: Disk,
+    pub(crate) disk: Arc<Disk>,
     pub(crate) kept: Mutex<Kept>,
-    others: Box<dyn OtherHosts>,
+    others: Arc<dyn OtherHosts>,
+    shelf: Shelf,
     /// Of each segment that has been read since the process began, by number.
     summaries: Mutex<HashMap<u64, Arc<Summary>>>,
 }
@@ -115,12 +101,19 @@ pub struct Archive {
 impl Archive {
     /// An archive in `folder`, which may be missing, old or damaged: nothing in it is trusted.
     pub fn new(folder: PathBuf, others: Box<dyn OtherHosts>) -> Self {
+        let (disk, others) = (Arc::new(Disk::new(folder)), Arc::<dyn OtherHosts>::from(others));
         Self {
-            disk: Disk::new(folder),
+            shelf: Shelf::new(disk.clone(), others.clone()),
+            disk,
             kept: Mutex::default(),
             others,
             summaries: Mutex::default(),
         }
+    }
+
+    /// The files of the runs.
+    pub fn shelf(&self) -> &Shelf {
+        &self.shelf
     }
 
     /// The hash that the log last vouched for on this host, for that segment.

@@ -67,11 +67,11 @@ impl Disk {
 
     /// Only for hashes that the log vouches for.
     pub(crate) fn record_hashes(&self, tips: &[Tip]) -> io::Result<()> {
-        self.writes.during(|| hashes::record(&self.folder, tips))
+        self.writing(|| hashes::record(&self.folder, tips))
     }
 
     /// Reads on a thread of its own, which a hung disk may keep. No more are started meanwhile.
-    fn reading<T: Send + 'static>(
+    pub(crate) fn reading<T: Send + 'static>(
         &self,
         read: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
@@ -84,15 +84,20 @@ impl Disk {
         answer.recv_timeout(READ_WITHIN).map_err(|_| hung())?
     }
 
+    /// For what no query waits for. If it takes long, the disk [is hung](Self::is_hung).
+    pub(crate) fn writing<T>(&self, operation: impl FnOnce() -> T) -> T {
+        self.writes.during(operation)
+    }
+
     pub(crate) fn has(&self, number: u64, bytes: usize) -> bool {
-        let metadata = self.writes.during(|| fs::metadata(self.path(number)));
+        let metadata = self.writing(|| fs::metadata(self.path(number)));
         metadata.is_ok_and(|file| file.len() == bytes as u64)
     }
 
     /// A failed sync is reported only once, and its pages stay readable. So the file gets its name
     /// only after its sync, and the next try begins with a new one.
     pub(crate) fn write(&self, segment: &Segment) -> io::Result<()> {
-        self.writes.during(|| {
+        self.writing(|| {
             fs::create_dir_all(&self.folder)?;
             let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
             draft.write_all(segment.bytes())?;
@@ -139,6 +144,6 @@ impl Disk {
     }
 }
 
-fn label(hash: &[u8; 32]) -> String {
+pub(crate) fn label(hash: &[u8; 32]) -> String {
     format!("{:032x}", u128::from_be_bytes(*hash.first_chunk().expect("a hash is longer")))
 }
