@@ -13,6 +13,7 @@ use crate::disk::Disk;
 use crate::entry;
 use crate::keeping::Kept;
 use crate::loss;
+use crate::manifest::Listing;
 use crate::others::OtherHosts;
 use crate::segment::{Segment, Tip};
 use crate::shelf::Shelf;
@@ -94,8 +95,10 @@ pub struct Archive {
     pub(crate) kept: Mutex<Kept>,
     others: Arc<dyn OtherHosts>,
     shelf: Shelf,
-    /// Of each segment that has been read since the process began, by number.
-    summaries: Mutex<HashMap<u64, Arc<Summary>>>,
+    /// Of each unfolded segment that has been read since the process began, by number.
+    pub(crate) summaries: Mutex<HashMap<u64, Arc<Summary>>>,
+    /// The manifest that was last asked for.
+    pub(crate) listing: Mutex<Arc<Listing>>,
 }
 
 impl Archive {
@@ -108,6 +111,7 @@ impl Archive {
             kept: Mutex::default(),
             others,
             summaries: Mutex::default(),
+            listing: Mutex::default(),
         }
     }
 
@@ -126,7 +130,7 @@ impl Archive {
         self.catalog(history).map(drop)
     }
 
-    /// The summaries of all of `history`'s segments, oldest first.
+    /// The summaries of all of `history`'s unfolded segments, oldest first.
     pub(crate) fn catalog(&self, history: &History) -> Result<Vec<Arc<Summary>>, Error> {
         self.catalog_since(history, 0)
     }
@@ -156,8 +160,8 @@ impl Archive {
         (catalog, gap.err())
     }
 
-    /// Each segment's summary, newest first, with the segment if it had to be read. The log vouches for
-    /// a hash only through the segment after it, so **what comes after an error may be unverified**.
+    /// Each unfolded segment's summary, newest first, with the segment if it had to be read. For one from
+    /// level 1 the log vouches only through the next, so **what comes after an error may be unverified**.
     pub(crate) fn walk(&self, history: &History) -> impl Iterator<Item = Step> {
         self.steps(history, Wait::Briefly).filter_map(|(_, step)| step)
     }
@@ -188,12 +192,13 @@ impl Archive {
     ) -> impl Iterator<Item = (u64, Option<Step>)> {
         let (mut next, mut losses) =
             (Some(history.tip), Vec::from_iter(loss::losses(&history.open)));
-        (1..=history.tip.number).rev().map(move |number| {
+        (history.folded() + 1..=history.tip.number).rev().map(move |number| {
             if let Some(loss) = losses.iter().find(|loss| loss.segment == number) {
                 next = loss.previous.map(|hash| Tip { number: number - 1, hash });
                 return (number, None);
             }
-            let tip = next.take().or_else(|| self.recorded(number));
+            let logged = history.sealed(number).map(|sealed| Tip { number, hash: sealed.hash });
+            let tip = logged.or(next.take()).or_else(|| self.recorded(number));
             let tip = tip.map_or_else(|| below_gap(number), |tip| Ok(Some(tip)));
             let step = tip.and_then(|tip| self.step(number, tip, history, wait));
             if let Ok((summary, _)) = &step {

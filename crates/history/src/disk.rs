@@ -131,6 +131,18 @@ impl Disk {
         File::open(folder)?.sync_all()
     }
 
+    /// Those of all the files.
+    pub(crate) fn numbers(&self) -> io::Result<Vec<u64>> {
+        let number = |file: fs::DirEntry| {
+            file.file_name().to_str()?.strip_suffix(".segment")?.parse::<u64>().ok()
+        };
+        fs::read_dir(&self.folder)?.filter_map(|file| file.map(number).transpose()).collect()
+    }
+
+    pub(crate) fn remove(&self, number: u64) -> io::Result<()> {
+        self.writes.during(|| fs::remove_file(self.path(number)))
+    }
+
     pub(crate) fn is_hung(&self) -> bool {
         self.writes.has_waited(WRITE_WITHIN) || self.reads.has_waited(WRITE_WITHIN)
     }

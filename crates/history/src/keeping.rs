@@ -233,7 +233,7 @@ impl Archive {
         }
     }
 
-    fn failed(&self, source: io::Error) -> Error {
+    pub(crate) fn failed(&self, source: io::Error) -> Error {
         Error::Disk { path: self.disk.folder.clone(), source }
     }
 

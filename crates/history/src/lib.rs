@@ -3,10 +3,14 @@
 //!
 //! [`Entry`]s reach every host through the log and collect in [`History`]. About once a megabyte
 //! they are sealed into a segment, which names the hash of the one before it. The [`Archive`] keeps
-//! segments on a host's disk. Once the hosts hold a segment, the log keeps only the [`Tip`] of that
-//! chain, so the store does not grow with the past.
+//! segments on a host's disk. Once the hosts hold a segment, the log keeps only what vouches for it,
+//! so the store does not grow with the past.
+//!
+//! From format level 2, every eight segments are [folded](Archive::fold) into one sorted [`run`] for
+//! each of the [`tables`]. A query reads the [runs](Folded), and then the segments that came after.
 
 mod action;
+mod adoption;
 mod archive;
 mod booking;
 mod books;
@@ -15,33 +19,41 @@ pub mod clock;
 mod disk;
 mod entry;
 mod failures;
+mod fold;
 mod hashes;
 mod keeping;
 mod loss;
+mod manifest;
 mod others;
 mod own;
 mod parcel;
 mod query;
 pub mod run;
+mod sealed;
 mod segment;
 mod shelf;
 mod state;
 mod stored;
 mod summary;
+mod sweep;
 pub mod tables;
 
 pub use action::{Action, Answer};
+pub use adoption::{FoldReport, Progress};
 pub use archive::{Archive, Error};
 pub use booking::{Block, Booking, Incoming, Kind, Line, Transaction};
 pub use books::Books;
 pub use caller::{Caller, Interest};
 pub use entry::{Entry, Forward};
 pub use failures::{FAILURES_KEPT, Failed, FailureId, Failures, Reason};
+pub use fold::{ERA_SEGMENTS, FOLD_SEGMENTS, Step};
 pub use keeping::Holding;
 pub use loss::Loss;
+pub use manifest::{Folded, Part, Standing};
 pub use others::{OtherHosts, Reply, Source};
 pub use own::{Own, OwnKind, OwnMark};
 pub use parcel::keep_parcel;
 pub use segment::Tip;
 pub use shelf::{Draft, MOST_READ_BYTES, Shelf, Stock};
-pub use state::{Change, History, Saving};
+pub use state::{Adopted, Change, Folding, History, Saving};
+pub use sweep::Grace;

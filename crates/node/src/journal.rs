@@ -51,9 +51,14 @@ impl Journal {
 
     /// Lets the log forget the history's segments up to `number`.
     pub fn history_saved(&self, number: u64) {
+        self.change_history(Change::Saved(number));
+    }
+
+    /// Appends `change`, and applies it.
+    pub fn change_history(&self, change: Change) {
         let mut history = self.history.state.lock();
-        self.append(&Item::History(Change::Saved(number)));
-        History::apply(&mut history, Change::Saved(number));
+        self.append(&Item::History(change.clone()));
+        History::apply(&mut history, change);
     }
 
     /// Measures the history, and takes the size of the images that nothing measures.
@@ -70,7 +75,7 @@ impl Journal {
     /// Appends an image of the history, and returns its size.
     pub fn checkpoint_history(&self) -> usize {
         let mut history = self.history.state.lock();
-        let image = Change::Image(history.get_or_insert_default().clone());
+        let image = history.get_or_insert_default().image();
         let record = Record::of(&Item::History(image));
         self.log.append(record.bytes());
         record.bytes().len()

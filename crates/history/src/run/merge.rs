@@ -14,6 +14,11 @@ pub fn fold<'a, T: Folded>(segments: impl IntoIterator<Item = (u64, &'a [u8])>) 
             rows.extend(T::rows(Place { segment, entry }, &decoded));
         }
     }
+    sorted::<T>(rows)
+}
+
+/// `rows`, which are oldest first, by key and with one for each.
+pub fn sorted<T: Table>(mut rows: Vec<T::Row>) -> Vec<T::Row> {
     rows.sort_by_key(T::key);
     rows.into_iter().coalesce(combined::<T>).collect()
 }

@@ -48,8 +48,8 @@ pub enum TableId {
     Books,
     /// What operators did.
     Actions,
-    /// Each day's totals of forwards.
-    Days,
+    /// The hashes of the segments that were folded.
+    Segments,
     /// Forwards, in the order of the log.
     Forwards,
     /// Forwards, under each of their channels.

@@ -1,5 +1,6 @@
 //! The files of the runs on this host's disk, which may be missing, old or damaged.
 
+mod contents;
 mod copying;
 mod mending;
 mod reading;

@@ -77,6 +77,10 @@ impl Shelf {
         self.findings.lock().stock.clone()
     }
 
+    pub(super) fn is_flawed(&self, run: &Run) -> bool {
+        self.flaw(run).is_some()
+    }
+
     fn flaw(&self, run: &Run) -> Option<Flaw> {
         self.findings.lock().flaws.get(&run.root.hash).copied()
     }

@@ -1,0 +1,209 @@
+//! Folds the oldest segments into runs, and merges runs.
+//!
+//! A step is a pure function of what the log has committed, and segment numbers alone say what it
+//! merges. So every host makes the same files, and a step that was cut short is simply done again.
+//! Converting the history of level 1 is the same, with a backlog.
+
+use std::ops::RangeInclusive;
+
+use itertools::process_results;
+use strum::VariantArray;
+
+use crate::archive::{Archive, Error};
+use crate::entry::{self, Entry};
+use crate::manifest::{Folded, Manifest, ManifestTable, Part, Segments, Standing};
+use crate::run::{self, Blocks, Memory, Place, Pointer, Run, Table, TableId, Verified};
+use crate::segment::{SEGMENT_BYTES, Segment};
+use crate::shelf::Draft;
+use crate::state::{Adopted, History};
+
+/// How many segments a step folds, and how many runs of one size make one of the next.
+pub const FOLD_SEGMENTS: u64 = 8;
+/// The large tables are merged up to this many segments, which bounds the room that a step needs.
+pub const ERA_SEGMENTS: u64 = 512;
+
+/// Runs take at most this many times the room of their segments, as each forward has three rows.
+const MOST_GROWTH: u64 = 4;
+
+/// What a forward's two rows by channel take.
+const GROWTH_BYTES_PER_FORWARD: u64 = 40;
+
+type FoldTables = fn(&mut Step) -> Result<(), Error>;
+
+/// Each adds one run to each of its tables.
+const TABLES: &[FoldTables] = &[
+    // One line for each file in `tables`.
+    |step| step.add::<Segments>(Vec::from_iter(step.read.iter().map(Segment::tip))),
+];
+
+/// The making of the next manifest.
+pub struct Step<'a> {
+    archive: &'a Archive,
+    before: &'a Folded<'a>,
+    /// Its segments, but for any that are written off.
+    read: &'a [Segment],
+    manifest: Manifest,
+}
+
+impl<'a> Step<'a> {
+    /// The numbers of the segments that it folds.
+    pub fn segments(&self) -> RangeInclusive<u64> {
+        self.before.last_segment() + 1..=self.before.last_segment() + FOLD_SEGMENTS
+    }
+
+    /// Their entries, in the log's order.
+    pub fn entries(&self) -> impl Iterator<Item = (Place, Entry)> + use<'a> {
+        self.read.iter().flat_map(|read| {
+            let places = (0..).map(|entry| Place { segment: read.tip().number, entry });
+            places.zip(entry::decode(read.entries()))
+        })
+    }
+
+    /// The rows that those give in a table.
+    pub fn rows<T: run::Folded>(&self) -> Vec<T::Row> {
+        run::fold::<T>(self.read.iter().map(|segment| (segment.tip().number, segment.entries())))
+    }
+
+    /// All that is older.
+    pub fn before(&self) -> &'a Folded<'a> {
+        self.before
+    }
+
+    /// Adds `rows` to a table, and merges them with the runs that are due.
+    pub fn add<T: Table>(&mut self, rows: impl IntoIterator<Item = T::Row>) -> Result<(), Error> {
+        self.add_keeping::<T>(rows, |_| Ok(true))
+    }
+
+    /// The same, but the new run has only the rows to `keep`, which is asked in the order of their keys.
+    pub fn add_keeping<T: Table>(
+        &mut self,
+        rows: impl IntoIterator<Item = T::Row>,
+        keep: impl FnMut(&T::Row) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
+        let (first, last) = self.segments().into_inner();
+        let mut blocks = WithFresh(Memory::default(), self.before.blocks());
+        let fresh = blocks.0.add::<T>(first, last, run::sorted::<T>(rows.into_iter().collect()));
+
+        let inputs = Vec::from_iter(self.before.due_runs(T::ID).chain([&fresh]));
+        self.merge::<T>(&inputs, &blocks, keep)
+    }
+
+    /// Replaces an older run, which this step does not merge, by its rows to `keep`.
+    pub fn rewrite<T: Table>(
+        &mut self,
+        run: &Run,
+        keep: impl FnMut(&T::Row) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
+        assert!(self.before.due_runs(T::ID).all(|due| due != run), "{} is merged", run.label);
+        self.merge::<T>(&[run], self.before.blocks(), keep)
+    }
+
+    fn merge<T: Table>(
+        &mut self,
+        inputs: &[&Run],
+        blocks: &dyn Blocks,
+        mut keep: impl FnMut(&T::Row) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
+        let (first, last) = (inputs[0].label.first, inputs[inputs.len() - 1].label.last);
+        let rows = run::merge::<T>(inputs.iter().copied(), blocks)
+            .filter_map(|row| row.and_then(|row| Ok(keep(&row)?.then_some(row))).transpose());
+        let merged = process_results(rows, |rows| self.archive.draft::<T>(first, last, rows));
+        let merged = self.archive.keep(merged??)?;
+        inputs.iter().for_each(|run| _ = self.manifest.runs.remove(&run.label));
+        self.manifest.runs.insert(merged.label, (merged, *self.segments().end()));
+        Ok(())
+    }
+}
+
+/// How many segments the run covers that ends with segment `last`, when it is made.
+fn merged_segments(table: TableId, last: u64) -> u64 {
+    let largest = FOLD_SEGMENTS.pow(last.trailing_zeros() / FOLD_SEGMENTS.ilog2());
+    match table {
+        TableId::Penalty | TableId::Forwards | TableId::ByChannel => largest.min(ERA_SEGMENTS),
+        _ => largest,
+    }
+}
+
+/// The run of a step's own segments, which reaches the disk only as part of a merge, and all others.
+struct WithFresh<'a>(Memory, &'a dyn Blocks);
+
+impl Blocks for WithFresh<'_> {
+    fn get(&self, run: &Run, block: &Pointer) -> Result<Verified, Error> {
+        self.0.get(run, block).or_else(|_| self.1.get(run, block))
+    }
+}
+
+impl Folded<'_> {
+    /// Those of a table that the next step merges.
+    fn due_runs(&self, table: TableId) -> impl Iterator<Item = &Run> {
+        let (parts, last) = (self.parts(table), self.last_segment() + FOLD_SEGMENTS);
+        let first = last + 1 - merged_segments(table, last);
+        let stays = |part: &Part| part.run.label.first < first || part.standing != Standing::Sound;
+        parts.rsplit(stays).next().unwrap_or_default().iter().map(|part| &part.run)
+    }
+
+    /// The room that the next step needs, at most.
+    pub fn next_step_bytes(&self) -> u64 {
+        let merged = TableId::VARIANTS.iter().flat_map(|table| self.due_runs(*table));
+        merged.map(Run::bytes).sum::<u64>() + MOST_GROWTH * FOLD_SEGMENTS * SEGMENT_BYTES as u64
+    }
+}
+
+impl History {
+    /// Whether there are enough segments for a step. Only saved ones count, since those are committed.
+    pub fn is_fold_due(&self) -> bool {
+        self.is_folding() && self.folded() + FOLD_SEGMENTS <= self.saved_segments()
+    }
+}
+
+impl Archive {
+    /// The room that converting `history` needs beyond what it has: its growth, and the largest merge.
+    pub fn conversion_bytes(&self, history: &History) -> u64 {
+        let segments = history.saved_segments() - history.folded();
+        let bytes = (segments - segments % FOLD_SEGMENTS) * SEGMENT_BYTES as u64;
+        // A host reads them all once it has started. Those that it has read stand for the rest.
+        let read = self.summaries.lock();
+        let forwards: u64 = read.values().map(|summary| summary.forwards).sum();
+        let forwards = forwards * (bytes / SEGMENT_BYTES as u64) / read.len().max(1) as u64;
+        let growth = bytes / 8 + forwards * GROWTH_BYTES_PER_FORWARD;
+        growth + 2 * (bytes + growth) / (segments / ERA_SEGMENTS).max(1)
+    }
+
+    /// Does the step that is due, if any, and syncs its files. Nothing reads them until the log has
+    /// adopted it.
+    pub fn fold(&self, history: &History) -> Result<Option<Adopted>, Error> {
+        if !history.is_fold_due() {
+            return Ok(None);
+        }
+        let (before, last) = (&self.folded(history)?, history.folded() + FOLD_SEGMENTS);
+        // Any later segment may say that one of these is written off, so all must be known.
+        let catalog = self.catalog(history)?;
+        let (mut manifest, mut read) = (before.manifest(), Vec::new());
+        for summary in catalog.iter().take_while(|summary| summary.tip.number <= last) {
+            read.push(self.read(summary.tip, history)?);
+            manifest.tip = summary.tip;
+            manifest.losses.extend(&summary.losses);
+        }
+        let mut step = Step { archive: self, before, read: &read, manifest };
+        TABLES.iter().try_for_each(|fold| fold(&mut step))?;
+        let manifest =
+            self.keep(self.draft::<ManifestTable>(1, last, step.manifest.into_rows())?)?;
+        Ok(Some(Adopted { previous: history.manifest_root(), manifest }))
+    }
+
+    fn draft<T: Table>(
+        &self,
+        first: u64,
+        last: u64,
+        rows: impl Iterator<Item = T::Row>,
+    ) -> Result<(Draft, Run), Error> {
+        let mut draft = self.shelf().draft().map_err(|source| self.failed(source))?;
+        let run = run::write::<T>(first, last, rows, &mut draft);
+        Ok((draft, run.map_err(|source| self.failed(source))?))
+    }
+
+    fn keep(&self, (draft, run): (Draft, Run)) -> Result<Run, Error> {
+        self.shelf().keep(draft, &run).map_err(|source| self.failed(source))?;
+        Ok(run)
+    }
+}
