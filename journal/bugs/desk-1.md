@@ -1,6 +1,6 @@
 # desk 1: undoing a block that was booked in a written-off segment breaks the books for good
 
-Rank 2. Partly fixed: the operator can mend it, but the node does not by itself.
+Rank 2. Fixed at format level 2.
 
 **Found** by an independent tester, a model.
 
@@ -9,11 +9,11 @@ Rank 2. Partly fixed: the operator can mend it, but the node does not by itself.
 
 **Cause.** `Books::of` finds no block to reverse. Its lines are only in the sum of the `lost-history` line.
 
-**Fix.** A write-off can be repeated to book the difference, but only if the books are off and a block that they do not have was undone since the last one.
+**First fix.** A write-off could be repeated to book the difference, but only if the books were off and a block that they do not have had been undone since the last one.
+The books were off until the repeat, and another fault in them would have been booked away with it.
 
-**Test.** `a_write_off_can_be_repeated_only_to_book_what_a_reorganisation_has_undone_of_it`, seen to fail. The tester's script is right.
+**Fix.** The chain's state keeps the lines of the 288 blocks that a reorganisation can reach, and logs their reversal itself. So undoing a block needs no history.
 
-**Cost.** Invoices from before the repeat are refused, as after any write-off. Another fault in the books would be booked away with it.
+**Test.** `a_block_whose_booking_is_written_off_is_reversed_by_a_successor` in `crates/chain`, seen to fail. It undoes all 288 blocks.
 
-**Left.** The books are off until the repeat. The block's lines were in the lost segment alone, so the history cannot reverse them. Having the chain service book the
-difference at each such block was not tried. `undoing_a_block_of_a_written_off_segment_reverses_its_lines` is expected to fail.
+**Left.** A block that was booked at level 1 has no lines in the state. The repeat stays for those.

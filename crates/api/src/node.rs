@@ -84,8 +84,10 @@ pub trait Node: Send + Sync {
     /// Counters and alerts, cheap enough to ask for each second. The log's own are left at zero.
     /// They alone wait for no commit, since they matter most when the store is slow or full.
     fn activity(&self) -> Result<Activity, Failure>;
-    /// Every channel that is closing or has closed.
+    /// Every channel that is closing or has closed. It reads the history.
     fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure>;
+    /// The closes of these channels, unless they are final.
+    fn closes_of(&self, keys: Vec<ChannelKey>) -> Result<BTreeMap<ChannelKey, Close>, Failure>;
     /// The unspent HTLC outputs of these channels' confirmed closes.
     fn htlc_outputs(
         &self,

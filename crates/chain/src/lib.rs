@@ -9,6 +9,7 @@ mod bidder;
 mod books;
 mod closes;
 mod fetches;
+mod filing;
 mod follower;
 mod fundings;
 mod node;
@@ -22,6 +23,7 @@ mod stored;
 mod wallet;
 
 pub use books::{Coin, Purse, Worth, missed_deposit};
+pub use filing::final_closes;
 pub use node::{Breaches, Handle, Needs, Node, PartlyRetired, Retired};
 pub use pulse::Pulse;
 pub use retired::retired_htlcs;

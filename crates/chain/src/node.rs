@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use bitcoin::{Address, Amount, FeeRate, TxOut, Txid};
 use parking_lot::{Mutex, MutexGuard};
 use picket_channel::{ChannelKey, CommitmentNumber, RetiredHtlc};
-use picket_format::ClusterLevel;
-use picket_history::Booking;
+use picket_format::{ClusterLevel, Level};
+use picket_history::{Booking, Entry};
 use picket_log::Position;
 use picket_onchain::{Feerates, Finding, Holdings, ToChain, View};
 
@@ -43,8 +43,8 @@ impl std::error::Error for PartlyRetired {}
 pub trait Node: Send + Sync {
     /// Appends one record to the log. Every replica must pass it to [`State::apply`].
     fn append(&self, record: &[u8]);
-    /// The same, with steps of the books in the same record of the log.
-    fn book(&self, record: &[u8], bookings: Vec<Booking>);
+    /// The same, with entries for the history in the same record of the log.
+    fn append_with(&self, record: &[u8], entries: Vec<Entry>);
     /// Calls `count` while no channel changes, unless the shards are too busy to stop for it.
     fn hold_channels(&self, count: &mut dyn FnMut(&Holdings));
     /// Asks the log to commit now, even into a full store, and returns the position of its last record, whoever wrote it.
@@ -129,9 +129,17 @@ impl Journal {
     }
 
     pub fn book(&self, record: Record, bookings: Vec<Booking>) {
+        self.record_with(record, bookings.into_iter().map(Entry::Booking).collect());
+    }
+
+    pub fn record_with(&self, record: Record, entries: Vec<Entry>) {
         let mut state = self.state();
-        self.node.book(&record.encode(self.level.get()), bookings);
+        self.node.append_with(&record.encode(self.level.get()), entries);
         state.change(record);
+    }
+
+    pub fn allows(&self, level: Level) -> bool {
+        self.level.allows(level)
     }
 }
 

@@ -109,6 +109,7 @@ impl Scanner {
             wallet,
             ended,
             reward,
+            lines: None,
         }
     }
 }

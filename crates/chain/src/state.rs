@@ -8,6 +8,7 @@ use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
 use picket_channel::{ChannelKey, Height, NodeId, ShortChannelId, Side};
+use picket_history::Line;
 use picket_onchain::deadlines::{REORG, is_buried};
 use picket_onchain::{Bid, CloseKind, Feerates, Progress, Spend, Trail, View};
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,7 @@ pub struct State {
     pub(crate) trails: BTreeMap<ChannelKey, Trail>,
     /// Closing transactions that a reorganisation took out of the chain.
     pub(crate) displaced: BTreeMap<ChannelKey, Transaction>,
+    /// Until they are final, and [filed](Record::Filed).
     pub(crate) closes: BTreeMap<ChannelKey, Close>,
     /// By the id of each one's last transaction. The live ones are the wallet's coin reservations.
     pub(crate) attempts: BTreeMap<Txid, Attempt>,
@@ -52,6 +54,8 @@ pub struct State {
     /// The coinbases that pay the wallet, by their blocks. The wallet gets each as part of the block
     /// that matures it, so no release can spend one early.
     pub(crate) rewards: BTreeMap<Height, Transaction>,
+    /// The [lines](Digest::lines) of the newest blocks, so that undoing one needs no history.
+    pub(crate) booked: BTreeMap<Height, Vec<Line>>,
 }
 
 /// The wallet's money.
@@ -165,6 +169,8 @@ pub(crate) struct Digest {
     pub ended: Vec<Txid>,
     /// Its coinbase, if that pays the wallet.
     pub reward: Option<Transaction>,
+    /// What it added to the books. None at level 1, and before the books are open.
+    pub lines: Option<Vec<Line>>,
 }
 
 #[derive(Debug)]
@@ -187,6 +193,8 @@ pub(crate) enum Record {
     Awaited(Vec<ChannelKey>),
     Books(Step),
     Pruned(Pruning),
+    /// These closes have moved to the history, in the same record of the log. It takes level 2.
+    Filed(Vec<ChannelKey>),
 }
 
 impl State {
@@ -229,7 +237,7 @@ impl State {
         self.balance
     }
 
-    /// Every channel that is closing or has closed.
+    /// Every channel that is closing or has closed, but for the [`final_closes`](crate::final_closes).
     pub fn closes(&self) -> &BTreeMap<ChannelKey, Close> {
         &self.closes
     }
@@ -281,6 +289,7 @@ impl State {
                 self.books.settled.remove(&key);
                 self.attempts.retain(|_, attempt| attempt.key != Some(key));
             }
+            Record::Filed(keys) => keys.iter().for_each(|key| _ = self.closes.remove(key)),
             Record::Books(step) => self.books.change(step),
             Record::Pruned(pruning) => pruning.apply(self),
             Record::Revealed(index) => self.revealed = Some(index),
@@ -300,12 +309,15 @@ impl State {
     }
 
     fn connect(&mut self, digest: Digest) {
-        let Digest { height, hash, time, sightings, wallet, ended, reward } = digest;
+        let Digest { height, hash, time, sightings, wallet, ended, reward, lines } = digest;
         self.time = time;
         self.rewards.extend(reward.map(|reward| (height, reward)));
         self.rewards.retain(|at, _| !is_buried(at.plus(COINBASE_MATURITY), REORG + 1, height));
-        if self.recent.len() > REORG as usize {
-            self.recent.pop_front();
+        self.booked.extend(lines.map(|lines| (height, lines)));
+        if self.recent.len() > REORG as usize
+            && let Some((oldest, _)) = self.recent.pop_front()
+        {
+            self.booked.remove(&oldest);
         }
         self.recent.push_back((height, hash));
         for (key, sighting) in sightings {
@@ -346,6 +358,7 @@ impl State {
         let (height, _) = self.recent.pop_back().expect("only a connected block is disconnected");
         self.fundings.retain(|_, scid| scid.block() < height);
         self.rewards.remove(&height);
+        self.booked.remove(&height);
         let block = self.wallet.pop_if(|(mined, _)| *mined == height);
         for tx in block.into_iter().flat_map(|(_, block)| block.txdata) {
             self.undone.insert(tx.compute_txid(), (height, spent_by(&tx)));

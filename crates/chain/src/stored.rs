@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bitcoin::{Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
 use picket_channel::{ChannelKey, Height, ShortChannelId};
 use picket_format::{Frozen, Level, frozen};
+use picket_history::Line;
 use picket_onchain::{Feerates, Trail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,7 @@ enum Record<'a> {
     // Level 2 begins here.
     StateImage(Box<State>, Vec<StateField>),
     Digested(Digest, Vec<DigestField>),
+    Filed(Cow<'a, [ChannelKey]>),
 }
 
 frozen! {
@@ -62,7 +64,7 @@ frozen! {
         balance: Balance,
         market: Feerates,
         payout: ScriptBuf,
-    } without { awaited, books, highest_undone, revived, undone, rewards }
+    } without { awaited, books, highest_undone, revived, undone, rewards, booked }
 }
 
 /// A new field is a new last variant. One that is absent has its default.
@@ -74,6 +76,7 @@ enum StateField {
     Revived(BTreeMap<Txid, Height>),
     Undone(Undone),
     Rewards(BTreeMap<Height, Transaction>),
+    Booked(BTreeMap<Height, Vec<Line>>),
 }
 
 frozen! {
@@ -84,13 +87,14 @@ frozen! {
         sightings: Vec<(ChannelKey, Sighting)>,
         wallet: Option<Block>,
         ended: Vec<Txid>,
-    } without { reward }
+    } without { reward, lines }
 }
 
 /// As [`StateField`].
 #[derive(Serialize, Deserialize)]
 enum DigestField {
     Reward(Transaction),
+    Lines(Vec<Line>),
 }
 
 fn bytes(value: &impl Serialize) -> Vec<u8> {
@@ -117,6 +121,7 @@ impl Live {
             Live::Awaited(keys) => Record::Awaited(Borrowed(keys)),
             Live::Books(step) => Record::Books(Borrowed(step)),
             Live::Pruned(pruning) => Record::Pruned(Borrowed(pruning)),
+            Live::Filed(keys) => Record::Filed(Borrowed(keys)),
         })
     }
 
@@ -140,8 +145,11 @@ impl Live {
             }
             Record::Digested(base, fields) => {
                 let mut digest = live::Digest::from(base);
-                for DigestField::Reward(reward) in fields {
-                    digest.reward = Some(reward);
+                for field in fields {
+                    match field {
+                        DigestField::Reward(reward) => digest.reward = Some(reward),
+                        DigestField::Lines(lines) => digest.lines = Some(lines),
+                    }
                 }
                 Live::Connected(digest)
             }
@@ -158,6 +166,7 @@ impl Live {
             Record::Awaited(keys) => Live::Awaited(keys.into_owned()),
             Record::Books(step) => Live::Books(step.into_owned()),
             Record::Pruned(pruning) => Live::Pruned(pruning.into_owned()),
+            Record::Filed(keys) => Live::Filed(keys.into_owned()),
         })
     }
 }
@@ -182,6 +191,7 @@ fn restore(base: State, fields: Vec<StateField>) -> Live {
             StateField::Revived(revived) => state.revived = revived,
             StateField::Undone(undone) => state.undone = undone,
             StateField::Rewards(rewards) => state.rewards = rewards,
+            StateField::Booked(booked) => state.booked = booked,
         }
     }
     Live::Image(state)
@@ -192,8 +202,11 @@ impl live::Digest {
         let base = Digest::of(self);
         match &self.reward {
             reward if level >= Level::TWO => {
-                let fields = Vec::from_iter(reward.clone().map(DigestField::Reward));
-                bytes(&Record::Digested(base, fields))
+                let fields = [
+                    reward.clone().map(DigestField::Reward),
+                    self.lines.clone().map(DigestField::Lines),
+                ];
+                bytes(&Record::Digested(base, fields.into_iter().flatten().collect()))
             }
             Some(reward) => bytes(&(Record::Connected(base), reward)),
             None => bytes(&Record::Connected(base)),
@@ -214,6 +227,7 @@ impl live::State {
             StateField::Revived(self.revived.clone()),
             StateField::Undone(self.undone.clone()),
             StateField::Rewards(self.rewards.clone()),
+            StateField::Booked(self.booked.clone()),
         ];
         Record::StateImage(self.base(), fields)
     }
@@ -240,9 +254,9 @@ mod tests {
 
     /// A state with something in every field.
     fn full() -> live::State {
-        let (base, awaited, books, highest_undone, revived, undone, rewards) = value(&[]);
+        let (base, awaited, books, highest_undone, revived, undone, rewards, booked) = value(&[]);
         let base = <live::State as From<State>>::from(base);
-        live::State { awaited, books, highest_undone, revived, undone, rewards, ..base }
+        live::State { awaited, books, highest_undone, revived, undone, rewards, booked, ..base }
     }
 
     fn after_checkpoint(mut state: live::State, level: Level) -> live::State {
@@ -258,9 +272,11 @@ mod tests {
     #[test]
     fn a_checkpoint_restores_all_that_its_level_holds_and_takes_nothing_from_a_standby() {
         assert_eq!(after_checkpoint(live::State::default(), Level::TWO), full());
-        let held = live::State { highest_undone: None, revived: BTreeMap::new(), ..full() };
+        let (highest_undone, revived, booked) = Default::default();
+        let held = live::State { highest_undone, revived, booked, ..full() };
         assert_eq!(after_checkpoint(live::State::default(), Level::ONE), held);
-        assert_eq!(after_checkpoint(full(), Level::ONE), full());
+        let standby = live::State { booked: BTreeMap::new(), ..full() };
+        assert_eq!(after_checkpoint(standby.clone(), Level::ONE), standby);
     }
 
     #[test]

@@ -90,6 +90,12 @@ impl Line {
         let note = String::new();
         Self { unix_ms, kind, change_msat, moved_msat: 0, scid: None, reference: None, note }
     }
+
+    /// The line that undoes this one, when its block leaves the chain.
+    pub fn reversal(self, unix_ms: u64) -> Self {
+        let (change_msat, moved_msat) = (-self.change_msat, -self.moved_msat);
+        Self { unix_ms, change_msat, moved_msat, note: "undone by a reorganisation".into(), ..self }
+    }
 }
 
 /// A transaction that pays the wallet or spends from it.
@@ -137,10 +143,13 @@ pub enum Booking {
     Line(Line),
     /// A block joined the chain.
     Connected(Block),
-    /// The block at this height left it, at this Unix time in milliseconds.
+    /// The block at this height left it, at this Unix time in milliseconds. It was booked before
+    /// level 2, so the reader must find its lines and reverse them.
     Disconnected(u32, u64),
     /// A [`Kind::HtlcCredit`] for the forward of this HTLC. It is void if that was stranded.
     Credit(Incoming, Line),
     /// This HTLC was failed back before the chain had decided the one that forwarded it.
     Stranded(Incoming),
+    /// The block at this height left the chain, and these lines reverse its own. It takes level 2.
+    Undone(u32, Vec<Line>),
 }

@@ -59,7 +59,11 @@ impl Books {
                     books.has_undone_unknown_block |=
                         block.is_none() || books.blocks.len() < unsure_blocks;
                     let lines = block.into_iter().flat_map(|block| block.lines);
-                    books.lines.extend(lines.map(|line| reversal(line, unix_ms)));
+                    books.lines.extend(lines.map(|line| line.reversal(unix_ms)));
+                }
+                Booking::Undone(height, lines) => {
+                    books.blocks.pop_if(|block| block.height == height);
+                    books.lines.extend(lines);
                 }
                 Booking::Credit(htlc, line) => credits.push((htlc, line)),
                 Booking::Stranded(htlc) => _ = books.stranded.insert(htlc),
@@ -69,11 +73,6 @@ impl Books {
         books.lines.extend(credits.into_iter().map(|(_, line)| line));
         books
     }
-}
-
-fn reversal(line: Line, unix_ms: u64) -> Line {
-    let (change_msat, moved_msat) = (-line.change_msat, -line.moved_msat);
-    Line { unix_ms, change_msat, moved_msat, note: "undone by a reorganisation".into(), ..line }
 }
 
 /// Names the lines of the hashes that the node paid to itself. A hash that it has both paid and
@@ -154,8 +153,9 @@ impl Archive {
     /// that is written off had undone. No segment is read.
     pub fn blocks(&self, history: &History) -> Result<Vec<Block>, Error> {
         let catalog = self.catalog(history)?;
-        let is_about_blocks =
-            |it: &Booking| matches!(it, Booking::Connected(_) | Booking::Disconnected(..));
+        let is_about_blocks = |it: &Booking| {
+            matches!(it, Booking::Connected(_) | Booking::Disconnected(..) | Booking::Undone(..))
+        };
         Ok(Books::of(bookings(&catalog, history).filter(is_about_blocks)).blocks)
     }
 }

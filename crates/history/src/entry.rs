@@ -46,6 +46,15 @@ pub enum Entry {
     Answer(Answer),
     /// A segment was written off. It takes level 2, so log it with [`Loss::entries`].
     WrittenOff(Loss),
+    /// A channel's close is final: its outputs are settled, and no reorganisation can undo that.
+    /// Nothing else allows its retired HTLCs to be dropped. It takes level 2.
+    Closed {
+        /// The node's own number for the channel.
+        channel: u64,
+        /// The close, as the chain service encodes it.
+        #[serde(with = "serde_bytes")]
+        close: Vec<u8>,
+    },
 }
 
 /// The entries in `bytes`, which this crate encoded and a hash or the log has vouched for.
@@ -82,6 +91,14 @@ pub(crate) fn bookings(bytes: &[u8]) -> impl Iterator<Item = Booking> {
     decode(bytes).filter_map(|entry| match entry {
         Entry::Booking(booking) => Some(booking),
         Entry::WrittenOff(loss) => Some(Booking::Line(loss.line())),
+        _ => None,
+    })
+}
+
+/// The final closes among the entries in `bytes`, each after its channel.
+pub(crate) fn closes(bytes: &[u8]) -> impl Iterator<Item = (u64, Vec<u8>)> {
+    decode(bytes).filter_map(|entry| match entry {
+        Entry::Closed { channel, close } => Some((channel, close)),
         _ => None,
     })
 }

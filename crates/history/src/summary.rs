@@ -21,13 +21,14 @@ pub(crate) struct Summary {
     pub(crate) own: Box<[OwnMark]>,
     pub(crate) rebalances: Box<[[u8; 32]]>,
     pub(crate) actions_unix_ms: RangeInclusive<u64>,
+    pub(crate) has_closes: bool,
     /// Every question to the books needs all of these, and they are few beside the forwards.
     pub(crate) bookings: Box<[Booking]>,
 }
 
 impl Summary {
     pub(crate) fn of(segment: &Segment) -> Self {
-        let (mut forwards, mut fees_msat) = (0, 0);
+        let (mut forwards, mut fees_msat, mut has_closes) = (0, 0, false);
         let (mut times, mut action_times) = ((u64::MAX, 0), (u64::MAX, 0));
         let widen =
             |span: &mut (u64, u64), unix_ms| *span = (span.0.min(unix_ms), span.1.max(unix_ms));
@@ -43,6 +44,7 @@ impl Summary {
                 | Entry::WrittenOff(Loss { unix_ms, .. }) => {
                     widen(&mut action_times, unix_ms);
                 }
+                Entry::Closed { .. } => has_closes = true,
                 _ => {}
             }
         }
@@ -63,6 +65,7 @@ impl Summary {
             fees_msat,
             unix_ms,
             actions_unix_ms,
+            has_closes,
             bookings,
         }
     }

@@ -283,7 +283,6 @@ fn a_write_off_can_be_repeated_only_to_book_what_a_reorganisation_has_undone_of_
 }
 
 #[test]
-#[should_panic(expected = "known bug desk 1")]
 fn undoing_a_block_of_a_written_off_segment_reverses_its_lines() {
     let folder = TempDir::new().unwrap();
     let lines = vec![Line::new(0, Kind::Deposit, 850_000)];
@@ -292,9 +291,10 @@ fn undoing_a_block_of_a_written_off_segment_reverses_its_lines() {
     let history = saved(&folder, entries.chain(forwards(60_000..150_000, 1)));
     fs::remove_file(file(&folder, 2)).unwrap();
     let (_, history) = written_off(&archive(&folder), history);
-    let history = grown(history, [Entry::Booking(Booking::Disconnected(7, 0))]);
+    let undone = Booking::Undone(7, vec![Line::new(0, Kind::Deposit, 850_000).reversal(0)]);
+    let history = grown(history, [Entry::Booking(undone)]);
     let books = archive(&folder).books(&history, 0..u64::MAX).unwrap();
-    assert_eq!(books.total_msat(), 150_000, "known bug desk 1");
+    assert_eq!(books.total_msat(), 150_000);
 }
 
 fn payment(index: u64, hash: u8, amount_msat: u64) -> Entry {

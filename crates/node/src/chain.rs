@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use picket_chain::{Breaches, Retired, retired_htlcs};
 use picket_channel::ChannelKey;
 use picket_config::Config;
-use picket_history::{Booking, Entry};
+use picket_history::Entry;
 use picket_log::Position;
 use picket_onchain::{Finding, Holdings, View};
 use picket_router::{Item, Record, ShardId};
@@ -45,8 +45,7 @@ impl picket_chain::Node for Ties {
         self.journal.append(&Item::Chain(record.to_vec()));
     }
 
-    fn book(&self, record: &[u8], bookings: Vec<Booking>) {
-        let entries = bookings.into_iter().map(Entry::Booking).collect();
+    fn append_with(&self, record: &[u8], entries: Vec<Entry>) {
         self.journal.append_with(Record::of(&Item::Chain(record.to_vec())), entries);
     }
 

@@ -13,8 +13,8 @@ use super::{sat, whole_sat};
 use crate::model::{self, Stage, View};
 use crate::proto::lnrpc::*;
 
-pub fn any_is_closed(view: &View) -> bool {
-    view.snapshot.channels.iter().any(|channel| channel.stage == Stage::Closed)
+pub fn closed_keys(view: &View) -> Vec<ChannelKey> {
+    view.pending_channels().filter(|it| it.stage == Stage::Closed).map(|it| it.key).collect()
 }
 
 /// The closed channels that may have HTLCs on the chain.

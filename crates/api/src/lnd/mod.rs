@@ -112,7 +112,7 @@ impl Lightning for Lnd {
         &self,
         request: Request<ClosedChannelsRequest>,
     ) -> Answer<ClosedChannelsResponse> {
-        let closes = self.0.active()?.read(|node| node.closes()).await?;
+        let closes = self.0.active()?.query(|node| node.closes()).await?;
         Ok(closing::closed(&closes, request.get_ref(), &self.0.config).into())
     }
 
@@ -121,9 +121,9 @@ impl Lightning for Lnd {
         _: Request<PendingChannelsRequest>,
     ) -> Answer<PendingChannelsResponse> {
         let view = self.view().await?;
-        let closes = match closing::any_is_closed(&view) {
-            true => self.0.active()?.read(|node| node.closes()).await?,
-            false => Default::default(),
+        let closes = match closing::closed_keys(&view) {
+            none if none.is_empty() => Default::default(),
+            keys => self.0.active()?.read(|node| node.closes_of(keys)).await?,
         };
         let htlcs = match closing::with_htlcs(&view) {
             none if none.is_empty() => Default::default(),

@@ -465,6 +465,10 @@ impl Node for Scripted {
         self.call("closes", |world| world.closes.clone())
     }
 
+    fn closes_of(&self, keys: Vec<ChannelKey>) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
+        Ok(self.closes()?.into_iter().filter(|(key, _)| keys.contains(key)).collect())
+    }
+
     fn htlc_outputs(
         &self,
         keys: Vec<ChannelKey>,

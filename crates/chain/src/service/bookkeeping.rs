@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::Amount;
 use picket_channel::ChannelKey;
+use picket_format::Level;
 use picket_history::clock::unix_ms;
 use picket_history::{Booking, Kind, Line};
 use picket_onchain::Holdings;
@@ -50,8 +51,11 @@ impl Running {
         let may_prune = digest.height.0.is_multiple_of(pruning::EVERY_BLOCKS);
         let is_idle = digest.wallet.is_none() && digest.sightings.is_empty();
         let block = (!is_idle).then(|| self.classified(|it| it.connect(&mut digest)));
-        let block = block.filter(|block| !block.lines.is_empty());
-        let block = block.filter(|_| self.journal.state().books.is_open);
+        let is_open = self.journal.state().books.is_open;
+        let block = block.filter(|block| is_open && !block.lines.is_empty());
+        if is_open && self.journal.allows(Level::TWO) {
+            digest.lines = Some(block.as_ref().map_or(Vec::new(), |block| block.lines.clone()));
+        }
         self.journal.book(Record::Connected(digest), Vec::from_iter(block.map(Booking::Connected)));
         if may_prune {
             self.prune();
@@ -70,8 +74,17 @@ impl Running {
 
     /// Logs that the tip has left the chain.
     pub(super) fn book_disconnected(&self) {
-        let tip = self.tip().filter(|_| self.journal.state().books.is_open);
-        let booking = tip.map(|(height, _)| Booking::Disconnected(height.0, unix_ms()));
+        let (state, unix_ms) = (self.journal.state(), unix_ms());
+        let tip = state.tip().filter(|_| state.books.is_open);
+        let booking = tip.and_then(|(height, _)| match state.booked.get(&height) {
+            None => Some(Booking::Disconnected(height.0, unix_ms)),
+            Some(lines) if lines.is_empty() => None,
+            Some(lines) => {
+                let reversals = lines.iter().map(|line| line.clone().reversal(unix_ms));
+                Some(Booking::Undone(height.0, reversals.collect()))
+            }
+        });
+        drop(state);
         self.journal.book(Record::Disconnected, Vec::from_iter(booking));
     }
 

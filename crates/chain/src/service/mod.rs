@@ -22,6 +22,7 @@ use picket_onchain::{Finding, Market, ToChain, View, reserve};
 
 use crate::bidder::Bidder;
 use crate::closes::{Closes, Review};
+use crate::filing::file_closes;
 use crate::follower::Follower;
 use crate::fundings::Fundings;
 use crate::node::{Command, Journal};
@@ -204,6 +205,7 @@ impl Running {
             self.size_reserve();
             if !is_behind {
                 self.review();
+                file_closes(&self.journal, &self.fundings);
                 self.markers.clear();
                 if let Ok(command) = self.inbox.recv_timeout(TICK) {
                     self.obey(command);

@@ -256,7 +256,7 @@ fn play_out(seed: u64, mut game: Game, has_wallet_tricks: bool) {
     let commitment = world.spender(world.funding).unwrap().tx;
     let vsize = commitment.vsize() + 400 + 300 * (offered.len() + earned.len());
     let bound = 2 * PEAK_SAT_VB * vsize as u64 + small_sat;
-    let kind = world.hosts[US].service().with_state(|state| state.closes()[&KEY].progress.kind);
+    let kind = world.hosts[US].closes()[&KEY].progress.kind;
     println!("seed {seed}: {kind:?}, lost {lost} sat of at most {bound}");
     assert!(lost <= bound);
 }

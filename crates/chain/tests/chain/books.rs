@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bitcoin::{Address, Amount, FeeRate, Network, Script, ScriptBuf};
 use picket_chain::missed_deposit;
 use picket_channel::Env;
-use picket_history::{Booking, Books, Kind};
+use picket_history::{Booking, Books, Kind, Line};
+use picket_onchain::deadlines::REORG;
 
 use crate::host::KEY;
 use crate::tricks;
@@ -60,6 +61,22 @@ fn a_reorganisation_reverses_a_blocks_lines_until_its_transactions_confirm_again
     assert_eq!((totals[&Kind::Withdrawal], totals[&Kind::WithdrawalFee]), (-30_000, -fee));
     let blocks = world.hosts[US].books().blocks;
     assert_eq!(blocks.iter().flat_map(|block| &block.transactions).count(), 2);
+}
+
+#[test]
+fn a_block_whose_booking_is_written_off_is_reversed_by_a_successor() {
+    let mut world = World::new(false);
+    withdraw(&mut world, 30_000);
+    let mut bookings = world.hosts[US].ties.bookings.lock();
+    let Some(Booking::Connected(lost)) = bookings.pop() else { panic!("it is booked last") };
+    let sum_msat = lost.lines.iter().map(|line| line.change_msat).sum();
+    bookings.push(Booking::Line(Line::new(0, Kind::LostHistory, sum_msat)));
+    drop(bookings);
+    world.mine(REORG - 1);
+    world.hosts[US].take_over();
+    world.chain.reorg(REORG, Vec::new()).unwrap();
+    world.mine(0);
+    assert_eq!(world.hosts[US].books().total_msat(), 1000 * DEPOSIT as i64);
 }
 
 #[test]

@@ -80,7 +80,7 @@ fn a_channel_that_is_never_funded_is_dropped_without_a_broadcast() {
     world.mine(1_016);
     world.until("the peer to give up", |world| world.hosts[PEER].is_resolved);
     world.hosts[PEER].service().wait_for_review();
-    assert!(world.hosts[PEER].service().with_state(|state| state.closes().is_empty()));
+    assert!(world.hosts[PEER].closes().is_empty());
     assert!(world.chain.broadcasts().unwrap().iter().all(|sent| sent.from == Sender::Lab));
 }
 

@@ -1,6 +1,6 @@
 //! One node, cut down to its channels, a log in memory and the real chain service.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,13 +9,13 @@ use std::thread::JoinHandle;
 use bitcoin::constants::ChainHash;
 use bitcoin::{Amount, FeeRate, Network, OutPoint};
 use parking_lot::Mutex;
-use picket_chain::{Breaches, Handle, Node, Options, Service, State};
+use picket_chain::{Breaches, Close, Handle, Node, Options, Service, State};
 use picket_channel::{
     Channel, ChannelKey, Effects, Env, Feerate, HtlcId, Keys, Limits, Msat, Notice, Outcome,
     RetiredHtlc,
 };
 use picket_config::ChainEndpoint;
-use picket_history::{Booking, Books, Kind, Line};
+use picket_history::{Booking, Books, Entry, Kind, Line};
 use picket_log::{Gate, Gatekeeper, Position};
 use picket_onchain::{Finding, Holdings, ToChain, View, reserve};
 use tempfile::NamedTempFile;
@@ -28,6 +28,8 @@ pub struct Ties {
     pub log: Mutex<Vec<Vec<u8>>>,
     /// The service's, and a line for each change to a channel's worth, as a shard would make.
     pub bookings: Mutex<Vec<Booking>>,
+    /// The closes that have moved to the history.
+    pub filed: Mutex<BTreeMap<ChannelKey, Close>>,
     /// Each channel's present and first worth.
     worths: Mutex<HashMap<ChannelKey, (Msat, Msat)>>,
     pub is_store_stalled: Mutex<bool>,
@@ -50,9 +52,18 @@ impl Node for Ties {
         self.log.lock().push(record.to_vec());
     }
 
-    fn book(&self, record: &[u8], bookings: Vec<Booking>) {
+    fn append_with(&self, record: &[u8], entries: Vec<Entry>) {
         self.append(record);
-        self.bookings.lock().extend(bookings);
+        for entry in entries {
+            match entry {
+                Entry::Booking(booking) => self.bookings.lock().push(booking),
+                Entry::Closed { channel, close } => {
+                    let close = postcard::from_bytes(&close).unwrap();
+                    assert!(self.filed.lock().insert(ChannelKey(channel), close).is_none());
+                }
+                other => panic!("{other:?}"),
+            }
+        }
     }
 
     fn hold_channels(&self, count: &mut dyn FnMut(&Holdings)) {
@@ -139,6 +150,7 @@ impl Host {
                 keeper: keeper.into(),
                 log: Mutex::default(),
                 bookings: Mutex::default(),
+                filed: Mutex::default(),
                 worths: Mutex::default(),
                 is_store_stalled: Mutex::default(),
                 view: Mutex::default(),
@@ -178,6 +190,12 @@ impl Host {
 
     pub fn service(&self) -> &Handle {
         &self.running.as_ref().expect("the host is up").0
+    }
+
+    pub fn closes(&self) -> BTreeMap<ChannelKey, Close> {
+        let mut closes = self.service().with_state(|state| state.closes().clone());
+        closes.extend(self.ties.filed.lock().clone());
+        closes
     }
 
     pub fn is_up(&self) -> bool {

@@ -7,6 +7,7 @@ mod closes;
 mod cost;
 mod doubt;
 mod fees;
+mod filing;
 mod flood;
 mod following;
 mod host;

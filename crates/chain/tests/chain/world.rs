@@ -446,7 +446,7 @@ impl World {
             self.hosts.iter().all(|host| host.is_resolved).then_some(())
         });
         self.mine(1);
-        let close = self.hosts[US].service().with_state(|state| state.closes()[&KEY].clone());
+        let close = self.hosts[US].closes()[&KEY].clone();
         assert_eq!(
             (close.progress.kind, close.progress.limbo, close.is_resolved),
             (Some(kind), Amount::ZERO, true)

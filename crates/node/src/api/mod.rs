@@ -94,7 +94,19 @@ impl Node for Ties {
     }
 
     fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
-        self.committed(async { self.active().chain.with_state(|chain| chain.closes().clone()) })
+        let recent = self.active().chain.with_state(|chain| chain.closes().clone());
+        let mut closes = self.ledger(picket_chain::final_closes)?;
+        closes.extend(recent);
+        Ok(closes)
+    }
+
+    fn closes_of(&self, keys: Vec<ChannelKey>) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
+        let closes = self.active().chain.with_state(|chain| {
+            keys.into_iter()
+                .filter_map(|key| Some((key, chain.closes().get(&key)?.clone())))
+                .collect()
+        });
+        self.committed(async { closes })
     }
 
     fn htlc_outputs(

@@ -1,0 +1,79 @@
+//! Final closes leave the state for the history.
+
+use picket_chain::Close;
+use picket_channel::ChannelKey;
+use picket_format::Level;
+use picket_history::Booking;
+use picket_onchain::deadlines::REORG;
+
+use crate::host::{Host, KEY};
+use crate::world::{PEER, US, World, eventually};
+
+/// The variant of the record that logs a close.
+const PROGRESSED: u8 = 4;
+
+/// Has a successor find so many copies of the close that this returns.
+fn log_final_closes(host: &mut Host, count: u64) -> Close {
+    host.crash();
+    let close = Close { is_resolved: true, ..picket_golden::value(&[]) };
+    let record = |key| postcard::to_stdvec(&(PROGRESSED, ChannelKey(key), &close)).unwrap();
+    host.ties.log.lock().extend((0..count).map(record));
+    host.take_over();
+    close
+}
+
+#[test]
+fn a_close_is_filed_only_once_no_reorganisation_can_reach_its_last_sweep() {
+    let mut world = World::open(true);
+    let theirs = world.commitment_of(PEER);
+    world.hosts[PEER].crash();
+    world.chain.mine_with(vec![theirs]).unwrap();
+    eventually("the close to be resolved", || {
+        world.mine(30);
+        world.settle();
+        world.hosts[US].closes().get(&KEY)?.is_resolved.then_some(())
+    });
+    let last_sweep = world.hosts[US].service().with_state(|state| {
+        state.trail(KEY).unwrap().spends.values().map(|spend| spend.height).max().unwrap()
+    });
+    world.mine_to(last_sweep.plus(REORG - 1));
+    world.settle();
+    let closes = world.hosts[US].closes();
+    assert!(world.hosts[US].ties.filed.lock().is_empty());
+    world.mine(1);
+    world.until("its filing", |world| *world.hosts[US].ties.filed.lock() == closes);
+    assert!(world.hosts[US].service().with_state(|state| state.closes().is_empty()));
+}
+
+#[test]
+fn half_a_million_closes_leave_the_image_as_it_was() {
+    let mut world = World::new(false);
+    let host = &mut world.hosts[US];
+    host.service().wait_for_review();
+    let bytes = host.service().checkpoint();
+    let close = log_final_closes(host, 500_000);
+    (0..500).for_each(|_| host.service().wait_for_review());
+    assert_eq!(host.service().checkpoint(), bytes);
+    assert_eq!(host.closes().values().filter(|it| **it == close).count(), 500_000);
+}
+
+#[test]
+fn level_1_keeps_its_closes_and_leaves_reversals_to_the_reader() {
+    let mut world = World::new(false);
+    let host = &mut world.hosts[US];
+    host.crash();
+    host.ties.log.lock().clear();
+    host.ties.bookings.lock().clear();
+    (host.options.level, host.options.seed) = (Level::ONE.into(), [3; 32]);
+    host.take_over();
+    world.mine(1);
+    world.deposit(US, 50_000);
+    world.mine(1);
+    world.chain.reorg(1, Vec::new()).unwrap();
+    world.mine(0);
+    let host = &mut world.hosts[US];
+    assert!(matches!(host.ties.bookings.lock().last(), Some(Booking::Disconnected(..))));
+    log_final_closes(host, 1);
+    host.service().wait_for_review();
+    assert_eq!(host.service().with_state(|state| state.closes().len()), 1);
+}
