@@ -121,6 +121,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks part of the history. Keep the other hosts' disks."
+      - alert: PicketDiskFilling
+        expr: picket_disk_full_seconds < 14 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The history will fill the disk of {{ $labels.instance }} within two weeks."
       - alert: PicketHostFilesIgnored
         expr: picket_warnings > 0
         for: 10m

@@ -49,6 +49,8 @@ pub struct Health {
     pub source_faults: Vec<String>,
     /// Why its disk may not be one of the two that the node needs.
     pub disk: Option<String>,
+    /// When the history will have left that disk short of space, at the pace of the last day.
+    pub disk_full_in: Option<std::time::Duration>,
     /// How much of the history its disk holds. It may take over without.
     pub history: picket_history::Holding,
     /// Lines that never reached its standard error.

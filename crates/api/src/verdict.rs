@@ -35,7 +35,7 @@ impl Verdict {
     pub fn is_ready(&self) -> bool {
         (self.may_send() || self.is_standing_by())
             && self.reason().is_none()
-            && self.health.history.is_complete()
+            && self.health.history.fault.is_none()
     }
 
     /// Why this host could not make up for the loss of another, whatever its instance can do.
@@ -43,8 +43,14 @@ impl Verdict {
         match member {
             None => Some("its store member does not answer".into()),
             Some(member) if !member.is_healthy() => Some(format!("its store member is {member}")),
-            Some(_) => self.health.disk.clone(),
+            Some(_) => self.disk_shortfall(),
         }
+    }
+
+    /// The part of that which the instance knows by itself.
+    pub fn disk_shortfall(&self) -> Option<String> {
+        let Health { disk, history, .. } = &self.health;
+        disk.clone().or_else(|| history.remarks().next().filter(|_| !history.is_complete()))
     }
 
     /// Whether its counts and alerts are the node's. A short wait for the store changes nothing.

@@ -7,44 +7,10 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use crate::archive::{Archive, Error, Found, Wait};
+use crate::holding::Holding;
 use crate::segment::{self, Segment, Tip};
 use crate::state::History;
 use crate::summary::Summary;
-
-/// How much of the history a host holds, among the segments that the log no longer carries.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Holding {
-    /// How many such segments there are.
-    pub segments: u64,
-    /// Those that this host has yet to check or to copy.
-    pub missing: u64,
-    /// Those of which each of the three hosts has said that it has no good copy.
-    pub lost: u64,
-    /// Why its disk keeps no more.
-    pub fault: Option<String>,
-}
-
-impl Holding {
-    /// Whether another host's disk can go, and take no segment with it.
-    pub fn is_complete(&self) -> bool {
-        self.missing == 0 && self.fault.is_none()
-    }
-
-    /// What the operator should know.
-    pub fn remarks(&self) -> impl Iterator<Item = String> {
-        let Self { segments, missing, lost, fault } = self;
-        let missing = (*missing > 0).then(|| {
-            format!(
-                "it has yet to check or copy {missing} of {segments} history segments; \
-                 keep the other hosts' disks until it has"
-            )
-        });
-        let lost = (*lost > 0).then(|| {
-            format!("{lost} history segments are lost on all three hosts; restore them from a copy")
-        });
-        [fault.clone(), missing, lost].into_iter().flatten()
-    }
-}
 
 /// What this process has found out about its disk.
 #[derive(Default)]
@@ -55,7 +21,7 @@ pub(crate) struct Kept {
     written: Vec<Tip>,
     held: Tip,
     lost: Vec<u64>,
-    written_off: u64,
+    written_off: Vec<u64>,
     saving_fault: Option<String>,
     mending_fault: Option<String>,
 }
@@ -68,18 +34,23 @@ impl Archive {
 
     /// How much of `history` this disk holds. It waits for no disk.
     pub fn holding(&self, history: &History) -> Holding {
-        let (kept, segments) = (self.kept.lock(), history.saved_segments());
-        let sound = (kept.sound.len() - kept.sound.range(segments + 1..).count()) as u64;
-        let lost = kept.lost.len() as u64;
+        let (kept, runs) = (self.kept.lock(), self.shelf().stock_of(history));
+        let unfolded = history.folded() + 1..history.saved_segments() + 1;
+        let segments = unfolded.end - unfolded.start;
+        let sound = kept.sound.range(unfolded.clone()).count() as u64;
+        let [lost, written_off] = [&kept.lost, &kept.written_off]
+            .map(|numbers| numbers.iter().filter(|it| unfolded.contains(it)).count() as u64);
         let hung = self.disk.is_hung().then(|| {
             format!("the disk under {} hangs, so it keeps no history", self.disk.folder.display())
         });
         let fault = hung.or(kept.saving_fault.clone()).or(kept.mending_fault.clone());
         Holding {
             segments,
-            missing: segments.saturating_sub(sound + lost + kept.written_off),
+            missing: segments.saturating_sub(sound + lost + written_off),
             lost,
-            fault,
+            fault: fault.or(runs.fault.clone()),
+            folded: history.folded(),
+            runs,
         }
     }
 
@@ -192,7 +163,8 @@ impl Archive {
             let earlier = earlier.filter(|it| !lost.contains(it) && !written_off.contains(it));
             lost.extend(Vec::from_iter(earlier.copied()));
         }
-        (kept.lost, kept.written_off, kept.mending_fault) = (lost, written_off.len() as u64, fault);
+        (kept.lost, kept.written_off, kept.mending_fault) = (lost, written_off, fault);
+        kept.sound = kept.sound.split_off(&(history.folded() + 1));
         outcome.and(recorded)
     }
 

@@ -1,12 +1,16 @@
 //! The runs' files: blocks from other hosts, copying and scrubbing.
 
+mod common;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::{fs, io};
 
 use parking_lot::Mutex;
 use picket_history::run::{self, Cause, Gap, Run, Table, TableId};
-use picket_history::{Archive, Caller, Error, OtherHosts, Reply, Shelf, Source};
+use picket_history::{
+    Archive, Caller, Change, Entry, Error, History, OtherHosts, Reply, Shelf, Source,
+};
 use tempfile::TempDir;
 
 const ROWS: u64 = 600;
@@ -246,5 +250,27 @@ fn a_draft_that_is_not_its_run_gets_no_name_and_no_name_leads_out_of_the_folder(
     for name in [path.to_str().unwrap(), &format!("../runs/{}", hosts.runs[0].file_name()), ".."] {
         let refusal = hosts.ways[0].to.shelf().read(name, 0..1).unwrap_err();
         assert_eq!(refusal.kind(), io::ErrorKind::InvalidInput);
+    }
+}
+
+#[test]
+fn a_host_is_complete_only_once_it_has_counted_the_runs_of_the_latest_manifest() {
+    let (hosts, mut history) = (Hosts::new(0), Some(History::default()));
+    for _ in 0..2 {
+        for _ in 0..8 {
+            let entry = Entry::RetiredHtlc { channel: 0, htlc: vec![0; 1 << 20] };
+            History::apply(&mut history, Change::Add(entry));
+        }
+        let maker = &hosts.ways[0].to;
+        history = history.map(|history| common::fold_all(maker, history));
+        let history = history.as_ref().unwrap();
+        let is_complete = |host: &Archive| host.holding(history).is_complete();
+        assert!(is_complete(maker) && !is_complete(&hosts.blank));
+        hosts.allow(Some(0));
+        assert!(hosts.blank.copy_runs(history, &|_| true).is_err() && !is_complete(&hosts.blank));
+        hosts.allow(None);
+        while hosts.blank.copy_runs(history, &|_| true).unwrap() {}
+        assert!(is_complete(&hosts.blank));
+        assert!(hosts.blank.holds_whole(&maker.folded(history).unwrap()));
     }
 }

@@ -19,7 +19,7 @@ impl Historian {
     }
 
     pub fn holding(&self) -> Holding {
-        self.archive.holding(self.state.lock().as_ref().unwrap_or(&History::default()))
+        self.archive.holding(&self.snapshot())
     }
 
     /// A copy to query the archive with, so that no disk is read under the lock.

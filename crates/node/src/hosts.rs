@@ -2,13 +2,14 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
 use picket_config::{Config, Service};
-use picket_history::Tip;
+use picket_history::{Reply, Source, Tip};
 use picket_log::Report;
 use picket_mesh::{Bytes, Client, Error, StatusCode};
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -124,15 +125,32 @@ impl Hosts {
             answers.spawn_on(get(host, path.clone()), &self.runtime);
         }
         let answers = std::iter::from_fn(move || self.runtime.block_on(answers.join_next()));
-        Box::new(answers.map(|answer| match answer? {
-            Ok(file) => Ok(file.into()),
-            Err(Error::Refused(_, StatusCode::NOT_FOUND, _)) => Err(io::ErrorKind::NotFound.into()),
-            Err(error) => Err(io::Error::other(error)),
-        }))
+        Box::new(answers.map(|answer| answer?.map(Vec::from).map_err(io_error)))
     }
 
     fn ask_both<T: DeserializeOwned>(&self, path: &str) -> [Option<T>; 2] {
         self.runtime.block_on(async { tokio::join!(self.ask(0, path), self.ask(1, path)) }).into()
+    }
+}
+
+/// Only a machine's own word is taken to mean that it has no such file.
+pub fn io_error(error: Error) -> io::Error {
+    match error {
+        Error::Refused(_, StatusCode::NOT_FOUND, _) => io::ErrorKind::NotFound.into(),
+        error => io::Error::other(error),
+    }
+}
+
+struct Shelf(Host, Handle);
+
+impl Source for Shelf {
+    fn ask(&self, name: &str, Range { start, end }: Range<u64>, reply: Reply) {
+        let (Host { client, address }, path) =
+            (self.0.clone(), format!("/runs/{name}/{start}/{end}"));
+        self.1.spawn(async move {
+            let answer = client.get_unless_silent(address, &path, LARGE_ANSWER).await;
+            reply(answer.map(Vec::from).map_err(io_error));
+        });
     }
 }
 
@@ -159,6 +177,10 @@ impl picket_history::OtherHosts for Hosts {
     fn recorded_hashes(&self, number: u64) -> Vec<[u8; 32]> {
         let answers = self.ask_both::<Option<_>>(&format!("/history/{number}/hash"));
         answers.into_iter().flatten().flatten().collect()
+    }
+
+    fn sources(&self) -> Vec<Box<dyn Source>> {
+        self.patient.clone().map(|host| Box::new(Shelf(host, self.runtime.clone())) as _).into()
     }
 }
 

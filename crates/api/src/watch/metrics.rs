@@ -85,8 +85,19 @@ fn add_health(m: &mut Metrics, verdict: &Verdict) {
     let faults = health.source_faults.len() as u64;
     m.gauge("chain_source_faults", "Calls that keep failing at its chain sources", faults);
     let history = &health.history;
-    m.gauge("history_missing", "Segments that it has yet to check or copy", history.missing);
-    m.gauge("history_lost", "Segments that are lost on all three hosts", history.lost);
+    let (missing, lost) =
+        (history.missing + history.runs.missing, history.lost + history.runs.lost);
+    m.gauge("history_missing", "Files of history that it has yet to check or copy", missing);
+    m.gauge("history_missing_bytes", "What is left of those", history.missing_bytes());
+    m.gauge("history_bytes", "The size of all that it should hold", history.bytes());
+    m.gauge("history_folded_segments", "Segments that are folded into runs", history.folded);
+    m.gauge("history_lost", "Files of history that are lost on all three hosts", lost);
+    let left = ConstGauge::new(health.disk_full_in.map_or(f64::INFINITY, |it| it.as_secs_f64()));
+    m.0.register(
+        "disk_full_seconds",
+        "Time until the history leaves its disk short of space",
+        left,
+    );
     m.gauge("history_unwritable", "Whether its disk keeps no history", history.fault.is_some());
     m.counter("log_lines_lost", "Lines that never reached standard error", health.lost_log_lines);
 }

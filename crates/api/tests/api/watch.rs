@@ -150,14 +150,15 @@ fn no_epoch_is_exported_before_one_is_known() {
 }
 
 #[test]
-fn a_host_that_lacks_history_shuts_the_gates_and_says_so() {
+fn a_host_that_lacks_history_is_ready_but_shuts_the_gate_for_the_next_host_and_says_so() {
     let cluster = Cluster::start(&[]);
     start_member(&cluster);
-    cluster.world.lock().health.history.missing = 7;
-    for path in ["/health/ready", "/health/standby"] {
-        let (code, text) = cluster.get(1, path);
-        assert!(code == 503 && text.contains("copy 7 of"), "{code} {text}");
-    }
+    cluster.world.lock().health.history.runs.missing = 1;
+    await_standby_check(&cluster, 503, "yet to copy");
+    cluster.world.lock().health.history =
+        picket_history::Holding { missing: 7, ..Default::default() };
+    await_standby_check(&cluster, 503, "copy 7 of");
+    assert_eq!(cluster.get(1, "/health/ready").0, 200);
     assert_eq!(cluster.get(0, "/health/active").0, 200);
     assert!(cluster.get(1, "/metrics").1.contains("picket_history_missing 7"));
     assert!(cluster.get(1, "/status.json").1.contains("copy 7 of"));

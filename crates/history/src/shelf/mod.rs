@@ -105,7 +105,7 @@ impl Shelf {
             return Err(io::Error::other("a file does not read back as it was written"));
         }
         self.put_in_place(file.path(), run)?;
-        self.findings.lock().note(run, None);
+        self.findings.lock().made(run);
         Ok(())
     }
 

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use super::Shelf;
 use super::copying::Download;
 use super::mending::is_loss;
-use crate::Error;
-use crate::run::Run;
+use crate::run::{Run, TableId};
+use crate::{Archive, Error, FOLD_SEGMENTS, History};
 
 /// After this long no further file is begun, so that the next turn goes by a newer manifest.
 const TURN: Duration = Duration::from_secs(5);
@@ -44,6 +44,8 @@ pub(super) struct Findings {
     /// By root.
     flaws: HashMap<[u8; 32], Flaw>,
     stock: Stock,
+    /// `stock` speaks for the runs of the segments up to this one.
+    counted: u64,
     /// When the copy that is under way began, and its bytes so far.
     progress: Option<(Instant, u64)>,
 }
@@ -62,6 +64,14 @@ impl Findings {
         }
     }
 
+    /// This host has made `run` itself. A manifest is the last file of its step.
+    pub(super) fn made(&mut self, run: &Run) {
+        self.note(run, None);
+        if run.label.table == TableId::Manifest && run.label.last == self.counted + FOLD_SEGMENTS {
+            self.counted = run.label.last;
+        }
+    }
+
     pub(super) fn copied(&mut self, bytes: u64) {
         let (began, so_far) = self.progress.get_or_insert((Instant::now(), 0));
         *so_far += bytes;
@@ -71,7 +81,34 @@ impl Findings {
     }
 }
 
+impl Archive {
+    /// One [turn](Shelf::restock) at the runs of `history` that this disk lacks. False if there are none.
+    pub fn copy_runs(
+        &self,
+        history: &History,
+        has_room: &dyn Fn(u64) -> bool,
+    ) -> Result<bool, Error> {
+        let (shelf, folded) = (self.shelf(), self.folded(history));
+        let runs = match &folded {
+            Ok(folded) => Vec::from_iter(folded.runs().cloned()),
+            Err(_) => Vec::from_iter(history.manifest().cloned()),
+        };
+        if let (Err(error), Some(manifest)) = (&folded, history.manifest()) {
+            shelf.findings.lock().note(manifest, Some(error));
+        }
+        let lacking = shelf.take_stock(&runs);
+        shelf.findings.lock().counted = history.folded();
+        Ok(!lacking.is_empty() && shelf.restock(&lacking, has_room).map(|()| true)?)
+    }
+}
+
 impl Shelf {
+    /// As [`stock`](Self::stock), where a manifest that has not been counted yet is missing.
+    pub(crate) fn stock_of(&self, history: &History) -> Stock {
+        let Findings { stock, counted, .. } = &*self.findings.lock();
+        Stock { missing: stock.missing.max((*counted < history.folded()).into()), ..stock.clone() }
+    }
+
     /// As of the last count, less what was copied since. It waits for no disk.
     pub fn stock(&self) -> Stock {
         self.findings.lock().stock.clone()

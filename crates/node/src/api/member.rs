@@ -51,6 +51,7 @@ impl picket_api::Member for Member {
             unfenced: self.fencing.alert(),
             source_faults: self.health.source_faults.lock().clone(),
             disk: self.health.disks.own_remark(),
+            disk_full_in: *self.health.disk_full_in.lock(),
             history: self.history.holding(),
             lost_log_lines: crate::logging::lost_lines(),
             source_height: *self.health.source_height.lock(),

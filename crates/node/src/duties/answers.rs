@@ -1,5 +1,6 @@
 //! What this instance answers when the other hosts ask.
 
+use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -56,11 +57,13 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
         .route(
             "/history/{number}",
             get(async |State(node): Shared, Path(number)| {
-                let file = tokio::task::block_in_place(|| node.history.archive.file(number));
-                file.map_err(|error| match error.kind() {
-                    std::io::ErrorKind::NotFound => (StatusCode::NOT_FOUND, error.to_string()),
-                    _ => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
-                })
+                history_file(|| node.history.archive.file(number))
+            }),
+        )
+        .route(
+            "/runs/{name}/{start}/{end}",
+            get(async |State(node): Shared, Path::<(String, _, _)>((name, start, end))| {
+                history_file(|| node.history.archive.shelf().read(&name, start..end))
             }),
         )
         .route(
@@ -76,4 +79,13 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
     let _context = instance.runtime.enter();
     tokio::spawn(picket_mesh::serve(config.listen(Service::NodeMesh), &config.tls()?, routes)?);
     Ok(())
+}
+
+fn history_file(
+    read: impl FnOnce() -> io::Result<Vec<u8>>,
+) -> Result<Vec<u8>, (StatusCode, String)> {
+    tokio::task::block_in_place(read).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => (StatusCode::NOT_FOUND, error.to_string()),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+    })
 }

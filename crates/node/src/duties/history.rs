@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use super::saving;
+use super::{saving, shelving};
 use crate::instance::Instance;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -18,6 +18,9 @@ const SCRUB_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 pub fn keep(instance: &Arc<Instance>) {
     instance.spawn("history-save", save);
     instance.spawn("history-mend", mend);
+    instance.spawn("history-copy", shelving::copy);
+    instance.spawn("history-scrub", shelving::scrub);
+    instance.spawn("history-growth", shelving::forecast);
     saving::keep(instance);
 }
 
@@ -47,6 +50,6 @@ fn mend(instance: &Arc<Instance>) {
             tracing::error!(%error, "this host's history is incomplete");
             sleep(RETRY_AFTER);
         }
-        sleep(CHECK_EVERY + REST_PER_SEGMENT * history.tip().number as u32);
+        sleep(CHECK_EVERY + REST_PER_SEGMENT * (history.tip().number - history.folded()) as u32);
     }
 }

@@ -14,6 +14,7 @@ pub mod outages;
 pub mod reach;
 mod saving;
 pub mod shared;
+mod shelving;
 mod sources;
 mod succession;
 pub mod vigil;

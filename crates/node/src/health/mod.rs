@@ -4,6 +4,7 @@
 
 mod disks;
 mod following;
+mod growth;
 mod threads;
 mod work;
 mod workers;
@@ -16,6 +17,7 @@ use picket_channel::Height;
 
 pub use self::disks::{Disks, Space};
 pub use self::following::{Following, Screen};
+pub use self::growth::Growth;
 pub use self::threads::{Stillness, Threads};
 use self::work::Work;
 pub use self::workers::{Watch, cpu_trial};
@@ -38,6 +40,8 @@ pub struct Health {
     pub fresh_until: Mutex<Option<Instant>>,
     pub others_heights: Mutex<[Option<Height>; 2]>,
     pub unwatched: Arc<Mutex<picket_api::Unwatched>>,
+    /// When the history will have left its disk short of space.
+    pub disk_full_in: Mutex<Option<Duration>>,
     pub threads: Threads,
     pub disks: Arc<Disks>,
 }
