@@ -31,6 +31,7 @@
 //! | A receipt vouches for a stopped store | `protocol/stop.rs` |
 //! | Nothing leaves before its commit | `gate/held.rs` |
 //! | A superseded instance is silent | `gate/keeper.rs`, `gate/kernel.rs`, `gate/sockets.rs` |
+//! | No release while a relay may still send | `gate/loans.rs` |
 
 mod error;
 mod format;
@@ -52,8 +53,8 @@ pub use format::keys;
 pub use format::stop::{Receipt, Stop, StopId, Ticket};
 pub use format::takeover::{Cause, Takeover, Takeovers};
 pub use gate::{
-    Callback, Filter, Gate, GateState, Gatekeeper, Held, Kernel, KernelTimer, Pass, Registration,
-    Released, Subscription, abort_connection,
+    Callback, Filter, Gate, GateState, Gatekeeper, Held, Kernel, KernelTimer, Loan, Pass,
+    Registration, Released, Subscription, abort_connection,
 };
 pub use ids::{Epoch, HolderId, Position, Sequence};
 pub use log::{Checkpoint, Log};

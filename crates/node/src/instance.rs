@@ -19,6 +19,7 @@ pub struct Instance {
     pub config: Config,
     pub member: picket_log::Handle,
     pub hosts: Hosts,
+    pub entry: crate::entry::Entry,
     pub api: picket_api::Api,
     pub history: Arc<Historian>,
     pub feed: Arc<Feed>,

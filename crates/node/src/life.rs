@@ -42,11 +42,13 @@ pub fn run(args: Args) -> Result<()> {
     }));
     match live(args) {
         Ok(()) => finish(0),
-        Err(error) => {
-            logging::print(format!("picket: {error:#}"));
-            finish(if is_lasting(&error) { EXIT_UNFIT } else { 1 })
-        }
+        Err(error) => fail(error),
     }
+}
+
+fn fail(error: anyhow::Error) -> ! {
+    logging::print(format!("picket: {error:#}"));
+    finish(if is_lasting(&error) { EXIT_UNFIT } else { 1 })
 }
 
 fn live(args: Args) -> Result<()> {
@@ -59,6 +61,7 @@ fn live(args: Args) -> Result<()> {
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let mesh = picket_mesh::Client::new(&config.tls()?);
     let hosts = Hosts::new(&config, &mesh, runtime.handle().clone())?;
+    let entry = crate::entry::Entry::start(&config, args.holder, runtime.handle())?;
     let standing = Standing::prepare(&config)?;
     let (health, shared) = (Arc::<Health>::default(), Arc::new(shared::Keeper::new(&config)?));
     runtime.spawn_blocking(picket_channel::curve::prepare);
@@ -88,6 +91,7 @@ fn live(args: Args) -> Result<()> {
         config,
         member: handle,
         hosts,
+        entry,
         api,
         history,
         feed: Arc::default(),
@@ -104,6 +108,8 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("feed", duties::feed::keep);
     instance.spawn("shared", duties::shared::keep);
     instance.spawn("outages", duties::outages::keep);
+    instance
+        .spawn("entry", |it| duties::entry::keep(it).unwrap_or_else(|error| fail(error.into())));
     duties::clocks::start(&instance, &mesh);
     duties::conditions::start(&instance);
     duties::disks::start(&instance, &mesh);
@@ -143,6 +149,7 @@ fn stop_on_signal(instance: &Instance, mut signals: Signals) {
 fn is_lasting(error: &anyhow::Error) -> bool {
     use picket_log::Error::{Options, OtherCluster, Replica, Unreadable, WrongSeed};
     error.is::<crate::folder::Foreign>()
+        || error.is::<picket_format::BelowLevel>()
         || matches!(error.downcast_ref(), Some(Replica(why)) if why.is::<shared::OtherNetwork>())
         || matches!(
             error.downcast_ref(),

@@ -7,6 +7,7 @@ mod api;
 mod background;
 mod chain;
 mod duties;
+mod entry;
 mod feed;
 mod fencing;
 mod floating;

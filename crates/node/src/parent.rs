@@ -18,6 +18,7 @@ use picket_store::store_options;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
+use crate::entry::RelayService;
 use crate::life::EXIT_UNFIT;
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -36,13 +37,15 @@ pub fn run(args: Args) -> Result<()> {
     let _lock = crate::folder::lock(&config.node_dir())?;
     crate::floating::check(&config)?;
     crate::fencing::check(&config)?;
+    let relay = RelayService::start(&config)?;
     let releaser = Releaser::connect(&store_options(&config)?)?;
     let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM])?;
     loop {
         let holder = HolderId::random();
         let (status, stopping) = supervise(&config, holder, &mut signals)?;
-        // The child is reaped, so its sockets are reset and it can send nothing more.
-        match releaser.release_dead(holder) {
+        // The child is reaped, so its sockets are reset and it can send nothing more. A relay still may.
+        let recalled = relay.iter().try_for_each(|relay| relay.recall(holder));
+        match recalled.and_then(|()| Ok(releaser.release_dead(holder)?)) {
             Ok(released) => tracing::info!(%status, released, "the instance ended"),
             Err(error) => {
                 tracing::warn!(%status, %error, "the instance ended; its lease will expire")
@@ -52,6 +55,7 @@ pub fn run(args: Args) -> Result<()> {
             bail!("the instance cannot run on this host, for the reason above");
         }
         if stopping || !wait_until_fenced(&config, &mut signals) {
+            relay.into_iter().for_each(RelayService::stop);
             return Ok(());
         }
     }

@@ -84,6 +84,7 @@ impl Standing {
             // It must be the epoch's first record: successors take any record as proof of this one.
             log.append(replica.router.doubt().bytes());
         }
+        instance.entry.open(&log)?;
         let journal = Journal::new(log, instance.history.clone());
         let claim = |address: FloatingAddress| {
             let (epoch, is_in_doubt) = (journal.log.epoch(), !journal.log.memory_survived());

@@ -1,6 +1,7 @@
 //! One request to the kernel over netlink, and its answer.
 
 use std::io::{self, Read, Write};
+use std::net::Ipv4Addr;
 
 use socket2::{Domain, Protocol, Socket, Type};
 
@@ -12,6 +13,17 @@ impl Netlink {
     pub fn open(protocol: libc::c_int) -> io::Result<Self> {
         let (domain, protocol) = (Domain::from(libc::AF_NETLINK), Protocol::from(protocol));
         Socket::new(domain, Type::DGRAM, Some(protocol)).map(Self)
+    }
+
+    /// Gives the interface of this `index` the address, or starts its lifetime again.
+    pub fn add_address(&self, index: u32, address: Ipv4Addr, lifetime_s: u32) -> io::Result<()> {
+        // A `struct ifaddrmsg` and a `struct ifa_cacheinfo`.
+        let head = [[libc::AF_INET as u8, 32, 0, 0], index.to_ne_bytes()].concat();
+        let lifetimes = [lifetime_s, lifetime_s, 0, 0].map(u32::to_ne_bytes).concat();
+        let local = attribute(libc::IFA_LOCAL, &address.octets());
+        let request = [head, local, attribute(libc::IFA_CACHEINFO, &lifetimes)].concat();
+        let flags = libc::NLM_F_CREATE | libc::NLM_F_REPLACE | libc::NLM_F_ACK;
+        self.ask(libc::RTM_NEWADDR, flags, &request).map(drop)
     }
 
     /// Gives the body of each message of the answer. `flags` must ask for a dump or for an ACK.

@@ -23,7 +23,9 @@ impl Gatekeeper {
             committed: Default::default(),
             deadline_ns: Default::default(),
             offline: Default::default(),
+            is_leaving: Default::default(),
             passes: Passes::new(),
+            loans: Default::default(),
             sockets: Default::default(),
             subscribers: Default::default(),
             park_hooks: Default::default(),
@@ -75,6 +77,11 @@ impl Gatekeeper {
         if was_open {
             self.gate.wake_all();
         }
+    }
+
+    /// Says that the gate, which is parked, will not open again, so that its loans are recalled.
+    pub fn recall_loans(&mut self) {
+        self.gate.0.is_leaving.store(true, SeqCst);
     }
 
     /// Parks, and tells senders to drop their connections.

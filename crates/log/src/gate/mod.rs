@@ -4,6 +4,7 @@ mod filter;
 mod held;
 mod keeper;
 mod kernel;
+mod loans;
 mod passes;
 mod sockets;
 mod wake;
@@ -20,6 +21,7 @@ pub use self::filter::Filter;
 pub use self::held::{Held, Released};
 pub use self::keeper::Gatekeeper;
 pub use self::kernel::{Kernel, KernelTimer};
+pub use self::loans::Loan;
 pub use self::passes::Pass;
 use self::passes::Passes;
 pub use self::sockets::{Registration, abort_connection};
@@ -51,7 +53,10 @@ struct Shared {
     /// Zero while the gate is shut.
     deadline_ns: AtomicU64,
     offline: AtomicBool,
+    is_leaving: AtomicBool,
     passes: Passes,
+    /// Until when each relay may send, or zero.
+    loans: Mutex<Vec<Arc<AtomicU64>>>,
     sockets: Mutex<Slab<RawFd>>,
     subscribers: Mutex<Vec<Weak<wake::Subscriber>>>,
     park_hooks: Mutex<Vec<Weak<dyn Fn() + Send + Sync>>>,

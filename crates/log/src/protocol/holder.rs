@@ -291,16 +291,28 @@ impl Holder {
         self.lease.is_unchallenged = self.others.leave_unchallenged(self.head().epoch);
         self.lease.advance(now);
         self.heed_others(now);
-        self.settle_doubt(now);
+        if !self.awaits_loans(now) {
+            self.settle_doubt(now);
+        }
         self.take_up_leave(now);
         if self.leaving.as_ref().is_some_and(|(_, since)| now.since(*since) > LEAVE_PATIENCE) {
             return self.end(Ended::HandedOver);
         }
-        self.make_way_for_renewal(now);
+        let may_write = !self.awaits_loans(now);
+        if may_write {
+            self.make_way_for_renewal(now);
+        }
         match &mut self.in_flight {
             Some(in_flight) => in_flight.write.advance(now, &mut self.outbox),
-            None => self.write_if_due(now),
+            None if may_write => self.write_if_due(now),
+            None => {}
         }
+    }
+
+    /// Whether the next write would release the lease while a relay may still send.
+    fn awaits_loans(&self, now: Time) -> bool {
+        let margin = self.config.timings.margin;
+        self.leaving.is_some() && self.log.gate().lent_until().is_some_and(|it| now < it + margin)
     }
 
     /// A batch that finds no room must not cost the lease. A tick passes first, so that the renewal's
@@ -363,6 +375,7 @@ impl Holder {
     fn take_up_leave(&mut self, now: Time) {
         if let Some(leave) = self.leave() {
             self.lease.park(now);
+            self.lease.keeper.recall_loans();
             self.leaving = Some((leave, self.leaving.as_ref().map_or(now, |(_, since)| *since)));
         }
     }

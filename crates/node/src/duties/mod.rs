@@ -7,6 +7,7 @@ pub mod checkpoints;
 pub mod clocks;
 pub mod conditions;
 pub mod disks;
+pub mod entry;
 pub mod feed;
 pub mod graph;
 pub mod history;

@@ -17,7 +17,7 @@ mod logged;
 mod packets;
 mod repair;
 mod routes;
-mod tracking;
+pub(crate) mod tracking;
 mod trials;
 
 use std::collections::BTreeMap;

@@ -1,186 +1,202 @@
-//! The active's end: it carries packets between its own kernel and the relays, through the gate.
+//! An instance's end. Once active, it carries packets between its own kernel and the relays.
 
-use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
-use picket_log::{Epoch, Gate, Time};
+use picket_entry::{Defect, HOSTS, Layout, Links, Options, PathState, View};
+use picket_log::priority::Mutex;
+use picket_log::{Callback, Epoch, Gate, Time};
 
 use super::packets::{self, Way};
-use super::permit::Reading;
-use super::seal::{Message, Seal};
+use super::seal::{Key, Message};
 use super::{MTU, PACKETS_PER_TURN, Pump, open_udp, routing, wait_for_any};
+use crate::tun::Tun;
 
-const GREET_EVERY: Duration = Duration::from_millis(25);
+/// The addresses of the active's sockets, one for each path. The log's routes name them.
+pub fn inner_addresses(layout: Layout) -> Vec<Ipv4Addr> {
+    let numbers = if layout == Layout::Fixed { 1..=HOSTS as u8 } else { 100..=100 };
+    numbers.map(|number| Ipv4Addr::new(169, 254, 97, number)).collect()
+}
 
-/// One host's relay.
-#[derive(Clone, Copy, Debug)]
-pub struct Entry {
+/// How to use one host's relay.
+#[derive(Clone)]
+pub struct Access {
     /// Where it listens.
     pub relay: SocketAddr,
-    /// Our sockets' address for the connections that enter there. The entries that can have the
-    /// routed address share one. Adding it to this host is left to the caller.
+    /// The address for which peers' packets arrive there.
+    pub outer: Ipv4Addr,
+    /// What it has granted this instance.
+    pub key: Key,
+}
+
+/// The way of all connections that have one inner address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Path {
+    /// Our sockets' address. Adding it to this host is left to the caller.
     pub inner: Ipv4Addr,
+    /// Whether packets pass.
+    pub state: PathState,
+    /// When that last changed, or the tunnel was opened.
+    pub since: Time,
 }
 
-/// What the active knows of an [`Entry`].
-#[derive(Clone, Copy, Debug, Default)]
-pub struct EntryStatus {
-    /// When its relay last answered.
-    pub answered: Option<Time>,
-    /// When a peer's packet last came through it.
-    pub arrival: Option<Time>,
-    /// As [`Relay::wants_address`](super::Relay::wants_address), at its last answer.
-    pub wants_address: bool,
-    /// Whether it carries the packets of its inner address.
-    pub is_in_use: bool,
-}
-
-/// Carries packets until it is dropped. It needs `CAP_NET_ADMIN`.
+/// Greets the relays until it is dropped. It needs `CAP_NET_ADMIN`.
 pub struct Tunnel {
-    links: Arc<Mutex<Vec<Link>>>,
+    shared: Arc<Shared>,
     _pump: Pump,
 }
 
-struct Link {
-    entry: Entry,
-    status: EntryStatus,
-    request: Option<bool>,
-    answer: Option<Answer>,
-}
-
-#[derive(Clone, Copy)]
-struct Answer {
-    number: u64,
-    clock: Reading,
-    outer: Ipv4Addr,
-}
-
-struct Carrying {
-    epoch: Epoch,
-    gate: Gate,
-    seal: Seal,
+struct Shared {
     udp: UdpSocket,
-    device: File,
-    greetings: u64,
-    greet_at: Time,
+    device: OnceLock<Tun>,
+    state: Mutex<State>,
+}
+
+struct State {
+    links: Links,
+    access: [Option<Access>; HOSTS],
+    paths: Vec<Path>,
+    listeners: Vec<Callback>,
 }
 
 impl Tunnel {
-    /// Greets the relays from this host's address `own`. No entry is [in use](Self::use_entry) yet.
-    pub fn start(
-        secret: &[u8; 32],
-        own: IpAddr,
-        entries: &[Entry],
-        epoch: Epoch,
-        gate: Gate,
-    ) -> io::Result<Self> {
-        let device = routing::open_device(entries.iter().map(|entry| entry.inner))?;
-        let (seal, udp) = (Seal::new(secret), open_udp((own, 0).into())?);
-        let mut carrying =
-            Carrying { epoch, gate, seal, udp, device, greetings: 0, greet_at: Time::default() };
-        let link = |&entry| Link { entry, status: Default::default(), request: None, answer: None };
-        let links = Arc::new(Mutex::new(entries.iter().map(link).collect::<Vec<_>>()));
-        let shared = links.clone();
-        let _pump = Pump::start("tunnel", move || {
-            carrying.turn(&mut shared.lock());
-            wait_for_any([carrying.udp.as_fd(), carrying.device.as_fd()]);
-        })?;
-        Ok(Self { links, _pump })
+    /// The tunnel of a standby, on the host whose address is `own`.
+    pub fn start(own: IpAddr, options: Options) -> io::Result<Self> {
+        let dark = |inner| Path { inner, state: PathState::Dark, since: Time::now() };
+        let paths = inner_addresses(options.layout).into_iter().map(dark).collect();
+        let (access, listeners) = Default::default();
+        let state = Mutex::new(State { links: Links::new(options), access, paths, listeners });
+        let udp = open_udp((own, 0).into())?;
+        let shared = Arc::new(Shared { udp, device: OnceLock::new(), state });
+        let pumped = shared.clone();
+        Ok(Self { shared, _pump: Pump::start("tunnel", move || pumped.turn())? })
     }
 
-    /// Of each entry, in their order.
-    pub fn status(&self) -> Vec<EntryStatus> {
-        self.links.lock().iter().map(|link| link.status).collect()
+    /// Says how to use the relay of `host`, or that it may no longer be.
+    pub fn set_access(&self, host: usize, access: Option<Access>) {
+        self.shared.state.lock().access[host] = access;
     }
 
-    /// Has this entry's host ask the network for the routed address, and no other.
-    pub fn request_address(&self, entry: usize) {
-        let mut links = self.links.lock();
-        links.iter_mut().enumerate().for_each(|(index, link)| link.request = Some(index == entry));
+    /// Begins to carry packets, through `gate`.
+    pub fn open(&self, epoch: Epoch, gate: Gate) -> io::Result<()> {
+        assert!(
+            self.shared.device.set(routing::open_device()?).is_ok(),
+            "an instance has one epoch"
+        );
+        self.restore_routes()?;
+        let mut state = self.shared.state.lock();
+        state.paths.iter_mut().for_each(|path| path.since = Time::now());
+        state.links.open(epoch, gate);
+        self.shared.greet(&mut state);
+        Ok(())
     }
 
-    /// Has this entry carry the packets of its inner address, in place of any other. Where the
-    /// network translates, a host that lacks the address would send from its own, and be reset.
-    pub fn use_entry(&self, entry: usize) {
-        let mut links = self.links.lock();
-        let inner = links[entry].entry.inner;
-        for (index, link) in links.iter_mut().enumerate().filter(|it| it.1.entry.inner == inner) {
-            link.status.is_in_use = index == entry;
-        }
+    /// A network manager may remove the routing rules that it does not know.
+    pub fn restore_routes(&self) -> io::Result<()> {
+        let inner = self.paths().into_iter().map(|path| path.inner);
+        self.shared.device.get().map_or(Ok(()), |device| routing::add_routes(device.index, inner))
+    }
+
+    /// Each path, in the order of [`inner_addresses`].
+    pub fn paths(&self) -> Vec<Path> {
+        self.shared.state.lock().paths.clone()
+    }
+
+    /// Runs `listener` whenever a path has changed its state.
+    pub fn on_change(&self, listener: Callback) {
+        self.shared.state.lock().listeners.push(listener);
+    }
+
+    /// As [`Links::handle_uplinks`].
+    pub fn set_uplinks(&self, lacking: [bool; HOSTS]) {
+        self.shared.state.lock().links.handle_uplinks(lacking);
+    }
+
+    /// As [`Links::move_to`].
+    pub fn move_to(&self, host: usize) -> Result<(), Defect> {
+        self.shared.state.lock().links.move_to(Time::now(), host)
+    }
+
+    /// As [`Links::view`].
+    pub fn view(&self) -> View {
+        self.shared.state.lock().links.view(Time::now())
     }
 }
 
-impl Carrying {
-    fn turn(&mut self, links: &mut [Link]) {
-        if Time::now() >= self.greet_at {
-            self.greet_at = Time::now() + GREET_EVERY;
-            links.iter().for_each(|link| self.greet(link));
-        }
-        let mut buffer = [0; 2 * MTU];
+impl Shared {
+    fn turn(&self) {
+        let device = self.device.get().map(|device| &device.file);
+        wait_for_any(device.map(AsFd::as_fd).into_iter().chain([self.udp.as_fd()]));
+        let (mut state, mut buffer) = (self.state.lock(), [0; 2 * MTU]);
         for _ in 0..PACKETS_PER_TURN {
             let Ok((length, from)) = self.udp.recv_from(&mut buffer) else { break };
-            if let Some(link) = links.iter_mut().find(|link| link.entry.relay == from) {
-                self.hear(&mut buffer[..length], link);
-            }
+            self.hear(&mut state, &buffer[..length], from);
         }
         for _ in 0..PACKETS_PER_TURN {
-            let Ok(length) = self.device.read(&mut buffer) else { break };
-            self.send(&mut buffer[..length], links);
+            let Some(Ok(length)) = device.map(|mut it| it.read(&mut buffer)) else { break };
+            self.send(&state, &mut buffer[..length]);
+        }
+        self.greet(&mut state);
+        if state.update_paths() {
+            let listeners = state.listeners.clone();
+            drop(state);
+            listeners.iter().for_each(|listener| listener());
         }
     }
 
-    fn greet(&mut self, link: &Link) {
-        self.greetings += 1;
-        let greeting = Message::Greeting {
-            number: self.greetings,
-            epoch: self.epoch,
-            permit: link.answer.map(|answer| answer.clock.permit(self.gate.deadline())),
-            wants_address: link.request,
-        };
-        _ = self.udp.send_to(&self.seal.close(&greeting), link.entry.relay);
+    fn greet(&self, state: &mut State) {
+        let greetings = state.links.poll_greetings(Time::now()).into_iter().flatten();
+        for (greeting, access) in greetings.zip(&state.access) {
+            access.as_ref().inspect(|access| self.tell(access, &Message::Greeting(greeting)));
+        }
     }
 
-    fn hear(&mut self, datagram: &mut [u8], link: &mut Link) -> Option<()> {
-        let ((relay, message), now) = (self.seal.open(datagram)?, Time::now());
-        let is_known = link.answer.is_some_and(|answer| answer.clock.relay == relay);
-        match message {
-            Message::Answer { to, number, clock_ns, outer, wants_address }
-                if to == self.seal.id && link.answer.is_none_or(|last| last.number < number) =>
-            {
-                let clock = Reading { relay, theirs: Time { ns: clock_ns }, ours: now };
-                let clock = clock.or_earlier(link.answer.map(|last| last.clock));
-                link.answer = Some(Answer { number, clock, outer });
-                link.status = EntryStatus { answered: Some(now), wants_address, ..link.status };
-                if !is_known {
-                    self.greet(link);
-                }
-            }
-            Message::Inbound { to, packet } if to == self.seal.id && is_known => {
-                link.status.arrival = Some(now);
+    fn tell(&self, access: &Access, message: &Message) {
+        _ = self.udp.send_to(&access.key.seal(message), access.relay);
+    }
+
+    fn hear(&self, state: &mut State, datagram: &[u8], from: SocketAddr) -> Option<()> {
+        let is_sender =
+            |access: &Option<Access>| access.as_ref().is_some_and(|it| it.relay == from);
+        let host = state.access.iter().position(is_sender)?;
+        match state.access[host].as_ref()?.key.open(datagram)? {
+            Message::Answer(answer) => state.links.handle_answer(Time::now(), host, answer),
+            Message::Inbound { proof, packet } => {
+                let path = state.links.handle_arrival(Time::now(), host, proof)?;
                 let mut packet = packet.to_vec();
-                packets::translate(&mut packet, Way::Inbound, link.entry.inner)?;
-                if link.status.is_in_use {
-                    _ = self.device.write(&packet);
-                }
+                packets::translate(&mut packet, Way::Inbound, state.paths[path].inner)?;
+                _ = (&self.device.get()?.file).write(&packet);
             }
-            _ => {}
+            Message::Greeting(_) | Message::Outbound { .. } => {}
         }
         Some(())
     }
 
-    fn send(&mut self, packet: &mut [u8], links: &[Link]) -> Option<()> {
+    fn send(&self, state: &State, packet: &mut [u8]) -> Option<()> {
         let inner = *packets::our_end(packet, Way::Outbound)?.ip();
-        let link = links.iter().find(|link| link.entry.inner == inner && link.status.is_in_use)?;
-        let Answer { clock, outer, .. } = link.answer?;
-        packets::translate(packet, Way::Outbound, outer)?;
-        let (epoch, permit) = (self.epoch, clock.permit(self.gate.deadline()));
-        let datagram = self.seal.close(&Message::Outbound { epoch, permit, packet });
-        let _pass = self.gate.enter()?;
-        self.udp.send_to(&datagram, link.entry.relay).ok().map(drop)
+        let path = state.paths.iter().position(|path| path.inner == inner)?;
+        let (host, permit) = state.links.permit(Time::now(), path)?;
+        let access = state.access[host].as_ref()?;
+        packets::translate(packet, Way::Outbound, access.outer)?;
+        self.tell(access, &Message::Outbound { permit, packet });
+        Some(())
+    }
+}
+
+impl State {
+    /// Says whether any has changed.
+    fn update_paths(&mut self) -> bool {
+        let (now, mut has_changed) = (Time::now(), false);
+        for (index, path) in self.paths.iter_mut().enumerate() {
+            let state = self.links.state(now, index);
+            if state != path.state {
+                let after_ms = now.since(path.since).as_millis() as u64;
+                tracing::info!(inner = %path.inner, ?state, after_ms, "a path to peers has changed");
+                (path.state, path.since, has_changed) = (state, now, true);
+            }
+        }
+        has_changed
     }
 }

@@ -1,6 +1,6 @@
 //! Peers' packets enter at any host, and reach the active on any other.
 //!
-//! Each host has a [`Relay`], which outlives its instances and knows no connections. The active has a
+//! Each host has a [`Relay`], which outlives its instances and knows no connections. Each instance has a
 //! [`Tunnel`] to each relay. Its sockets have an *inner* address that is the same on every host, so a
 //! successor can resume them, and their packets pass the gate one by one. A frozen active's kernel
 //! thus receives nothing, and acknowledges nothing that the log lacks.
@@ -8,43 +8,69 @@
 //! `journal/zones.md` says why this is not left to the kernel.
 
 mod active;
+mod address;
+mod knock;
 mod packets;
-mod permit;
 mod relay;
 mod routing;
 mod seal;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
 use nix::poll::{PollFd, PollFlags, poll};
+use nix::sys::socket::{setsockopt, sockopt};
+pub use picket_entry::PathState;
+use socket2::{Domain, Protocol, SockRef, Socket, Type};
 
-pub use self::active::{Entry, EntryStatus, Tunnel};
-pub use self::relay::{Relay, RelayOptions};
+pub use self::active::{Access, Path, Tunnel, inner_addresses};
+pub use self::address::{Announcement, accept_packets_for};
+pub use self::relay::{GRANTED_FOR, Relay, RelayOptions};
+pub use self::seal::Key;
 use crate::socket::make_room;
 
-/// A datagram is at most 120 bytes longer, which fits the 1,460 of the narrowest common cloud.
+/// A datagram is at most 100 bytes longer, which fits the 1,460 of the narrowest common cloud.
 const MTU: usize = 1_280;
 /// Of one kind, before the other kinds have their turn.
 const PACKETS_PER_TURN: usize = 64;
 const LONGEST_WAIT_MS: u8 = 10;
 
 fn open_udp(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = UdpSocket::bind(address)?;
+    let socket = UdpSocket::bind(address).map_err(cannot_listen(address))?;
+    make_room_to_send(&socket)?;
     socket.set_nonblocking(true)?;
     make_room(&socket)?;
     Ok(socket)
 }
 
-fn wait_for_any<const N: usize>(sources: [BorrowedFd; N]) {
-    _ = poll(&mut sources.map(|source| PollFd::new(source, PollFlags::POLLIN)), LONGEST_WAIT_MS);
+fn open_raw(protocol: Protocol) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(protocol))?;
+    make_room_to_send(&socket)?;
+    Ok(socket)
 }
 
-/// A thread that takes turn after turn, until this is dropped.
+/// For a packet to every peer at once. In a user namespace only the lesser request is allowed.
+fn make_room_to_send(socket: &impl AsFd) -> io::Result<()> {
+    const BYTES: usize = 16 << 20;
+    setsockopt(socket, sockopt::SndBufForce, &BYTES)
+        .or_else(|_| SockRef::from(socket).set_send_buffer_size(BYTES))
+}
+
+fn cannot_listen(address: SocketAddr) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+}
+
+fn wait_for_any<'a>(sources: impl IntoIterator<Item = BorrowedFd<'a>>) {
+    let sources = sources.into_iter().map(|source| PollFd::new(source, PollFlags::POLLIN));
+    _ = poll(&mut sources.collect::<Vec<_>>(), LONGEST_WAIT_MS);
+}
+
+/// A thread that takes turn after turn, until this is dropped. It runs ahead of the host's other work, and
+/// after each turn makes way for the thread that renews the lease.
 struct Pump(Arc<AtomicBool>, Option<JoinHandle<()>>);
 
 impl Pump {
@@ -52,8 +78,12 @@ impl Pump {
         let is_stopped = Arc::new(AtomicBool::new(false));
         let seen = is_stopped.clone();
         let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            let is_raised = picket_log::priority::raise().is_ok();
             while !seen.load(Ordering::Relaxed) {
                 turn();
+                if is_raised {
+                    std::thread::yield_now();
+                }
             }
         })?;
         Ok(Self(is_stopped, Some(thread)))

@@ -47,6 +47,12 @@ pub(super) fn destination(packet: &[u8]) -> Option<Ipv4Addr> {
     address(packet, Way::Inbound)
 }
 
+/// The sender and the header of a TCP segment.
+pub(super) fn segment(packet: &[u8]) -> Option<(Ipv4Addr, TcpHeaderSlice<'_>)> {
+    let (IpNumber::TCP, length) = header(packet)? else { return None };
+    address(packet, Way::Outbound).zip(TcpHeaderSlice::from_slice(&packet[length..]).ok())
+}
+
 fn end_of_segment(packet: &[u8], way: Way) -> Option<SocketAddrV4> {
     let (IpNumber::TCP, length) = header(packet)? else { return None };
     let port = u16::from_be_bytes(*packet.get(length + way.offsets().1..)?.first_chunk()?);

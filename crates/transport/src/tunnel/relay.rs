@@ -3,114 +3,164 @@
 //! Raw sockets see packets after the host's firewall, and send through it. So the operator's rules
 //! treat the relay as they would any listener, and flushing them loses nothing.
 
+use std::collections::HashMap;
 use std::io::{self, Read};
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use libc::{BPF_B, BPF_H, BPF_IND, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LDX, BPF_MSH, BPF_RET};
-use picket_log::{Epoch, Filter, Time};
+use picket_entry::{HOSTS, Permit, Proof, RelayId, Request};
+use picket_log::priority::Mutex;
+use picket_log::{Filter, HolderId, Time};
+use picket_sabotage::sabotaged;
 use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
+use super::knock::Knocker;
 use super::packets::{self, Way};
-use super::permit::{Fence, Permit};
-use super::seal::{Id, Message, Seal};
-use super::{PACKETS_PER_TURN, Pump, make_room, open_udp, wait_for_any};
+use super::seal::{self, Key, Message};
+use super::{PACKETS_PER_TURN, Pump, make_room, open_raw, open_udp, wait_for_any};
 
+/// A key lapses unless it is granted again within this time.
+pub const GRANTED_FOR: Duration = Duration::from_secs(30);
 /// The packet filter is told of a permit that is longer by this much.
 const FILTER_STEP: Duration = Duration::from_millis(5);
 
 /// What a [`Relay`] starts with.
 pub struct RelayOptions {
-    /// The same on every host of the cluster, and known to no other.
+    /// The same on every host of the cluster.
     pub secret: [u8; 32],
-    /// Where the active's datagrams come.
-    pub listen: SocketAddr,
+    /// This host's index.
+    pub host: usize,
+    /// The hosts' own addresses at present. No datagram from or to another passes.
+    pub hosts: Box<dyn Fn() -> [IpAddr; HOSTS] + Send + Sync>,
+    /// Where the instances' datagrams come, at this host's own address.
+    pub listen: SocketAddrV4,
     /// The address for which peers' packets arrive. This host must have it.
     pub outer: Ipv4Addr,
     /// The node's TCP ports there.
     pub ports: Vec<u16>,
+    /// What peers dial, if that is a routed address.
+    pub routed: Option<SocketAddrV4>,
+    /// Alone for this long, it withdraws.
+    pub cut_off_after: Duration,
     /// One that nothing else renews. It stops a packet whose permit ran out between check and send.
     pub filter: Option<Filter>,
 }
 
 /// Passes packets until it is dropped. It needs `CAP_NET_RAW`.
 pub struct Relay {
-    wants_address: Arc<AtomicBool>,
+    shared: Arc<Shared>,
     _pump: Pump,
 }
 
-struct Passing {
+struct Shared {
     options: RelayOptions,
-    seal: Seal,
-    fence: Fence,
     udp: UdpSocket,
     /// For TCP, and for ICMP.
     inbound: [Socket; 2],
     outbound: Socket,
+    knocker: Option<Knocker>,
     _listeners: Vec<Socket>,
-    active: Option<Active>,
-    filtered_from: Time,
-    wants_address: Arc<AtomicBool>,
+    /// Held from the check of a permit until its packet is sent, so that a recall waits for that.
+    state: Mutex<State>,
 }
 
-#[derive(Clone, Copy)]
-struct Active {
-    id: Id,
-    address: SocketAddr,
-    greeting: u64,
+struct State {
+    rules: picket_entry::Relay,
+    grants: HashMap<HolderId, Grant>,
+    filtered_from: Time,
+}
+
+struct Grant {
+    granted: [u8; 32],
+    key: Key,
+    host: usize,
+    until: Time,
+    /// Where its first greeting came from. A copy from elsewhere changes nothing.
+    address: Option<SocketAddr>,
 }
 
 impl Relay {
     /// Fails if another program has one of the ports.
     pub fn start(options: RelayOptions) -> io::Result<Self> {
-        let raw = |protocol| Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(protocol));
-        let inbound = [raw(Protocol::TCP)?, raw(Protocol::ICMPV4)?];
+        let inbound = [open_raw(Protocol::TCP)?, open_raw(Protocol::ICMPV4)?];
         inbound[0].attach_filter(&only_to(&options.ports))?;
         for socket in &inbound {
             socket.bind(&SocketAddrV4::new(options.outer, 0).into())?;
             make_room(socket)?;
         }
-        let outbound = raw(libc::IPPROTO_RAW.into())?;
-        options.filter.iter().try_for_each(|filter| filter.enlist(&outbound))?;
+        let outbound = open_raw(libc::IPPROTO_RAW.into())?;
+        let filter = options.filter.as_ref().filter(|_| !sabotaged("no_permit_check"));
+        filter.iter().try_for_each(|filter| filter.enlist(&outbound))?;
+        // Routing rules see the address that the socket has, and not the one in the packet.
+        outbound.bind(&SocketAddrV4::new(options.outer, 0).into())?;
         let ends = options.ports.iter().map(|&port| SocketAddrV4::new(options.outer, port));
-        let (seal, wants_address) = (Seal::new(&options.secret), Arc::new(AtomicBool::new(false)));
-        let mut passing = Passing {
-            fence: Fence::new(seal.id),
-            seal,
-            udp: open_udp(options.listen)?,
+        let knocker = options.routed.map(|to| Knocker::new(&options.secret, options.listen, to));
+        let id = RelayId(rand::random());
+        let rules = picket_entry::Relay::new(id, options.host, options.cut_off_after);
+        let (grants, filtered_from) = Default::default();
+        let shared = Arc::new(Shared {
+            udp: open_udp(options.listen.into())?,
             inbound,
             outbound,
+            knocker: knocker.transpose()?,
             _listeners: ends.map(deaf_listener).collect::<io::Result<_>>()?,
-            active: None,
-            filtered_from: Time::default(),
-            wants_address: wants_address.clone(),
+            state: Mutex::new(State { rules, grants, filtered_from }),
             options,
-        };
-        let mut buffer = vec![0; u16::MAX.into()];
-        Ok(Self { wants_address, _pump: Pump::start("relay", move || passing.turn(&mut buffer))? })
+        });
+        let (pumped, mut buffer) = (shared.clone(), vec![0; u16::MAX.into()]);
+        Ok(Self { shared, _pump: Pump::start("relay", move || pumped.turn(&mut buffer))? })
     }
 
-    /// Whether an active last [asked](super::Tunnel::request_address) that the network send the
-    /// routed address here. It outlasts that active, so that a takeover moves nothing.
-    pub fn wants_address(&self) -> bool {
-        self.wants_address.load(SeqCst)
+    /// Lets `holder`, an instance of `host`, use this relay for [`GRANTED_FOR`]. Returns what its
+    /// [`Key`] is made from, which only a present host of the cluster may be told.
+    pub fn grant(&self, holder: HolderId, host: usize) -> [u8; 32] {
+        let (granted, now) = (rand::random(), Time::now());
+        let key = Key::new(holder, &self.shared.options.secret, &granted);
+        let grants = &mut self.shared.state.lock().grants;
+        grants.retain(|_, grant| now < grant.until);
+        let fresh = Grant { granted, key, host, until: now, address: None };
+        let grant = grants.entry(holder).or_insert(fresh);
+        grant.until = now + GRANTED_FOR;
+        grant.granted
+    }
+
+    /// On return, nothing more of `holder` leaves here.
+    pub fn recall(&self, holder: HolderId) {
+        self.shared.state.lock().rules.recall(holder);
+    }
+
+    /// Clears what this host's firewall remembers from when the routed address was last here.
+    pub fn forget_tracked_connections(&self) -> io::Result<()> {
+        let RelayOptions { outer, ports, .. } = &self.shared.options;
+        crate::floating::tracking::forget_ports(*outer, ports)
+    }
+
+    /// What this host asks of the network.
+    pub fn request(&self) -> Request {
+        self.shared.state.lock().rules.request(Time::now())
+    }
+
+    /// As [`picket_entry::Relay::prepare_to_stop`].
+    pub fn prepare_to_stop(&self) -> bool {
+        self.shared.state.lock().rules.prepare_to_stop(Time::now())
     }
 }
 
-impl Passing {
-    fn turn(&mut self, buffer: &mut [u8]) {
+impl Shared {
+    fn turn(&self, buffer: &mut [u8]) {
         wait_for_any([self.udp.as_fd(), self.inbound[0].as_fd(), self.inbound[1].as_fd()]);
+        let state = &mut self.state.lock();
         for _ in 0..PACKETS_PER_TURN {
             let Ok((length, from)) = self.udp.recv_from(buffer) else { break };
-            self.hear(&mut buffer[..length], from);
+            self.hear(state, &buffer[..length], from);
         }
-        for kind in 0..self.inbound.len() {
+        for mut socket in &self.inbound {
             for _ in 0..PACKETS_PER_TURN {
-                let Ok(length) = self.inbound[kind].read(buffer) else { break };
-                self.pass_in(&buffer[..length]);
+                let Ok(length) = socket.read(buffer) else { break };
+                self.pass_in(state, &buffer[..length]);
             }
         }
     }
@@ -121,47 +171,65 @@ impl Passing {
             .is_some_and(|it| it.ip() == outer && ports.contains(&it.port()))
     }
 
-    fn pass_in(&mut self, packet: &[u8]) -> Option<()> {
-        let active = self.active.filter(|_| self.is_ours(packet, Way::Inbound))?;
+    fn holds(&self, grant: &Grant, address: SocketAddr) -> bool {
+        Time::now() < grant.until && (self.options.hosts)()[grant.host] == address.ip()
+    }
+
+    fn pass_in(&self, state: &State, packet: &[u8]) -> Option<()> {
+        let active = state.rules.serves().filter(|_| self.is_ours(packet, Way::Inbound))?;
+        let grant = state.grants.get(&active)?;
+        let address = grant.address.filter(|&address| self.holds(grant, address))?;
+        let proof = self.proof(state, packet);
         packets::split(packet, |packet| {
-            let datagram = self.seal.close(&Message::Inbound { to: active.id, packet });
-            _ = self.udp.send_to(&datagram, active.address);
+            _ = self.udp.send_to(&grant.key.seal(&Message::Inbound { proof, packet }), address);
         })
     }
 
-    fn hear(&mut self, datagram: &mut [u8], address: SocketAddr) -> Option<()> {
-        match self.seal.open(datagram)? {
-            (id, Message::Greeting { number, epoch, permit, wants_address }) => {
-                let is_new = self.active.is_none_or(|it| it.id != id || it.greeting < number);
-                if is_new && permit.is_some_and(|permit| self.admits(epoch, permit)) {
-                    self.active = Some(Active { id, address, greeting: number });
-                    wants_address.inspect(|&wants| self.wants_address.store(wants, SeqCst));
-                }
-                let (clock_ns, outer) = (Time::now().ns, self.options.outer);
-                let wants_address = self.wants_address.load(SeqCst);
-                let answer = Message::Answer { to: id, number, clock_ns, outer, wants_address };
-                _ = self.udp.send_to(&self.seal.close(&answer), address);
+    /// Where the network translates, a packet for this host's own address looks like any other. So
+    /// only one from the middle of a connection counts, and only while the host asks for the address.
+    fn proof(&self, state: &State, packet: &[u8]) -> Option<Proof> {
+        let RelayOptions { listen, outer, routed, .. } = &self.options;
+        let (source, segment) = packets::segment(packet)?;
+        if [listen.ip(), outer].contains(&&source) {
+            return None;
+        }
+        if self.knocker.as_ref().is_some_and(|knocker| knocker.knows(&segment)) {
+            return Some(Proof::Knock);
+        }
+        let is_translated = routed.is_some_and(|routed| routed.ip() != outer);
+        let is_midstream = segment.ack() && !segment.syn() && !segment.rst();
+        (!is_translated || is_midstream && state.rules.request(Time::now()) != Request::Withdraw)
+            .then_some(Proof::Peer)
+    }
+
+    fn hear(&self, state: &mut State, datagram: &[u8], from: SocketAddr) -> Option<()> {
+        let (sender, now) = (seal::holder(datagram)?, Time::now());
+        let grant = state.grants.get_mut(&sender).filter(|grant| self.holds(grant, from))?;
+        match grant.key.open(datagram)? {
+            Message::Greeting(greeting) => {
+                let answer = state.rules.handle_greeting(now, (sender, grant.host), &greeting);
+                let address = *grant.address.get_or_insert(from);
+                _ = self.udp.send_to(&grant.key.seal(&Message::Answer(answer)), address);
+                self.knocker.iter().filter(|_| greeting.knock).for_each(Knocker::knock);
             }
-            (_, Message::Outbound { epoch, permit, packet }) => {
+            Message::Outbound { permit, packet } => {
                 let peer = SocketAddrV4::new(packets::destination(packet)?, 0);
-                if self.is_ours(packet, Way::Outbound) && self.admits(epoch, permit) {
+                if self.is_ours(packet, Way::Outbound) && state.rules.admits(now, sender, permit) {
+                    self.open_filter(state, permit);
                     _ = self.outbound.send_to(packet, &peer.into());
                 }
             }
-            (_, Message::Answer { .. } | Message::Inbound { .. }) => {}
+            Message::Answer(_) | Message::Inbound { .. } => {}
         }
         Some(())
     }
 
-    fn admits(&mut self, epoch: Epoch, permit: Permit) -> bool {
-        let is_admitted = self.fence.admits(epoch, permit, Time::now());
+    fn open_filter(&self, state: &mut State, permit: Permit) {
         let until = Time { ns: permit.until_ns };
-        if is_admitted && !(self.filtered_from..=self.filtered_from + FILTER_STEP).contains(&until)
-        {
-            self.filtered_from = until;
+        if !(state.filtered_from..=state.filtered_from + FILTER_STEP).contains(&until) {
+            state.filtered_from = until;
             self.options.filter.iter().for_each(|filter| filter.pass_until(until));
         }
-        is_admitted
     }
 }
 
@@ -170,7 +238,7 @@ fn deaf_listener(address: SocketAddrV4) -> io::Result<Socket> {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
     socket.attach_filter(&[instruction(BPF_RET, 0, 0)])?;
     socket.set_reuse_address(true)?;
-    socket.bind(&address.into())?;
+    socket.bind(&address.into()).map_err(super::cannot_listen(address.into()))?;
     socket.listen(1)?;
     Ok(socket)
 }

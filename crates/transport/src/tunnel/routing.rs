@@ -1,6 +1,5 @@
 //! The device into which the kernel routes all that is sent from an inner address.
 
-use std::fs::File;
 use std::io;
 use std::net::Ipv4Addr;
 
@@ -22,21 +21,30 @@ const FRA_PRIORITY: u16 = 6;
 const FRA_TABLE: u16 = 15;
 const FR_ACT_TO_TBL: u8 = 1;
 
-/// The route goes with the device. The rules stay, and then match nothing.
-pub(super) fn open_device(inner: impl Iterator<Item = Ipv4Addr>) -> io::Result<File> {
-    let (Tun { file, index, .. }, kernel) =
-        (Tun::create("picket-tun")?, Netlink::open(libc::NETLINK_ROUTE)?);
-    let number = |kind, value: u32| attribute(kind, &value.to_ne_bytes());
-    let ask = |kind, flags, parts: &[Vec<u8>]| kernel.ask(kind, flags | NLM_F_ACK, &parts.concat());
+pub(super) fn bring_up(kernel: &Netlink, device: u32, attributes: &[u8]) -> io::Result<()> {
+    // A `struct ifinfomsg`.
+    let up = libc::IFF_UP as u32;
+    let head = [0, device, up, up].map(u32::to_ne_bytes).concat();
+    kernel.ask(libc::RTM_SETLINK, NLM_F_ACK, &[&head, attributes].concat()).map(drop)
+}
 
-    // The first part of each is a `struct ifinfomsg`, a `struct rtmsg` or a `struct fib_rule_hdr`.
-    let (family, up) = (libc::AF_INET as u8, libc::IFF_UP as u32);
-    let link = [
-        [0, index, up, up].map(u32::to_ne_bytes).concat(),
-        number(libc::IFLA_MTU, MTU as u32),
-        number(libc::IFLA_TXQLEN, QUEUED_PACKETS),
-    ];
-    ask(libc::RTM_SETLINK, 0, &link)?;
+fn number(kind: u16, value: u32) -> Vec<u8> {
+    attribute(kind, &value.to_ne_bytes())
+}
+
+pub(super) fn open_device() -> io::Result<Tun> {
+    let device = Tun::create("picket-tun")?;
+    let link = [number(libc::IFLA_MTU, MTU as u32), number(libc::IFLA_TXQLEN, QUEUED_PACKETS)];
+    bring_up(&Netlink::open(libc::NETLINK_ROUTE)?, device.index, &link.concat())?;
+    Ok(device)
+}
+
+/// The route goes with the device of this `index`. The rules stay, and then match nothing.
+pub(super) fn add_routes(index: u32, inner: impl Iterator<Item = Ipv4Addr>) -> io::Result<()> {
+    let kernel = Netlink::open(libc::NETLINK_ROUTE)?;
+    let ask = |kind, flags, parts: &[Vec<u8>]| kernel.ask(kind, flags | NLM_F_ACK, &parts.concat());
+    // The first part of each is a `struct rtmsg` or a `struct fib_rule_hdr`.
+    let family = libc::AF_INET as u8;
     let (origin, scope) = (libc::RTPROT_STATIC, libc::RT_SCOPE_LINK);
     let route = [
         vec![family, 0, 0, 0, 0, origin, scope, libc::RTN_UNICAST, 0, 0, 0, 0],
@@ -56,5 +64,5 @@ pub(super) fn open_device(inner: impl Iterator<Item = Ipv4Addr>) -> io::Result<F
             _ => {}
         }
     }
-    Ok(file)
+    Ok(())
 }

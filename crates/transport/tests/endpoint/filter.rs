@@ -15,7 +15,7 @@ use crate::fixture::wait_until;
 const LEASE: Duration = Duration::from_millis(200);
 const FLOATING: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 
-fn nft(line: &str) -> String {
+pub fn nft(line: &str) -> String {
     String::from_utf8(Command::new("nft").args(line.split(' ')).output().unwrap().stdout).unwrap()
 }
 

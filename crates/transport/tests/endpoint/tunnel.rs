@@ -1,48 +1,79 @@
 //! Relays and a tunnel on real sockets. The peer is in a network namespace of its own.
 
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
 use nix::sched::{CloneFlags, unshare};
 use parking_lot::Mutex;
-use picket_log::{Epoch, Filter, Gate, Gatekeeper, Time};
+use picket_entry::{Layout, Options, Request};
+use picket_log::{Epoch, Filter, Gate, Gatekeeper, HolderId, Time};
 use picket_testbed::isolated;
-use picket_transport::tunnel::{Entry, Relay, RelayOptions, Tunnel};
+use picket_transport::tunnel::{Access, Key, Relay, RelayOptions, Tunnel};
 use socket2::{Domain, Socket, Type};
 
+use crate::filter::nft;
 use crate::fixture::{PATIENCE, QUIET, wait_until};
 use crate::hosts::{ADDRESS, PEERS_ADDRESS, add_firewall, dropped_by_firewall, ip};
 
 const SECRET: [u8; 32] = [7; 32];
-const INNER: Ipv4Addr = Ipv4Addr::new(169, 254, 97, 1);
+const INNER: Ipv4Addr = Ipv4Addr::new(169, 254, 97, 100);
 const PORT: u16 = 9735;
 
-fn relay_address(host: u8) -> SocketAddr {
-    ([127, 0, 0, host], 9741).into()
+static FIRST_HOST: Mutex<IpAddr> = Mutex::new(IpAddr::V4(Ipv4Addr::LOCALHOST));
+
+fn relay_address(host: u8) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::LOCALHOST, 9742 + u16::from(host))
 }
 
+/// Every instance is on host 0.
 fn start_relay(host: u8) -> Relay {
-    let (listen, filter) = (relay_address(host), Some(Filter::install(None).unwrap()));
-    Relay::start(RelayOptions {
+    let (listen, ports) = (relay_address(host), vec![9, PORT]);
+    let options = RelayOptions {
         secret: SECRET,
+        host: host.into(),
+        hosts: Box::new(|| [*FIRST_HOST.lock(); 3]),
         listen,
         outer: ADDRESS,
-        ports: vec![9, PORT],
-        filter,
-    })
-    .unwrap()
+        routed: Some(SocketAddrV4::new(ADDRESS, PORT)),
+        cut_off_after: PATIENCE,
+        filter: Some(Filter::install_for_relay(listen.port(), ADDRESS, &ports).unwrap()),
+        ports,
+    };
+    Relay::start(options).unwrap()
 }
 
-fn start_tunnel(secret: &[u8; 32], epoch: u64, hosts: &[u8]) -> (Tunnel, Gatekeeper) {
-    let entries: Vec<_> =
-        hosts.iter().map(|&it| Entry { relay: relay_address(it), inner: INNER }).collect();
-    let ((gate, keeper), own) = (Gate::detached(), Ipv4Addr::LOCALHOST.into());
-    let tunnel = Tunnel::start(secret, own, &entries, Epoch(epoch), gate).unwrap();
-    tunnel.use_entry(0);
-    (tunnel, keeper)
+struct Instance {
+    holder: HolderId,
+    tunnel: Tunnel,
+    keeper: Gatekeeper,
+}
+
+impl Instance {
+    fn start(epoch: u64) -> Self {
+        let layout = Layout::Routed { is_translated: false };
+        let options = Options { layout, own: 0, lease: 5 * QUIET, lost_after: PATIENCE };
+        let tunnel = Tunnel::start(Ipv4Addr::LOCALHOST.into(), options).unwrap();
+        let (gate, keeper) = Gate::detached();
+        tunnel.open(Epoch(epoch), gate).unwrap();
+        Self { holder: HolderId::random(), tunnel, keeper }
+    }
+
+    /// It reaches `relay`, that of `host`, at the address of host `via`.
+    fn join(&self, relay: &Relay, host: usize, via: u8) {
+        let key = Key::new(self.holder, &SECRET, &relay.grant(self.holder, 0));
+        let access = Access { relay: relay_address(via).into(), outer: ADDRESS, key };
+        self.tunnel.set_access(host, Some(access));
+    }
+
+    fn behind(relay: &Relay, via: u8) -> Self {
+        let instance = Self::start(1);
+        instance.join(relay, 0, via);
+        wait_until("the relay asks for the address", || relay.request() != Request::Withdraw);
+        instance
+    }
 }
 
 struct Connection {
@@ -102,25 +133,57 @@ fn on_a_host(test: impl FnOnce()) {
 #[test]
 fn a_connection_passes_a_stateful_firewall_and_moves_to_another_relay() {
     on_a_host(|| {
-        let first = start_relay(1);
-        let (tunnel, _keeper) = start_tunnel(&SECRET, 1, &[1, 2]);
+        let first = start_relay(0);
+        let active = Instance::behind(&first, 0);
         let connection = Connection::open();
         connection.echoes_a_megabyte();
         assert_eq!(dropped_by_firewall(), 0);
 
         sleep(QUIET);
         drop(first);
-        let _second = start_relay(2);
-        tunnel.use_entry(1);
+        let second = start_relay(1);
+        active.join(&second, 1, 1);
         connection.echoes_a_megabyte();
-        assert!(tunnel.status()[1].arrival > tunnel.status()[0].arrival);
+        assert_eq!(active.tunnel.view().carrying, [false, true, false]);
+    });
+}
+
+#[test]
+fn a_restart_of_the_relay_and_the_loss_of_all_rules_end_no_connection() {
+    on_a_host(|| {
+        let first = start_relay(0);
+        let (active, mut connection) = (Instance::behind(&first, 0), Connection::open());
+        drop(first);
+        connection.peers.write_all(&[1]).unwrap();
+        sleep(QUIET);
+        let second = start_relay(0);
+        active.join(&second, 0, 0);
+        connection.ours.set_read_timeout(Some(PATIENCE)).unwrap();
+        connection.ours.read_exact(&mut [0]).unwrap();
+
+        nft("flush ruleset");
+        ip("rule delete priority 97");
+        active.tunnel.restore_routes().unwrap();
+        connection.echoes_a_megabyte();
+    });
+}
+
+#[test]
+fn a_machine_that_was_replaced_is_shut_out_although_it_has_a_key() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let (_active, mut connection) = (Instance::behind(&relay, 0), Connection::open());
+        assert!(connection.is_heard_within(PATIENCE));
+        *FIRST_HOST.lock() = [127, 0, 0, 77].into();
+        assert!(!connection.is_heard_within(3 * QUIET));
     });
 }
 
 #[test]
 fn a_shut_gate_holds_back_even_the_kernels_packets_and_ends_no_connection() {
     on_a_host(|| {
-        let (_relay, (_tunnel, mut keeper)) = (start_relay(1), start_tunnel(&SECRET, 1, &[1]));
+        let relay = start_relay(0);
+        let Instance { mut keeper, tunnel: _tunnel, .. } = Instance::behind(&relay, 0);
         let mut connection = Connection::open();
         keeper.park();
         assert!(!connection.is_heard_within(3 * QUIET));
@@ -131,42 +194,35 @@ fn a_shut_gate_holds_back_even_the_kernels_packets_and_ends_no_connection() {
 
 /// As on a machine whose clock has stood still, the old gate stays open.
 #[test]
-fn a_later_epoch_silences_the_active_and_another_clusters_does_not() {
+fn a_later_epoch_silences_the_active_and_one_with_only_the_secret_does_not() {
     on_a_host(|| {
-        let (relay, (tunnel, _keeper)) = (start_relay(1), start_tunnel(&SECRET, 1, &[1]));
-        let mut connection = Connection::open();
-        tunnel.request_address(0);
-        wait_until("the relay wants the address", || relay.wants_address());
-        let start_beside = |secret, epoch| {
-            let started = start_tunnel(secret, epoch, &[1]);
-            ip("route replace default dev picket-tun0 table 9735");
-            sleep(QUIET);
-            started
-        };
+        let relay = start_relay(0);
+        let (active, mut connection) = (Instance::behind(&relay, 0), Connection::open());
+        let later = Instance::start(2);
+        active.tunnel.restore_routes().unwrap();
 
-        let (stranger, _keeper) = start_beside(&[8; 32], 9);
-        assert!(connection.is_heard_within(PATIENCE) && stranger.status()[0].answered.is_none());
+        let (key, address) = (Key::new(later.holder, &SECRET, &[0; 32]), relay_address(0).into());
+        later.tunnel.set_access(0, Some(Access { relay: address, outer: ADDRESS, key }));
+        sleep(QUIET);
+        assert!(connection.is_heard_within(PATIENCE) && later.tunnel.view().defects[0].is_some());
 
-        let (successor, _keeper) = start_beside(&SECRET, 2);
-        wait_until("the successor gets the peer's packets", || {
-            connection.peers.write_all(&[2]).unwrap();
-            successor.status()[0].arrival.is_some()
-        });
-        assert!(successor.status()[0].wants_address);
+        later.join(&relay, 0, 0);
+        wait_until("the successor carries packets", || later.tunnel.view().carrying[0]);
         assert!(!connection.is_heard_within(3 * QUIET));
     });
 }
 
-/// Poses as the relay of host 9, and passes datagrams to and from that of host 1 while it has the lock.
+/// Poses as the relay of host 9, and passes datagrams to and from that of host 0 while it has the lock.
 fn start_slow_link() -> Arc<Mutex<()>> {
     let (link, lock) = (UdpSocket::bind(relay_address(9)).unwrap(), Arc::new(Mutex::new(())));
-    let (shared, mut active, mut buffer) = (lock.clone(), relay_address(1), [0; 2_000]);
+    let relay = SocketAddr::from(relay_address(0));
+    let (shared, mut active, mut buffer) = (lock.clone(), relay, [0; 2_000]);
     thread::spawn(move || {
         while let Ok((length, from)) = link.recv_from(&mut buffer) {
             drop(shared.lock());
-            let is_answer = from == relay_address(1);
+            let is_answer = from == relay;
             active = if is_answer { active } else { from };
-            _ = link.send_to(&buffer[..length], if is_answer { active } else { relay_address(1) });
+            _ = link.send_to(&buffer[..length], if is_answer { active } else { relay });
         }
     });
     lock
@@ -175,8 +231,8 @@ fn start_slow_link() -> Arc<Mutex<()>> {
 #[test]
 fn a_packet_that_left_in_time_and_reaches_the_relay_after_the_lease_is_dropped() {
     on_a_host(|| {
-        let (_relay, link) = (start_relay(1), start_slow_link());
-        let (_tunnel, mut keeper) = start_tunnel(&SECRET, 1, &[9]);
+        let (relay, link) = (start_relay(0), start_slow_link());
+        let Instance { mut keeper, tunnel: _tunnel, .. } = Instance::behind(&relay, 9);
         let mut connection = Connection::open();
         let held_up = link.lock();
         keeper.open_until(Time::now() + 2 * QUIET);

@@ -51,21 +51,30 @@ struct Shared {
 impl Filter {
     /// Succeeds if [`install`](Self::install) would set the filter up, and changes no rule.
     pub fn check(floating: Option<Ipv4Addr>) -> io::Result<()> {
-        Self::open(floating)?.0.tables.check()
+        Self::open(floating, Tables::new(floating.is_some()))?.0.tables.check()
     }
 
     /// Adds the tables named `picket`, which must outlive the process, and restores them whenever
     /// they are removed. It fails without `CAP_NET_ADMIN`. Rules that do not load are a
     /// [`fault`](Self::fault), and are tried again.
     pub fn install(floating: Option<Ipv4Addr>) -> io::Result<Self> {
-        let filter = Self::open(floating)?;
-        filter.load();
-        let restorer = filter.clone();
-        std::thread::Builder::new().name("filter".into()).spawn(move || restorer.restore())?;
-        Ok(filter)
+        Self::open(floating, Tables::new(floating.is_some()))?.keep_loaded()
     }
 
-    fn open(floating: Option<Ipv4Addr>) -> io::Result<Self> {
+    /// The same for a relay, which answers instances from the UDP port `tunnel`. Its table also keeps
+    /// the kernel from resetting the connections at these `ports` of `outer` while the relay restarts.
+    pub fn install_for_relay(tunnel: u16, outer: Ipv4Addr, ports: &[u16]) -> io::Result<Self> {
+        Self::open(None, Tables::for_relay(tunnel, outer, ports))?.keep_loaded()
+    }
+
+    fn keep_loaded(self) -> io::Result<Self> {
+        self.load();
+        let restorer = self.clone();
+        std::thread::Builder::new().name("filter".into()).spawn(move || restorer.restore())?;
+        Ok(self)
+    }
+
+    fn open(floating: Option<Ipv4Addr>, tables: Tables) -> io::Result<Self> {
         let tag = FIRST_TAG | (rand::random::<u32>() & TAG_BITS);
         let renewals = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
         renewals.connect(renewals.local_addr()?)?;
@@ -73,7 +82,7 @@ impl Filter {
         let changes = listen_for_changes().map_err(explain)?;
         let mut renewal = [0; ADDRESS_BYTES + TIMEOUTS];
         renewal[..ADDRESS_BYTES].copy_from_slice(&floating.map_or([0; 4], |it| it.octets()));
-        let (tables, (until, fault)) = (Tables::new(floating.is_some()), Default::default());
+        let (until, fault) = Default::default();
         Ok(Self(Arc::new(Shared { tag, renewals, renewal, until, tables, changes, fault })))
     }
 

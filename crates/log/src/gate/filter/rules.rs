@@ -1,6 +1,7 @@
 //! The packet filter's tables, and the program that loads them.
 
 use std::io::{self, Write};
+use std::net::Ipv4Addr;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -26,6 +27,12 @@ impl Tables {
             tables.push(("table ip picket", address_rules()));
         }
         Self(tables)
+    }
+
+    pub(super) fn for_relay(tunnel: u16, outer: Ipv4Addr, ports: &[u16]) -> Self {
+        let mut tables = Self::new(false);
+        tables.0.push(("table ip picket_relay", relay_rules(tunnel, outer, ports)));
+        tables
     }
 
     pub(super) fn load(&self) -> io::Result<()> {
@@ -108,6 +115,24 @@ flush chain ip picket renew
 add rule ip picket name {} {IS_RENEWAL} @th,64,32 != 0 jump renew
 add rule ip picket deaf ip daddr @floating ip daddr != @held drop
 {renewals}",
+        is_tagged()
+    )
+}
+
+/// The set is a flag, which each of the relay's answers raises for ten seconds. A reset that refuses a
+/// new connection has the ACK flag, and passes.
+fn relay_rules(tunnel: u16, outer: Ipv4Addr, ports: &[u16]) -> String {
+    let ports = ports.iter().map(u16::to_string).collect::<Vec<_>>().join(", ");
+    format!(
+        "add table ip picket_relay
+add set ip picket_relay running {{ typeof meta protocol; size 4; flags dynamic, timeout; }}
+add chain ip picket_relay hush {{ type filter hook output priority raw; }}
+flush chain ip picket_relay hush
+add rule ip picket_relay hush udp sport {tunnel} update @running {{ meta protocol timeout 10s }}
+add rule ip picket_relay hush {} accept
+add rule ip picket_relay hush ip saddr {outer} tcp sport {{ {ports} }} \
+tcp flags & (rst | ack) == rst meta protocol @running drop
+",
         is_tagged()
     )
 }

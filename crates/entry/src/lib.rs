@@ -1,0 +1,27 @@
+//! Where peers' packets enter a routed network, and what a relay may send.
+//!
+//! Each host has a [`Relay`], and each instance has [`Links`] to all three. An instance greets them
+//! all the time, so a successor already knows which are alive and where the address is. Neither has a
+//! socket or a clock: `picket_transport::tunnel` drives them, and so does the simulation.
+//!
+//! | Rule | File |
+//! |---|---|
+//! | A relay passes nothing on from a superseded instance | `permit.rs` |
+//! | An address moves only when its host fails it, and only a packet proves a move | `routed.rs` |
+//! | A relay that is cut off stops asking for packets | `relay.rs` |
+
+mod link;
+mod links;
+mod messages;
+mod permit;
+mod relay;
+mod routed;
+
+pub use link::Defect;
+pub use links::{GREET_EVERY, Layout, Links, Options, PathState, View};
+pub use messages::{Answer, Greeting, Proof};
+pub use permit::{Permit, RelayId};
+pub use relay::{Relay, Request};
+
+/// How many hosts have a relay. A host is named by its index.
+pub const HOSTS: usize = 3;

@@ -1,0 +1,70 @@
+//! What an instance knows of one relay.
+//!
+//! Silence is counted in greetings and not in time, so an instance's own pause blames no relay.
+
+use picket_log::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::Answer;
+use crate::permit::Reading;
+
+/// One greeting in so many is padded,
+const PADDED_EVERY: u64 = 8;
+/// and a link is narrow if none of those among so many was answered.
+const NARROW_AFTER: u64 = 80;
+
+/// Why packets should not enter at a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Defect {
+    /// Its relay has not answered for a lease.
+    Silent,
+    /// Only small datagrams reach its relay, or come back.
+    Narrow,
+    /// It reaches no peer, though another host does.
+    NoUplink,
+    /// Its service is about to stop.
+    Stopping,
+}
+
+#[derive(Default)]
+pub(crate) struct Link {
+    pub answer: Option<Answer>,
+    pub clock: Option<Reading>,
+    /// The answers since the last padded one.
+    small_answers: u64,
+    pub lacks_uplink: bool,
+    /// When a peer's packet last came through it.
+    pub arrival: Option<Time>,
+}
+
+impl Link {
+    /// Says whether the answer is news, and no copy or straggler.
+    pub fn handle_answer(&mut self, now: Time, answer: Answer) -> bool {
+        if self.answer.as_ref().is_some_and(|last| answer.sent_ns <= last.sent_ns) {
+            return false;
+        }
+        let clock =
+            Reading { relay: answer.relay, theirs: Time { ns: answer.clock_ns }, ours: now };
+        self.clock = Some(clock.or_earlier(self.clock, now.since(Time { ns: answer.sent_ns })));
+        self.small_answers = if answer.is_padded { 0 } else { self.small_answers + 1 };
+        self.answer = Some(answer);
+        true
+    }
+
+    pub fn says(&self, such: impl FnOnce(&Answer) -> bool) -> bool {
+        self.answer.as_ref().is_some_and(such)
+    }
+
+    /// How many greetings have been sent since the last that was answered.
+    pub fn unanswered(&self, sent: u64) -> u64 {
+        sent.saturating_sub(self.answer.as_ref().map_or(0, |answer| answer.number))
+    }
+
+    pub fn is_narrow(&self) -> bool {
+        self.small_answers >= NARROW_AFTER
+    }
+}
+
+pub(crate) fn is_padded(greeting: u64) -> bool {
+    greeting.is_multiple_of(PADDED_EVERY)
+}

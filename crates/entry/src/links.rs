@@ -1,0 +1,304 @@
+//! An instance's side: it greets the relays and, once active, chooses among them.
+
+use std::array::from_fn;
+use std::time::Duration;
+
+use picket_log::{Epoch, Gate, GateState, Loan, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::link::{self, Link};
+use crate::messages::Placement;
+use crate::routed::Routed;
+use crate::{Answer, Defect, Greeting, HOSTS, Permit, Proof};
+
+/// How often each relay is greeted.
+pub const GREET_EVERY: Duration = Duration::from_millis(25);
+/// One greeting in so many may ask for a knock.
+const KNOCK_EVERY: u64 = 2;
+/// A host's own tests count against it only if no peer's packet has come through it for this long.
+const UPLINK_SHOWN_FOR: Duration = Duration::from_secs(2);
+
+/// How packets find a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    /// One address moves between hosts. There is one path.
+    Routed {
+        /// Whether the network rewrites it. A host that lacks it then sends from some other address,
+        /// and its peers answer with resets.
+        is_translated: bool,
+    },
+    /// A proxy, or the peers themselves, choose a host. Each host is a path.
+    Fixed,
+}
+
+/// What [`Links`] start with.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// How packets find a host.
+    pub layout: Layout,
+    /// This instance's host.
+    pub own: usize,
+    /// The lease's length. A relay is silent after as long.
+    pub lease: Duration,
+    /// A fixed path is lost once its relay has been silent for this long.
+    pub lost_after: Duration,
+}
+
+/// Whether the connections on one path can be served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PathState {
+    /// Not now. They should be kept.
+    Dark,
+    /// Packets pass both ways.
+    Carrying,
+    /// They should be given up. New ones may pass later.
+    Lost,
+}
+
+/// What an instance can tell an operator.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View {
+    /// Of each host, as seen from this one.
+    pub defects: [Option<Defect>; HOSTS],
+    /// The hosts that ask the network for packets.
+    pub asking: [bool; HOSTS],
+    /// The hosts through which packets pass. This and the rest are known only to the active.
+    pub carrying: [bool; HOSTS],
+    /// For how long the routed address has not been where it should be.
+    pub moving_for: Option<Duration>,
+    /// Whether a knock has arrived in this epoch.
+    pub hears_knocks: bool,
+}
+
+/// One instance's links to the relays.
+pub struct Links {
+    options: Options,
+    links: [Link; HOSTS],
+    /// Counts the regular greetings.
+    number: u64,
+    greet_at: Time,
+    /// Whether the relays should be greeted ahead of that.
+    has_news: bool,
+    tenure: Option<Tenure>,
+}
+
+struct Tenure {
+    epoch: Epoch,
+    gate: Gate,
+    loans: [Loan; HOSTS],
+    is_leaving: bool,
+    placement: Option<Placement>,
+    routed: Option<Routed>,
+}
+
+impl Links {
+    /// The links of a standby.
+    pub fn new(options: Options) -> Self {
+        let (links, greet_at) = Default::default();
+        Self { options, links, number: 0, greet_at, has_news: false, tenure: None }
+    }
+
+    /// The instance has won `epoch`.
+    pub fn open(&mut self, epoch: Epoch, gate: Gate) {
+        let (loans, placement, routed) = (from_fn(|_| gate.loan()), None, None);
+        self.tenure = Some(Tenure { epoch, gate, loans, is_leaving: false, placement, routed });
+        self.has_news = true;
+    }
+
+    /// Takes in the answer of the relay of `host`.
+    pub fn handle_answer(&mut self, now: Time, host: usize, answer: Answer) {
+        let link = &mut self.links[host];
+        let (is_known, is_recalled) =
+            (link.says(|it| it.relay == answer.relay), answer.is_recalled);
+        if link.handle_answer(now, answer)
+            && let Some(tenure) = &self.tenure
+        {
+            self.has_news |= !is_known;
+            if is_recalled {
+                tenure.loans[host].end();
+            }
+        }
+    }
+
+    /// A packet has entered at `host`. Returns its path, if it may pass.
+    pub fn handle_arrival(
+        &mut self,
+        now: Time,
+        host: usize,
+        proof: Option<Proof>,
+    ) -> Option<usize> {
+        if proof == Some(Proof::Peer) {
+            self.links[host].arrival = Some(now);
+        }
+        let Layout::Routed { is_translated } = self.options.layout else { return Some(host) };
+        let routed = self.tenure.as_mut()?.routed.as_mut()?;
+        proof.inspect(|&proof| routed.handle_proof(now, host, proof));
+        (proof != Some(Proof::Knock) && (!is_translated || routed.carrier == Some(host)))
+            .then_some(0)
+    }
+
+    /// Says which hosts reach no peer by their own tests, while another does.
+    pub fn handle_uplinks(&mut self, lacking: [bool; HOSTS]) {
+        self.links.iter_mut().zip(lacking).for_each(|(link, lacks)| link.lacks_uplink = lacks);
+    }
+
+    /// Has the routed address move to `host`, unless that could not serve.
+    pub fn move_to(&mut self, now: Time, host: usize) -> Result<(), Defect> {
+        self.defect(now, host).map_or(Ok(()), Err)?;
+        self.tenure.iter_mut().flat_map(|it| &mut it.routed).for_each(|it| it.want(now, host));
+        self.decide(now);
+        Ok(())
+    }
+
+    /// The host through which a packet of `path` leaves, and its permit, if the gate lets it go.
+    pub fn permit(&self, now: Time, path: usize) -> Option<(usize, Permit)> {
+        let host = match self.options.layout {
+            Layout::Fixed => path,
+            Layout::Routed { is_translated: true } => self.carrier(now, path)?,
+            // The network drops what leaves too soon, and an answer to the rest proves the move.
+            Layout::Routed { .. } => self.carrier(now, path).or(self.routed()?.wanted)?,
+        };
+        let (tenure, clock) = (self.tenure.as_ref()?, self.links[host].clock?);
+        // A relay that has gone silent would hold up a handover for as long as it is lent more.
+        let deadline = (!self.is_silent(host)).then(|| tenure.loans[host].extend())??;
+        Some((host, clock.permit(tenure.epoch, deadline)))
+    }
+
+    /// Decides what is due, and gives a greeting for each relay if it is time.
+    pub fn poll_greetings(&mut self, now: Time) -> Option<[Greeting; HOSTS]> {
+        self.decide(now);
+        let is_due = now >= self.greet_at;
+        if is_due {
+            (self.number, self.greet_at) = (self.number + 1, now + GREET_EVERY);
+        }
+        (std::mem::take(&mut self.has_news) || is_due)
+            .then(|| from_fn(|host| self.greeting(now, host)))
+    }
+
+    fn greeting(&self, now: Time, host: usize) -> Greeting {
+        let open = self.tenure.as_ref().filter(|it| it.gate.state() == GateState::Open);
+        let permit = open.zip(self.links[host].clock);
+        let routed = open.and_then(|it| it.routed.as_ref());
+        Greeting {
+            number: self.number,
+            sent_ns: now.ns,
+            is_padded: link::is_padded(self.number),
+            // It needs no loan, since it has nothing sent to a peer.
+            permit: permit
+                .map(|(tenure, clock)| clock.permit(tenure.epoch, tenure.gate.deadline())),
+            placement: self.placement(),
+            knock: self.number.is_multiple_of(KNOCK_EVERY)
+                && routed.is_some_and(|it| it.needs_knock(now) && it.wanted != Some(host)),
+            recall: self.tenure.as_ref().is_some_and(|it| it.is_leaving),
+        }
+    }
+
+    /// Our own, or else the latest that a relay knows.
+    fn placement(&self) -> Option<Placement> {
+        let answering = (0..HOSTS).filter(|&host| !self.is_silent(host));
+        let heard = answering.filter_map(|host| self.links[host].answer.as_ref()?.placement);
+        let own = self.tenure.as_ref().and_then(|tenure| tenure.placement);
+        own.or_else(|| heard.max_by_key(|it| it.version))
+    }
+
+    fn decide(&mut self, now: Time) {
+        let by_preference = (0..HOSTS).map(|step| (self.options.own + step) % HOSTS);
+        let fit: Vec<_> = by_preference.filter(|&host| self.defect(now, host).is_none()).collect();
+        let answering = (0..HOSTS).filter(|&host| !self.is_silent(host)).count();
+        let has_heard_all = answering == HOSTS || self.number > greetings_in(self.options.lease);
+        let known = self.placement().or(has_heard_all.then(Placement::default));
+        let kept = from_fn(|host| !self.is_lost(now, host));
+
+        let Some(tenure) = &mut self.tenure else { return };
+        if !tenure.is_leaving && tenure.gate.is_leaving() {
+            (tenure.is_leaving, self.has_news) = (true, true);
+        }
+        // An instance that is parked may be the one that is cut off.
+        let is_parked = tenure.gate.state() != GateState::Open;
+        if is_parked || answering < 2 {
+            tenure.routed.iter_mut().for_each(|routed| routed.excuse(now));
+        }
+        let Some(known) = known.filter(|_| !is_parked) else { return };
+        let version = (tenure.epoch, self.number);
+        let mut placement = Placement { version, asking: kept, carrier: None, is_moving: false };
+        if self.options.layout != Layout::Fixed {
+            let routed = tenure.routed.get_or_insert_with(|| Routed::inherit(now, known));
+            routed.decide(now, &fit);
+            placement.asking = from_fn(|host| routed.wanted == Some(host));
+            (placement.carrier, placement.is_moving) =
+                (routed.carrier, routed.moving_since.is_some());
+        }
+        self.has_news |= placement.asking != known.asking;
+        tenure.placement = Some(placement);
+    }
+
+    fn routed(&self) -> Option<&Routed> {
+        self.tenure.as_ref()?.routed.as_ref()
+    }
+
+    fn is_silent(&self, host: usize) -> bool {
+        let link = &self.links[host];
+        link.answer.is_none() || link.unanswered(self.number) > greetings_in(self.options.lease)
+    }
+
+    fn defect(&self, now: Time, host: usize) -> Option<Defect> {
+        let link = &self.links[host];
+        let is_quiet = link.arrival.is_none_or(|at| now >= at + UPLINK_SHOWN_FOR);
+        let defects = [
+            (self.is_silent(host), Defect::Silent),
+            (link.is_narrow(), Defect::Narrow),
+            (link.lacks_uplink && is_quiet, Defect::NoUplink),
+            (link.says(|it| it.is_stopping), Defect::Stopping),
+        ];
+        defects.into_iter().find_map(|(has, defect)| has.then_some(defect))
+    }
+
+    /// A proxy cuts the connections of a host that withdraws, so a pause or a restart loses no path.
+    fn is_lost(&self, now: Time, host: usize) -> bool {
+        self.links[host].unanswered(self.number) > greetings_in(self.options.lost_after)
+            || matches!(self.defect(now, host), Some(Defect::Narrow | Defect::NoUplink))
+    }
+
+    /// The host through which the packets of `path` pass both ways.
+    fn carrier(&self, now: Time, path: usize) -> Option<usize> {
+        let serves =
+            |&host: &usize| !self.is_silent(host) && self.links[host].says(|it| it.is_served);
+        if self.options.layout == Layout::Fixed {
+            return Some(path).filter(serves).filter(|_| !self.is_lost(now, path));
+        }
+        let routed = self.routed()?;
+        routed.carrier.filter(serves).or(routed.presumed(now).filter(serves))
+    }
+
+    /// How many paths there are.
+    pub fn paths(&self) -> usize {
+        if self.options.layout == Layout::Fixed { HOSTS } else { 1 }
+    }
+
+    /// The state of one of them.
+    pub fn state(&self, now: Time, path: usize) -> PathState {
+        let placement = self.tenure.as_ref().and_then(|tenure| tenure.placement);
+        let is_withdrawn = placement.is_some_and(|it| !it.asking[path]);
+        match self.carrier(now, path) {
+            Some(_) => PathState::Carrying,
+            None if is_withdrawn && self.options.layout == Layout::Fixed => PathState::Lost,
+            None => PathState::Dark,
+        }
+    }
+
+    /// What to show an operator.
+    pub fn view(&self, now: Time) -> View {
+        let carries = |host| (0..self.paths()).any(|path| self.carrier(now, path) == Some(host));
+        View {
+            defects: from_fn(|host| self.defect(now, host)),
+            asking: self.placement().unwrap_or_default().asking,
+            carrying: from_fn(carries),
+            moving_for: self.routed().and_then(|it| it.moving_since).map(|since| now.since(since)),
+            hears_knocks: self.routed().is_some_and(|it| it.hears_knocks),
+        }
+    }
+}
+
+fn greetings_in(span: Duration) -> u64 {
+    span.as_millis().div_ceil(GREET_EVERY.as_millis()) as u64
+}

@@ -1,0 +1,60 @@
+//! What instances and relays tell each other. A later release may add fields only at the end.
+
+use picket_log::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::{HOSTS, Permit, RelayId};
+
+/// The active's decision. Relays keep it for the next active.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Placement {
+    /// The epoch, and the greeting in it.
+    pub version: (Epoch, u64),
+    /// The hosts that ask the network for packets.
+    pub asking: [bool; HOSTS],
+    /// The host at which the routed address was last seen.
+    pub carrier: Option<usize>,
+    pub is_moving: bool,
+}
+
+/// From an instance to a relay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Greeting {
+    pub(crate) number: u64,
+    pub(crate) sent_ns: u64,
+    /// Whether it must be sent at the size of the largest datagram.
+    pub is_padded: bool,
+    /// Only from an active whose gate is open.
+    pub(crate) permit: Option<Permit>,
+    /// A standby passes on the latest that it has heard of.
+    pub(crate) placement: Option<Placement>,
+    /// Whether the relay should send a packet to the routed address, to see where it arrives.
+    pub knock: bool,
+    /// Whether the sender's permits end now.
+    pub(crate) recall: bool,
+}
+
+/// A relay's answer to a [`Greeting`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    pub(crate) number: u64,
+    pub(crate) sent_ns: u64,
+    /// As in the greeting.
+    pub is_padded: bool,
+    pub(crate) relay: RelayId,
+    pub(crate) clock_ns: u64,
+    /// Whether peers' packets go to the greeting's sender.
+    pub(crate) is_served: bool,
+    pub(crate) is_recalled: bool,
+    pub(crate) is_stopping: bool,
+    pub(crate) placement: Option<Placement>,
+}
+
+/// Why a packet shows that the routed address is where it arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Proof {
+    /// A peer sent it.
+    Peer,
+    /// Another host sent it, through the network.
+    Knock,
+}

@@ -1,0 +1,95 @@
+//! Where the routed address should be, and where it is.
+//!
+//! It stays for as long as its host can serve, since every move is an outage. Then it goes to the
+//! active's host. No mover's word counts: only a packet that arrives shows where the address is.
+
+use std::time::Duration;
+
+use picket_log::Time;
+
+use crate::messages::Placement;
+use crate::{HOSTS, Proof};
+
+/// A host that has not got the address by then gives way to the next. Each has twice as long as the
+/// last, so that a network of any slowness gets there.
+const FIRST_PATIENCE: Duration = Duration::from_secs(20);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(320);
+/// With no packet for this long, the other hosts knock,
+const QUIET: Duration = Duration::from_secs(1);
+/// and after this long the address is gone, in a network that lets knocks through.
+const GONE: Duration = Duration::from_secs(3);
+/// Where knocks do not pass and no peer speaks, the node must speak first. It does so this long after
+/// asking for an address that has never been seen,
+const PRESUMED_AT_FIRST: Duration = Duration::from_secs(3);
+/// and otherwise once the peers' connections are past saving.
+const PRESUMED: Duration = Duration::from_secs(60);
+
+pub(crate) struct Routed {
+    pub wanted: Option<usize>,
+    pub carrier: Option<usize>,
+    pub moving_since: Option<Time>,
+    /// Whether a knock has ever arrived.
+    pub hears_knocks: bool,
+    asked: Time,
+    patience: Duration,
+    /// When a packet last arrived, or last could not be expected.
+    proven: Time,
+}
+
+impl Routed {
+    pub fn inherit(now: Time, placement: Placement) -> Self {
+        Self {
+            wanted: placement.asking.iter().position(|&asks| asks),
+            carrier: placement.carrier.filter(|&host| host < HOSTS),
+            moving_since: placement.is_moving.then_some(now),
+            hears_knocks: false,
+            asked: now,
+            patience: FIRST_PATIENCE,
+            proven: now,
+        }
+    }
+
+    pub fn handle_proof(&mut self, now: Time, host: usize, proof: Proof) {
+        (self.carrier, self.proven) = (Some(host), now);
+        self.hears_knocks |= proof == Proof::Knock;
+    }
+
+    /// Nobody could knock just now, so the quiet means nothing.
+    pub fn excuse(&mut self, now: Time) {
+        self.proven = self.proven.max(now - QUIET);
+    }
+
+    pub fn want(&mut self, now: Time, host: usize) {
+        (self.wanted, self.asked) = (Some(host), now);
+    }
+
+    /// `fit` are the hosts that can serve, the best first.
+    pub fn decide(&mut self, now: Time, fit: &[usize]) {
+        let Some(&best) = fit.first() else { return };
+        let present = self.carrier.filter(|_| !self.hears_knocks || now < self.proven + GONE);
+        match fit.iter().position(|&host| Some(host) == self.wanted) {
+            None => self.want(now, present.filter(|host| fit.contains(host)).unwrap_or(best)),
+            Some(_) if present == self.wanted || self.moving_since.is_none() => self.asked = now,
+            Some(place) if now >= self.asked + self.patience => {
+                self.want(now, fit[(place + 1) % fit.len()]);
+                self.patience = LONGEST_PATIENCE.min(2 * self.patience);
+            }
+            Some(_) => {}
+        }
+        if present == self.wanted {
+            (self.moving_since, self.patience) = (None, FIRST_PATIENCE);
+        } else {
+            self.moving_since.get_or_insert(now);
+        }
+    }
+
+    pub fn needs_knock(&self, now: Time) -> bool {
+        self.moving_since.is_some() || now >= self.proven + QUIET
+    }
+
+    /// The host that is taken to have the address, for want of any proof.
+    pub fn presumed(&self, now: Time) -> Option<usize> {
+        let wait = if self.carrier.is_some() { PRESUMED } else { PRESUMED_AT_FIRST };
+        self.wanted.filter(|_| self.moving_since.is_some_and(|since| now >= since + wait))
+    }
+}

@@ -1,0 +1,184 @@
+//! Where packets enter, through each kind of fault.
+
+mod zones;
+
+use picket_entry::PathState::{Carrying, Dark, Lost};
+use picket_entry::Request::{Keep, Move, Withdraw};
+use picket_entry::{Defect, Layout};
+
+use self::zones::{NEVER, ROUTED, TRANSLATED, Zones};
+
+fn carries(zones: &mut Zones) -> bool {
+    zones.state(0) == Carrying
+}
+
+/// Host 0, the active and the entry, is lost, and host 1 takes over after a lease.
+fn after_zone_loss(mut zones: Zones) -> Zones {
+    zones.lose(0);
+    zones.run(220);
+    zones.take_over(1);
+    zones
+}
+
+#[test]
+fn a_takeover_moves_nothing_however_long_it_takes() {
+    for gap_ms in [0, 220, 60_000] {
+        let mut zones = Zones::settled(ROUTED, 0);
+        zones.start_instance(0);
+        zones.run(gap_ms);
+        assert_eq!(zones.requests(), [Keep, Withdraw, Withdraw]);
+        zones.take_over(2);
+        assert!(zones.ms_until(carries) <= 5);
+        zones.run(5_000);
+        assert_eq!((zones.moves, zones.exit()), (0, Some(0)));
+    }
+}
+
+#[test]
+fn a_successor_asks_at_once_for_the_address_of_a_lost_host_and_a_knock_proves_the_move() {
+    for move_ms in [1_000, 8_000] {
+        let mut zones = after_zone_loss(Zones::settled(ROUTED, 0));
+        zones.hosts[1].move_ms = move_ms;
+        assert!(zones.ms_until(|it| it.requests()[1] == Move) <= 25);
+        assert!(zones.ms_until(carries).abs_diff(move_ms) <= 50);
+        zones.start(0);
+        zones.run(60_000);
+        assert_eq!((zones.moves, zones.requests()), (1, [Withdraw, Keep, Withdraw]));
+    }
+}
+
+#[test]
+fn where_the_network_translates_nothing_leaves_a_host_before_it_has_the_address() {
+    for (layout, early_exit) in [(ROUTED, Some(1)), (TRANSLATED, None)] {
+        let mut zones = after_zone_loss(Zones::settled(layout, 0));
+        zones.hosts[1].move_ms = 8_000;
+        zones.run(7_900);
+        assert_eq!((zones.state(0), zones.exit()), (Dark, early_exit));
+        zones.run(200);
+        assert_eq!(zones.exit(), Some(1));
+        let now = zones.now;
+        assert_eq!(zones.links().handle_arrival(now, 2, None).is_some(), layout == ROUTED);
+    }
+}
+
+#[test]
+fn a_host_whose_mover_hangs_gives_way_to_the_next_and_the_wait_shows() {
+    let mut zones = after_zone_loss(Zones::settled(ROUTED, 0));
+    zones.hosts[1].move_ms = NEVER;
+    zones.run(20_500);
+    assert_eq!(zones.view().moving_for.unwrap().as_secs(), 20);
+    zones.run(1_000);
+    assert_eq!((zones.exit(), zones.view().moving_for), (Some(2), None));
+}
+
+#[test]
+fn a_network_that_is_slower_than_the_patience_still_gets_there() {
+    let mut zones = after_zone_loss(Zones::settled(ROUTED, 0));
+    zones.hosts.iter_mut().for_each(|host| host.move_ms = 50_000);
+    zones.run(120_000);
+    assert_eq!((zones.moves, zones.view().moving_for), (1, None));
+}
+
+#[test]
+fn an_entry_that_comes_back_carries_until_the_address_has_left() {
+    let mut zones = Zones::settled(TRANSLATED, 1);
+    zones.hosts[1].move_ms = 8_000;
+    zones.lose(0);
+    zones.run(1_000);
+    zones.start(0);
+    assert!(zones.ms_until(carries) <= 50);
+    assert_eq!(zones.exit(), Some(0));
+    zones.run(8_000);
+    assert_eq!((zones.moves, zones.exit()), (1, Some(1)));
+}
+
+#[test]
+fn a_relay_that_is_cut_off_in_any_direction_stops_asking() {
+    let (deaf, mute) = ([(1, 0), (2, 0)], [(0, 1), (0, 2)]);
+    for (cuts, within_ms) in
+        [(&deaf[..], 3_000), (&mute, 250), (&deaf[..1], 300), (&mute[..1], 250)]
+    {
+        let mut zones = Zones::settled(ROUTED, 1);
+        cuts.iter().for_each(|&(from, to)| zones.is_cut[from][to] = true);
+        assert!(zones.ms_until(|it| it.requests()[0] == Withdraw) <= within_ms, "{cuts:?}");
+        zones.run(60_000);
+        assert_eq!((zones.moves, zones.exit()), (1, Some(1)));
+    }
+}
+
+#[test]
+fn an_active_that_is_cut_off_does_not_take_the_address_along() {
+    let mut zones = Zones::settled(ROUTED, 1);
+    zones.is_cut = [[false, true, false], [true, false, true], [false, true, false]];
+    zones.run(140);
+    zones.hosts[1].keeper.as_mut().unwrap().park();
+    zones.run(2_000);
+    assert_eq!((zones.moves, zones.requests()), (0, [Keep, Withdraw, Withdraw]));
+}
+
+#[test]
+fn a_host_that_stops_carries_until_the_address_has_left() {
+    let mut zones = Zones::settled(ROUTED, 2);
+    let waited_ms = zones.ms_until(|zones| {
+        assert!(carries(zones));
+        !zones.hosts[0].relay.as_mut().unwrap().prepare_to_stop(zones.now)
+    });
+    assert!(waited_ms.abs_diff(1_050) <= 75 && zones.exit() == Some(2), "{waited_ms}");
+}
+
+#[test]
+fn an_address_that_someone_else_has_moved_or_taken_away_is_fetched_back() {
+    for elsewhere in [Some(2), None] {
+        let mut zones = Zones::settled(TRANSLATED, 1);
+        zones.address_at = elsewhere;
+        assert!(zones.ms_until(|it| it.address_at == Some(0)) <= 4_100);
+    }
+}
+
+#[test]
+fn a_lost_uplink_moves_the_address_unless_peers_still_get_through() {
+    for (peers_speak, exit) in [(true, 0), (false, 1)] {
+        let mut zones = Zones::settled(ROUTED, 1);
+        zones.peers_speak = peers_speak;
+        zones.run(100);
+        zones.links().handle_uplinks([true, false, false]);
+        zones.run(5_000);
+        assert_eq!(zones.exit(), Some(exit));
+    }
+}
+
+#[test]
+fn a_link_that_drops_large_datagrams_loses_the_address_and_is_not_given_it() {
+    let mut zones = Zones::settled(ROUTED, 1);
+    zones.hosts[0].is_narrow = true;
+    assert!(zones.ms_until(|it| it.exit() == Some(1)) <= 3_500);
+    let now = zones.now;
+    assert_eq!(zones.links().move_to(now, 0), Err(Defect::Narrow));
+    assert_eq!(zones.links().move_to(now, 2), Ok(()));
+    assert!(zones.ms_until(|it| it.exit() == Some(2)) <= 1_100);
+}
+
+#[test]
+fn where_knocks_do_not_pass_a_new_node_speaks_first_and_a_quiet_one_moves_nothing() {
+    let mut zones = Zones::cold(TRANSLATED);
+    zones.passes_knocks = false;
+    assert!(zones.ms_until(carries) <= 3_100);
+    zones.peers_speak = true;
+    zones.run(100);
+    zones.peers_speak = false;
+    zones.run(60_000);
+    assert_eq!((zones.moves, zones.requests()), (1, [Keep, Withdraw, Withdraw]));
+}
+
+#[test]
+fn behind_a_proxy_a_restart_loses_no_path_and_a_lost_host_only_its_own() {
+    let mut zones = Zones::settled(Layout::Fixed, 1);
+    for (down_ms, state) in [(2_000, Dark), (3_100, Lost)] {
+        zones.lose(0);
+        zones.run(down_ms);
+        assert_eq!([0, 1, 2].map(|path| zones.state(path)), [state, Carrying, Carrying]);
+        zones.start(0);
+        zones.run(100);
+        assert_eq!((zones.state(0), zones.requests()), (Carrying, [Keep; 3]));
+    }
+}

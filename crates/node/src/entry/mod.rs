@@ -1,0 +1,65 @@
+//! Peers' way into a routed network: the parent's relay, and the instance's tunnel to all three.
+
+mod keys;
+mod mover;
+mod service;
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use picket_config::{Config, HostId};
+use picket_entry::{Layout, Options};
+use picket_format::{BelowLevel, ClusterLevel, Level};
+use picket_log::Log;
+use picket_transport::tunnel::{self, Tunnel};
+use tokio::runtime::Handle;
+
+use self::keys::Refusals;
+pub use self::service::RelayService;
+
+/// An instance's tunnel, if the cluster has an `[entry]`.
+#[derive(Clone, Default)]
+pub struct Entry {
+    pub tunnel: Option<Arc<Tunnel>>,
+    refusals: Refusals,
+}
+
+impl Entry {
+    /// Begins to greet the relays, so that a takeover has nothing to find out.
+    pub fn start(config: &Config, holder: picket_log::HolderId, runtime: &Handle) -> Result<Self> {
+        let Some(layout) = layout(config) else { return Ok(Self::default()) };
+        let (own, timings) = (config.host.index(), config.timings());
+        let options =
+            Options { layout, own, lease: timings.lease, lost_after: timings.offline_after };
+        let tunnel = Arc::new(Tunnel::start(config.ip(config.host), options)?);
+        let entry = Self { tunnel: Some(tunnel.clone()), ..Self::default() };
+        let applicant = keys::Applicant::new(config, holder, tunnel, entry.refusals.clone())?;
+        HostId::ALL.into_iter().for_each(|host| drop(runtime.spawn(applicant.clone().keep(host))));
+        Ok(entry)
+    }
+
+    /// Begins to carry the packets of `log`'s epoch.
+    pub fn open(&self, log: &Log) -> Result<Option<Arc<Tunnel>>> {
+        let Some(tunnel) = &self.tunnel else { return Ok(None) };
+        check_level(log.level())?;
+        tunnel.open(log.epoch(), log.gate()).context("cannot open the tunnel to the relays")?;
+        Ok(Some(tunnel.clone()))
+    }
+}
+
+/// An older release could not take over behind the relays.
+pub fn check_level(level: &ClusterLevel) -> Result<(), BelowLevel> {
+    level.require(Level::TWO, "`[entry]`")
+}
+
+/// The addresses of the active's sockets: none without an `[entry]`.
+#[expect(dead_code, reason = "no session is behind the tunnel yet")]
+pub fn inner_addresses(config: &Config) -> Vec<Ipv4Addr> {
+    layout(config).map(tunnel::inner_addresses).unwrap_or_default()
+}
+
+fn layout(config: &Config) -> Option<Layout> {
+    let is_translated = config.entry.as_ref()?.translated;
+    Some(config.routed_address().map_or(Layout::Fixed, |_| Layout::Routed { is_translated }))
+}

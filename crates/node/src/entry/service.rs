@@ -1,0 +1,108 @@
+//! The parent's relay, and what it tells the network. It outlives each instance.
+
+use std::net::{SocketAddr, SocketAddrV4};
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use axum::Router;
+use axum::routing::get;
+use picket_config::{Config, HostId, Service};
+use picket_entry::Request;
+use picket_log::{Filter, HolderId};
+use picket_mesh::listener::{self, Port};
+use picket_mesh::{Client, StatusCode};
+use picket_sabotage::sabotaged;
+use picket_transport::tunnel::{self, Relay, RelayOptions};
+use tokio::runtime::{self, Runtime};
+
+use super::{keys, mover};
+
+/// How long a parent that stops waits for the routed address to leave.
+const LEAVE_WITHIN: Duration = Duration::from_secs(30);
+
+pub struct RelayService {
+    config: Config,
+    mesh: Client,
+    relay: Arc<Relay>,
+    runtime: Runtime,
+}
+
+impl RelayService {
+    /// `None` without an `[entry]`.
+    pub fn start(config: &Config) -> Result<Option<Self>> {
+        if config.entry.is_none() {
+            return Ok(None);
+        }
+        let relay = Arc::new(start_relay(config).context("cannot start the relay of `[entry]`")?);
+        let runtime =
+            runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let (context, tls) = (runtime.enter(), config.tls()?);
+        let routes = keys::routes(config, relay.clone());
+        tokio::spawn(picket_mesh::serve(config.listen(Service::Tunnel), &tls, routes)?);
+        tokio::spawn(listener::serve(config.listen(Service::Entry), health(relay.clone()))?);
+        mover::start(config, &relay)?;
+        drop(context);
+        Ok(Some(Self { config: config.clone(), mesh: Client::new(&tls), relay, runtime }))
+    }
+
+    /// Succeeds once no relay will send anything more for `holder`, which is dead.
+    pub fn recall(&self, holder: HolderId) -> Result<()> {
+        if sabotaged("no_recall") {
+            return Ok(());
+        }
+        let [first, second, third] =
+            HostId::ALL.map(|host| keys::recall(&self.config, &self.mesh, host, holder));
+        self.runtime.block_on(async { tokio::try_join!(first, second, third) }).map(drop)
+    }
+
+    /// Goes on passing packets until the routed address is at another host.
+    pub fn stop(self) {
+        let began = Instant::now();
+        while self.relay.prepare_to_stop() && began.elapsed() < LEAVE_WITHIN {
+            sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+fn start_relay(config: &Config) -> Result<Relay> {
+    let (Some(outer), SocketAddr::V4(listen)) =
+        (config.arrival_address(config.host), config.listen(Service::Tunnel))
+    else {
+        bail!("this host has no IPv4 address");
+    };
+    let peers = config.ports.of(Service::Peers);
+    let ports: Vec<_> = [peers].into_iter().chain(config.ports.dials()).collect();
+    let filter = Filter::install_for_relay(listen.port(), outer, &ports);
+    if let Some(fault) = filter.as_ref().map_or_else(|error| Some(error.to_string()), Filter::fault)
+    {
+        ensure!(config.node.allow_unfenced, "cannot set up its packet filter: {fault}");
+    }
+    if outer != *listen.ip() {
+        tunnel::accept_packets_for(outer).with_context(|| format!("cannot add {outer}"))?;
+    }
+    Ok(Relay::start(RelayOptions {
+        secret: keys::secret(config)?,
+        host: config.host.index(),
+        hosts: Box::new({
+            let config = config.clone();
+            move || HostId::ALL.map(|host| config.ip(host))
+        }),
+        listen,
+        outer,
+        ports,
+        routed: config.routed_address().map(|address| SocketAddrV4::new(address, peers)),
+        cut_off_after: config.timings().offline_after,
+        filter: filter.ok(),
+    })?)
+}
+
+fn health(relay: Arc<Relay>) -> Port {
+    let check = async move || match relay.request() {
+        Request::Withdraw => (StatusCode::SERVICE_UNAVAILABLE, "send peers elsewhere\n"),
+        Request::Keep | Request::Move => (StatusCode::OK, "send peers here\n"),
+    };
+    let router = Router::new().route("/health/entry", get(check));
+    Port { tls: None, router, welcomes: Arc::new(|_| Some(0)), door: Default::default() }
+}

@@ -1,0 +1,40 @@
+//! The routed address on a host: one copy takes in its packets, and another has it announced.
+
+use std::io;
+use std::net::Ipv4Addr;
+
+use nix::net::if_::if_nametoindex;
+
+use crate::netlink::Netlink;
+use crate::tun::Tun;
+
+/// A parent that is frozen stops announcing after this long.
+const ANNOUNCED_FOR_S: u32 = 2;
+const FOR_EVER: u32 = u32::MAX;
+
+/// Has this host accept packets for `address`. That outlives the process, or the host would refuse
+/// them while its relay restarts.
+pub fn accept_packets_for(address: Ipv4Addr) -> io::Result<()> {
+    Netlink::open(libc::NETLINK_ROUTE)?.add_address(if_nametoindex("lo")?, address, FOR_EVER)
+}
+
+/// The device `picket-entry0`, whose address a BGP daemon exports. It goes when this is dropped.
+pub struct Announcement {
+    device: Tun,
+    kernel: Netlink,
+    address: Ipv4Addr,
+}
+
+impl Announcement {
+    /// Makes the device, still without the address.
+    pub fn prepare(address: Ipv4Addr) -> io::Result<Self> {
+        let (device, kernel) = (Tun::create("picket-entry")?, Netlink::open(libc::NETLINK_ROUTE)?);
+        super::routing::bring_up(&kernel, device.index, &[])?;
+        Ok(Self { device, kernel, address })
+    }
+
+    /// Gives it the address for two seconds more.
+    pub fn renew(&self) -> io::Result<()> {
+        self.kernel.add_address(self.device.index, self.address, ANNOUNCED_FOR_S)
+    }
+}
