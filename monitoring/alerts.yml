@@ -102,7 +102,23 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: Fewer than three store members vote. Losing another stops the node.
+          summary: A host's store member does not vote. Without arbiters, losing another stops the node.
+      - alert: PicketArbiterMissing
+        expr: max(picket_arbiters_voting) < max(picket_arbiters)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: An arbiter does not vote, so two more failures would stop the node.
+      - alert: PicketArbiterWaits
+        expr: max(picket_arbiters_waiting) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: An arbiter waits for a missing machine or an operator. Read `picket store status`.
+      - alert: PicketArbiterDiskDamaged
+        expr: max(picket_arbiters_set_aside) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: An arbiter set a damaged store aside. `picket store status` names it. Check its disk.
       - alert: PicketStandbyLagging
         expr: picket_lag_batches > 1000
         for: 2m

@@ -3,8 +3,8 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::join_all;
-use picket_config::{Config, HostId, Service};
+use futures_util::future::{OptionFuture, join_all};
+use picket_config::{Config, HostId, Machine, MemberId, Service};
 use picket_log::{Counters, Offline, Role, Status};
 use picket_mesh::listener::Door;
 
@@ -18,6 +18,9 @@ use crate::verdict::Verdict;
 
 /// Where the other hosts ask this one for its [`Host`].
 pub const HOST_PATH: &str = "/api/host";
+
+/// The role of a machine that runs no instance.
+pub const ARBITER: &str = "arbiter";
 
 const ACTIVITY_WITHIN: Duration = Duration::from_millis(500);
 const ACTIVITY_IS_OLD_AFTER: Duration = Duration::from_secs(2);
@@ -45,6 +48,7 @@ pub struct Surveys {
     for_operators: Pooled<Vec<Host>>,
     for_anyone: Pooled<Vec<Host>>,
     own_store: Pooled<Option<picket_store::Report>>,
+    arbiters: Pooled<Vec<Option<picket_store::Report>>>,
 }
 
 impl Instance {
@@ -115,9 +119,14 @@ impl Instance {
 
     async fn cluster_by(self: &Arc<Self>, pool: &Pooled<Vec<Host>>, age: Duration) -> Cluster {
         let this = self.clone();
-        let survey = async move { join_all(HostId::ALL.map(|host| this.survey(host))).await };
+        let survey = async move {
+            let machines = Vec::from_iter(this.config.cluster.machines().iter().cloned());
+            join_all(machines.into_iter().map(|machine| this.survey(machine))).await
+        };
         let mut hosts = name_mark(pool.get(age, survey).await);
         crate::upgrade::remind(&mut hosts);
+        let (arbiters, machines) =
+            (hosts.split_off(HostId::ALL.len()), self.config.cluster.machines());
         let takeover = |takeover: picket_log::Takeover| Takeover {
             epoch: takeover.epoch.0,
             host: takeover.host,
@@ -139,27 +148,43 @@ impl Instance {
             alias: self.config.node.alias.clone(),
             network: self.config.network.name().to_owned(),
             hosts,
+            arbiters,
+            survives: machines.survives(),
+            zone_warning: machines.warning().unwrap_or_default(),
             takeovers: self.member.takeovers().into_iter().map(takeover).collect(),
         }
     }
 
     pub async fn own_store(self: &Arc<Self>) -> Option<picket_store::Report> {
         let this = self.clone();
-        let ask = async move { this.store(this.config.host).await };
+        let ask = async move { this.store(this.config.host.into()).await };
         self.surveys.own_store.get(Duration::ZERO, ask).await
     }
 
-    /// What a host's store member says, if it answers.
-    async fn store(&self, host: HostId) -> Option<picket_store::Report> {
-        let report = picket_store::report_of(&self.config, &self.mesh, host);
+    /// What each arbiter says, if it answers.
+    pub async fn arbiters(self: &Arc<Self>) -> Vec<Option<picket_store::Report>> {
+        let (this, ids) = (self.clone(), self.config.cluster.arbiter_ids().to_vec());
+        let ask = async move { join_all(ids.into_iter().map(|id| this.store(id))).await };
+        self.surveys.arbiters.get(Duration::ZERO, ask).await
+    }
+
+    /// What a store member says, if it answers.
+    async fn store(&self, id: MemberId) -> Option<picket_store::Report> {
+        let report = picket_store::report_of(&self.config, &self.mesh, id);
         tokio::time::timeout(HOST_WITHIN, report).await.ok()?.ok()
     }
 
-    async fn survey(&self, host: HostId) -> Host {
-        let (instance, store) = tokio::join!(self.ask(host), self.store(host));
+    async fn survey(&self, Machine { id, address, zone }: Machine) -> Host {
+        let instance = OptionFuture::from(HostId::of(id).map(|host| self.ask(host)));
+        let (instance, store) = tokio::join!(instance, self.store(id));
+        let machine = instance.unwrap_or_else(|| {
+            let version = store.as_ref().and_then(|it| Some(it.status.as_ref()?.version.clone()));
+            let (name, address, role) = (id.to_string(), address.to_string(), ARBITER.to_owned());
+            Host { name, address, role, version: version.unwrap_or_default(), ..Host::default() }
+        });
         let store_reads_level = store.as_ref().map_or(0, |it| it.reads_level.number().into());
         let store = store.map_or_else(|| "unreachable".to_owned(), |store| store.to_string());
-        Host { store, store_reads_level, ..instance }
+        Host { store, store_reads_level, zone: zone.unwrap_or_default(), ..machine }
     }
 
     pub async fn ask(&self, host: HostId) -> Host {

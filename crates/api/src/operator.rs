@@ -100,7 +100,9 @@ impl Operator for Operations {
     async fn finish_upgrade(&self, _: Request<Empty>) -> Answer<FormatLevel> {
         let active = self.0.active()?;
         if self.0.member.status().head.is_none_or(|head| head.level < Level::NEWEST) {
-            let obstacles = crate::upgrade::obstacles(&self.0.cluster().await.hosts).join("; ");
+            let cluster = self.0.cluster().await;
+            let obstacles =
+                crate::upgrade::obstacles(&[cluster.hosts, cluster.arbiters].concat()).join("; ");
             if !obstacles.is_empty() {
                 let refusal = format!("the format level stays as it is: {obstacles}");
                 return Err(Status::failed_precondition(refusal));

@@ -2,6 +2,7 @@
 
 use picket_format::Level;
 
+use crate::instance::ARBITER;
 use crate::proto::picket::Host;
 
 /// Names each process that keeps the cluster from this release's level.
@@ -11,10 +12,11 @@ pub fn obstacles(hosts: &[Host]) -> Vec<String> {
             ("picket-node", host.role != "unreachable", host.reads_level),
             ("picket-store", host.store != "unreachable", host.store_reads_level),
         ];
-        services.map(|(service, answers, reads)| {
+        let services = services.into_iter().skip((host.role == ARBITER).into());
+        Vec::from_iter(services.map(|(service, answers, reads)| {
             let why = if answers { "runs an older release" } else { "does not answer" };
             (!is_newest(reads)).then(|| format!("{service} on {} {why}", host.name))
-        })
+        }))
     };
     hosts.iter().flat_map(of_host).flatten().collect()
 }

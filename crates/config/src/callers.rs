@@ -1,7 +1,6 @@
-//! Who counts as a host. Certificates never expire, so the authority's word is not enough: a machine
+//! Who counts as a host or an arbiter. Certificates never expire, so the authority's word is not enough: a machine
 //! that was replaced at another address still has one, and could take the lease unseen.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -9,7 +8,8 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
-use crate::names::is_host;
+use crate::Machines;
+use crate::names::{is_host, is_of};
 
 /// The methods that both of rustls's verifiers have, left to `self.certified`.
 macro_rules! delegate_signatures {
@@ -38,14 +38,14 @@ macro_rules! delegate_signatures {
     };
 }
 
-/// Admits those whom the authority has certified for the address of one of the hosts.
+/// Admits those whom the authority has certified for one of these machines.
 #[derive(Debug)]
-pub struct PresentHosts {
+pub struct PresentMachines {
     pub certified: Arc<dyn ClientCertVerifier>,
-    pub addresses: [IpAddr; 3],
+    pub machines: Machines,
 }
 
-impl ClientCertVerifier for PresentHosts {
+impl ClientCertVerifier for PresentMachines {
     fn verify_client_cert(
         &self,
         certificate: &CertificateDer<'_>,
@@ -53,7 +53,7 @@ impl ClientCertVerifier for PresentHosts {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         let verified = self.certified.verify_client_cert(certificate, intermediates, now)?;
-        require_host(certificate, &self.addresses).and(Ok(verified))
+        require(self.machines.iter().any(|it| is_of(certificate, it) == Ok(true))).and(Ok(verified))
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
@@ -65,11 +65,13 @@ impl ClientCertVerifier for PresentHosts {
 
 /// Accepts a server only if the address that was called is its own.
 #[derive(Debug)]
-pub struct CalledHost {
+pub struct CalledMachine {
     pub certified: Arc<dyn ServerCertVerifier>,
+    /// Any other address must be a host's.
+    pub arbiters: Machines,
 }
 
-impl ServerCertVerifier for CalledHost {
+impl ServerCertVerifier for CalledMachine {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer<'_>,
@@ -80,18 +82,18 @@ impl ServerCertVerifier for CalledHost {
     ) -> Result<ServerCertVerified, Error> {
         let verified =
             self.certified.verify_server_cert(certificate, intermediates, name, ocsp, now)?;
-        let ServerName::IpAddress(ip) = name else {
-            return Err(CertificateError::NotValidForName.into());
+        let is_own = match (self.arbiters.iter().find(|it| it.address.server_name() == *name), name)
+        {
+            (Some(arbiter), _) => is_of(certificate, arbiter)?,
+            (None, ServerName::IpAddress(ip)) => is_host(certificate, (*ip).into())?,
+            (None, _) => return Err(CertificateError::NotValidForName.into()),
         };
-        require_host(certificate, &[(*ip).into()]).and(Ok(verified))
+        require(is_own).and(Ok(verified))
     }
 
     delegate_signatures!();
 }
 
-fn require_host(certificate: &CertificateDer<'_>, addresses: &[IpAddr]) -> Result<(), Error> {
-    match addresses.iter().any(|ip| is_host(certificate, *ip) == Ok(true)) {
-        true => Ok(()),
-        false => Err(CertificateError::ApplicationVerificationFailure.into()),
-    }
+fn require(is_met: bool) -> Result<(), Error> {
+    is_met.then_some(()).ok_or(CertificateError::ApplicationVerificationFailure.into())
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 
-use crate::{Cluster, HostId, names};
+use crate::MemberId;
 
 /// A certificate and its private key, as PEM.
 pub(crate) struct Identity {
@@ -12,7 +12,7 @@ pub(crate) struct Identity {
     pub key: String,
 }
 
-/// Signs the hosts' certificates. They never expire: an expiry would stop all three hosts at once.
+/// Signs the machines' certificates. They never expire: an expiry would stop all of them at once.
 pub(crate) struct Authority {
     params: CertificateParams,
     key: KeyPair,
@@ -40,10 +40,9 @@ impl Authority {
         Ok(Identity { certificate, key: self.key.serialize_pem() })
     }
 
-    pub fn issue(&self, host: HostId, cluster: &Cluster) -> Result<Identity> {
-        let names = names::of_host(cluster.hosts[host.index()], cluster);
+    pub fn issue(&self, id: MemberId, names: Vec<String>) -> Result<Identity> {
         let mut params = CertificateParams::new(names)?;
-        params.distinguished_name.push(DnType::CommonName, host.to_string());
+        params.distinguished_name.push(DnType::CommonName, id.to_string());
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ServerAuth, ClientAuth];
         params.use_authority_key_identifier_extension = true;

@@ -1,4 +1,4 @@
-//! `picket certify`: a new certificate for a host whose addresses or names have changed.
+//! `picket certify`: a new certificate for a machine whose addresses or names have changed.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -8,9 +8,9 @@ use anyhow::{Context, Result};
 use crate::certificates::Authority;
 use crate::init::{take_owner, write_private};
 use crate::secrets::read_private;
-use crate::{Config, ConfigArg};
+use crate::{Config, ConfigArg, MemberConfig, names};
 
-/// Replace a host's certificate and key with ones for the addresses and names now in its picket.toml
+/// Replace a machine's certificate and key with ones for the addresses and names now in its picket.toml
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -22,19 +22,33 @@ pub struct Args {
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
-    let config = args.config.load()?;
-    issue(&config, &args.authority_key)?;
-    let further = config.cluster.api_names.iter().map(|name| name.0.clone());
-    let names = Vec::from_iter([config.ip(config.host).to_string()].into_iter().chain(further));
-    println!("{} is now for {}.", config.files.certificate.display(), names.join(", "));
+    let member = MemberConfig::load(&args.config.path)?;
+    let own = member.machines.address_of(member.id);
+    let mut names = vec![own.to_string()];
+    if member.is_arbiter() {
+        replace(&member, names::of_arbiter(own), &args.authority_key)?;
+    } else {
+        let config = args.config.load()?;
+        issue(&config, &args.authority_key)?;
+        names.extend(config.cluster.api_names.into_iter().map(|name| name.0));
+    }
+    println!("{} is now for {}.", member.files.certificate.display(), names.join(", "));
     Ok(())
 }
 
 /// Replaces the two files, but only with a pair that works.
 pub fn issue(config: &Config, authority_key: &Path) -> Result<()> {
+    replace(
+        &config.member(),
+        names::of_host(config.ip(config.host), &config.cluster),
+        authority_key,
+    )
+}
+
+fn replace(config: &MemberConfig, names: Vec<String>, authority_key: &Path) -> Result<()> {
     let pem = read_private("--authority-key", authority_key)?;
-    let authority = Authority::from_key(&config.cluster.id, &pem).context("`--authority-key`")?;
-    let own = authority.issue(config.host, &config.cluster)?;
+    let authority = Authority::from_key(&config.cluster_id, &pem).context("`--authority-key`")?;
+    let own = authority.issue(config.id, names)?;
 
     // A rename cannot cross file systems, so each draft lies beside the file that it replaces.
     let beside = |file: &Path| tempfile::tempdir_in(file.parent().expect("a file has a folder"));

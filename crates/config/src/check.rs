@@ -1,15 +1,17 @@
 //! What each setting may be, and how settings must relate to each other.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
+use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
+use picket_kv::Address;
 use picket_log::Timings;
 
-use crate::{ApiName, Config, Fees};
+use crate::{ApiName, Config, Fees, Machines, Ports, Store};
 
 pub(crate) fn settings(config: &Config) -> Result<()> {
-    ensure!(!config.data_dir.as_os_str().is_empty(), "`data_dir` is empty; name a folder");
+    member(&config.data_dir, &config.ports, &config.store, config.entry.is_some())?;
     addresses(config)?;
     crate::entry::check(config)?;
     node(config)?;
@@ -30,20 +32,13 @@ fn within(key: &str, value: u64, allowed: RangeInclusive<u64>) -> Result<()> {
 
 fn addresses(config: &Config) -> Result<()> {
     let hosts = &config.cluster.hosts;
-    ensure!(hosts.len() == 3, "`cluster.hosts` has {} addresses, but needs three", hosts.len());
-    let mut seen = HashSet::new();
-    for ip in hosts {
-        ensure!(seen.insert(ip), "`cluster.hosts` lists {ip} twice; each host needs its own");
-        ensure!(
-            !ip.is_unspecified() && !ip.is_multicast(),
-            "`cluster.hosts` lists {ip}, which is not the address of one host"
-        );
-    }
+    Machines::checked(hosts, &config.cluster.arbiters, &config.cluster.zones)?;
     if let Some(floating) = config.cluster.floating_address {
         ensure!(floating.ip.is_ipv4(), "`cluster.floating_address` must be an IPv4 address");
         ensure!(
-            !hosts.contains(&floating.ip),
-            "`cluster.floating_address` is a host's own address; it needs an unused one"
+            !hosts.contains(&floating.ip)
+                && !config.cluster.arbiters.contains(&Address::Ip(floating.ip)),
+            "`cluster.floating_address` is a machine's own address; it needs an unused one"
         );
     }
     for ip in config.cluster.api_names.iter().filter_map(ApiName::ip) {
@@ -53,8 +48,16 @@ fn addresses(config: &Config) -> Result<()> {
              certificate has it already"
         );
     }
+    Ok(())
+}
+
+/// The settings that an arbiter has too.
+pub(crate) fn member(data_dir: &Path, ports: &Ports, store: &Store, has_entry: bool) -> Result<()> {
+    ensure!(!data_dir.as_os_str().is_empty(), "`data_dir` is empty; name a folder");
+    within("store.quota_mb", store.quota_mb, 16..=8192)?;
+    within("store.failover_ms", store.failover_ms, 10..=4000)?;
     let mut taken = HashMap::new();
-    for (key, port) in config.ports.by_key(config.entry.is_some()) {
+    for (key, port) in ports.by_key(has_entry) {
         within(&format!("ports.{key}"), port.into(), 1..=65_535)?;
         if let Some(other) = taken.insert(port, key) {
             bail!("`ports.{key}` and `ports.{other}` are both {port}; each needs its own");
@@ -118,8 +121,6 @@ fn chain(config: &Config) -> Result<()> {
 
 fn timings(config: &Config) -> Result<()> {
     let Config { store, lease, .. } = config;
-    within("store.quota_mb", store.quota_mb, 16..=8192)?;
-    within("store.failover_ms", store.failover_ms, 10..=4000)?;
     within("lease.offline_after_ms", lease.offline_after_ms, 100..=600_000)?;
     let length = config.timings().lease;
     let length_ms = length.as_millis() as u64;

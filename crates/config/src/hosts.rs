@@ -4,6 +4,7 @@ use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
 
+use picket_kv::MemberId;
 use serde::{Deserialize, Serialize};
 
 /// One of the three hosts. Written 1, 2 or 3, and shown as `host-1`.
@@ -18,6 +19,11 @@ impl HostId {
     /// The position in [`HostId::ALL`].
     pub fn index(self) -> usize {
         usize::from(self.0 - 1)
+    }
+
+    /// The host on which a member runs, unless it is an arbiter.
+    pub fn of(member: MemberId) -> Option<HostId> {
+        u8::from(member).try_into().ok()
     }
 
     /// The other two hosts, starting with the next.
@@ -37,6 +43,12 @@ impl TryFrom<u8> for HostId {
 impl From<HostId> for u8 {
     fn from(host: HostId) -> u8 {
         host.0
+    }
+}
+
+impl From<HostId> for MemberId {
+    fn from(host: HostId) -> MemberId {
+        host.0.try_into().expect("each host has a member")
     }
 }
 

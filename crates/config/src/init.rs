@@ -9,20 +9,29 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use percent_encoding::percent_decode_str;
 use picket_channel::text;
+use picket_kv::{Address, Machine, MemberId};
 use url::Url;
 
 use crate::certificates::Authority;
+use crate::file::Document;
+use crate::names::{of_arbiter, of_host};
 use crate::{ApiName, Config, FORMAT, Files, FloatingAddress, HostId, Network, Secret};
 
-/// Write the configuration, certificates, tokens and seed of a new cluster's three hosts
+/// Write the configuration, certificates, tokens and seed of a new cluster's machines
 #[derive(Clone, clap::Args)]
 pub struct Args {
-    /// The folder in which to make host-1, host-2 and host-3
+    /// The folder in which to make one for each machine
     #[arg(long, value_name = "DIR")]
     pub out: PathBuf,
     /// The three hosts' own addresses
     #[arg(long, value_name = "IP1,IP2,IP3", value_delimiter = ',', required = true)]
     pub hosts: Vec<IpAddr>,
+    /// The addresses or DNS names of two arbiters, with which the node survives any two failures at once
+    #[arg(long, value_name = "ADDRESS4,ADDRESS5", value_delimiter = ',')]
+    pub arbiters: Vec<Address>,
+    /// The zone of each host, and then of each arbiter. Machines of one zone may fail together
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub zones: Vec<String>,
     /// An unused address on the hosts' network, which follows the active instance
     #[arg(long, value_name = "IP/PREFIX")]
     pub floating_address: Option<FloatingAddress>,
@@ -41,7 +50,7 @@ pub struct Args {
     /// bitcoind's JSON-RPC, as http://user:password@IP:PORT; repeat for more
     #[arg(long, value_name = "URL", required = true, env = "PICKET_CHAIN", hide_env_values = true)]
     pub chain: Vec<String>,
-    /// Each host's data folder. A relative path starts from its picket.toml, and {host} becomes 1, 2 or 3
+    /// Each machine's data folder. A relative path starts from its picket.toml, and {host} becomes its number
     #[arg(long, value_name = "PATH", default_value = "/var/lib/picket")]
     pub data_dir: String,
     /// The name announced to the network
@@ -55,6 +64,8 @@ impl Args {
         Args {
             out: out.to_owned(),
             hosts: hosts.to_vec(),
+            arbiters: Vec::new(),
+            zones: Vec::new(),
             floating_address: None,
             no_floating_address: true,
             entry: Default::default(),
@@ -66,8 +77,8 @@ impl Args {
         }
     }
 
-    fn folder(&self, host: HostId) -> PathBuf {
-        self.out.join(host.to_string())
+    fn folder(&self, id: MemberId) -> PathBuf {
+        self.out.join(id.to_string())
     }
 }
 
@@ -75,14 +86,29 @@ impl Args {
 pub fn run(args: Args) -> Result<()> {
     let configs = write(&args)?;
     println!(
-        "Wrote cluster {}. Copy each folder to /etc/picket on its host:",
+        "Wrote cluster {}. Copy each folder to /etc/picket on its machine:",
         configs[0].cluster.id
     );
-    for config in &configs {
-        println!("  {}  ->  {}", args.folder(config.host).display(), config.ip(config.host));
+    let machines = configs[0].cluster.machines();
+    for Machine { id, address, zone } in machines.iter() {
+        let zone = zone.as_ref().map(|zone| format!(" in {zone}")).unwrap_or_default();
+        println!("  {}  ->  {address}{zone}", args.folder(*id).display());
     }
     println!("On each host, run `picket store init` once, then `picket store` and `picket node`.");
+    if !args.arbiters.is_empty() {
+        println!("On each arbiter, run `picket store init` once, then `picket store`.");
+    }
     println!("Keep {} offline: its seed controls the node's money.", args.out.display());
+    println!("{}", machines.survives());
+    if args.arbiters.is_empty() {
+        println!(
+            "Two hosts that lose power together stop the node, and put every channel in doubt. With \
+             --arbiters they would not."
+        );
+    }
+    if let Some(warning) = machines.warning() {
+        println!("Warning: {warning}.");
+    }
     Ok(())
 }
 
@@ -99,11 +125,14 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
     let id = seed.cluster_id();
     let (chain, mut shared) = split_chain_credentials(&args.chain)?;
     let settings = HostId::ALL.map(|host| render(args, host, &id, &chain));
-    let Config { cluster, .. } =
-        Config::parse(settings[0].as_bytes(), &args.folder(HostId::ALL[0]))
-            .context("these flags give an invalid configuration")?;
+    let first = args.folder(HostId::ALL[0].into()).join("picket.toml");
+    let Config { cluster, .. } = Document::new(settings[0].as_bytes(), &first)
+        .and_then(|document| Config::parse(&document))
+        .context("these flags give an invalid configuration")?;
     let authority_key = args.out.join("ca.key");
-    for path in HostId::ALL.map(|host| args.folder(host)).iter().chain([&authority_key]) {
+    for path in
+        cluster.machines().iter().map(|it| args.folder(it.id)).chain([authority_key.clone()])
+    {
         ensure!(
             !path.exists(),
             "{} exists, and may hold a node's keys; give another --out",
@@ -118,20 +147,27 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
         (names.seed, hex::encode(seed.expose())),
         (names.admin_token, new_token()),
         (names.readonly_token, new_token()),
-        (names.ca_certificate, root.certificate),
+        (names.ca_certificate.clone(), root.certificate.clone()),
     ]);
     write_private(&authority_key, &root.key)?;
-    let mut configs = Vec::new();
-    for (host, settings) in HostId::ALL.into_iter().zip(settings) {
-        let folder = args.folder(host);
-        let own = authority.issue(host, &cluster)?;
-        for (name, text) in &shared {
+    let write_machine = |id, certified, settings: &str, given: &[(PathBuf, String)]| {
+        let (folder, own) = (args.folder(id), authority.issue(id, certified)?);
+        for (name, text) in given {
             write_private(&folder.join(name), text)?;
         }
         write_private(&folder.join(&names.certificate), &own.certificate)?;
         write_private(&folder.join(&names.key), &own.key)?;
-        write_private(&folder.join("picket.toml"), &settings)?;
-        configs.push(Config::load(&folder.join("picket.toml"))?);
+        let path = folder.join("picket.toml");
+        write_private(&path, settings).and(Ok(path))
+    };
+    let mut configs = Vec::new();
+    for (host, settings) in HostId::ALL.into_iter().zip(settings) {
+        let certified = of_host(cluster.hosts[host.index()], &cluster);
+        configs.push(Config::load(&write_machine(host.into(), certified, &settings, &shared)?)?);
+    }
+    let public = [(names.ca_certificate, root.certificate)];
+    for (&arbiter, address) in cluster.arbiter_ids().iter().zip(&cluster.arbiters) {
+        write_machine(arbiter, of_arbiter(address), &render_arbiter(args, arbiter, &id), &public)?;
     }
     Ok(configs.try_into().expect("one for each of three hosts"))
 }
@@ -159,9 +195,6 @@ fn split_chain_credentials(urls: &[String]) -> Result<(String, Vec<(PathBuf, Str
 
 fn render(args: &Args, host: HostId, id: &str, chain: &str) -> String {
     let number = u8::from(host).to_string();
-    let hosts: Vec<_> = args.hosts.iter().map(|ip| quoted(&ip.to_string())).collect();
-    let names: Vec<_> = args.api_names.iter().map(|name| quoted(&name.0)).collect();
-    let comment = if names.is_empty() { "#" } else { "" };
     format!(
         include_str!("picket.template.toml"),
         format = FORMAT,
@@ -169,13 +202,43 @@ fn render(args: &Args, host: HostId, id: &str, chain: &str) -> String {
         network = args.network,
         data_dir = quoted(&args.data_dir.replace("{host}", &number)),
         id = id,
-        hosts = hosts.join(", "),
+        machines = render_machines(args),
         floating_address = args.floating_address.map_or("none".into(), |at| at.to_string()),
-        api_names = format_args!("{comment}api_names = [{}]", names.join(", ")),
+        api_names = list("api_names", args.api_names.iter().map(|name| &name.0)),
         entry = args.entry.render(),
         chain = chain,
         alias = quoted(&args.alias),
     )
+}
+
+fn render_arbiter(args: &Args, arbiter: MemberId, id: &str) -> String {
+    let number = u8::from(arbiter).to_string();
+    format!(
+        include_str!("arbiter.template.toml"),
+        format = FORMAT,
+        arbiter = number,
+        data_dir = quoted(&args.data_dir.replace("{host}", &number)),
+        id = id,
+        machines = render_machines(args),
+    )
+}
+
+fn render_machines(args: &Args) -> String {
+    [
+        "# Each host's own address. Every listener binds to it.",
+        &list("hosts", &args.hosts),
+        "# The arbiters' own addresses or DNS names. An edit here cannot add or remove them.",
+        &list("arbiters", &args.arbiters),
+        "# The zone of each host, and then of each arbiter. Machines of one zone may fail together.",
+        &list("zones", &args.zones),
+    ]
+    .join("\n")
+}
+
+/// A setting that is a list, which is commented out if it is empty.
+fn list(key: &str, items: impl IntoIterator<Item = impl ToString>) -> String {
+    let items = Vec::from_iter(items.into_iter().map(|item| quoted(item.to_string().trim())));
+    format!("{}{key} = [{}]", if items.is_empty() { "#" } else { "" }, items.join(", "))
 }
 
 fn quoted(text: &str) -> String {

@@ -1,4 +1,4 @@
-//! One host's `picket.toml`, the secrets beside it, and `picket init`, which writes both.
+//! One machine's `picket.toml`, the secrets beside it, and `picket init`, which writes both.
 //!
 //! A [`Config`] that exists has been checked: loading names the key and the cause of any problem.
 
@@ -7,26 +7,31 @@ mod certificates;
 pub mod certify;
 mod check;
 mod entry;
+mod file;
 mod hosts;
 pub mod init;
+mod machines;
+mod member;
 mod names;
 mod secrets;
 mod settings;
 mod shared;
 mod tls;
 
-use std::fs;
-use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, ensure};
 use picket_channel::Limits;
 use serde::Deserialize;
 
 pub use entry::{Entry, EntryArgs, Layout};
+use file::Document;
 pub use hosts::{FloatingAddress, HostId, Service};
+pub use machines::Machines;
+pub use member::MemberConfig;
 pub use names::ApiName;
+pub use picket_kv::{Machine, MemberId, Members};
 pub use secrets::{Files, Secret, Seed};
 pub use settings::{ChainEndpoint, Cluster, Fees, Lease, Network, Node, Ports, Store};
 pub use shared::{SharedSettings, Values};
@@ -106,82 +111,22 @@ pub fn kept_free_bytes(disk_bytes: u64, quota_bytes: u64) -> u64 {
 impl Config {
     /// Reads and checks a file. Relative paths in it start from its folder.
     pub fn load(path: &Path) -> Result<Config> {
-        let path = std::path::absolute(path)?;
-        let bytes = fs::read(&path).map_err(|error| {
-            let advice = match error.kind() {
-                ErrorKind::PermissionDenied => "run this as its owner, as with `sudo -u picket`",
-                _ => "`picket init` writes it; --config names it",
-            };
-            anyhow!(error).context(format!("cannot read {} ({advice})", path.display()))
-        })?;
-        let folder = path.parent().expect("a file has a folder");
-        let mut config = Self::parse(&bytes, folder).with_context(|| path.display().to_string())?;
-        config.path = path;
-        Ok(config)
+        file::load(path, Self::parse)
     }
 
-    fn parse(bytes: &[u8], folder: &Path) -> Result<Config> {
-        let Some(text) = str::from_utf8(bytes).ok().filter(|text| !text.contains('\0')) else {
-            bail!("the file is not UTF-8 text (UTF-16 or Latin-1, perhaps); save it as UTF-8");
-        };
-        // The parser's own rendering quotes the line, which could hold a password.
-        let line_of = |error: &toml::de::Error| {
-            let offset = error.span().map_or(0, |span| span.start);
-            bytes.iter().take(offset).filter(|&&byte| byte == b'\n').count()
-        };
-        let locate = |error: &toml::de::Error| {
-            format!("line {}: {}", line_of(error) + 1, error.message().trim_end())
-        };
-        let table: toml::Table = text.parse().map_err(|error| {
-            let line = text.lines().nth(line_of(&error)).unwrap_or_default();
-            let key = line.split_once('=').map(|(key, _)| key.trim());
-            let is_name = |key: &&str| key.chars().all(|c| c.is_alphanumeric() || "_.".contains(c));
-            let key = key.filter(is_name).map(|key| format!("`{key}`, "));
-            let hint = match line.chars().find(|c| !c.is_ascii()) {
-                Some(odd) => format!(" (the line has {odd:?}; TOML needs plain spaces and quotes)"),
-                None => String::new(),
-            };
-            anyhow!("{}{}{hint}", key.unwrap_or_default(), locate(&error))
-        })?;
-        // A later format may have any other keys, so this comes before them.
-        if let Some(format) = table.get("format").and_then(toml::Value::as_integer) {
-            ensure!(
-                format == i64::from(FORMAT),
-                "`format` is {format}, but this version of Picket reads format {FORMAT}"
-            );
-        }
+    fn parse(document: &Document) -> Result<Config> {
         ensure!(
-            !table.get("chain").is_some_and(toml::Value::is_table),
-            "`[chain]` must be written `[[chain]]`, because there can be several"
+            !document.is_arbiters,
+            "this machine is an arbiter, which runs only `picket store`; run this on a host"
         );
-        let document = toml::Deserializer::parse(text)?;
-        let mut config: Config = serde_path_to_error::deserialize(document).map_err(|error| {
-            match error.path().to_string().as_str() {
-                "." => anyhow!(error.inner().message().to_owned()),
-                key => anyhow!("`{key}`, {}", locate(error.inner())),
-            }
-        })?;
+        let mut config: Config = document.deserialize()?;
         config.lease.length_ms = Some(config.timings().lease.as_millis() as u64);
         check::settings(&config)?;
-        config.resolve_paths(folder)?;
+        let Config { chain, files, data_dir, path, .. } = &mut config;
+        let credentials = chain.iter_mut().filter_map(|chain| chain.credentials_file.as_mut());
+        document.resolve(files.paths_mut().into_iter().chain(credentials).chain([data_dir]))?;
+        *path = document.path.to_owned();
         Ok(config)
-    }
-
-    fn resolve_paths(&mut self, folder: &Path) -> Result<()> {
-        let credentials = self.chain.iter_mut().filter_map(|chain| chain.credentials_file.as_mut());
-        for path in
-            self.files.paths_mut().into_iter().chain(credentials).chain([&mut self.data_dir])
-        {
-            let first = path.iter().next().unwrap_or_default();
-            ensure!(
-                !first.to_string_lossy().starts_with(['~', '$']) || folder.join(first).exists(),
-                "`{}`: only a shell expands `{}`; write the path in full",
-                path.display(),
-                first.display()
-            );
-            *path = folder.join(&path);
-        }
-        Ok(())
     }
 
     /// A host's own address.
@@ -224,11 +169,11 @@ impl Config {
 
     /// The data folder of `picket store`.
     pub fn store_dir(&self) -> PathBuf {
-        self.data_dir.join("store")
+        self.member().store_dir()
     }
 
     /// The data folder of `picket node`.
     pub fn node_dir(&self) -> PathBuf {
-        self.data_dir.join("node")
+        self.member().node_dir()
     }
 }

@@ -1,16 +1,22 @@
-//! The names in a host's certificate, and which of them makes it a host's.
+//! The names in a machine's certificate, and which of them make it a host's or an arbiter's.
 //!
 //! A certificate never expires, and a balancer's address may one day be given to a host. So each
-//! address that is not the machine's own comes with a mark that says so.
+//! address that is not the machine's own comes with a mark that says so. An arbiter's address may
+//! be given to a host too, so its certificate has a mark of its own.
 
 use std::net::IpAddr;
 use std::str::FromStr;
 
+use picket_kv::{Address, Machine};
 use rustls::Error;
 use rustls::client::verify_server_name;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
 use serde::Deserialize;
+
+use crate::machines::is_arbiter;
+
+const ARBITER_MARK: &str = "arbiter-only.invalid";
 
 /// A DNS name or an IP address by which clients call the API.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -32,12 +38,7 @@ impl FromStr for ApiName {
         if name.to_ascii_lowercase().ends_with("-only.invalid") {
             return Err(format!("{text:?} is reserved for the hosts' certificates; remove it"));
         }
-        ServerName::try_from(name).map(|_| Self(name.to_owned())).map_err(|_| {
-            format!(
-                "{text:?} is not a DNS name or an IP address; write it in ASCII, with no scheme, \
-                 port or wildcard"
-            )
-        })
+        text.parse::<Address>().map(|_| Self(name.to_owned()))
     }
 }
 
@@ -60,6 +61,11 @@ pub(crate) fn of_host(own: IpAddr, cluster: &crate::Cluster) -> Vec<String> {
     names
 }
 
+/// Every name of the certificate of the arbiter at `own`.
+pub(crate) fn of_arbiter(own: &Address) -> Vec<String> {
+    vec![own.to_string(), ARBITER_MARK.to_owned()]
+}
+
 fn mark(ip: IpAddr) -> String {
     format!("api-{}-only.invalid", ip.to_string().replace(['.', ':'], "-"))
 }
@@ -71,6 +77,19 @@ pub(crate) fn has(certificate: &CertificateDer, name: &ServerName) -> Result<boo
 
 /// Whether `certificate` is that of the host at `ip`.
 pub(crate) fn is_host(certificate: &CertificateDer, ip: IpAddr) -> Result<bool, Error> {
-    let mark = ServerName::try_from(mark(ip)).expect("a mark is a DNS name");
-    Ok(has(certificate, &ip.into())? && !has(certificate, &mark)?)
+    let is_marked = has_mark(certificate, &mark(ip))? || has_mark(certificate, ARBITER_MARK)?;
+    Ok(has(certificate, &ip.into())? && !is_marked)
+}
+
+/// Whether `certificate` is that of `machine`.
+pub(crate) fn is_of(certificate: &CertificateDer, machine: &Machine) -> Result<bool, Error> {
+    match &machine.address {
+        Address::Ip(ip) if !is_arbiter(machine.id) => is_host(certificate, *ip),
+        address => Ok(has(certificate, &address.server_name())?
+            && has_mark(certificate, ARBITER_MARK)? == is_arbiter(machine.id)),
+    }
+}
+
+fn has_mark(certificate: &CertificateDer, mark: &str) -> Result<bool, Error> {
+    has(certificate, &ServerName::try_from(mark).expect("a mark is a DNS name"))
 }

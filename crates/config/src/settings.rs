@@ -7,12 +7,13 @@ use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, thread};
 
+use picket_kv::{Address, MemberId};
 use picket_log::Timings;
 use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 
-use crate::{ApiName, Config, FloatingAddress, Service};
+use crate::{ApiName, Config, FloatingAddress, Machines, Service};
 
 /// A Bitcoin test network. Mainnet is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -78,12 +79,30 @@ pub struct Cluster {
     pub id: String,
     /// The three hosts' own addresses, in host order.
     pub hosts: Vec<IpAddr>,
+    /// The addresses of two more members of the store, or none.
+    #[serde(default)]
+    pub arbiters: Vec<Address>,
+    /// The zone of each host and then of each arbiter, or none.
+    #[serde(default)]
+    pub zones: Vec<String>,
     /// `None` if the operator waived it.
     #[serde(deserialize_with = "address_or_waiver")]
     pub floating_address: Option<FloatingAddress>,
     /// Further names by which clients call the API, such as a balancer's.
     #[serde(default)]
     pub api_names: Vec<ApiName>,
+}
+
+impl Cluster {
+    /// The hosts and any arbiters.
+    pub fn machines(&self) -> Machines {
+        Machines::new(&self.hosts, &self.arbiters, &self.zones)
+    }
+
+    /// The members that are on no host.
+    pub fn arbiter_ids(&self) -> &'static [MemberId] {
+        &MemberId::ARBITERS[..self.arbiters.len()]
+    }
 }
 
 fn address_or_waiver<'de, D: Deserializer<'de>>(

@@ -15,9 +15,10 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use crate::callers::{CalledHost, PresentHosts};
+use crate::callers::{CalledMachine, PresentMachines};
+use crate::machines::is_arbiter;
 use crate::secrets::read_private;
-use crate::{Config, HostId, Secret, names};
+use crate::{Config, Machines, MemberConfig, Secret, names};
 
 /// The cluster's authority, and this host's certificate and key.
 ///
@@ -33,6 +34,8 @@ pub struct Tls {
     pub key_pem: Secret<String>,
     /// Serves only those whom the authority has certified for an address in `cluster.hosts`.
     pub mutual_server: Arc<ServerConfig>,
+    /// Serves the arbiters too.
+    pub members_server: Arc<ServerConfig>,
     /// Trusts only the authority, and presents this host's certificate.
     pub mutual_client: Arc<ClientConfig>,
 }
@@ -58,8 +61,8 @@ impl TimeProvider for Calendar {
     }
 }
 
-impl Config {
-    /// Reads this host's TLS identity, and refuses another host's.
+impl MemberConfig {
+    /// Reads this machine's TLS identity, and refuses another's.
     pub fn tls(&self) -> Result<Tls> {
         let (ca_pem, ca) = read_certificate("files.ca_certificate", &self.files.ca_certificate)?;
         let (certificate_pem, own) =
@@ -68,12 +71,12 @@ impl Config {
         let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes())
             .ok()
             .context("`files.key` does not hold a PEM private key")?;
-        let ip = self.ip(self.host);
+        let address = self.machines.address_of(self.id);
         ensure!(
-            names::is_host(&own, ip)?,
-            "`files.certificate` is not for {ip}, the address of {}; is it another host's? \
+            self.machines.is_certified(self.id, &own),
+            "`files.certificate` is not for {address}, the address of {}; is it another host's? \
              (`picket certify` issues one for a new address)",
-            self.host
+            self.id
         );
 
         let mut roots = RootCertStore::empty();
@@ -85,24 +88,40 @@ impl Config {
         clients
             .verify_client_cert(&own, &[], Calendar::now())
             .context("`files.certificate` was not issued by `files.ca_certificate`")?;
-        let addresses = HostId::ALL.map(|host| self.ip(host));
-        let server = ServerConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
-            .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(Arc::new(PresentHosts { certified: clients, addresses }))
-            .with_single_cert(vec![own.clone()], key.clone_key())
-            .context("`files.key` is not the key of `files.certificate`")?;
+        let server = |machines| {
+            let callers = PresentMachines { certified: clients.clone(), machines };
+            ServerConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(Arc::new(callers))
+                .with_single_cert(vec![own.clone()], key.clone_key())
+                .map(Arc::new)
+                .context("`files.key` is not the key of `files.certificate`")
+        };
+        let mutual_server = server(self.machines.only(|id| !is_arbiter(id)))?;
+        let members_server = server(self.machines.clone())?;
         let client = ClientConfig::builder_with_details(provider, Arc::new(Calendar))
             .with_safe_default_protocol_versions()?
             .dangerous()
-            .with_custom_certificate_verifier(host_verifier(ca_pem.as_bytes())?)
+            .with_custom_certificate_verifier(verifier(
+                ca_pem.as_bytes(),
+                self.machines.only(is_arbiter),
+            )?)
             .with_client_auth_cert(vec![own], key)?;
         Ok(Tls {
             ca_pem,
             certificate_pem,
             key_pem: Secret(key_pem),
-            mutual_server: Arc::new(server),
+            mutual_server,
+            members_server,
             mutual_client: Arc::new(client),
         })
+    }
+}
+
+impl Config {
+    /// Reads this host's TLS identity, and refuses another host's.
+    pub fn tls(&self) -> Result<Tls> {
+        self.member().tls()
     }
 
     /// Refuses a certificate that the API's clients would reject at the floating address.
@@ -120,11 +139,15 @@ impl Config {
 
 /// Accepts only the host whose own address was called, on the word of the authority in `ca_pem`.
 pub fn host_verifier(ca_pem: &[u8]) -> Result<Arc<dyn ServerCertVerifier>> {
+    verifier(ca_pem, Machines::default())
+}
+
+fn verifier(ca_pem: &[u8], arbiters: Machines) -> Result<Arc<dyn ServerCertVerifier>> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(ca_pem).context("`files.ca_certificate`")?)?;
     let certified =
         WebPkiServerVerifier::builder_with_provider(roots.into(), provider()).build()?;
-    Ok(Arc::new(CalledHost { certified }))
+    Ok(Arc::new(CalledMachine { certified, arbiters }))
 }
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange")]

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -17,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::link::{self, Protocol, Reader, Writer};
-use crate::{LARGEST_ANSWER_BYTES, LARGEST_TXN_BYTES, Pair, Request, Response, Revision};
+use crate::{Endpoint, LARGEST_ANSWER_BYTES, LARGEST_TXN_BYTES, Pair, Request, Response, Revision};
 
 /// What a member's client port speaks: [`Ask`] one way, and [`Reply`] the other.
 pub const CLIENT_PROTOCOL: Protocol = Protocol {
@@ -58,14 +57,14 @@ pub struct Reply {
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("no answer from {member}: {problem}")]
 pub struct Unanswered {
-    member: SocketAddr,
+    member: Endpoint,
     problem: String,
 }
 
 /// A connection to one member. Clones share it, and it closes with the last of them.
 #[derive(Clone)]
 pub struct Client {
-    member: SocketAddr,
+    member: Endpoint,
     jobs: mpsc::Sender<Job>,
     next_id: Arc<AtomicU64>,
 }
@@ -86,9 +85,10 @@ enum Job {
 
 impl Client {
     /// Starts connecting, on the current Tokio runtime, and connects again after each failure.
-    pub fn new(member: SocketAddr, tls: Arc<ClientConfig>) -> Self {
+    pub fn new(member: impl Into<Endpoint>, tls: Arc<ClientConfig>) -> Self {
         let (jobs, queue) = mpsc::channel(MOST_REQUESTS);
-        tokio::spawn(keep_connected(member, tls, queue));
+        let member = member.into();
+        tokio::spawn(keep_connected(member.clone(), tls, queue));
         Self { member, jobs, next_id: Arc::default() }
     }
 
@@ -100,7 +100,7 @@ impl Client {
         &self,
         request: Request,
     ) -> impl Future<Output = Result<Response, Unanswered>> + Send + use<> {
-        let (member, (_, mut responses)) = (self.member, self.queue(request, 1));
+        let (member, (_, mut responses)) = (self.member.clone(), self.queue(request, 1));
         async move {
             let response = responses.recv().await;
             let response = response.unwrap_or_else(|| Err("too many requests are waiting".into()));
@@ -141,16 +141,13 @@ impl Drop for Watch {
     }
 }
 
-async fn keep_connected(
-    member: SocketAddr,
-    tls: Arc<ClientConfig>,
-    mut queue: mpsc::Receiver<Job>,
-) {
+async fn keep_connected(member: Endpoint, tls: Arc<ClientConfig>, mut queue: mpsc::Receiver<Job>) {
     let mut first = None;
     loop {
         let callers = Mutex::default();
         let conversation = async {
-            let (reader, writer) = link::connect(member, tls.clone(), CLIENT_PROTOCOL).await?;
+            let (reader, writer) =
+                link::connect(member.clone(), tls.clone(), CLIENT_PROTOCOL).await?;
             tokio::select! {
                 sent = send(writer, &mut first, &mut queue, &callers) => sent,
                 Err(error) = receive(reader, &callers) => Err(error),

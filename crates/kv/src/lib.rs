@@ -2,11 +2,13 @@
 
 mod client;
 pub mod link;
+mod machines;
 mod members;
 mod request;
 mod status;
 
 pub use client::{Ask, CLIENT_PROTOCOL, Client, Reply, Unanswered, Watch};
+pub use machines::{Address, Endpoint, Machine};
 pub use members::{MemberId, Members, PerMember};
 pub use request::{
     DOUBT_KEY, Freshness, GAP_KEY, Guard, Item, LARGEST_ANSWER_BYTES, LARGEST_TXN_BYTES, LEVEL_KEY,

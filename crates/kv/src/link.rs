@@ -4,22 +4,22 @@
 //! bytes, big-endian, and that many bytes of postcard.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::client::verify_server_name;
 use rustls::pki_types::CertificateDer;
-use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, ServerConfig};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::Endpoint;
 
 /// How long a host may acknowledge nothing before its connection fails. Without this, TCP's backoff
 /// would keep a healed link idle for many seconds.
@@ -27,6 +27,7 @@ const SILENCE: Duration = Duration::from_millis(1_500);
 const KEEPALIVE: Duration = Duration::from_secs(1);
 /// Shorter than the second after which the kernel would repeat a lost SYN.
 const CONNECT_WITHIN: Duration = Duration::from_millis(500);
+const LOOK_UP_WITHIN: Duration = Duration::from_secs(6);
 const DIAL_EVERY: Duration = Duration::from_millis(50);
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(3);
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -64,14 +65,16 @@ pub struct Writer {
 
 /// Connects to the host that the cluster's authority has certified for `to`. It takes seconds at most.
 pub async fn connect(
-    to: SocketAddr,
+    to: impl Into<Endpoint>,
     tls: Arc<ClientConfig>,
     protocol: Protocol,
 ) -> io::Result<(Reader, Writer)> {
-    let tcp = timeout(CONNECT_WITHIN, dial(to)).await??;
+    let to = to.into();
+    let found = Vec::from_iter(timeout(LOOK_UP_WITHIN, lookup_host(to.to_string())).await??);
+    let tcp = timeout(CONNECT_WITHIN, dial(found)).await??;
     tune(&tcp)?;
     let handshake = async {
-        let stream = TlsConnector::from(tls).connect(to.ip().into(), tcp).await?;
+        let stream = TlsConnector::from(tls).connect(to.address.server_name(), tcp).await?;
         greet(stream.into(), protocol).await
     };
     timeout(HANDSHAKE_WITHIN, handshake).await?
@@ -89,11 +92,13 @@ pub async fn accept(
     timeout(HANDSHAKE_WITHIN, handshake).await?
 }
 
-/// Attempts overlap, so that a host that comes back is reached at once.
-async fn dial(to: SocketAddr) -> io::Result<TcpStream> {
+/// Attempts overlap, so that a host that comes back is reached at once. Each begins with another of its addresses.
+async fn dial(mut to: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let mut attempts = JoinSet::new();
     loop {
-        attempts.spawn(TcpStream::connect(to));
+        let in_turn = to.clone();
+        to.rotate_left(in_turn.len().min(1));
+        attempts.spawn(async move { TcpStream::connect(&in_turn[..]).await });
         tokio::select! {
             Some(first) = attempts.join_next() => return first?,
             () = sleep(DIAL_EVERY) => {}
@@ -143,10 +148,9 @@ async fn greet(
 }
 
 impl Reader {
-    /// Whether the cluster's authority has certified the other side for this address.
-    pub fn is_certified_for(&self, ip: IpAddr) -> bool {
-        let parsed = self.certificate.as_ref().and_then(|it| ParsedCertificate::try_from(it).ok());
-        parsed.is_some_and(|certificate| verify_server_name(&certificate, &ip.into()).is_ok())
+    /// The other side's certificate, which the cluster's authority has signed.
+    pub fn certificate(&self) -> Option<&CertificateDer<'static>> {
+        self.certificate.as_ref()
     }
 
     /// What the two sides chose in the TLS handshake (ALPN).

@@ -16,7 +16,9 @@ pub use axum::body::Bytes;
 use axum::extract::DefaultBodyLimit;
 pub use axum::http::StatusCode;
 use picket_config::Tls;
+use picket_kv::Endpoint;
 use reqwest::RequestBuilder;
+use rustls::ServerConfig;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
@@ -33,10 +35,19 @@ pub fn serve(
     tls: &Tls,
     router: axum::Router,
 ) -> io::Result<impl Future<Output = io::Result<()>> + Send + use<>> {
+    serve_to(address, tls.mutual_server.clone(), router)
+}
+
+/// The same, to those whom `tls` admits.
+pub fn serve_to(
+    address: SocketAddr,
+    tls: Arc<ServerConfig>,
+    router: axum::Router,
+) -> io::Result<impl Future<Output = io::Result<()>> + Send + use<>> {
     let port = Port {
-        tls: Some(tls.mutual_server.clone()),
+        tls: Some(tls),
         router: router.layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES)),
-        // Only a host gets through the handshake.
+        // No stranger gets through the handshake.
         welcomes: Arc::new(|_| Some(0)),
         door: Door::default(),
     };
@@ -52,13 +63,13 @@ pub fn serve(
 pub enum Error {
     /// No complete answer came before the deadline. The request may still have been acted on.
     #[error("no answer from {0}: {1}")]
-    Unreachable(SocketAddr, String),
+    Unreachable(Endpoint, String),
     /// The host answered with this status and text.
     #[error("{0} answered {1}: {2}")]
-    Refused(SocketAddr, StatusCode, String),
+    Refused(Endpoint, StatusCode, String),
     /// The request or the answer is not the expected JSON.
     #[error("bad JSON in a call to {0}: {1}")]
-    Json(SocketAddr, serde_json::Error),
+    Json(Endpoint, serde_json::Error),
 }
 
 /// Calls other hosts, over connections that it keeps. Clones share them. Needs a tokio runtime.
@@ -76,18 +87,25 @@ impl Client {
     }
 
     /// GETs `path`, which starts with `/`.
-    pub async fn get(&self, to: SocketAddr, path: &str, within: Duration) -> Result<Bytes, Error> {
+    pub async fn get(
+        &self,
+        to: impl Into<Endpoint>,
+        path: &str,
+        within: Duration,
+    ) -> Result<Bytes, Error> {
+        let to = &to.into();
         send(to, self.0.get(format!("https://{to}{path}")).timeout(within)).await
     }
 
     /// GETs `path` for as long as it takes, unless nothing comes for a span of `silence`.
     pub async fn get_unless_silent(
         &self,
-        to: SocketAddr,
+        to: impl Into<Endpoint>,
         path: &str,
         silence: Duration,
     ) -> Result<Bytes, Error> {
-        let silent = |_| Error::Unreachable(to, format!("silent for {silence:?}"));
+        let to = &to.into();
+        let silent = |_| Error::Unreachable(to.clone(), format!("silent for {silence:?}"));
         let failed = |error| unreachable(to, error);
         let request = self.0.get(format!("https://{to}{path}")).send();
         let mut response = timeout(silence, request).await.map_err(silent)?.map_err(failed)?;
@@ -103,7 +121,7 @@ impl Client {
     /// POSTs `body` to `path`.
     pub async fn post(
         &self,
-        to: SocketAddr,
+        to: impl Into<Endpoint>,
         path: &str,
         body: impl Into<Bytes>,
         within: Duration,
@@ -114,12 +132,13 @@ impl Client {
     /// POSTs `body` to `path`, with these header names and values.
     pub async fn post_with_headers(
         &self,
-        to: SocketAddr,
+        to: impl Into<Endpoint>,
         path: &str,
         headers: &[(&str, String)],
         body: impl Into<Bytes>,
         within: Duration,
     ) -> Result<Bytes, Error> {
+        let to = &to.into();
         let request = self.0.post(format!("https://{to}{path}")).body(body.into()).timeout(within);
         send(
             to,
@@ -131,42 +150,49 @@ impl Client {
     /// GETs `path` and reads the answer as JSON.
     pub async fn get_json<T: DeserializeOwned>(
         &self,
-        to: SocketAddr,
+        to: impl Into<Endpoint>,
         path: &str,
         within: Duration,
     ) -> Result<T, Error> {
-        serde_json::from_slice(&self.get(to, path, within).await?).map_err(|e| Error::Json(to, e))
+        let to = to.into();
+        serde_json::from_slice(&self.get(to.clone(), path, within).await?)
+            .map_err(|e| Error::Json(to.clone(), e))
     }
 
     /// POSTs `body` as JSON and reads the answer as JSON.
     pub async fn post_json<T: DeserializeOwned>(
         &self,
-        to: SocketAddr,
+        to: impl Into<Endpoint>,
         path: &str,
         body: &impl Serialize,
         within: Duration,
     ) -> Result<T, Error> {
-        let body = serde_json::to_vec(body).map_err(|e| Error::Json(to, e))?;
+        let to = to.into();
+        let body = serde_json::to_vec(body).map_err(|e| Error::Json(to.clone(), e))?;
         let headers = [("content-type", "application/json".to_owned())];
-        let answer = self.post_with_headers(to, path, &headers, body, within).await?;
-        serde_json::from_slice(&answer).map_err(|e| Error::Json(to, e))
+        let answer = self.post_with_headers(to.clone(), path, &headers, body, within).await?;
+        serde_json::from_slice(&answer).map_err(|e| Error::Json(to.clone(), e))
     }
 }
 
-async fn send(to: SocketAddr, request: RequestBuilder) -> Result<Bytes, Error> {
+async fn send(to: &Endpoint, request: RequestBuilder) -> Result<Bytes, Error> {
     let failed = |error| unreachable(to, error);
     let response = request.send().await.map_err(failed)?;
     answer(to, response.status(), response.bytes().await.map_err(failed)?)
 }
 
-fn unreachable(to: SocketAddr, error: reqwest::Error) -> Error {
+fn unreachable(to: &Endpoint, error: reqwest::Error) -> Error {
     let root = iter::successors(error.source(), |&cause| cause.source()).last();
-    Error::Unreachable(to, root.unwrap_or(&error).to_string())
+    Error::Unreachable(to.clone(), root.unwrap_or(&error).to_string())
 }
 
-fn answer(to: SocketAddr, status: StatusCode, body: Bytes) -> Result<Bytes, Error> {
+fn answer(to: &Endpoint, status: StatusCode, body: Bytes) -> Result<Bytes, Error> {
     if !status.is_success() {
-        return Err(Error::Refused(to, status, String::from_utf8_lossy(&body).into_owned()));
+        return Err(Error::Refused(
+            to.clone(),
+            status,
+            String::from_utf8_lossy(&body).into_owned(),
+        ));
     }
     Ok(body)
 }

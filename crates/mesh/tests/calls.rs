@@ -127,3 +127,35 @@ async fn silent_strangers_hold_few_descriptors_and_keep_no_host_out() {
     assert!(held <= 256, "the port holds {held} strangers");
     assert!(!slow_call.is_finished(), "a stranger displaced a host");
 }
+
+#[tokio::test]
+async fn an_arbiter_is_called_by_name_and_gets_through_no_port_that_is_for_hosts() {
+    let (folder, hosts) = (tempfile::tempdir().unwrap(), hosts());
+    let arbiters = ["localhost", "192.0.2.5"].map(|it| it.parse().unwrap()).into();
+    let args =
+        init::Args { arbiters, ..init::Args::regtest(folder.path(), hosts, "http://192.0.2.9") };
+    let [host, ..] = init::write(&args).unwrap();
+    let arbiter =
+        picket_config::MemberConfig::load(&folder.path().join("arbiter-4/picket.toml")).unwrap();
+    let (of_host, of_arbiter) = (host.tls().unwrap(), arbiter.tls().unwrap());
+    let serve = |address, tls: &std::sync::Arc<rustls::ServerConfig>| {
+        let routes = axum::Router::new().route("/", axum::routing::get(""));
+        tokio::spawn(picket_mesh::serve_to(address, tls.clone(), routes).unwrap());
+    };
+    for (service, tls, admits) in [
+        (Service::StoreMesh, &of_host.members_server, true),
+        (Service::NodeMesh, &of_host.mutual_server, false),
+    ] {
+        serve(host.listen(service), tls);
+        let answer = Client::new(&of_arbiter).get(host.listen(service), "/", PATIENCE).await;
+        assert_eq!(answer.is_ok(), admits);
+    }
+    // Every host's certificate has this name too.
+    for (tls, is_its_own) in [(&of_arbiter, true), (&of_host, false)] {
+        let free = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        serve(free, &tls.members_server);
+        let mut called = host.member_address(arbiter.id, Service::StoreMesh);
+        called.port = free.port();
+        assert_eq!(Client::new(&of_host).get(called, "/", PATIENCE).await.is_ok(), is_its_own);
+    }
+}

@@ -70,6 +70,10 @@ fn migrate(hosts: &[Config; 3], own: HostId, accepts_data_loss: bool) -> Result<
     let (config, folders) = (&hosts[own.index()], hosts.each_ref().map(Folder));
     let folder = Folder(config);
     config.seed()?;
+    ensure!(
+        config.cluster.arbiters.is_empty(),
+        "only three hosts can be migrated; remove `cluster.arbiters`"
+    );
     folder.check_user()?;
     folders.iter().try_for_each(Folder::check_identity)?;
     let _locks = folders.iter().map(Folder::lock).collect::<Result<Vec<_>>>()?;

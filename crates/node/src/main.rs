@@ -73,9 +73,7 @@ fn main() -> ExitCode {
     }
     let outcome = match command {
         Command::Init(args) => picket_config::init::run(args),
-        Command::Store(args) => (args.config.load())
-            .and_then(|config| picket_migrate::refuse_old_folder(&config))
-            .and_then(|()| picket_store::run(args)),
+        Command::Store(args) => store(args),
         Command::Migrate(args) => picket_migrate::run(args),
         Command::Node(args) => parent::run(args),
         Command::Upgrade(step) => upgrade::run(step),
@@ -91,4 +89,11 @@ fn main() -> ExitCode {
     }
     logging::flush();
     if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn store(args: picket_store::Args) -> anyhow::Result<()> {
+    if !picket_config::MemberConfig::load(&args.config.path)?.is_arbiter() {
+        picket_migrate::refuse_old_folder(&args.config.load()?)?;
+    }
+    picket_store::run(args)
 }

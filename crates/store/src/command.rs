@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use picket_config::{Config, ConfigArg, HostId, Service};
+use futures_util::future::join_all;
+use picket_config::{ConfigArg, MemberConfig, MemberId, Service};
 use picket_consensus::Order;
 use picket_kv::{Freshness, Request, Response};
 use picket_log::keys::HEAD;
@@ -15,7 +16,7 @@ use crate::{Report, member, mesh, parent};
 
 const READ_WITHIN: Duration = Duration::from_secs(3);
 
-/// Run this host's member of the store
+/// Run this machine's member of the store
 #[derive(clap::Args)]
 pub struct Args {
     /// The host's settings.
@@ -34,9 +35,9 @@ impl Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Found this host's part of a new cluster. Run once on each host, before the first start
+    /// Found this machine's part of a new cluster. Run once on each machine, before the first start
     Init,
-    /// Show the three members, and why any of them waits
+    /// Show the members, and why any of them waits
     Status {
         /// Print JSON
         #[arg(long)]
@@ -44,7 +45,7 @@ enum Command {
     },
     /// Show each member's copy of the head of the log. It needs no quorum
     Head,
-    /// End this host's wait, by stating what the store cannot find out for itself
+    /// End this machine's wait, by stating what the store cannot find out for itself
     #[command(subcommand)]
     Confirm(Fact),
     /// Go on from the best log among the members that answer, whatever it lacks
@@ -63,7 +64,7 @@ enum Command {
 
 #[derive(clap::Subcommand)]
 enum Fact {
-    /// This host's disk was not restored, replaced or rolled back, and the missing host is off
+    /// This machine's disk was not restored, replaced or rolled back, and the missing host is off
     ///
     /// If both are true, nothing is lost.
     DiskNotRestored,
@@ -75,7 +76,7 @@ enum Fact {
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
-    let config = args.config.load()?;
+    let config = MemberConfig::load(&args.config.path)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(dispatch(&config, args.command));
     // A disk that hangs must not keep the process alive.
@@ -83,13 +84,17 @@ pub fn run(args: Args) -> Result<()> {
     outcome
 }
 
-async fn dispatch(config: &Config, command: Option<Command>) -> Result<()> {
+async fn dispatch(config: &MemberConfig, command: Option<Command>) -> Result<()> {
     match command {
         None => parent::run(config).await,
         Some(Command::Member) => member::run(config).await,
         Some(Command::Init) => {
-            crate::init(config)?;
-            println!("{} founds the store once `picket store` runs on all three.", config.host);
+            crate::init(config.clone())?;
+            println!(
+                "{} founds the store once `picket store` runs on all {}.",
+                config.id,
+                if config.members().count() == 3 { "three" } else { "five" }
+            );
             Ok(())
         }
         Some(Command::Status { json }) => status(config, json).await,
@@ -109,33 +114,38 @@ async fn dispatch(config: &Config, command: Option<Command>) -> Result<()> {
     }
 }
 
-async fn order(config: &Config, order: Order) -> Result<()> {
+async fn order(config: &MemberConfig, order: Order) -> Result<()> {
     let client = Client::new(&config.tls()?);
     match mesh::order(config, &client, order).await {
         Err(Error::Refused(_, _, refusal)) => bail!("{refusal}; see `picket store status`"),
         outcome => outcome?,
     }
-    println!("{}'s member goes on. Follow it with `picket store status`.", config.host);
+    println!("{}'s member goes on. Follow it with `picket store status`.", config.id);
     Ok(())
 }
 
-/// Fails unless all three are healthy, so that a script can wait on it between restarts.
-async fn status(config: &Config, json: bool) -> Result<()> {
+/// Fails unless all are healthy, so that a script can wait on it between restarts.
+async fn status(config: &MemberConfig, json: bool) -> Result<()> {
     let reports = crate::reports(config, &Client::new(&config.tls()?)).await;
-    let hosts = HostId::ALL.iter().zip(&reports);
+    let (hosts, width) = (reports.iter(), name_width(config));
     if json {
         let named: BTreeMap<_, _> = hosts.map(|(h, r)| (h.to_string(), r.as_ref().ok())).collect();
         println!("{}", serde_json::to_string_pretty(&named)?);
     } else {
-        println!("{:<8}{:<9}{:>12}{:>9}  STATE", "HOST", "VERSION", "INDEX", "SIZE");
+        println!("{:<width$}{:<9}{:>12}{:>9}  STATE", "HOST", "VERSION", "INDEX", "SIZE");
         for (host, report) in hosts {
             let row = report.as_ref().map_or_else(|error| format!("{:32}{error}", ""), row);
-            println!("{host}  {row}");
+            println!("{:width$}{row}", host.to_string());
         }
     }
-    let healthy = reports.iter().flatten().filter(|report| report.is_healthy()).count();
-    ensure!(healthy == 3, "{healthy} of 3 members are in a quorum");
+    let healthy =
+        reports.iter().filter(|(_, it)| it.as_ref().is_ok_and(Report::is_healthy)).count();
+    ensure!(healthy == reports.len(), "{healthy} of {} members are in a quorum", reports.len());
     Ok(())
+}
+
+fn name_width(config: &MemberConfig) -> usize {
+    config.members().iter().map(|id| id.to_string().len()).fold(0, usize::max) + 2
 }
 
 fn row(report: &Report) -> String {
@@ -145,23 +155,24 @@ fn row(report: &Report) -> String {
 }
 
 /// Fails if no member answers.
-async fn heads(config: &Config) -> Result<()> {
-    let [a, b, c] = HostId::ALL.map(|host| head(config, host));
-    let heads: [_; 3] = tokio::join!(a, b, c).into();
-    println!("{:<8}{:>12}  HEAD", "HOST", "INDEX");
-    for (host, head) in HostId::ALL.iter().zip(&heads) {
+async fn heads(config: &MemberConfig) -> Result<()> {
+    ensure!(!config.is_arbiter(), "an arbiter may not read the log; run this on a host");
+    let heads = join_all(config.members().iter().map(|id| head(config, id))).await;
+    let width = name_width(config);
+    println!("{:<width$}{:>12}  HEAD", "HOST", "INDEX");
+    for (host, head) in config.members().iter().map(|id| id.to_string()).zip(&heads) {
         match head {
-            Ok((index, head)) => println!("{host}  {index:>12}  {head}"),
-            Err(error) => println!("{host}  {:12}  {error}", ""),
+            Ok((index, head)) => println!("{host:width$}{index:>12}  {head}"),
+            Err(error) => println!("{host:width$}{:12}  {error}", ""),
         }
     }
     ensure!(heads.iter().any(Result::is_ok), "no member gave its head");
     Ok(())
 }
 
-async fn head(config: &Config, host: HostId) -> Result<(u64, String)> {
+async fn head(config: &MemberConfig, host: MemberId) -> Result<(u64, String)> {
     let address = config.address(host, Service::StoreClient);
-    let client = picket_kv::Client::new(address, config.tls()?.mutual_client);
+    let client = picket_kv::Client::new(address.clone(), config.tls()?.mutual_client);
     let read = client.call(Request::Read(HEAD.into()..format!("{HEAD}\0"), Freshness::Local));
     let answer = timeout(READ_WITHIN, read).await;
     match answer.with_context(|| format!("no answer from {address}"))?? {
@@ -169,7 +180,7 @@ async fn head(config: &Config, host: HostId) -> Result<(u64, String)> {
             let head = items.first().map(|item| item.value.escape_ascii().to_string());
             Ok((revision.0, head.unwrap_or_else(|| "none: no instance has written yet".into())))
         }
-        _ => match mesh::report_of(config, &Client::new(&config.tls()?), host).await? {
+        _ => match mesh::ask_report(config, &Client::new(&config.tls()?), host).await? {
             report if report.has_empty_disk() => bail!("its disk is empty"),
             report => bail!("not known yet: it is {report}"),
         },

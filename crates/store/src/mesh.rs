@@ -1,4 +1,4 @@
-//! A member's report and an operator's orders, as JSON between the cluster's hosts.
+//! A member's report and an operator's orders, as JSON between the cluster's machines.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,8 +7,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use futures_util::future::join_all;
 use parking_lot::Mutex;
-use picket_config::{Config, HostId, Service};
+use picket_config::{Config, MemberConfig, MemberId, Service};
 use picket_consensus::Order;
 use picket_mesh::{Bytes, Client, Error};
 use tokio::sync::{Semaphore, oneshot};
@@ -28,21 +29,24 @@ const KEEP_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 struct Shared {
-    config: Arc<Config>,
+    config: Arc<MemberConfig>,
     client: Arc<Client>,
     report: Arc<Mutex<Report>>,
     events: Events,
 }
 
 pub fn router(
-    config: &Config,
+    config: &MemberConfig,
     client: Client,
     report: Arc<Mutex<Report>>,
     events: Events,
 ) -> Router {
     let report_now = async |State(shared): State<Shared>| Json(shared.report.lock().clone());
-    let reach = async |State(shared): State<Shared>, Json(host): Json<HostId>| {
-        Json(missing::is_in_reach(&shared.config, host).await)
+    let reach = async |State(shared): State<Shared>, Json(host): Json<MemberId>| {
+        Json(
+            shared.config.members().contains(host)
+                && missing::is_in_reach(&shared.config, host).await,
+        )
     };
     Router::new()
         .route(REPORT_PATH, get(report_now))
@@ -93,39 +97,68 @@ async fn obey(
     answered.await.unwrap_or(Err("this member is stopping")).map(Json).map_err(refuse)
 }
 
-/// Asks the three members at once. The answers are in host order.
-pub async fn reports(config: &Config, client: &Client) -> [Result<Report, Error>; 3] {
-    let [a, b, c] = HostId::ALL.map(|host| report_of(config, client, host));
-    tokio::join!(a, b, c).into()
+/// Asks all members at once. The answers are in their order.
+pub async fn reports(
+    config: &MemberConfig,
+    client: &Client,
+) -> Vec<(MemberId, Result<Report, Error>)> {
+    let ask = |id| async move { (id, ask_report(config, client, id).await) };
+    join_all(Vec::from_iter(config.members().iter().map(ask))).await
 }
 
-/// Asks one host's member about itself.
-pub async fn report_of(config: &Config, client: &Client, host: HostId) -> Result<Report, Error> {
-    client.get_json(config.address(host, Service::StoreMesh), REPORT_PATH, ANSWER_WITHIN).await
+/// Asks one member about itself.
+pub async fn report_of(
+    config: &Config,
+    client: &Client,
+    member: impl Into<MemberId>,
+) -> Result<Report, Error> {
+    ask_report(&config.member(), client, member.into()).await
 }
 
-/// Asks one host's member about the disk under its store.
-pub async fn space_of(config: &Config, client: &Client, host: HostId) -> Result<DiskSpace, Error> {
-    client.get_json(config.address(host, Service::StoreMesh), SPACE_PATH, ANSWER_WITHIN).await
+pub async fn ask_report(
+    config: &MemberConfig,
+    client: &Client,
+    id: MemberId,
+) -> Result<Report, Error> {
+    client.get_json(config.address(id, Service::StoreMesh), REPORT_PATH, ANSWER_WITHIN).await
 }
 
-/// Asks one host's member what its wall clock says.
-pub async fn clock_of(config: &Config, client: &Client, host: HostId) -> Result<u64, Error> {
-    client.get_json(config.address(host, Service::StoreMesh), CLOCK_PATH, ANSWER_WITHIN).await
+/// Asks one member about the disk under its store.
+pub async fn space_of(
+    config: &Config,
+    client: &Client,
+    member: impl Into<MemberId>,
+) -> Result<DiskSpace, Error> {
+    client
+        .get_json(config.member_address(member, Service::StoreMesh), SPACE_PATH, ANSWER_WITHIN)
+        .await
 }
 
-/// Has one host's member sync a packed segment of history to its instance's folder.
+/// Asks one member what its wall clock says.
+pub async fn clock_of(
+    config: &Config,
+    client: &Client,
+    member: impl Into<MemberId>,
+) -> Result<u64, Error> {
+    client
+        .get_json(config.member_address(member, Service::StoreMesh), CLOCK_PATH, ANSWER_WITHIN)
+        .await
+}
+
+/// Has one member sync a packed segment of history to its instance's folder.
 pub async fn hand_over_segment(
     config: &Config,
     client: &Client,
-    host: HostId,
+    member: impl Into<MemberId>,
     parcel: Vec<u8>,
 ) -> Result<(), Error> {
-    let address = config.address(host, Service::StoreMesh);
+    let address = config.member_address(member, Service::StoreMesh);
     client.post(address, SEGMENT_PATH, parcel, KEEP_WITHIN).await.map(drop)
 }
 
-/// Gives this host's member an order.
-pub async fn order(config: &Config, client: &Client, order: Order) -> Result<(), Error> {
-    client.post_json(config.listen(Service::StoreMesh), ORDER_PATH, &order, ANSWER_WITHIN).await
+/// Gives this machine's member an order.
+pub async fn order(config: &MemberConfig, client: &Client, order: Order) -> Result<(), Error> {
+    client
+        .post_json(config.address(config.id, Service::StoreMesh), ORDER_PATH, &order, ANSWER_WITHIN)
+        .await
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use nix::sys::prctl::{set_name, set_pdeathsig};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use picket_config::{Config, Service};
+use picket_config::{MemberConfig, Service};
 use tokio::process::{Child, Command};
 use tokio::select;
 use tokio::signal::unix::{self, SignalKind};
@@ -46,7 +46,7 @@ impl Stop {
     }
 }
 
-pub async fn run(config: &Config) -> Result<()> {
+pub async fn run(config: &MemberConfig) -> Result<()> {
     let _lock = lock(config)?;
     check(config)?;
     let (memory, mut stop) = (MemoryFile::create()?, Stop::listen()?);
@@ -92,23 +92,23 @@ async fn hung(memory: &MemoryFile) {
 
 /// If the children of two parents took turns, each parent's memory would be stale. A lock on a file
 /// would not survive a swap of the folder.
-fn lock(config: &Config) -> Result<UnixListener> {
-    let name = format!("picket-store {}", config.listen(Service::StorePeer));
+fn lock(config: &MemberConfig) -> Result<UnixListener> {
+    let name = format!("picket-store {}", config.address(config.id, Service::StorePeer));
     UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)
-        .with_context(|| format!("`picket store` already runs for {}", config.host))
+        .with_context(|| format!("`picket store` already runs for {}", config.id))
 }
 
 /// Finds the mistakes that no restart of the member would mend.
-fn check(config: &Config) -> Result<()> {
+fn check(config: &MemberConfig) -> Result<()> {
     config.tls()?;
     for service in [Service::StoreMesh, Service::StoreClient, Service::StorePeer] {
-        let address = config.listen(service);
+        let address = config.listen(service)?;
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     }
     Folder::of(config).check_owner()
 }
 
-fn start(config: &Config, memory: &MemoryFile) -> Result<Child> {
+fn start(config: &MemberConfig, memory: &MemoryFile) -> Result<Child> {
     // This very program, even after an upgrade of its file: another might misread the memory.
     let mut command = Command::new("/proc/self/exe");
     command.arg0(env::args_os().next().context("the program has no name")?);

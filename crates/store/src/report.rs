@@ -3,13 +3,13 @@
 use std::fmt;
 
 use picket_format::Level;
-use picket_kv::{MemberId, Phase, Status, Waiting};
+use picket_kv::{MemberId, Members, Phase, Status, Waiting};
 use serde::{Deserialize, Serialize};
 
 /// A member whose disk takes this long to sync still follows, but helps to commit nothing.
 const STALLED_SYNC_MS: u64 = 5_000;
 
-/// One host's store member.
+/// One machine's store member.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Report {
@@ -17,6 +17,10 @@ pub struct Report {
     pub pid: u32,
     /// The highest format level that its program reads.
     pub reads_level: Level,
+    /// All of the store's members. 0.6.0 names none.
+    pub members: Members,
+    /// The witnesses of its pact. 0.6.0 names its one only in `status`.
+    pub witnesses: Members,
     /// The member's state, once it has loaded its disk.
     pub status: Option<Status>,
     /// Whether it is still reading its disk, and so takes no client's write.
@@ -32,8 +36,8 @@ pub struct Report {
 }
 
 impl Report {
-    pub(crate) fn own() -> Self {
-        Self { pid: std::process::id(), reads_level: Level::NEWEST, ..Self::default() }
+    pub(crate) fn own(members: Members) -> Self {
+        Self { pid: std::process::id(), reads_level: Level::NEWEST, members, ..Self::default() }
     }
 
     /// Whether the member is a full part of a working quorum.
@@ -73,7 +77,7 @@ impl fmt::Display for Report {
                      nothing: see \"A damaged disk\" in the runbooks",
                 )?;
             }
-            (Some(status), _) => f.write_str(&describe(status))?,
+            (Some(status), _) => f.write_str(&describe(self, status))?,
             (None, Some(problem)) => write!(f, "failed: {problem}")?,
             (None, None) => f.write_str("loading its disk")?,
         }
@@ -87,7 +91,13 @@ impl fmt::Display for Report {
     }
 }
 
-fn describe(status: &Status) -> String {
+/// `first` and the `rest`, as in a sentence, and whether they are several.
+fn names(first: MemberId, rest: Members) -> (String, bool) {
+    let names = Vec::from_iter(rest.with(first).iter().map(|id| id.to_string()));
+    (names.join(" and "), names.len() > 1)
+}
+
+fn describe(report: &Report, status: &Status) -> String {
     let state = match (status.waiting, status.phase) {
         // `confirm` is refused for a disk that has seen no election.
         (Some(Waiting::Unvouched { missing }), _) if status.term <= 1 => {
@@ -97,7 +107,7 @@ fn describe(status: &Status) -> String {
                  `cluster.hosts`. If it is gone for good, see \"Data that is gone\" in the runbooks"
             );
         }
-        (Some(waiting), _) => return format!("waiting: {}", advice(waiting)),
+        (Some(waiting), _) => return format!("waiting: {}", advice(report, status, waiting)),
         (None, Phase::Asking) => "asking the others what its disk must hold",
         (None, Phase::Behind) => "catching up",
         (None, Phase::Whole) if status.leader == Some(status.id) => "leader",
@@ -111,28 +121,49 @@ fn describe(status: &Status) -> String {
     ];
     let notes = notes.into_iter().filter(|(applies, _)| *applies).map(|(_, note)| note.to_owned());
     let differing = status.differs_from.iter().map(|other| format!("differs from {other}"));
-    let pact = status.pact_with.map(|witness| match status.vouches_for.contains(&witness) {
-        true => format!("it and {witness} vouch for each other"),
-        false => format!("{witness} is its witness"),
+    let pact = status.pact_with.map(|first| match names(first, report.witnesses) {
+        (both, true) => format!("{both} are its witnesses"),
+        _ if status.vouches_for.contains(&first) => format!("it and {first} vouch for each other"),
+        _ => format!("{first} is its witness"),
     });
     let parts = [state.to_owned()].into_iter().chain(notes).chain(differing).chain(pact);
     parts.collect::<Vec<_>>().join(", ")
 }
 
-fn advice(waiting: Waiting) -> String {
+fn advice(report: &Report, status: &Status, waiting: Waiting) -> String {
+    let has_arbiters = report.members.count() > 3;
+    let unheard = report.members.without(status.id).filter(|id| !status.hears.contains(&id));
+    let remedy = |absent: &str, are_several, fact| {
+        format!(
+            "Bring {absent} back, or power {} off and run `picket store confirm {fact}` on this \
+             member's {}",
+            if are_several { "them" } else { "it" },
+            if has_arbiters { "machine" } else { "host" }
+        )
+    };
     match waiting {
+        Waiting::Alone if has_arbiters => {
+            "fewer than two other members answer. Bring more back".into()
+        }
         Waiting::Alone => "neither other member answers. Bring one back".into(),
-        Waiting::Unvouched { missing } => format!(
-            "nothing vouches for its disk while {missing} is missing. Bring {missing} back, or \
-             power it off and run `picket store confirm disk-not-restored` on this member's host"
-        ),
-        Waiting::Pact { witness } => format!(
-            "its witness {witness} is missing. Bring {witness} back, or power it off and run \
-             `picket store confirm witness-is-off` on this member's host"
-        ),
+        Waiting::Unvouched { missing } => {
+            let (missing, are_several) = names(missing, unheard);
+            let remedy = remedy(&missing, are_several, "disk-not-restored");
+            let are = if are_several { "are" } else { "is" };
+            format!("nothing vouches for its disk while {missing} {are} missing. {remedy}")
+        }
+        Waiting::Pact { witness } => {
+            let (missing, are_several) = names(witness, report.witnesses);
+            let remedy = remedy(&missing, are_several, "witness-is-off");
+            let (witness, are) = if are_several { ("witnesses", "are") } else { ("witness", "is") };
+            format!("its {witness} {missing} {are} missing. {remedy}")
+        }
         Waiting::NotFounded => {
-            "all three disks are empty. For a new cluster, run `picket store init` on each host"
-                .into()
+            let (count, machine) =
+                if has_arbiters { ("five", "machine") } else { ("three", "host") };
+            format!(
+                "all {count} disks are empty. For a new cluster, run `picket store init` on each {machine}"
+            )
         }
         Waiting::DataMissing => "the disks that answer may lack committed writes. Bring back any \
              missing host or disk. If a host's original volume, not a backup, is back and this \

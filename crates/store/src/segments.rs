@@ -2,12 +2,12 @@
 
 use std::io;
 
-use picket_config::{Config, kept_free_bytes};
+use picket_config::{MemberConfig, kept_free_bytes};
 
 use crate::DiskSpace;
 
 /// Puts a packed segment where the instance will find it.
-pub fn keep(config: &Config, parcel: &[u8]) -> io::Result<()> {
+pub fn keep(config: &MemberConfig, parcel: &[u8]) -> io::Result<()> {
     // The instance's volume may not be mounted, and would then hide the file.
     if !config.node_dir().join("mark").try_exists()? {
         return Err(io::Error::other("no instance has run on this folder"));

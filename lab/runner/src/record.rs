@@ -232,7 +232,7 @@ pub struct Fault {
     pub undone: Option<Seconds>,
     /// When, after that, its hosts voted and could take over.
     pub protected: Option<Seconds>,
-    pub hosts: Vec<Host>,
+    pub hosts: Vec<picket_testbed::MemberId>,
     /// It drops the packets of the active's connections.
     pub silences: bool,
     pub notes: Vec<String>,
@@ -246,7 +246,7 @@ impl Fault {
         let kind = fields["target"].as_object().and_then(|table| table.keys().next());
         let kind = kind.map_or("?", String::as_str);
         let [action, target] = ["action", "target"].map(|key| fields[key].as_str().unwrap_or(kind));
-        let hosts: Vec<String> = self.hosts.iter().map(Host::to_string).collect();
+        let hosts: Vec<String> = self.hosts.iter().map(ToString::to_string).collect();
         let length = self.asked.for_s.map_or_else(String::new, |s| format!(" for {s} s"));
         let times =
             self.asked.repeat.map(|it| format!(", {} times every {} s", it.times, it.every_s));

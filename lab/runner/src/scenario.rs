@@ -11,7 +11,9 @@
 //! });
 //! ```
 
+use std::fs;
 use std::ops::{Deref, Range};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -157,6 +159,22 @@ impl Scenario {
             true => Ok(serde_json::from_slice(&output.stdout).expect("it prints rows")),
             false => Err(String::from_utf8_lossy(&output.stderr).into_owned()),
         }
+    }
+
+    /// Whether `picket stop` or `picket start` succeeds on the operator's machine, which has the hosts'
+    /// settings and no data folder.
+    pub fn with_receipt(&self, command: &str) -> bool {
+        let hosts_file = self.testbed.config_path(Host::ALL[0]);
+        let [own_file, receipt] = ["own.toml", "receipt"].map(|it| hosts_file.with_file_name(it));
+        let run = || {
+            let mut settings: toml::Table = fs::read_to_string(&hosts_file)?.parse()?;
+            settings.insert("data_dir".into(), "none".into());
+            fs::write(&own_file, settings.to_string())?;
+            let mut picket = Command::new(self.testbed.command(Host::ALL[0], &[]).get_program());
+            picket.args([command, "--receipt"]).arg(&receipt).arg("--config").arg(&own_file);
+            anyhow::Ok(picket.status()?.success())
+        };
+        run().expect("`picket` starts")
     }
 
     /// Everything that the peers have seen so far.

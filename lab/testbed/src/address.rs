@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use crate::Host;
+use crate::MemberId;
 
 /// The lab's address on the hosts' subnet, and their gateway to the peers.
 pub const LAB_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 9, 0, 254);
@@ -32,11 +32,11 @@ pub fn peer_address(index: usize) -> SocketAddr {
     SocketAddr::from((Ipv4Addr::from(first + index as u32), PEER_PORT))
 }
 
-/// A host's address in the lab's private network.
-pub fn host_address(host: Host) -> Ipv4Addr {
-    Ipv4Addr::new(10, 9, 0, host.into())
+/// A machine's address in the lab's private network.
+pub fn host_address(machine: impl Into<MemberId>) -> Ipv4Addr {
+    Ipv4Addr::new(10, 9, 0, machine.into().into())
 }
 
-pub(crate) fn host_mac(host: Host) -> [u8; 6] {
-    [2, 0, 0, 0, 0, host.into()]
+pub(crate) fn host_mac(machine: impl Into<MemberId>) -> [u8; 6] {
+    [2, 0, 0, 0, 0, machine.into().into()]
 }

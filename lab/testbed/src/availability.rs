@@ -3,23 +3,25 @@
 
 use std::time::Instant;
 
-use crate::vouching::{Condition, Members, RECOVERY};
-use crate::{Action, Host, Lack, Outage, Service, Side, Struck};
+use picket_kv::Members;
 
-pub(crate) fn outages(faults: &[Struck], now: Instant) -> Vec<Outage> {
+use crate::vouching::{Condition, RECOVERY, Store};
+use crate::{Action, Host, Lack, MemberId, Outage, Service, Side, Struck};
+
+pub(crate) fn outages(faults: &[Struck], all: Members, now: Instant) -> Vec<Outage> {
     let edges = faults.iter().flat_map(|struck| {
         [Some(struck.at), struck.ended, struck.ended.map(|ended| ended + RECOVERY)]
     });
     let mut edges: Vec<_> = edges.flatten().filter(|&at| at < now).chain([now]).collect();
     edges.sort();
     edges.dedup();
-    let (mut outages, mut members) = (Vec::<Outage>::new(), Members::default());
+    let (mut outages, mut members) = (Vec::<Outage>::new(), Store::of(all));
     for &[from, until] in edges.array_windows() {
         let moment =
             Moment { faults: faults.iter().filter(|struck| struck.is_in_force(from)).collect() };
-        members.advance(from, Host::ALL.map(|host| moment.condition(host)));
+        members.advance(from, |id| moment.condition(id));
         let excepted = members.are_excepted().then_some(Lack::Vouching);
-        let Some(lack) = excepted.or_else(|| moment.lack()) else { continue };
+        let Some(lack) = excepted.or_else(|| moment.lack(all)) else { continue };
         match outages.last_mut() {
             Some(last) if last.until == from && last.lack == lack => last.until = until,
             _ => outages.push(Outage { from, until, lack }),
@@ -33,21 +35,21 @@ struct Moment<'a> {
 }
 
 impl Moment<'_> {
-    fn on(&self, host: Host, service: Service) -> impl Iterator<Item = &Struck> {
+    fn on(&self, host: MemberId, service: Service) -> impl Iterator<Item = &Struck> {
         self.faults.iter().copied().filter(move |struck| struck.hits(host, service))
     }
 
-    fn runs(&self, host: Host, service: Service) -> bool {
+    fn runs(&self, host: MemberId, service: Service) -> bool {
         !self.on(host, service).any(|struck| struck.fault.action.stops())
     }
 
     /// TCP needs both directions, so either cut counts.
-    fn reaches(&self, host: Host, service: Service, side: Side) -> bool {
+    fn reaches(&self, host: MemberId, service: Service, side: Side) -> bool {
         let mut cuts = self.on(host, service).filter_map(|struck| struck.fault.cut());
         self.runs(host, service) && !cuts.any(|(from, _)| from.includes(side))
     }
 
-    fn condition(&self, host: Host) -> Condition {
+    fn condition(&self, host: MemberId) -> Condition {
         let faults = || self.on(host, Service::Store).map(|struck| struck.fault);
         let killed = faults().any(|fault| fault.action.kills());
         let rebooting = !killed && faults().any(|fault| fault.action == Action::Reboot);
@@ -60,18 +62,18 @@ impl Moment<'_> {
         }
     }
 
-    fn lack(&self) -> Option<Lack> {
-        let connected = |&host: &Host| self.reaches(host, Service::Store, Side::Cluster);
-        let members: Vec<_> = Host::ALL.into_iter().filter(connected).collect();
+    fn lack(&self, all: Members) -> Option<Lack> {
+        let connected = |&host: &MemberId| self.reaches(host, Service::Store, Side::Cluster);
+        let members: Vec<_> = all.iter().filter(connected).collect();
         let can_work = |host| {
             let reaches_store =
                 members.contains(&host) || self.reaches(host, Service::Node, Side::Cluster);
             reaches_store && self.reaches(host, Service::Node, Side::Peers)
         };
-        if members.len() < 2 {
+        if members.len() < all.quorum() {
             Some(Lack::Majority)
         } else {
-            (!Host::ALL.into_iter().any(can_work)).then_some(Lack::Instance)
+            (!Host::ALL.map(MemberId::from).into_iter().any(can_work)).then_some(Lack::Instance)
         }
     }
 }
@@ -89,17 +91,18 @@ mod tests {
 
     /// Times are in seconds, and the present is second 100.
     fn spans(faults: &[(Target, Action, u64, u64)]) -> Vec<(u64, u64, Lack)> {
+        spans_among(Members::THREE, faults)
+    }
+
+    fn spans_among(all: Members, faults: &[(Target, Action, u64, u64)]) -> Vec<(u64, u64, Lack)> {
         let start = Instant::now();
         let second = |count| start + Duration::from_secs(count);
         let faults = faults.iter().map(|&(target, action, from, until)| {
-            let (Target::Instance(host) | Target::Member(host) | Target::Host(host)) = target
-            else {
-                panic!("the tests name hosts")
-            };
+            let host = target.machine().expect("the tests name machines");
             let struck = Struck::new(0, Fault::new(target, action, 0.0), vec![host], A);
             Struck { at: second(from), ended: Some(second(until)), ..struck }
         });
-        let found = outages(&faults.collect::<Vec<_>>(), second(100));
+        let found = outages(&faults.collect::<Vec<_>>(), all, second(100));
         let count = |at: Instant| (at - start).as_secs();
         found.iter().map(|outage| (count(outage.from), count(outage.until), outage.lack)).collect()
     }
@@ -113,6 +116,19 @@ mod tests {
         let slow = Action::SlowDisk { sync_ms: 500.0 };
         let faults = [(Target::Host(A), Action::PowerLoss, 1, 9), (Target::Member(B), slow, 1, 9)];
         assert_eq!(spans(&faults), []);
+    }
+
+    #[test]
+    fn with_arbiters_it_takes_three_failures_to_excuse_anything() {
+        let off = |number: u8, from, until| {
+            (Target::whole_machine(number.try_into().unwrap()), Action::PowerLoss, from, until)
+        };
+        let spans = |faults: &[_]| spans_among(Members::FIVE, faults);
+        assert_eq!(spans(&[off(1, 1, 90), off(2, 1, 5), off(4, 7, 9), off(3, 11, 20)]), []);
+        let three = [off(1, 1, 90), off(4, 1, 90), off(2, 5, 7)];
+        assert_eq!(spans(&three), [(5, 7, Lack::Majority), (7, 90, Lack::Vouching)]);
+        let after_a_pact = [off(1, 1, 90), off(4, 1, 90), off(2, 65, 67)];
+        assert_eq!(spans(&after_a_pact), [(65, 67, Lack::Majority)]);
     }
 
     #[test]

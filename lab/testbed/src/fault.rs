@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Host;
+use crate::{Host, MemberId};
 
 /// Whom a fault hits. Roles are resolved when it strikes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", from = "Written")]
 pub enum Target {
     /// The instance that holds the latest epoch.
     Active,
@@ -28,6 +28,59 @@ pub enum Target {
     Member(Host),
     /// Everything on a given host.
     Host(Host),
+    /// The store member on an arbiter's machine.
+    #[serde(rename = "member")]
+    ArbiterMember(MemberId),
+    /// Everything on an arbiter's machine.
+    #[serde(rename = "host")]
+    Arbiter(MemberId),
+}
+
+/// In a file, the arbiters are hosts 4 and 5.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Written {
+    Active,
+    ActiveHost,
+    Standby,
+    StoreLeader,
+    StoreFollower,
+    StoreMajority,
+    Instance(Host),
+    Member(MemberId),
+    Host(MemberId),
+}
+
+impl From<Written> for Target {
+    fn from(written: Written) -> Self {
+        match written {
+            Written::Active => Self::Active,
+            Written::ActiveHost => Self::ActiveHost,
+            Written::Standby => Self::Standby,
+            Written::StoreLeader => Self::StoreLeader,
+            Written::StoreFollower => Self::StoreFollower,
+            Written::StoreMajority => Self::StoreMajority,
+            Written::Instance(host) => Self::Instance(host),
+            Written::Member(id) => Host::of(id).map_or(Self::ArbiterMember(id), Self::Member),
+            Written::Host(id) => Self::whole_machine(id),
+        }
+    }
+}
+
+impl Target {
+    /// Everything on a host or an arbiter.
+    pub fn whole_machine(id: MemberId) -> Self {
+        Host::of(id).map_or(Self::Arbiter(id), Self::Host)
+    }
+
+    /// The machine that it names, unless it is a role.
+    pub fn machine(self) -> Option<MemberId> {
+        match self {
+            Self::Instance(host) | Self::Member(host) | Self::Host(host) => Some(host.into()),
+            Self::ArbiterMember(id) | Self::Arbiter(id) => Some(id),
+            _ => None,
+        }
+    }
 }
 
 /// One of the two services on a host.
@@ -42,6 +95,10 @@ pub enum Service {
 impl Service {
     pub(crate) const ALL: [Service; 2] = [Service::Node, Service::Store];
 
+    pub(crate) fn runs_on(self, machine: MemberId) -> bool {
+        self == Self::Store || Host::of(machine).is_some()
+    }
+
     /// Its subcommand, and its folder in the host's data directory.
     pub(crate) fn name(self) -> &'static str {
         match self {
@@ -55,7 +112,7 @@ impl Service {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Side {
-    /// The other two hosts.
+    /// The other hosts, and any arbiters.
     Cluster,
     /// The peers and the chain.
     Peers,
@@ -191,7 +248,7 @@ impl Fault {
         match self.target {
             _ if self.action == Action::Reboot => &Service::ALL,
             Target::Active | Target::Standby | Target::Instance(_) => &[Service::Node],
-            Target::ActiveHost | Target::Host(_) => &Service::ALL,
+            Target::ActiveHost | Target::Host(_) | Target::Arbiter(_) => &Service::ALL,
             _ => &[Service::Store],
         }
     }
@@ -303,7 +360,9 @@ pub struct Struck {
     pub repeats: Option<usize>,
     /// What was asked for.
     pub fault: Fault,
-    /// The hosts that its target resolved to.
+    /// The machines that its target resolved to.
+    pub machines: Vec<MemberId>,
+    /// Those of them that are hosts.
     pub hosts: Vec<Host>,
     /// When it started. Its clock starts no earlier.
     pub at: Instant,
@@ -323,7 +382,8 @@ pub struct Struck {
 }
 
 impl Struck {
-    pub(crate) fn new(id: usize, fault: Fault, hosts: Vec<Host>, active: Host) -> Self {
+    pub(crate) fn new(id: usize, fault: Fault, machines: Vec<MemberId>, active: Host) -> Self {
+        let hosts = Vec::from_iter(machines.iter().copied().filter_map(Host::of));
         let hits_active = hosts.contains(&active) && fault.services().contains(&Service::Node);
         let silences = fault.action != Action::Reboot
             && fault.cut().is_some_and(|(side, _)| side.includes(Side::Peers));
@@ -331,6 +391,7 @@ impl Struck {
             id,
             repeats: None,
             fault,
+            machines,
             hosts,
             at: Instant::now(),
             onset: Duration::ZERO,
@@ -342,15 +403,17 @@ impl Struck {
         }
     }
 
-    /// Every service that it hits, with its host.
-    pub(crate) fn victims(&self) -> impl Iterator<Item = (Host, Service)> {
+    /// Every service that it hits, with its machine.
+    pub(crate) fn victims(&self) -> impl Iterator<Item = (MemberId, Service)> {
         let services = self.fault.services();
-        self.hosts
+        self.machines
             .iter()
             .flat_map(move |&host| services.iter().map(move |&service| (host, service)))
+            .filter(|&(machine, service)| service.runs_on(machine))
     }
 
-    pub(crate) fn hits(&self, host: Host, service: Service) -> bool {
+    pub(crate) fn hits(&self, host: impl Into<MemberId>, service: Service) -> bool {
+        let host = host.into();
         self.victims().any(|victim| victim == (host, service))
     }
 

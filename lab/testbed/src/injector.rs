@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::hosts::Hosts;
 use crate::roles::{Roles, has_choice};
 use crate::view::View;
-use crate::{Action, EpochSeen, Fault, Host, Service, Struck, protection};
+use crate::{Action, EpochSeen, Fault, Host, MemberId, Service, Struck, protection};
 
 /// How long a handover may take before it counts as having had no effect.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
@@ -57,15 +57,18 @@ impl Injector {
             let timeline = self.view.timeline();
             (*timeline.epochs.last().expect("an instance became active"), timeline.store_leader())
         };
-        let roles =
-            Roles { active: holder.host, store_leader: store_leader.unwrap_or(holder.host) };
+        let roles = Roles {
+            active: holder.host,
+            store_leader: store_leader.unwrap_or(holder.host.into()),
+            members: self.hosts.members(),
+        };
         let mut in_force = record.in_force();
         let older = in_force.len();
         for (id, &first) in (record.faults.len() + faults.len()..).zip(again) {
-            let Struck { fault, hosts, .. } = record.faults[first].clone();
+            let Struck { fault, machines, .. } = record.faults[first].clone();
             in_force.push(Struck {
                 repeats: Some(first),
-                ..Struck::new(id, fault, hosts, roles.active)
+                ..Struck::new(id, fault, machines, roles.active)
             });
         }
         let mut numbered: Vec<_> = (record.faults.len()..).zip(faults).collect();
@@ -156,14 +159,16 @@ impl Injector {
     /// Notes the ended faults whose hosts have come back. The lab's own read shows a member's part.
     pub(crate) fn note_protection(&self) {
         for struck in self.faults().into_iter().filter(|struck| struck.protected.is_none()) {
-            let protects = |&host: &Host| {
+            let protects = |&id: &MemberId| {
                 let timeline = self.view.timeline();
-                let has_served = timeline.members[host.index()].served >= struck.ended;
-                let holds_epoch = timeline.epochs.last().is_some_and(|seen| seen.host == host);
+                let has_served = timeline.members[id.index()].served >= struck.ended;
+                let holds_epoch = timeline.epochs.last().is_some_and(|seen| id == seen.host.into());
                 drop(timeline);
-                has_served && protection::is_given(self.hosts.health_address(host), holds_epoch)
+                let can_serve =
+                    |host| protection::is_given(self.hosts.health_address(host), holds_epoch);
+                has_served && Host::of(id).is_none_or(can_serve)
             };
-            if struck.ended.is_some() && struck.hosts.iter().all(protects) {
+            if struck.ended.is_some() && struck.machines.iter().all(protects) {
                 self.record.lock().faults[struck.id].protected = Some(Instant::now());
             }
         }

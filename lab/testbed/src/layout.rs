@@ -3,9 +3,10 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use picket_kv::Members;
 use serde::Deserialize;
 
-use crate::Host;
+use crate::{Host, MemberId};
 
 /// How the peers' packets reach the cluster. In all but the first, each host has its own subnet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -29,7 +30,7 @@ pub struct Layout {
     pub entry: Option<Entry>,
     /// How long a routed address takes to move, or the proxy to give a host up.
     pub move_time: Duration,
-    /// Of hosts 1 and 2, 1 and 3, and 2 and 3.
+    /// Of hosts 1 and 2, 1 and 3, and 2 and 3. An arbiter has the longest to everyone.
     pub round_trips: [Duration; 3],
     /// From any host to any other.
     pub bits_per_s: Option<f64>,
@@ -37,6 +38,8 @@ pub struct Layout {
     pub sync_time: Option<Duration>,
     /// Cores of its own for each instance.
     pub cores: Option<usize>,
+    /// Whether the store has two more members.
+    pub has_arbiters: bool,
 }
 
 impl Layout {
@@ -49,8 +52,16 @@ impl Layout {
         self.bits_per_s.is_some() || self.round_trips != [Duration::ZERO; 3]
     }
 
-    pub(crate) fn round_trip(&self, one: Host, other: Host) -> Duration {
-        self.round_trips[one.index() + other.index() - 1]
+    pub(crate) fn round_trip(&self, one: MemberId, other: MemberId) -> Duration {
+        match Host::of(one.max(other)) {
+            Some(_) => self.round_trips[one.index() + other.index() - 1],
+            None => self.round_trips.into_iter().max().unwrap_or_default(),
+        }
+    }
+
+    /// One for each machine.
+    pub fn members(&self) -> Members {
+        if self.has_arbiters { Members::FIVE } else { Members::THREE }
     }
 }
 
@@ -78,11 +89,11 @@ impl TryFrom<Table> for Layout {
 
     fn try_from(table: Table) -> Result<Self, String> {
         let Table { entry, move_s, rtt_ms, mbit_s, sync_ms, cores, arbiters } = table;
-        match arbiters.unwrap_or(0) {
-            0 => {}
-            2 => return Err("arbiters is 2, and this release of the node has none".into()),
+        let has_arbiters = match arbiters.unwrap_or(0) {
+            0 => false,
+            2 => true,
             other => return Err(format!("arbiters is {other}, and must be 0 or 2")),
-        }
+        };
         if move_s.is_some() && !matches!(entry, Some(Entry::Routed | Entry::Proxy)) {
             return Err("move_s needs an entry that is `routed` or `proxy`".into());
         }
@@ -106,6 +117,7 @@ impl TryFrom<Table> for Layout {
             bits_per_s: mbit_s.map(|it| it * 1e6),
             sync_time: sync_ms.map(|ms| milliseconds("sync_ms", ms)).transpose()?,
             cores,
+            has_arbiters,
         })
     }
 }

@@ -1,4 +1,4 @@
-//! Three Picket hosts in network namespaces, their faults, and the lab's own view of the store.
+//! Three Picket hosts and any arbiters in network namespaces, their faults, and the lab's own view of the store.
 //!
 //! A program calls [`enter`] (a test calls [`isolated`]), starts the chain at [`CHAIN_ADDRESS`],
 //! and then [`Testbed::start`]. The hosts run the shipped `picket` with the shipped defaults.
@@ -38,7 +38,7 @@ pub use findings::{
 };
 pub use layout::{Entry, Layout, within};
 pub use options::{Attach, Options};
-pub use picket_config::HostId as Host;
+pub use picket_config::{HostId as Host, MemberId};
 pub use relay::{LateWrite, Relay};
 pub use sandbox::{enter, isolated};
 pub use testbed::Testbed;

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 
 use crate::view::View;
-use crate::{Action, Fault, Host, Struck, Target};
+use crate::{Action, Fault, Host, MemberId, Struck, Target};
 
 /// `[[faults]]` as in a workload, except that `at_s` is Unix time and each target names its host.
 #[derive(Deserialize)]
@@ -59,7 +59,7 @@ impl Outside {
         self.faults.clone()
     }
 
-    fn take(&mut self, fault: Fault, host: Host, load_start: Instant, view: &View) {
+    fn take(&mut self, fault: Fault, host: MemberId, load_start: Instant, view: &View) {
         let Ok(since_start) = Duration::try_from_secs_f64(fault.at_s - self.load_start_s) else {
             return;
         };
@@ -69,7 +69,7 @@ impl Outside {
         }
         self.told.push(fault);
         let holder = view.timeline().epochs.iter().rfind(|seen| seen.committed_by <= at).copied();
-        let active = holder.map_or(host, |holder| holder.host);
+        let active = holder.map(|holder| holder.host).or(Host::of(host)).unwrap_or(Host::ALL[0]);
         let ended = at + Duration::from_secs_f64(fault.for_s.unwrap_or(0.0));
         let fault = Fault { at_s: since_start.as_secs_f64(), ..fault };
         let struck = Struck::new(self.faults.len(), fault, vec![host], active);
@@ -100,7 +100,7 @@ impl Outside {
                 at,
                 ended: Some(new.committed_by),
                 notes: vec![note],
-                ..Struck::new(self.faults.len(), fault, vec![old.host], old.host)
+                ..Struck::new(self.faults.len(), fault, vec![old.host.into()], old.host)
             });
         }
     }
@@ -110,10 +110,10 @@ impl Outside {
     }
 }
 
-fn read(path: &Path) -> Result<Vec<(Fault, Host)>> {
-    let with_host = |fault: Fault| match fault.target {
+fn read(path: &Path) -> Result<Vec<(Fault, MemberId)>> {
+    let with_host = |fault: Fault| match fault.target.machine() {
         _ if fault.repeat.is_some() => bail!("each strike needs an entry of its own, not `repeat`"),
-        Target::Instance(host) | Target::Member(host) | Target::Host(host) => Ok((fault, host)),
+        Some(host) => Ok((fault, host)),
         _ => bail!("a target must be {{ host = N }}, {{ instance = N }} or {{ member = N }}"),
     };
     let parse = || {
@@ -136,8 +136,9 @@ mod tests {
             fs::write(&file, entry).unwrap();
             read(file.path()).map(|faults| faults[0].1).map_err(|error| format!("{error:#}"))
         };
-        assert_eq!(read_with("{ member = 2 }"), Ok(Host::ALL[1]));
+        assert_eq!(read_with("{ member = 2 }"), Ok(Host::ALL[1].into()));
         assert!(read_with("'active'").unwrap_err().contains("{ host = N }"));
-        assert!(read_with("{ host = 4 }").unwrap_err().contains("1, 2 or 3"));
+        assert!(read_with("{ instance = 4 }").unwrap_err().contains("1, 2 or 3"));
+        assert!(read_with("{ host = 6 }").unwrap_err().contains("1 to 5"));
     }
 }

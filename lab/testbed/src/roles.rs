@@ -1,15 +1,17 @@
-//! Resolves a fault's target to hosts.
+//! Resolves a fault's target to machines.
 
+use picket_kv::Members;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use crate::{Host, Service, Struck, Target};
+use crate::{Host, MemberId, Service, Struck, Target};
 
 /// Who holds each role, or last held it.
 #[derive(Clone, Copy)]
 pub(crate) struct Roles {
     pub(crate) active: Host,
-    pub(crate) store_leader: Host,
+    pub(crate) store_leader: MemberId,
+    pub(crate) members: Members,
 }
 
 impl Roles {
@@ -19,21 +21,27 @@ impl Roles {
         target: Target,
         busy: &[Struck],
         random: &mut impl Rng,
-    ) -> Vec<Host> {
-        let mut one_of = |mut candidates: [Host; 2], service| {
+    ) -> Vec<MemberId> {
+        let active = self.active.into();
+        let mut some_of = |count, among: Members, but: MemberId, service| {
+            let mut candidates = Vec::from_iter(among.without(but).iter());
+            candidates.rotate_left(but.index());
             candidates.shuffle(random);
-            let has_fault = |host| busy.iter().any(|struck| struck.hits(host, service));
-            candidates.sort_by_key(|&host| (has_fault(host), host == self.active));
-            candidates[0]
+            let has_fault = |id| busy.iter().any(|struck| struck.hits(id, service));
+            candidates.sort_by_key(|&id| (has_fault(id), id == active));
+            candidates[..count].to_vec()
         };
-        let followers = self.store_leader.others();
+        let Self { store_leader: leader, members, .. } = self;
         match target {
-            Target::Active | Target::ActiveHost => vec![self.active],
-            Target::Standby => vec![one_of(self.active.others(), Service::Node)],
-            Target::StoreLeader => vec![self.store_leader],
-            Target::StoreFollower => vec![one_of(followers, Service::Store)],
-            Target::StoreMajority => vec![self.store_leader, one_of(followers, Service::Store)],
-            Target::Instance(host) | Target::Member(host) | Target::Host(host) => vec![host],
+            Target::Active | Target::ActiveHost => vec![active],
+            Target::Standby => some_of(1, Members::THREE, active, Service::Node),
+            Target::StoreLeader => vec![leader],
+            Target::StoreFollower => some_of(1, members, leader, Service::Store),
+            Target::StoreMajority => {
+                [vec![leader], some_of(members.minority(), members, leader, Service::Store)]
+                    .concat()
+            }
+            named => Vec::from_iter(named.machine()),
         }
     }
 }
@@ -53,15 +61,23 @@ mod tests {
 
     #[test]
     fn prefers_no_fault_then_off_the_actives_host_then_the_seed() {
-        let [a, b, c] = Host::ALL;
-        let roles = Roles { active: a, store_leader: b };
-        let frozen = [Struck::new(0, Fault::new(Target::Host(c), Action::Freeze, 1.0), vec![c], a)];
+        let (active, [a, b, c]) = (Host::ALL[0], Host::ALL.map(MemberId::from));
+        let roles = Roles { active, store_leader: b, members: Members::THREE };
+        let frozen = [Struck::new(
+            0,
+            Fault::new(Target::whole_machine(c), Action::Freeze, 1.0),
+            vec![c],
+            active,
+        )];
         let mut standbys = Vec::new();
         for seed in 0..20 {
             let random = &mut ChaCha8Rng::seed_from_u64(seed);
             assert_eq!(roles.resolve(Target::StoreFollower, &[], random), [c]);
             assert_eq!(roles.resolve(Target::StoreMajority, &frozen, random), [b, a]);
             assert_eq!(roles.resolve(Target::Standby, &frozen, random), [b]);
+            let of_five = Roles { members: Members::FIVE, ..roles };
+            let majority = of_five.resolve(Target::StoreMajority, &frozen, random);
+            assert_eq!(Members::from_iter(majority), Members::FIVE.without(a).without(c));
             standbys.extend(roles.resolve(Target::Standby, &[], random));
         }
         assert!(standbys.contains(&b) && standbys.contains(&c) && !standbys.contains(&a));

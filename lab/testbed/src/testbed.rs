@@ -20,11 +20,11 @@ use crate::outside::Outside;
 use crate::patience::{Ticker, wait_until};
 use crate::view::{Origin, Timeline, View};
 use crate::{
-    Attach, Audit, CommittedChannel, EpochSeen, Fault, Host, Options, Outage, SentMessage, Service,
-    Struck, Usage, availability, protection, sandbox,
+    Attach, Audit, CommittedChannel, EpochSeen, Fault, Host, MemberId, Options, Outage,
+    SentMessage, Service, Struck, Usage, availability, protection, sandbox,
 };
 
-/// How long a new cluster may take to have three members and an active instance.
+/// How long a new cluster may take to have all its members and an active instance.
 const START_PATIENCE: Duration = Duration::from_secs(60);
 
 enum Site {
@@ -70,9 +70,10 @@ impl Testbed {
     fn ready(site: Site, view: Arc<View>, cluster: PathBuf, config: Config) -> Result<Self> {
         let node_id = config.keys()?.node_id().key();
         let testbed = Self { site, view, cluster, config, node_id };
+        let members = testbed.members();
         let is_up = || {
             let timeline = testbed.view.timeline();
-            let serving = timeline.members.iter().all(|member| member.served.is_some());
+            let serving = members.iter().all(|id| timeline.members[id.index()].served.is_some());
             let is_reached = testbed.net().is_none_or(Net::is_ready);
             serving
                 && is_reached
@@ -125,13 +126,18 @@ impl Testbed {
         }
     }
 
-    /// A host's `picket.toml`.
-    pub fn config_path(&self, host: Host) -> PathBuf {
+    /// One for each machine.
+    pub fn members(&self) -> picket_config::Members {
+        self.config.member().members()
+    }
+
+    /// A machine's `picket.toml`.
+    pub fn config_path(&self, host: impl Into<MemberId>) -> PathBuf {
         hosts::config_path(&self.cluster, host)
     }
 
     /// `picket ARGUMENTS --config FILE` for a host, to run from the lab.
-    pub fn command(&self, host: Host, arguments: &[&str]) -> Command {
+    pub fn command(&self, host: impl Into<MemberId>, arguments: &[&str]) -> Command {
         let mut command = Command::new(self.hosts().map_or(Path::new("picket"), Hosts::picket));
         command.args(arguments).arg("--config").arg(self.config_path(host));
         command
@@ -182,7 +188,7 @@ impl Testbed {
     pub fn outages(&self) -> Vec<Outage> {
         match &self.site {
             Site::Elsewhere(outside) if !outside.lock().is_told() => Vec::new(),
-            _ => availability::outages(&self.faults(), Instant::now()),
+            _ => availability::outages(&self.faults(), self.members(), Instant::now()),
         }
     }
 
@@ -201,9 +207,9 @@ impl Testbed {
         self.epoch().host
     }
 
-    /// The host of the store's leader, or of its last one.
+    /// The host of the store's leader, or of its last one, unless that is an arbiter.
     pub fn store_leader(&self) -> Option<Host> {
-        self.view.timeline().store_leader()
+        self.view.timeline().store_leader().and_then(Host::of)
     }
 
     /// Waits for an epoch later than `epoch`.
@@ -216,7 +222,9 @@ impl Testbed {
     /// Waits until every store member serves a linearizable read, as only a caught-up voter does.
     pub fn wait_for_members(&self, patience: Duration) -> Result<()> {
         let now = Some(Instant::now());
-        let serve = || self.view.timeline().members.iter().all(|member| member.served >= now);
+        let serve = || {
+            self.members().iter().all(|id| self.view.timeline().members[id.index()].served >= now)
+        };
         ensure!(
             wait_until(patience, serve),
             "a store member does not serve\n{}",
@@ -226,26 +234,35 @@ impl Testbed {
     }
 
     /// The process id of a host's instance or store member, if it is running.
-    pub fn worker(&self, host: Host, service: Service) -> Option<u32> {
-        self.hosts()?.worker(host, service)
+    pub fn worker(&self, host: impl Into<MemberId>, service: Service) -> Option<u32> {
+        self.hosts()?.worker(host.into(), service)
     }
 
     /// Stops a service with `SIGTERM` and waits for it to end. It starts again a second later, as
     /// `program` if one is given.
-    pub fn restart(&self, host: Host, service: Service, program: Option<&Path>) -> Result<()> {
-        self.hosts().context("attached hosts are run from outside")?.restart(host, service, program)
+    pub fn restart(
+        &self,
+        host: impl Into<MemberId>,
+        service: Service,
+        program: Option<&Path>,
+    ) -> Result<()> {
+        self.hosts().context("attached hosts are run from outside")?.restart(
+            host.into(),
+            service,
+            program,
+        )
     }
 
     /// All that a service has printed.
-    pub fn log(&self, host: Host, service: Service) -> String {
-        self.hosts().map(|hosts| hosts.log(host, service)).unwrap_or_default()
+    pub fn log(&self, host: impl Into<MemberId>, service: Service) -> String {
+        self.hosts().map(|hosts| hosts.log(host.into(), service)).unwrap_or_default()
     }
 
     /// The last lines that each service printed.
     pub fn log_tails(&self, lines: usize) -> String {
         let mut tails = String::new();
         for (host, service) in
-            Host::ALL.into_iter().flat_map(|host| Service::ALL.map(|it| (host, it)))
+            self.members().iter().flat_map(|host| Service::ALL.map(|it| (host, it)))
         {
             let log = self.log(host, service);
             for line in log.lines().skip(log.lines().count().saturating_sub(lines)) {

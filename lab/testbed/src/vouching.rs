@@ -3,11 +3,11 @@
 
 use std::time::{Duration, Instant};
 
-use crate::Host;
+use picket_kv::{MemberId, Members, PerMember};
 
-/// With all three members up and connected for this long, each counts as recovered.
+/// A member counts as recovered once it has been up for this long beside all others, or a sound majority.
 pub(crate) const RECOVERY: Duration = Duration::from_secs(2);
-/// Two members make a pact against a third that has been down for this long.
+/// A bare majority makes a pact against the rest once they have been down for this long.
 const PACT_POSSIBLE: Duration = Duration::from_secs(50);
 /// They must have made one after this long.
 const PACT_DUE: Duration = Duration::from_secs(60);
@@ -29,7 +29,7 @@ pub(crate) struct Condition {
 #[derive(Clone, Copy)]
 struct Stop {
     parent: bool,
-    partner: Option<Host>,
+    partners: Option<Members>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -38,69 +38,83 @@ struct Member {
     stop: Option<Stop>,
     /// It restarted unvouched, and is not yet recovered.
     unvouched: bool,
-    /// The other two may have a pact against it.
+    /// The others may have a pact against it.
     left_out: bool,
 }
 
-/// The three members, as the faults change their conditions.
-#[derive(Clone, Default)]
-pub(crate) struct Members {
-    members: [Member; 3],
+/// The members, as the faults change their conditions.
+#[derive(Clone)]
+pub(crate) struct Store {
+    all: Members,
+    members: PerMember<Member>,
     /// Since when the same members have been up.
     unchanged_since: Option<Instant>,
 }
 
-impl Members {
+impl Store {
+    pub(crate) fn of(all: Members) -> Self {
+        Self { all, members: Default::default(), unchanged_since: None }
+    }
+
     /// Takes the conditions from `now` on. Call it at each change, in order.
-    pub(crate) fn advance(&mut self, now: Instant, conditions: [Condition; 3]) {
+    pub(crate) fn advance(&mut self, now: Instant, condition_of: impl Fn(MemberId) -> Condition) {
         self.pass_time(now);
         let before = self.clone();
-        for (host, condition) in Host::ALL.into_iter().zip(conditions) {
-            let member = &mut self.members[host.index()];
+        for id in self.all.iter() {
+            let (member, condition) = (&mut self.members[id.index()], condition_of(id));
             if condition.down != member.down_since.is_some() {
                 member.down_since = condition.down.then_some(now);
                 self.unchanged_since = Some(now);
             }
             if !condition.stopped {
                 if let Some(stop) = member.stop.take() {
-                    member.unvouched = !stop.parent && stop.partner.is_none();
+                    member.unvouched = !stop.parent && stop.partners.is_none();
                 }
                 continue;
             }
-            let stops_now = member.stop.is_none();
-            let missing = before.missing_from_sound_pair().filter(|(missing, _)| *missing != host);
-            let missing = missing
-                .filter(|(_, since)| stops_now && (condition.rebooting || now - *since >= PACT_DUE))
-                .map(|(missing, _)| missing);
-            let partner = host.others().into_iter().find(|it| missing.is_some_and(|m| m != *it));
-            let stop = member.stop.get_or_insert(Stop { parent: !member.unvouched, partner });
+            let stops_now = member.stop.is_none() && before.up().contains(id);
+            let partners = (before.bare_majority_since())
+                .filter(|since| stops_now && (condition.rebooting || now - *since >= PACT_DUE))
+                .map(|_| before.up().without(id));
+            let stop = member.stop.get_or_insert(Stop { parent: !member.unvouched, partners });
             stop.parent &= !condition.lost_parent && !condition.disk_changed;
-            stop.partner.take_if(|partner| conditions[partner.index()].down);
+            stop.partners.take_if(|partners| partners.iter().any(|it| condition_of(it).down));
         }
     }
 
     fn pass_time(&mut self, now: Instant) {
-        let calm = self.unchanged_since.map_or(Duration::MAX, |since| now - since);
-        if self.down().count() == 0 && calm >= RECOVERY {
-            self.members = Default::default();
+        let (up, calm) =
+            (self.up(), self.unchanged_since.map_or(Duration::MAX, |since| now - since));
+        if calm >= RECOVERY && (up == self.all || self.has_sound_majority()) {
+            up.iter().for_each(|id| self.members[id.index()] = Member::default());
         }
-        if let Some((missing, since)) = self.missing_from_sound_pair() {
-            self.members[missing.index()].left_out |= now - since >= PACT_POSSIBLE;
+        if self.bare_majority_since().is_some_and(|since| now - since >= PACT_POSSIBLE) {
+            self.members.iter_mut().for_each(|it| it.left_out |= it.down_since.is_some());
         }
     }
 
-    fn down(&self) -> impl Iterator<Item = (Host, Instant)> {
-        Host::ALL.into_iter().zip(self.members).filter_map(|(host, m)| Some((host, m.down_since?)))
+    fn those(&self, such: impl Fn(&Member) -> bool) -> Members {
+        self.all.filter(|id| such(&self.members[id.index()]))
     }
 
-    /// The one member that is down, and since when, if the other two count as a majority.
-    fn missing_from_sound_pair(&self) -> Option<(Host, Instant)> {
-        self.down().next().filter(|_| self.down().count() == 1 && !self.are_excepted())
+    fn up(&self) -> Members {
+        self.those(|member| member.down_since.is_none())
     }
 
-    /// Whether two members are up, and an exception keeps them from counting as a majority.
+    fn has_sound_majority(&self) -> bool {
+        let sound = self.those(|it| it.down_since.is_none() && !it.unvouched && !it.left_out);
+        sound.count() >= self.all.quorum()
+    }
+
+    /// Since when the rest have been down, if those that are up just count as a majority.
+    fn bare_majority_since(&self) -> Option<Instant> {
+        let is_bare = self.up().count() == self.all.quorum() && self.has_sound_majority();
+        self.members.iter().filter_map(|member| member.down_since).max().filter(|_| is_bare)
+    }
+
+    /// Whether a majority is up, and an exception keeps it from counting as one.
     pub(crate) fn are_excepted(&self) -> bool {
-        let mut up = self.members.iter().filter(|member| member.down_since.is_none());
-        self.down().count() == 1 && up.any(|member| member.unvouched || member.left_out)
+        (self.all.quorum()..self.all.count()).contains(&self.up().count())
+            && !self.has_sound_majority()
     }
 }

@@ -66,11 +66,28 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let columns = [
         "host", "address", "role", "epoch", "lag", "quorum", "reach", "store", "version", "reason",
     ];
-    printer.print(columns, cluster.hosts.iter().map(row))?;
+    let is_table = printer.is_table();
+    printer.print(columns, cluster.hosts.iter().chain(&cluster.arbiters).map(row))?;
     let active = active_of(&cluster)?;
     let (name, reason) = (&active.name, reason_of(active));
     ensure!(reason.is_empty(), "{name} is active, but {}", printable(reason));
+    if is_table {
+        describe_layout(&cluster);
+    }
     Ok(())
+}
+
+fn describe_layout(cluster: &Cluster) {
+    let placed = cluster.hosts.iter().chain(&cluster.arbiters).filter(|it| !it.zone.is_empty());
+    let zones = Vec::from_iter(placed.map(|it| format!("{} in {}", it.name, it.zone))).join(", ");
+    let lines = [
+        ("Zones: ", &zones, "."),
+        ("", &cluster.survives, ""),
+        ("Warning: ", &cluster.zone_warning, "."),
+    ];
+    for (label, text, end) in lines.into_iter().filter(|(_, text, _)| !text.is_empty()) {
+        eprintln!("{label}{}{end}", printable(text));
+    }
 }
 
 /// Why it is unhealthy, or else why it serves nobody although it is active.

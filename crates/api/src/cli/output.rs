@@ -42,6 +42,11 @@ impl<'a> Printer<'a> {
         Self { format, out }
     }
 
+    /// Whether it prints for people.
+    pub fn is_table(&self) -> bool {
+        !self.format.json && !self.format.csv
+    }
+
     pub fn print<const N: usize>(
         self,
         columns: [&'static str; N],

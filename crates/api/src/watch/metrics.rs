@@ -29,6 +29,7 @@ impl Metrics {
 pub fn render(
     verdict: &Verdict,
     store: Option<&Report>,
+    arbiters: &[Option<Report>],
     takeover: Option<&Takeover>,
     activity: Option<&Activity>,
 ) -> String {
@@ -36,6 +37,7 @@ pub fn render(
     add_member(&mut metrics, verdict);
     add_health(&mut metrics, verdict);
     add_store(&mut metrics, store);
+    add_arbiters(&mut metrics, arbiters);
     if let Some(outage_ms) = takeover.and_then(|takeover| takeover.outage_ms) {
         let help = "Time from the last renewal of the previous epoch to the start of this one";
         metrics.0.register("last_outage_seconds", help, ConstGauge::new(outage_ms as f64 / 1e3));
@@ -140,6 +142,18 @@ fn add_store(m: &mut Metrics, store: Option<&Report>) {
         "Whether it waits because the disks that answer may lack a write",
         waiting == Some(Waiting::DataMissing),
     );
+}
+
+/// They serve no metrics of their own.
+fn add_arbiters(m: &mut Metrics, arbiters: &[Option<Report>]) {
+    let count =
+        |such: fn(&Report) -> bool| arbiters.iter().flatten().filter(|it| such(it)).count() as u64;
+    m.gauge("arbiters", "Arbiters that the cluster has", arbiters.len() as u64);
+    m.gauge("arbiters_voting", "Those that answer this host, and vote", count(Report::is_healthy));
+    let set_aside = count(|it| it.set_aside.is_some());
+    m.gauge("arbiters_set_aside", "Those that have set a damaged disk aside", set_aside);
+    let waiting = count(|it| it.is_lasting && it.waiting().is_some_and(|it| it != Waiting::Alone));
+    m.gauge("arbiters_waiting", "Those that wait for a missing machine or an operator", waiting);
 }
 
 fn add_activity(m: &mut Metrics, activity: &Activity) {

@@ -62,9 +62,11 @@ fn health(verdict: &Verdict, passes: bool, remark: Option<String>) -> Response {
 
 async fn scrape(State(instance): Shared) -> Response {
     let verdict = instance.verdict();
-    let ((activity, _), store) = tokio::join!(instance.activity(&verdict), instance.own_store());
+    let ((activity, _), store, arbiters) =
+        tokio::join!(instance.activity(&verdict), instance.own_store(), instance.arbiters());
     let takeovers = instance.member.takeovers();
-    let text = metrics::render(&verdict, store.as_ref(), takeovers.last(), activity.as_ref());
+    let text =
+        metrics::render(&verdict, store.as_ref(), &arbiters, takeovers.last(), activity.as_ref());
     typed("application/openmetrics-text; version=1.0.0; charset=utf-8", text)
 }
 

@@ -3,7 +3,7 @@
 const REFRESH_MS = 1000;
 const CHART_MS = 60_000;
 const TAKEOVERS_SHOWN = 10;
-const ROLE_TONES = { active: "good", standby: "calm" };
+const ROLE_TONES = { active: "good", standby: "calm", arbiter: "calm" };
 
 /** @typedef {{ key: string, label: string, tone: string }} Series */
 /** @type {Record<string, Series[]>} */
@@ -53,7 +53,8 @@ function summarise(tone, text) {
 /** @param {any} host */
 function hostCard(host) {
   const facts = [["Address", host.address], ["Store member", host.store]];
-  if (host.role !== "unreachable") {
+  if (host.zone) facts.push(["Zone", host.zone]);
+  if (host.role !== "unreachable" && host.role !== "arbiter") {
     facts.push(
       ["Epoch", host.epoch],
       ["Store quorum", host.quorum ? "yes" : host.reason || host.role === "parked" ? "no" : "asking"],
@@ -61,7 +62,8 @@ function hostCard(host) {
       ["Reaches peers and chain", host.eligible ? "yes" : "no"],
     );
   }
-  const role = html("span", { class: (!host.reason && ROLE_TONES[host.role]) || "bad" }, host.role);
+  const isUnwell = host.role === "arbiter" ? !/^(voting|leader)/.test(host.store) : host.reason;
+  const role = html("span", { class: (!isUnwell && ROLE_TONES[host.role]) || "bad" }, host.role);
   const list = facts.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]);
   const notes = [host.reason, ...host.warnings].map((text) => html("div", { class: "bad" }, text));
   return html("article", {}, html("h2", {}, host.name, role), html("dl", {}, ...list), ...notes);
@@ -170,7 +172,7 @@ async function refresh() {
     }
     fill("alias", `${cluster.alias} · ${cluster.network}`);
     fill("alerts", ...(active?.activity?.alerts ?? []).map((text) => html("li", { class: "bad" }, text)));
-    fill("hosts", ...cluster.hosts.map(hostCard));
+    fill("hosts", ...[...cluster.hosts, ...cluster.arbiters].map(hostCard));
     drawTakeovers(cluster, nowMs);
   } catch {
     summarise("bad", "This host does not answer; what follows is out of date");

@@ -12,6 +12,8 @@ use crate::transfer::{Sending, WINDOW};
 
 /// Moving the lead stops writes for two syncs, so it is done for convenience only on quicker disks.
 const QUICK_SYNC: Ticks = 3;
+/// An arbiter may be far from every client, which would cost each write more than that.
+const QUICK_SYNC_FOR_ARBITER: Ticks = SECOND / 4;
 /// Commits do not wait for the leader's disk, so only one that has all but stopped loses the lead.
 const STUCK_SYNC: Ticks = 2 * SECOND;
 /// An image that has not been installed this long after its last part is sent again.
@@ -107,7 +109,9 @@ impl Member {
         let sync = |id| self.sessions.report(id).map(|it| it.sync_ticks);
         let with_peer = |others: Ticks| others.max(report.sync_ticks);
         let with_ours = self.for_quorum(rest.clone().filter_map(sync).chain([own])).map(with_peer);
-        let is_quick = with_ours.is_some_and(|sync| sync <= QUICK_SYNC);
+        let is_arbiter = MemberId::ARBITERS.contains(&self.id());
+        let quick = if is_arbiter { QUICK_SYNC_FOR_ARBITER } else { QUICK_SYNC };
+        let is_quick = with_ours.is_some_and(|sync| sync <= quick);
         // Only `peer` need hear the rest. If it needs this disk anyway, a slow leader is better than none.
         let heard = rest.filter(|id| report.missing.of(*id).is_none());
         let without_ours = self.for_quorum(heard.map(|id| sync(id).unwrap_or(0))).map(with_peer);

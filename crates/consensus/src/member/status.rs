@@ -1,6 +1,6 @@
 //! What a member says of itself.
 
-use picket_kv::{MemberId, Phase, Revision, Status, Waiting};
+use picket_kv::{MemberId, Members, Phase, Revision, Status, Waiting};
 
 use super::Member;
 use crate::TICK;
@@ -34,13 +34,18 @@ impl Member {
         }
     }
 
+    /// The witnesses of its pact, if it has made one.
+    pub fn witnesses(&self) -> Members {
+        self.pacts.own().map(|pact| pact.witnesses).unwrap_or_default()
+    }
+
     pub(super) fn waiting(&self) -> Option<Waiting> {
         if self.reports().count() < self.settings.members.minority() {
             return Some(Waiting::Alone);
         }
         let best =
             self.reports().map(|(_, it)| it.standing.last).fold(self.standing().last, Ord::max);
-        let witnesses = self.pacts.own().map(|pact| pact.witnesses).unwrap_or_default();
+        let witnesses = self.witnesses();
         let hears_witness = self.reports().any(|(peer, _)| witnesses.contains(peer));
         let missing = self.others().iter().find(|it| self.sessions.report(*it).is_none());
         match (self.phase(), missing) {

@@ -1,8 +1,9 @@
-//! Listens to the other hosts' wall clocks, which outvote this one's when it is wrong.
+//! Listens to the other machines' wall clocks, which outvote this one's when it is wrong.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use picket_config::{HostId, MemberId};
 use picket_history::clock;
 use picket_mesh::Client;
 
@@ -11,22 +12,25 @@ use crate::instance::Instance;
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
 pub fn start(instance: &Arc<Instance>, client: &Client) {
-    for other in 0..2 {
-        instance.runtime.spawn(listen(instance.clone(), client.clone(), other));
+    let hosts = instance.config.host.others().map(MemberId::from);
+    for (other, &id) in hosts.iter().chain(instance.config.cluster.arbiter_ids()).enumerate() {
+        instance.runtime.spawn(listen(instance.clone(), client.clone(), other, id));
     }
 }
 
-async fn listen(instance: Arc<Instance>, client: Client, other: usize) {
-    let (config, host) = (&instance.config, instance.config.host.others()[other]);
+async fn listen(instance: Arc<Instance>, client: Client, other: usize, id: MemberId) {
     let mut was_outvoted = false;
     loop {
         let mut asked = Instant::now();
-        let mut answer = instance.hosts.ask(other, "/clock").await;
-        // A host that is gone keeps its last vote. Whatever commits needs another host's member, so
-        // this keeps one of the two votes current.
+        let mut answer = match HostId::of(id) {
+            Some(_) => instance.hosts.ask(other, "/clock").await,
+            None => None,
+        };
+        // A machine that is gone keeps its last vote. Whatever commits needs another member, so
+        // this keeps one of the votes current.
         if answer.is_none() {
             asked = Instant::now();
-            answer = picket_store::clock_of(config, &client, host).await.ok();
+            answer = picket_store::clock_of(&instance.config, &client, id).await.ok();
         }
         // An answer that waited while this process was paused is out of date.
         if let Some(unix_ms) = answer.filter(|_| asked.elapsed() < ASK_EVERY / 2) {

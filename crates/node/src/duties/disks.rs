@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use picket_config::HostId;
+use picket_config::MemberId;
 use picket_mesh::Client;
 use tokio::time::sleep;
 
@@ -23,11 +23,15 @@ pub fn start(instance: &Arc<Instance>, client: &Client) {
     });
     let own = instance.config.host;
     for (index, host) in own.others().into_iter().chain([own]).enumerate() {
-        instance.runtime.spawn(watch_member(instance.clone(), client.clone(), index, host));
+        instance.runtime.spawn(watch_member(instance.clone(), client.clone(), index, host.into()));
+    }
+    for &arbiter in instance.config.cluster.arbiter_ids() {
+        let index = instance.health.disks.add();
+        instance.runtime.spawn(watch_member(instance.clone(), client.clone(), index, arbiter));
     }
 }
 
-async fn watch_member(instance: Arc<Instance>, client: Client, index: usize, host: HostId) {
+async fn watch_member(instance: Arc<Instance>, client: Client, index: usize, host: MemberId) {
     let (config, disks) = (&instance.config, &instance.health.disks);
     let mut last_present = Instant::now();
     loop {

@@ -43,7 +43,7 @@ impl Space {
             Space::Scarce => "new forwards fail",
             Space::Spent => "it reads no peer",
         };
-        Some(format!("fewer than two working hosts have enough disk space, so {effect}"))
+        Some(format!("too few working machines have enough disk space, so {effect}"))
     }
 }
 
@@ -56,12 +56,24 @@ struct Disk {
     is_away: bool,
 }
 
-/// The two other hosts' disks, and then this one's own.
-#[derive(Default)]
-pub struct Disks(Mutex<[Disk; 3]>);
+/// The two other hosts' disks, then this one's own, and then any arbiters'.
+pub struct Disks(Mutex<Vec<Disk>>);
+
+impl Default for Disks {
+    fn default() -> Self {
+        Self(Mutex::new(vec![Disk::default(); 3]))
+    }
+}
 
 impl Disks {
     pub const OWN: usize = 2;
+
+    /// Adds an arbiter's, and returns its index.
+    pub fn add(&self) -> usize {
+        let mut all = self.0.lock();
+        all.push(Disk::default());
+        all.len() - 1
+    }
 
     /// Takes in a measurement, if there was one.
     pub fn note(&self, host: usize, space: Option<Space>) {
@@ -84,13 +96,14 @@ impl Disks {
         self.0.lock()[host].space
     }
 
-    /// What a quorum has. One full disk stops nothing, unless another host's member is away.
+    /// What a quorum has. A minority of full disks stops nothing, unless other members are away.
     pub fn of_quorum(&self) -> Space {
-        let mut all = *self.0.lock();
-        // With two away there is no quorum, or this host has a false picture.
-        let is_one_away = all.iter().filter(|disk| disk.is_away).count() == 1;
-        all.sort_by_key(|disk| (is_one_away && disk.is_away, disk.space));
-        all[1].space
+        let mut all = self.0.lock().clone();
+        let minority = all.len() / 2;
+        // With more away there is no quorum, or this host has a false picture.
+        let has_quorum = all.iter().filter(|disk| disk.is_away).count() <= minority;
+        all.sort_by_key(|disk| (has_quorum && disk.is_away, disk.space));
+        all[minority].space
     }
 
     /// What is wrong with this host's own, or not yet known to be right.
@@ -143,6 +156,17 @@ mod tests {
         };
         assert_eq!(of_quorum(&[1]), Space::Spent);
         assert_eq!([&[][..], &[0], &[1, 2]].map(of_quorum), [Space::Ample; 3]);
+    }
+
+    #[test]
+    fn with_arbiters_and_two_hosts_away_each_disk_that_is_left_decides() {
+        let disks = Disks::default();
+        let arbiters = [disks.add(), disks.add()];
+        [Disks::OWN, arbiters[1]].into_iter().for_each(|it| disks.note(it, Some(Space::Spent)));
+        assert_eq!(disks.of_quorum(), Space::Ample);
+        disks.note(Disks::OWN, Some(Space::Ample));
+        (0..2).for_each(|other| disks.set_away(other, true));
+        assert_eq!(disks.of_quorum(), Space::Spent);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use picket_api::cli::{self, Common};
 use picket_channel::Height;
-use picket_config::{Config, ConfigArg, HostId, Service};
+use picket_config::{Config, ConfigArg, HostId, MemberConfig, Service};
 use picket_format::Level;
 use picket_log::{Head, Observed, Observer};
 
@@ -20,7 +20,7 @@ const INSTANCE_WITHIN: Duration = Duration::from_secs(5);
 /// Check a host before its restart in a rolling upgrade, or finish the upgrade
 #[derive(clap::Subcommand)]
 pub enum Step {
-    /// Check that this host can restart on this release. It changes nothing
+    /// Check that this machine can restart on this release. It changes nothing
     ///
     /// Run it with the new program, as root, while the cluster runs.
     Check(Check),
@@ -49,12 +49,19 @@ pub fn run(step: Step) -> Result<()> {
 }
 
 fn check(args: Check) -> Result<()> {
+    let member = MemberConfig::load(&args.config.path)?;
+    if member.is_arbiter() {
+        picket_store::check_cluster(member.clone())?;
+        check_others(&member)?;
+        println!("{} can restart on this release.", member.id);
+        return Ok(());
+    }
     let config = args.config.load()?;
     picket_migrate::refuse_old_folder(&config)?;
     config.check_floating_certificate()?;
     crate::fencing::check(&config).context("run this check as root; if you did, mend the host")?;
     picket_store::check_cluster(&config)?;
-    check_others(&config)?;
+    check_others(&member)?;
     let (head, leftovers) = read_log(&config)?;
 
     let was_migrated =
@@ -87,12 +94,11 @@ fn check(args: Check) -> Result<()> {
 }
 
 /// A restart beside a member that is away or behind, or with no instance to take over, would stop the node.
-fn check_others(config: &Config) -> Result<()> {
+fn check_others(config: &MemberConfig) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let client = picket_mesh::Client::new(&config.tls()?);
     let reports = runtime.block_on(picket_store::reports(config, &client));
-    let others = HostId::ALL.into_iter().zip(reports).filter(|(host, _)| *host != config.host);
-    for (host, report) in others {
+    for (host, report) in reports.into_iter().filter(|(id, _)| *id != config.id) {
         let report =
             report.with_context(|| format!("bring back the store member of {host} first"))?;
         ensure!(report.is_healthy(), "wait for the store member of {host}, which is {report}");
@@ -101,6 +107,9 @@ fn check_others(config: &Config) -> Result<()> {
             rolls_from(&version),
             "{host} runs {version}, and a rolling upgrade is from 0.6.0 only; the changelog has the steps"
         );
+        if config.is_arbiter() || HostId::of(host).is_none() {
+            continue;
+        }
         let instance = config.address(host, Service::NodeMesh);
         let answer = runtime.block_on(client.get(instance, "/seen", INSTANCE_WITHIN));
         answer.with_context(|| format!("bring back picket-node on {host} first"))?;

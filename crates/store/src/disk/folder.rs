@@ -7,7 +7,7 @@ use std::{io, thread};
 use anyhow::{Context, Result, bail, ensure};
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use nix::sys::statvfs::statvfs;
-use picket_config::{Config, HostId};
+use picket_config::{MemberConfig, MemberId};
 use picket_consensus::{Image, level_in};
 use picket_kv::Pair;
 
@@ -20,15 +20,16 @@ use crate::DiskSpace;
 const REASON: &str = "reason";
 
 /// Founds this host's part of a new cluster. Refuses a folder that holds a store, or once did.
-pub fn init(config: &Config) -> Result<()> {
-    let folder = Folder::of(config);
+pub fn init(config: impl Into<MemberConfig>) -> Result<()> {
+    let config = config.into();
+    let folder = Folder::of(&config);
     ensure!(
-        is_founded(config) || !folder.store.join("etcd").exists(),
+        folder.image().exists() || !folder.store.join("etcd").exists(),
         "{} holds the store of Picket 0.3.0 or earlier; `picket migrate` moves it",
         folder.store.display()
     );
     ensure!(
-        is_founded(config) || matches!(folder.damaged().try_exists(), Ok(false)),
+        folder.image().exists() || matches!(folder.damaged().try_exists(), Ok(false)),
         "{} holds a store that was set aside; `picket store` rebuilds it from the other hosts. If \
          they have none, that may be the only copy: see \"A damaged disk\" in the runbooks",
         folder.damaged().display()
@@ -39,14 +40,14 @@ pub fn init(config: &Config) -> Result<()> {
 /// Founds this host's disk on these keys, whole or not at all. Hosts that are given the same keys
 /// must be given the same `generation`, and the highest generation wins.
 pub fn found(
-    config: &Config,
+    config: impl Into<MemberConfig>,
     generation: u64,
     pairs: impl IntoIterator<Item = Pair>,
 ) -> Result<()> {
-    let folder = Folder::of(config);
+    let folder = Folder::of(&config.into());
     folder.check_owner()?;
     ensure!(
-        !is_founded(config),
+        !folder.image().exists(),
         "{} already holds a store member; start it with `picket store`",
         folder.store.display()
     );
@@ -63,30 +64,31 @@ pub fn found(
 }
 
 /// Fails if this host's folder holds another cluster's store, or a later release's.
-pub fn check_cluster(config: &Config) -> Result<()> {
-    let is_of = |host| Folder::as_of(config, host).check_owner().is_ok();
-    if HostId::ALL.into_iter().any(is_of) { Ok(()) } else { Folder::of(config).check_owner() }
+pub fn check_cluster(config: impl Into<MemberConfig>) -> Result<()> {
+    let config = &config.into();
+    let is_of = |id| Folder::as_of(config, id).check_owner().is_ok();
+    if config.members().iter().any(is_of) { Ok(()) } else { Folder::of(config).check_owner() }
 }
 
 /// Whether this host's disk was founded, or was since built from the others.
-pub fn is_founded(config: &Config) -> bool {
-    Folder::of(config).image().exists()
+pub fn is_founded(config: impl Into<MemberConfig>) -> bool {
+    Folder::of(&config.into()).image().exists()
 }
 
 #[derive(Clone)]
 pub struct Folder {
     pub(super) store: PathBuf,
-    /// The cluster and the host, which an image must name.
+    /// The store and the member, which an image must name.
     pub(super) owner: String,
 }
 
 impl Folder {
-    pub fn of(config: &Config) -> Self {
-        Self::as_of(config, config.host)
+    pub fn of(config: &MemberConfig) -> Self {
+        Self::as_of(config, config.id)
     }
 
-    pub(super) fn as_of(config: &Config, host: HostId) -> Self {
-        let owner = format!("cluster {}, {host}", config.cluster.id);
+    pub(super) fn as_of(config: &MemberConfig, id: MemberId) -> Self {
+        let owner = format!("cluster {}, {id}", config.store_name());
         Self { store: config.store_dir(), owner }
     }
 

@@ -81,7 +81,7 @@ pub(super) fn open(folder: &Folder) -> Result<Option<(Level, Header, File)>, Tro
     if header.owner != folder.owner {
         return Err(Trouble::Foreign(format!(
             "{path} is another cluster's or host's store ({}), not this one's ({}); \
-             correct `data_dir`, or move that folder away",
+             correct `data_dir` or `cluster.arbiters`, or move that folder away",
             header.owner, folder.owner
         )));
     }

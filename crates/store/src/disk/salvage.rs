@@ -6,7 +6,7 @@ use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use picket_config::{Config, HostId};
+use picket_config::Config;
 use picket_consensus::Image;
 
 use super::log::Log;
@@ -22,10 +22,11 @@ pub struct Salvage {
     pub damage: Option<String>,
 }
 
-/// Reads `store`, which is a copy of that folder of any of this cluster's hosts.
+/// Reads `store`, which is a copy of that folder of any of this cluster's machines.
 pub fn salvage(config: &Config, store: &Path) -> Result<Salvage> {
-    let folders =
-        HostId::ALL.map(|host| Folder { store: store.into(), ..Folder::as_of(config, host) });
+    let config = config.member();
+    let as_of = |id| Folder { store: store.into(), ..Folder::as_of(&config, id) };
+    let folders = Vec::from_iter(config.members().iter().map(as_of));
     let path = folders[0].image();
     let exists = path.try_exists().with_context(|| format!("cannot read {}", path.display()))?;
     let is_etcds = !exists && store.join("etcd").exists();

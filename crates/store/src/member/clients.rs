@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::io;
 
 use anyhow::Result;
-use picket_config::{Config, Service, Tls};
+use picket_config::{MemberConfig, Service, Tls};
 use picket_consensus::{Call, ClientId};
 use picket_kv::link::{Reader, Writer};
 use picket_kv::{Ask, CLIENT_PROTOCOL};
@@ -15,11 +15,17 @@ use super::{Event, Events, listener, outbox};
 /// A client that leaves more than this unread is dropped.
 const MOST_QUEUED_BYTES: usize = 64 << 20;
 
-pub async fn start(config: &Config, tls: &Tls, events: &Events) -> Result<()> {
+pub async fn start(config: &MemberConfig, tls: &Tls, events: &Events) -> Result<()> {
     let events = events.clone();
     let serve =
         move |number, reader, writer| serve(ClientId(number), reader, writer, events.clone());
-    listener::start(config.listen(Service::StoreClient), tls, CLIENT_PROTOCOL, serve).await
+    listener::start(
+        config.listen(Service::StoreClient)?,
+        tls.mutual_server.clone(),
+        CLIENT_PROTOCOL,
+        serve,
+    )
+    .await
 }
 
 async fn serve(client: ClientId, reader: Reader, writer: Writer, events: Events) {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use picket_consensus::{ClientId, Effect, Frame, Member, Order, SessionId, TICK};
 use picket_format::{ClusterLevel, Level};
-use picket_kv::{MemberId, Reply};
+use picket_kv::{MemberId, PerMember, Reply};
 use tokio::select;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{MissedTickBehavior, interval};
@@ -31,10 +31,10 @@ pub struct Driver<'a> {
     member: Member,
     memory: &'a MemoryFile,
     disk: Threads,
-    sessions: [Option<(SessionId, Level, Outbox<Frame>)>; 3],
+    sessions: PerMember<Option<(SessionId, Level, Outbox<Frame>)>>,
     level: ClusterLevel,
     clients: HashMap<ClientId, Outbox<Reply>>,
-    /// What each member is set to, as last heard.
+    /// What each host is set to, as last heard.
     quotas: [u64; 3],
     report: Arc<Mutex<Report>>,
     state: String,
@@ -161,6 +161,7 @@ impl<'a> Driver<'a> {
         let mut report = self.report.lock();
         (report.status, report.is_loading) = (Some(self.member.status()), self.member.is_loading());
         report.contradicted_by = self.member.contradicted_by();
+        report.witnesses = self.member.witnesses();
         let state = report.to_string();
         if state != self.state {
             tracing::info!("the member is {state}");

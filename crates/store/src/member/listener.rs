@@ -1,12 +1,13 @@
-//! A port that only the cluster's hosts get through, and that strangers cannot crowd.
+//! A port that only the cluster's machines get through, and that strangers cannot crowd.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use picket_config::Tls;
 use picket_kv::link::{self, Protocol, Reader, Writer};
+use rustls::ServerConfig;
 use tokio::net::TcpListener;
 use tokio::select;
 use tokio::task::{AbortHandle, JoinSet};
@@ -17,16 +18,15 @@ const MOST_HANDSHAKES: usize = 128;
 const MOST_CONNECTIONS: usize = 256;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Serves each host's connection in a task. Connections are numbered from 1 as they are accepted.
+/// Serves each connection that `tls` admits in a task. Connections are numbered from 1 as they are accepted.
 pub async fn start<F: Future<Output = ()> + Send + 'static>(
     address: SocketAddr,
-    tls: &Tls,
+    tls: Arc<ServerConfig>,
     protocol: Protocol,
     serve: impl Fn(u64, Reader, Writer) -> F + Send + 'static,
 ) -> Result<()> {
     let listener = TcpListener::bind(address).await;
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-    let tls = tls.mutual_server.clone();
     let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
     let (mut unfinished, mut number) = (VecDeque::<AbortHandle>::new(), 0);
     tokio::spawn(async move {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use picket_config::{Config, Service};
+use picket_config::{MemberConfig, Service};
 use picket_consensus::{
     Call, ClientId, Entry, Frame, Image, Member, Memory, Order, SessionId, Settings, WriteNumber,
 };
@@ -61,22 +61,23 @@ pub enum Event {
 }
 
 /// Runs until the member has left, or cannot go on with this disk. The parent then starts another.
-pub async fn run(config: &Config) -> Result<()> {
+pub async fn run(config: &MemberConfig) -> Result<()> {
     parent::name_child()?;
     let (memory_file, memory) = MemoryFile::inherit()?;
     tokio::spawn(memory_file.keep_beating()?);
     let (tls, folder) = (config.tls()?, Folder::of(config));
     let (events, inbox) = mpsc::channel(QUEUED_EVENTS);
-    let report = Arc::new(Mutex::new(Report::own()));
+    let report = Arc::new(Mutex::new(Report::own(config.members())));
     let router = mesh::router(config, Client::new(&tls), report.clone(), events.clone());
-    tokio::spawn(picket_mesh::serve(config.listen(Service::StoreMesh), &tls, router)?);
+    let address = config.listen(Service::StoreMesh)?;
+    tokio::spawn(picket_mesh::serve_to(address, tls.members_server.clone(), router)?);
 
-    let id = MemberId::ALL[config.host.index()];
     let settings = Settings {
+        members: config.members(),
         failover: config.store.failover(),
         quota_bytes: config.store.quota_mb << 20,
         descent_by_keys: descent::by_log,
-        ..Settings::new(id, rand::random())
+        ..Settings::new(config.id, rand::random())
     };
     let (disk, member) = loop {
         let (folder, settings) = (folder.clone(), settings.clone());
@@ -101,7 +102,8 @@ pub async fn run(config: &Config) -> Result<()> {
     peers::start(config, &tls, level.clone(), &events).await?;
     clients::start(config, &tls, &events).await?;
     let fail = |trouble: &Trouble| {
-        *report.lock() = Report { problem: Some(trouble.to_string()), ..Report::own() };
+        *report.lock() =
+            Report { problem: Some(trouble.to_string()), ..Report::own(config.members()) };
     };
     match Driver::new(member, &memory_file, threads, level, report.clone()).run(inbox, stop).await {
         Ending::Left => sleep(LINGER).await,

@@ -6,7 +6,7 @@ use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use picket_config::{Config, HostId, Service, Tls};
+use picket_config::{HostId, MemberConfig, Service, Tls};
 use picket_consensus::SessionId;
 use picket_format::ClusterLevel;
 use picket_kv::link::{self, Protocol, Reader, Writer};
@@ -34,7 +34,7 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(20);
 #[derive(Serialize, Deserialize)]
 struct Greeting {
     cluster: String,
-    host: HostId,
+    host: MemberId,
     quota_mb: u64,
 }
 
@@ -49,27 +49,34 @@ fn warn_if_too_old(error: &io::Error) {
 }
 
 struct Peers {
-    config: Config,
+    config: MemberConfig,
     level: ClusterLevel,
     events: Events,
 }
 
-pub async fn start(config: &Config, tls: &Tls, level: ClusterLevel, events: &Events) -> Result<()> {
+pub async fn start(
+    config: &MemberConfig,
+    tls: &Tls,
+    level: ClusterLevel,
+    events: &Events,
+) -> Result<()> {
     let tls = &handshake::offering_levels(tls);
     let peers = Arc::new(Peers { config: config.clone(), level, events: events.clone() });
-    for host in HostId::ALL.into_iter().filter(|host| *host > config.host) {
+    for host in config.members().iter().filter(|host| *host > config.id) {
         tokio::spawn(peers.clone().keep_dialling(host, tls.mutual_client.clone()));
     }
     let serve = move |number, reader, writer| peers.clone().answer(number, reader, writer);
-    listener::start(config.listen(Service::StorePeer), tls, PROTOCOL, serve).await
+    listener::start(config.listen(Service::StorePeer)?, tls.members_server.clone(), PROTOCOL, serve)
+        .await
 }
 
 impl Peers {
-    async fn keep_dialling(self: Arc<Self>, host: HostId, tls: Arc<ClientConfig>) {
+    async fn keep_dialling(self: Arc<Self>, host: MemberId, tls: Arc<ClientConfig>) {
         let (address, mut last_problem) = (self.config.address(host, Service::StorePeer), None);
         for number in 1.. {
             let attempt = async {
-                let (reader, writer) = link::connect(address, tls.clone(), PROTOCOL).await?;
+                let (reader, writer) =
+                    link::connect(address.clone(), tls.clone(), PROTOCOL).await?;
                 self.converse(number, reader, writer, |other| other == host).await
             };
             let problem = attempt.await.err().map(|error| error.to_string());
@@ -82,7 +89,7 @@ impl Peers {
     }
 
     async fn answer(self: Arc<Self>, number: u64, reader: Reader, writer: Writer) {
-        let may_dial = |other| other < self.config.host;
+        let may_dial = |other| other < self.config.id;
         if let Err(error) = self.converse(number, reader, writer, may_dial).await {
             tracing::debug!(%error, "a member's connection was refused");
         }
@@ -94,7 +101,7 @@ impl Peers {
         number: u64,
         mut reader: Reader,
         mut writer: Writer,
-        is_expected: impl Fn(HostId) -> bool,
+        is_expected: impl Fn(MemberId) -> bool,
     ) -> Result<()> {
         let (config, reads) = (&self.config, handshake::common_level(&reader));
         ensure!(
@@ -102,19 +109,22 @@ impl Peers {
             "it reads only format level {reads}, and the store is at {}; upgrade it",
             self.level.get()
         );
-        let (cluster, quota_mb) = (config.cluster.id.clone(), config.store.quota_mb);
-        writer.send(&Greeting { cluster, host: config.host, quota_mb }).await?;
+        let (cluster, quota_mb) = (config.cluster_id.clone(), config.store.quota_mb);
+        writer.send(&Greeting { cluster, host: config.id, quota_mb }).await?;
         let greeting = timeout(SILENCE, reader.receive()).await?;
         let Greeting { cluster, host, quota_mb } = greeting.inspect_err(warn_if_too_old)?;
-        ensure!(cluster == config.cluster.id, "it belongs to cluster {cluster:?}");
+        ensure!(cluster == config.cluster_id, "it belongs to cluster {cluster:?}");
         ensure!(
-            is_expected(host) && reader.is_certified_for(config.ip(host)),
-            "it calls itself {host}; `cluster.hosts` must be the same on all three"
+            is_expected(host)
+                && reader.certificate().is_some_and(|it| config.machines.is_certified(host, it)),
+            "it calls itself {host}; `cluster.hosts` and `cluster.arbiters` must be the same everywhere"
         );
 
-        let (peer, session) = (MemberId::ALL[host.index()], SessionId(number));
+        let (peer, session) = (host, SessionId(number));
         let (outbox, sending) = outbox::open(writer, MOST_QUEUED_BYTES);
-        _ = self.events.send(Event::Quota(peer, quota_mb << 20)).await;
+        if HostId::of(peer).is_some() {
+            _ = self.events.send(Event::Quota(peer, quota_mb << 20)).await;
+        }
         _ = self.events.send(Event::Connected(peer, session, reads, outbox)).await;
         let error = select! {
             sent = sending => sent.err(),

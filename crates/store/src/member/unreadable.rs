@@ -1,13 +1,13 @@
-//! A read error is no evidence of damage. It may pass, and on shared storage it strikes all three.
+//! A read error is no evidence of damage. It may pass, and on shared storage it strikes them all.
 //!
 //! So the disk is left as it is, unless the error lasts and the other members have all that it holds.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use picket_config::Config;
+use picket_config::MemberConfig;
 use picket_consensus::Memory;
-use picket_kv::{MemberId, Phase, Status};
+use picket_kv::{MemberId, Members, Phase, Status};
 use picket_mesh::Client;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -18,7 +18,7 @@ use crate::disk::{Folder, Trouble};
 const LASTING: Duration = Duration::from_secs(3);
 
 /// Returns once the disk can be read, or has been set aside.
-pub async fn outlast(config: &Config, memory: Memory) -> Result<()> {
+pub async fn outlast(config: &MemberConfig, memory: Memory) -> Result<()> {
     let (began, client) = (Instant::now(), Client::new(&config.tls()?));
     loop {
         sleep(LOAD_AGAIN_AFTER).await;
@@ -32,8 +32,8 @@ pub async fn outlast(config: &Config, memory: Memory) -> Result<()> {
             continue;
         }
         let reports = crate::reports(config, &client).await;
-        let others = reports.into_iter().filter_map(|report| report.ok()?.status);
-        if hold_all(others.collect(), MemberId::ALL[config.host.index()], memory) {
+        let others = reports.into_iter().filter_map(|(_, report)| report.ok()?.status);
+        if hold_all(others.collect(), config.id, config.members(), memory) {
             let folder = Folder::of(config);
             return Ok(spawn_blocking(move || folder.set_aside(&trouble.to_string())).await??);
         }
@@ -41,11 +41,12 @@ pub async fn outlast(config: &Config, memory: Memory) -> Result<()> {
 }
 
 /// Whether `others` have every write that `id` helped to commit.
-fn hold_all(mut others: Vec<Status>, id: MemberId, memory: Memory) -> bool {
+fn hold_all(mut others: Vec<Status>, id: MemberId, members: Members, memory: Memory) -> bool {
     others.retain(|other| other.id != id && other.phase == Phase::Whole);
     let has_all = |other: &Status| {
         other.vouches_for.contains(&id)
             || memory.floor().is_some_and(|floor| other.revision.0 >= floor.last.index)
     };
-    others.len() == 2 || others.iter().any(has_all)
+    others.len() >= members.quorum()
+        || others.iter().filter(|it| has_all(it)).count() >= members.minority()
 }

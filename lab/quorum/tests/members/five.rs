@@ -223,6 +223,21 @@ fn three_empty_disks_wait_and_two_members_take_no_order() {
 }
 
 #[test]
+fn an_arbiter_gives_the_lead_even_to_hosts_with_slow_disks() {
+    with_every_pair(|store, _| {
+        let ([host, ..], [arbiter, _]) = (MemberId::ALL, MemberId::ARBITERS);
+        for leader in [arbiter, host] {
+            store.wait(ms(1_100));
+            (0..9).for_each(|_| store.commits_within(host, ms(500)));
+            store.send(leader, Request::Lead);
+            store.wait(ms(900));
+            assert_eq!(store.leader(), leader);
+            MemberId::ALL.into_iter().for_each(|id| store.quorum.slow_disk(id, ms(80), FOR_GOOD));
+        }
+    });
+}
+
+#[test]
 fn far_and_slow_arbiters_slow_no_write_even_if_one_has_led() {
     with_every_pair(|store, _| {
         let ([host, ..], [arbiter, _]) = (MemberId::ALL, MemberId::ARBITERS);

@@ -53,7 +53,7 @@ pub fn fault(at: Seconds) -> Fault {
         in_force: at,
         undone: Some(at + 1.0),
         protected: None,
-        hosts: vec![Host::ALL[0]],
+        hosts: vec![Host::ALL[0].into()],
         silences: false,
         notes: Vec::new(),
     }

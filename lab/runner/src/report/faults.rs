@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use picket_peers::{Disconnect, Outcome};
-use picket_testbed::Host;
+use picket_testbed::MemberId;
 use serde::Serialize;
 
 use super::totals::Spread;
@@ -20,7 +20,7 @@ pub struct FaultReport {
     #[serde(flatten)]
     pub asked: picket_testbed::Fault,
     pub description: String,
-    pub hosts: Vec<Host>,
+    pub hosts: Vec<MemberId>,
     pub struck_s: Seconds,
     pub undone_s: Option<Seconds>,
     pub clock_start_s: Seconds,

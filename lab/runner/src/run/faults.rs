@@ -113,7 +113,7 @@ pub fn one_strike(struck: &Struck, clock: Clock) -> Fault {
         in_force: clock.seconds(struck.at + struck.onset),
         undone: struck.ended.map(|at| clock.seconds(at)),
         protected: struck.protected.map(|at| clock.seconds(at)),
-        hosts: struck.hosts.clone(),
+        hosts: struck.machines.clone(),
         silences: struck.silences_connections,
         notes: struck.notes.clone(),
     }

@@ -141,7 +141,7 @@ impl Transcript {
         let faults = cluster.testbed.faults().into_iter().map(|struck| {
             json!({
                 "asked": struck.fault,
-                "hosts": struck.hosts,
+                "hosts": struck.machines,
                 "start": self.unix(struck.at),
                 "end": self.unix(struck.ended.unwrap_or(struck.at)),
                 "no_effect": struck.no_effect,

@@ -34,6 +34,11 @@ pub fn check(workload: &Workload) -> Checked {
     let during_load = 0.0..=workload.duration_s;
     for fault in &workload.faults {
         within("a fault's at_s", fault.at_s, during_load.clone())?;
+        if let Some(id) =
+            fault.target.machine().filter(|id| !workload.hosts.members().contains(*id))
+        {
+            return Err(format!("a fault's target is {id}, which needs `arbiters = 2` in [hosts]"));
+        }
     }
     for cheats in &workload.cheats {
         within("a cheat's at_s", cheats.at_s, during_load.clone())?;
@@ -174,12 +179,21 @@ mod tests {
             ("hosts.cores = 0", "cores is 0"),
             ("hosts.zone = 1", "unknown field `zone`"),
             ("hosts.arbiters = 1", "must be 0 or 2"),
-            ("faults = [{ target.host = 4 }]\nhosts.arbiters = 2", "the node has none"),
             ("age.attempts = 5", "remove [age]"),
         ] {
             let error = format!("{wrong}\n{EXAMPLE}").parse::<Workload>().unwrap_err().to_string();
             assert!(error.contains(named), "{wrong}: {error}");
         }
+    }
+
+    #[test]
+    fn a_fault_may_name_an_arbiter_only_if_there_are_any() {
+        let with = |count| {
+            let fault = "[[faults]]\nat_s = 1\naction = 'kill'\ntarget.host = 4";
+            format!("hosts.arbiters = {count}\n{EXAMPLE}\n{fault}").parse::<Workload>()
+        };
+        with(2).unwrap();
+        assert!(with(0).unwrap_err().to_string().contains("needs `arbiters = 2`"));
     }
 
     #[test]

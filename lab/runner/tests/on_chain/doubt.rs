@@ -1,8 +1,5 @@
 //! After a start that no host's memory survived, our commitment waits for someone to vouch.
 
-use std::fs;
-use std::process::Command;
-
 use picket_peers::{Answer, Direction, Message, Outcome, PeerIndex, Presence, Verdict};
 use picket_simchain::Sender;
 use picket_testbed::{Action, Fault, Host, Target};
@@ -65,18 +62,7 @@ fn a_planned_stop_of_all_hosts_keeps_the_htlc_of_an_absent_payer() {
         stage.swarm.release(payment.id);
         stage.wait_for_rest(1, 0);
 
-        // The operator's machine has the hosts' settings, and no data folder.
-        let hosts_file = stage.testbed.config_path(Host::ALL[0]);
-        let [own_file, receipt] = ["own.toml", "receipt"].map(|it| hosts_file.with_file_name(it));
-        let mut settings: toml::Table = fs::read_to_string(&hosts_file).unwrap().parse().unwrap();
-        settings.insert("data_dir".into(), "none".into());
-        fs::write(&own_file, settings.to_string()).unwrap();
-        let run = |command| {
-            let mut picket = Command::new(stage.testbed.command(Host::ALL[0], &[]).get_program());
-            picket.args([command, "--receipt"]).arg(&receipt).arg("--config").arg(&own_file);
-            assert!(picket.status().unwrap().success());
-        };
-        run("stop");
+        assert!(stage.with_receipt("stop"));
         let kill = |host| Fault::new(Target::Host(host), Action::Kill, 1.0);
         stage.testbed.inject(&Host::ALL.map(kill));
         let deadline = payment.expiry + DELTA - 16;
@@ -85,8 +71,8 @@ fn a_planned_stop_of_all_hosts_keeps_the_htlc_of_an_absent_payer() {
             let said = String::from_utf8(said).unwrap();
             said.contains(&format!("deadline is block {deadline},")).then_some(())
         });
-        run("start");
-        assert!(!receipt.exists());
+        assert!(stage.with_receipt("start"));
+        assert!(!stage.testbed.config_path(Host::ALL[0]).with_file_name("receipt").exists());
 
         stage.mine_to(deadline);
         let [commitment] = stage.confirm([stage.funding(0)]);

@@ -1,5 +1,6 @@
 //! The operator's commands and the health port, against a running cluster.
 
+mod arbiters;
 mod clocks;
 mod control;
 mod disks;

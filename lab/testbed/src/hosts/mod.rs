@@ -1,4 +1,4 @@
-//! The three hosts on this machine: their networks, disks and services.
+//! The hosts and arbiters on this machine: their networks, disks and services.
 
 mod births;
 mod clock;
@@ -17,19 +17,20 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
-use picket_config::Config;
+use picket_config::{Config, MemberConfig, Members};
 
 use self::meter::Meter;
 pub(crate) use self::network::Stack;
 use self::unit::{Launch, Unit};
 use crate::address::{FLOATING_ADDRESS, SUBNET_PREFIX, host_address};
 use crate::disk::Disk;
-use crate::{Entry, Host, Layout, Options, Relay, Service, Usage, relay, tool};
+use crate::{Entry, Host, Layout, MemberId, Options, Relay, Service, Usage, relay, tool};
 
 struct Machine {
-    config: Config,
+    config: MemberConfig,
     stack: RwLock<Stack>,
     // Before `disk`, so that the processes are gone when it is unmounted.
+    // An arbiter's `picket node` is never started.
     units: Mutex<[Unit; 2]>,
     disk: Disk,
 }
@@ -60,15 +61,21 @@ impl Hosts {
             }
             _ => "--no-floating-address".to_owned(),
         });
+        if layout.has_arbiters {
+            init.args([
+                "--arbiters",
+                &MemberId::ARBITERS.map(|it| host_address(it).to_string()).join(","),
+            ]);
+        }
         tool::run(&mut init, "")?;
 
         let mut relay = options.relays_store.then(Relay::new).transpose()?;
-        let machines = Host::ALL.iter().map(|&host| {
+        let machines = layout.members().iter().map(|host| {
             if !options.default_limits {
                 fix_channel_terms(&config_path(&folder, host))?;
             }
             allow_for_distance(&config_path(&folder, host), &layout)?;
-            let config = Config::load(&config_path(&folder, host))?;
+            let config = MemberConfig::load(&config_path(&folder, host))?;
             let mut units = Service::ALL.map(|service| {
                 let other = options.other_node.clone().filter(|_| service == Service::Node);
                 Unit::new(Launch {
@@ -78,18 +85,23 @@ impl Hosts {
                     config: config.path.clone(),
                     log: config.path.with_file_name(format!("{}.log", service.name())),
                     environment: options.environment.clone(),
-                    cores: match service {
-                        Service::Node => options.cores.instances[host.index()].clone(),
-                        Service::Store => options.cores.others.clone(),
+                    cores: match (service, Host::of(host)) {
+                        (Service::Node, Some(host)) => {
+                            options.cores.instances[host.index()].clone()
+                        }
+                        _ => options.cores.others.clone(),
                     },
                     niceness: options.niceness,
                 })
             });
             let disk = Disk::new(&config.data_dir, &options.faults, layout.sync_time)?;
             let stack = Stack::plug_in(host, &layout)?;
-            if let Some(relay) = &mut relay {
+            if let Some(relay) = relay.as_mut().filter(|_| !config.is_arbiter()) {
                 let address = (host_address(host), relay::PORT);
-                relay.serve(&config, stack.enter(|| Ok(TcpListener::bind(address)?))?)?;
+                relay.serve(
+                    &Config::load(&config.path)?,
+                    stack.enter(|| Ok(TcpListener::bind(address)?))?,
+                )?;
                 units[Service::Node as usize].launch.config = relayed_copy(&config.path)?;
             }
             let mut found = Command::new(&picket);
@@ -108,18 +120,25 @@ impl Hosts {
         })
     }
 
-    fn machine(&self, host: Host) -> &Machine {
-        &self.machines[host.index()]
+    pub(crate) fn members(&self) -> Members {
+        self.layout.members()
     }
 
-    fn unit(&self, host: Host, service: Service) -> MappedMutexGuard<'_, Unit> {
+    fn machine(&self, host: impl Into<MemberId>) -> &Machine {
+        &self.machines[host.into().index()]
+    }
+
+    fn unit(&self, host: impl Into<MemberId>, service: Service) -> MappedMutexGuard<'_, Unit> {
         MutexGuard::map(self.machine(host).units.lock(), |units| &mut units[service as usize])
     }
 
     /// Starts what should run, and samples what does. Call it several times a second.
     pub(crate) fn tend(&self, active: Option<Host>) {
-        for host in Host::ALL {
-            Service::ALL.into_iter().for_each(|service| self.tend_unit(host, service));
+        for host in self.members().iter() {
+            Service::ALL
+                .into_iter()
+                .filter(|it| it.runs_on(host))
+                .for_each(|service| self.tend_unit(host, service));
             if let Err(error) = self.machine(host).disk.remember_if_due() {
                 self.note(format!("cannot remember the disk of {host}: {error:#}"));
             }
@@ -127,7 +146,7 @@ impl Hosts {
         self.measure(active);
     }
 
-    fn tend_unit(&self, host: Host, service: Service) {
+    fn tend_unit(&self, host: MemberId, service: Service) {
         let name = service.name();
         let stack = self.machine(host).stack.read();
         let mut unit = self.unit(host, service);
@@ -170,11 +189,11 @@ impl Hosts {
         self.unit(host, Service::Node).births.clone()
     }
 
-    pub(crate) fn worker(&self, host: Host, service: Service) -> Option<u32> {
+    pub(crate) fn worker(&self, host: MemberId, service: Service) -> Option<u32> {
         self.unit(host, service).workers().first().map(|pid| pid.as_raw() as u32)
     }
 
-    pub(crate) fn log(&self, host: Host, service: Service) -> String {
+    pub(crate) fn log(&self, host: MemberId, service: Service) -> String {
         let path = self.unit(host, service).launch.log.clone();
         String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned()
     }
@@ -182,7 +201,7 @@ impl Hosts {
     /// Sends `SIGTERM` and waits for the service to end. It starts again, as `program` if given.
     pub(crate) fn restart(
         &self,
-        host: Host,
+        host: MemberId,
         service: Service,
         program: Option<&Path>,
     ) -> Result<()> {
@@ -198,7 +217,8 @@ impl Hosts {
     }
 
     pub(crate) fn health_address(&self, host: Host) -> std::net::SocketAddr {
-        self.machine(host).config.listen(picket_config::Service::Health)
+        (host_address(host), self.machine(host).config.ports.of(picket_config::Service::Health))
+            .into()
     }
 
     pub(crate) fn picket(&self) -> &Path {
@@ -209,15 +229,15 @@ impl Hosts {
 impl Drop for Hosts {
     fn drop(&mut self) {
         self.machines.clear();
-        Host::ALL.into_iter().for_each(|host| _ = Stack::unplug(host));
+        self.members().iter().for_each(|host| _ = Stack::unplug(host));
     }
 }
 
 /// How often [`Hosts::tend`] should be called.
 pub(crate) const TEND_EVERY: Duration = Duration::from_millis(100);
 
-pub(crate) fn config_path(cluster: &Path, host: Host) -> PathBuf {
-    cluster.join(host.to_string()).join("picket.toml")
+pub(crate) fn config_path(cluster: &Path, host: impl Into<MemberId>) -> PathBuf {
+    cluster.join(host.into().to_string()).join("picket.toml")
 }
 
 /// Writes a configuration beside `original` in which the store's port is the relay's.
@@ -242,7 +262,7 @@ fn fix_channel_terms(config: &Path) -> Result<()> {
 /// The manual has an operator keep `store.failover_ms` above three round trips between hosts.
 fn allow_for_distance(config: &Path, layout: &Layout) -> Result<()> {
     let least = layout.round_trips.into_iter().max().unwrap_or_default() * 3;
-    if least >= Config::load(config)?.store.failover() {
+    if least >= MemberConfig::load(config)?.store.failover() {
         let setting = format!("[store]\nfailover_ms = {}\n", least.as_millis() + 1);
         fs::write(config, fs::read_to_string(config)?.replace("[store]\n", &setting))?;
     }

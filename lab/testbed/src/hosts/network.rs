@@ -6,20 +6,21 @@ use std::{process, thread};
 
 use anyhow::{Context, Result};
 use nix::sched::{CloneFlags, setns, unshare};
-use picket_config::{Ports, Service as Listener};
+use picket_config::{MemberConfig, Service as Listener};
 
 use crate::address::{
     BRIDGE, LAB_ADDRESS, LAB_MAC, ROUTED_ADDRESS, SUBNET_PREFIX, host_address, host_mac,
 };
 use crate::tool::nft;
-use crate::{Direction, Entry, Host, Layout, Service, Side, Struck, tool};
+use crate::{Direction, Entry, Host, Layout, MemberId, Service, Side, Struck, tool};
 
 /// A host's network stack, plugged into the switch at the port that bears the host's name.
 pub(crate) struct Stack(File);
 
 impl Stack {
     /// Neighbours are fixed, so that a silent host never turns into a "no route" error.
-    pub(crate) fn plug_in(host: Host, layout: &Layout) -> Result<Self> {
+    pub(crate) fn plug_in(host: impl Into<MemberId>, layout: &Layout) -> Result<Self> {
+        let host = host.into();
         let (address, mac, lab) = (host_address(host), mac(host), process::id());
         let prefix = if layout.has_zones() { 32 } else { SUBNET_PREFIX };
         let mut commands = format!(
@@ -30,7 +31,7 @@ impl Stack {
              route add default via {LAB_ADDRESS} dev eth0 onlink
              neighbour replace {LAB_ADDRESS} lladdr {LAB_MAC} dev eth0\n"
         );
-        for other in host.others() {
+        for other in layout.members().without(host).iter() {
             let (address, mac) = (host_address(other), self::mac(other));
             writeln!(commands, "neighbour replace {address} lladdr {mac} dev eth0")?;
             if layout.has_slow_links() {
@@ -40,7 +41,7 @@ impl Stack {
         let namespace = on_own_thread(|| {
             unshare(CloneFlags::CLONE_NEWNET)?;
             tool::ip(&commands)?;
-            if layout.entry == Some(Entry::Routed) {
+            if layout.entry == Some(Entry::Routed) && Host::of(host).is_some() {
                 take_routed_address(host)?;
             }
             anyhow::Ok(File::open("/proc/thread-self/ns/net")?)
@@ -53,7 +54,7 @@ impl Stack {
     }
 
     /// Cuts a host's stack off for good, with every socket that outlived its process.
-    pub(super) fn unplug(host: Host) -> Result<()> {
+    pub(super) fn unplug(host: MemberId) -> Result<()> {
         tool::ip(&format!("link delete {host}\n"))
     }
 
@@ -67,13 +68,13 @@ impl Stack {
 }
 
 /// The node listens only at its host's own address, so an operator would add this rule.
-fn take_routed_address(host: Host) -> Result<()> {
+fn take_routed_address(host: MemberId) -> Result<()> {
     let rule = format!("ip daddr {ROUTED_ADDRESS} dnat to {}", host_address(host));
     let chain = format!("type nat hook prerouting priority dstnat; {rule};");
     nft(&format!("table ip operator {{ chain arriving {{ {chain} }}; }}\n")).map(drop)
 }
 
-fn mac(host: Host) -> String {
+fn mac(host: MemberId) -> String {
     host_mac(host).map(|byte| format!("{byte:02x}")).join(":")
 }
 
@@ -82,8 +83,11 @@ fn on_own_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 }
 
 /// Starts dropping the packets that these faults cut, all in one step.
-pub(super) fn cut<'a>(faults: impl Iterator<Item = &'a Struck>, ports: &Ports) -> Result<()> {
-    let tables: String = faults.filter_map(|struck| table(struck, ports)).collect();
+pub(super) fn cut<'a>(
+    faults: impl Iterator<Item = &'a Struck>,
+    config: &MemberConfig,
+) -> Result<()> {
+    let tables: String = faults.filter_map(|struck| table(struck, config)).collect();
     if !tables.is_empty() {
         nft(&tables)?;
     }
@@ -128,11 +132,11 @@ const WAYS: [Way; 2] = [
     },
 ];
 
-fn table(struck: &Struck, ports: &Ports) -> Option<String> {
+fn table(struck: &Struck, config: &MemberConfig) -> Option<String> {
     let (side, direction) = struck.fault.cut()?;
     let chains = WAYS.iter().filter(|way| direction.includes(way.direction)).map(|way| {
         let rules: String =
-            struck.hosts.iter().map(|&host| rules(way, host, struck, side, ports)).collect();
+            struck.machines.iter().map(|&host| rules(way, host, struck, side, config)).collect();
         format!("chain {0} {{ type filter hook {0} priority 0\n{rules}}}\n", way.hook)
     });
     let chains: String = chains.collect();
@@ -140,10 +144,11 @@ fn table(struck: &Struck, ports: &Ports) -> Option<String> {
 }
 
 /// The two services on a host are told apart by port.
-fn rules(way: &Way, host: Host, struck: &Struck, side: Side, ports: &Ports) -> String {
+fn rules(way: &Way, host: MemberId, struck: &Struck, side: Side, config: &MemberConfig) -> String {
     let Way { switch_port, remote, local_port, remote_port, .. } = way;
     let set = |listeners: &[Listener]| {
-        let ports: Vec<_> = listeners.iter().map(|&kind| ports.of(kind).to_string()).collect();
+        let ports: Vec<_> =
+            listeners.iter().map(|&kind| config.ports.of(kind).to_string()).collect();
         format!("{{ {} }}", ports.join(", "))
     };
     let watched = set(&[Listener::StoreClient, Listener::Api, Listener::Health]);
@@ -159,10 +164,11 @@ fn rules(way: &Way, host: Host, struck: &Struck, side: Side, ports: &Ports) -> S
         }
         _ => vec![String::new()],
     };
-    let [one, other] = host.others().map(host_address);
+    let others = config.members().without(host).iter().map(|it| host_address(it).to_string());
+    let others = Vec::from_iter(others).join(", ");
     let far_end = match side {
-        Side::Cluster => format!("{remote} {{ {one}, {other} }}"),
-        Side::Peers => format!("{remote} != {{ {one}, {other} }}"),
+        Side::Cluster => format!("{remote} {{ {others} }}"),
+        Side::Peers => format!("{remote} != {{ {others} }}"),
         Side::All => "ether type ip".to_owned(),
     };
     let at_host = format!("{switch_port} \"{host}\"");

@@ -14,7 +14,7 @@ use super::network::{self, Stack};
 use super::unit::{Orders, signal};
 use super::{Hosts, process};
 use crate::patience::wait_until;
-use crate::{Action, Fault, Host, Service, Struck, tool};
+use crate::{Action, Fault, MemberId, Service, Struck, tool};
 
 /// A supervisor inspects its disk when its worker dies and again, about a second later, before it
 /// starts another. A disk is swapped between the two.
@@ -30,7 +30,7 @@ impl Hosts {
     /// that reboots keeps its network until it has shut down.
     pub(crate) fn cut(&self, faults: &[Struck]) -> Result<()> {
         let at_once = faults.iter().filter(|struck| struck.fault.action != Action::Reboot);
-        network::cut(at_once, &self.machines[0].config.ports)
+        network::cut(at_once, &self.machines[0].config)
     }
 
     /// Does the part of a fault that takes no time, and returns the processes that it hit.
@@ -69,7 +69,7 @@ impl Hosts {
             ensure!(hit.iter().all(|&pid| process::wait_stopped(pid)), "its target did not stop");
         }
         if action == Action::Handover {
-            let machine = self.machine(struck.hosts[0]);
+            let machine = self.machine(struck.machines[0]);
             let mut command = Command::new(&self.picket);
             command.args(["handover", "--config"]).arg(&machine.config.path);
             machine.stack.read().enter(|| tool::run(&mut command, ""))?;
@@ -89,7 +89,7 @@ impl Hosts {
             }
         }
         if matches!(action, Action::PowerLoss | Action::Reboot) && struck.fault.hits_whole_host() {
-            for &host in &struck.hosts {
+            for &host in &struck.machines {
                 let mut stack = self.machine(host).stack.write();
                 Stack::unplug(host)?;
                 *stack = Stack::plug_in(host, &self.layout)?;
@@ -103,11 +103,12 @@ impl Hosts {
     fn shut_down(&self, struck: &Struck) -> Result<Vec<String>> {
         let mut notes = Vec::new();
         for service in Service::ALL {
-            let leaders = struck.hosts.iter().filter_map(|&host| self.unit(host, service).leader());
+            let machines = || struck.machines.iter().copied().filter(|&it| service.runs_on(it));
+            let leaders = machines().filter_map(|host| self.unit(host, service).leader());
             let leaders: Vec<_> = leaders.collect();
             signal(&leaders, Signal::SIGTERM);
             let obeyed = leaders.into_iter().all(process::wait_dead);
-            for &host in &struck.hosts {
+            for host in machines() {
                 self.unit(host, service).stop();
                 self.machine(host).disk.sync_everything(service);
             }
@@ -118,11 +119,16 @@ impl Hosts {
                 struck.at.elapsed()
             ));
         }
-        network::cut([struck].into_iter(), &self.machines[0].config.ports)?;
+        network::cut([struck].into_iter(), &self.machines[0].config)?;
         Ok(notes)
     }
 
-    fn change_disk(&self, struck: &Struck, host: Host, service: Service) -> Result<Option<String>> {
+    fn change_disk(
+        &self,
+        struck: &Struck,
+        host: MemberId,
+        service: Service,
+    ) -> Result<Option<String>> {
         let disk = &self.machine(host).disk;
         Ok(Some(match struck.fault.action {
             Action::PowerLoss => {
@@ -153,7 +159,7 @@ impl Hosts {
         }
     }
 
-    fn give_orders(&self, host: Host, service: Service, in_force: &[Struck]) {
+    fn give_orders(&self, host: MemberId, service: Service, in_force: &[Struck]) {
         let mut orders = Orders::default();
         let mut sync_delay = Duration::ZERO;
         for Struck { fault, .. } in in_force.iter().filter(|struck| struck.hits(host, service)) {

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::delay::Device;
+use crate::Layout;
 use crate::address::{BRIDGE, HOST_RANGE, host_address};
 use crate::patience::Ticker;
-use crate::{Host, Layout};
 
 /// A link drops what would have to wait for longer.
 const LONGEST_QUEUE: Duration = Duration::from_millis(100);
@@ -33,8 +33,8 @@ pub(super) fn slow_down(layout: &Layout) -> Result<Ticker> {
     let selector = format!("iif {BRIDGE} from {HOST_RANGE} to {HOST_RANGE}");
     let device = Device::divert("links", 101, &[selector])?;
     let (mut links, bits_per_s) = (HashMap::new(), layout.bits_per_s.unwrap_or(f64::INFINITY));
-    for from in Host::ALL {
-        for to in from.others() {
+    for from in layout.members().iter() {
+        for to in layout.members().without(from).iter() {
             let (delay, free_at) = (layout.round_trip(from, to) / 2, Instant::now());
             let link = Link { delay, bits_per_s, free_at };
             links.insert([from, to].map(host_address), (link, device.lane()));

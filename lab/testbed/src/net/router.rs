@@ -29,8 +29,8 @@ pub(super) fn join_zones() -> Result<()> {
 }
 
 fn allow_sources(holder: Option<Host>) -> Result<()> {
-    let own = Host::ALL.into_iter().map(|host| (host, host_address(host)));
-    let all = own.chain(holder.map(|host| (host, ROUTED_ADDRESS)));
+    let own = picket_kv::Members::FIVE.iter().map(|host| (host, host_address(host)));
+    let all = own.chain(holder.map(|host| (host.into(), ROUTED_ADDRESS)));
     let all: Vec<_> = all.map(|(host, address)| format!("\"{host}\" . {address}")).collect();
     let (set, all) = ("bridge zones sources", all.join(", "));
     tool::nft(&format!("flush set {set}\nadd element {set} {{ {all} }}\n")).map(drop)

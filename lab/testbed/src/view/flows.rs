@@ -62,7 +62,11 @@ impl Flows {
             self.config.ip(host) == IpAddr::V4(*source.ip()) || host_mac(host) == packet.source_mac
         })?;
         // In zones, what hosts send each other passes through the lab's router.
-        if host.others().into_iter().any(|other| host_address(other) == *to.ip()) {
+        if picket_kv::Members::FIVE
+            .without(host.into())
+            .iter()
+            .any(|other| host_address(other) == *to.ip())
+        {
             return None;
         }
         let answers = [

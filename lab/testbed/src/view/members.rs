@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
-use picket_config::Config;
+use picket_config::{Config, Service};
 use picket_kv::{Client, Freshness, Item, Request, Response};
 use picket_log::{Head, Sequence, Takeover, keys};
 use tokio::runtime::Runtime;
@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval_at, timeout};
 
 use super::timeline::Timeline;
-use crate::Host;
+use crate::MemberId;
 
 /// The members take turns, so the store is read three times as often.
 const READ_EVERY: Duration = Duration::from_millis(30);
@@ -31,9 +31,10 @@ pub(super) fn poll(
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(1).thread_name("store-view").enable_all().build()?;
     let (_inside, tls) = (runtime.enter(), config.tls()?.mutual_client);
-    for (host, endpoint) in Host::ALL.into_iter().zip(config.store_endpoints()) {
+    for host in config.member().members().iter() {
+        let endpoint = config.member_address(host, Service::StoreClient);
         for question in [Question::Head, Question::Status, Question::Rewrites] {
-            let (client, timeline) = (Client::new(endpoint, tls.clone()), timeline.clone());
+            let (client, timeline) = (Client::new(endpoint.clone(), tls.clone()), timeline.clone());
             runtime.spawn(Poller { host, client, question, timeline }.run(hurry.subscribe()));
         }
     }
@@ -50,7 +51,7 @@ enum Question {
 }
 
 struct Poller {
-    host: Host,
+    host: MemberId,
     client: Client,
     question: Question,
     timeline: Arc<Mutex<Timeline>>,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use picket_log::{Cause, Head, Sequence};
 
-use crate::{EpochSeen, Host};
+use crate::{EpochSeen, Host, MemberId};
 
 /// The result of a linearizable read: no batch after `sequence` was committed at `began`.
 #[derive(Clone, Copy)]
@@ -30,7 +30,7 @@ struct Lease {
 
 pub(crate) struct Timeline {
     pub(crate) epochs: Vec<EpochSeen>,
-    pub(crate) members: [MemberSeen; 3],
+    pub(crate) members: picket_kv::PerMember<MemberSeen>,
     pub(crate) peak_store_bytes: u64,
     pub(crate) log_bytes: u64,
     pub(crate) framing_bytes: u64,
@@ -44,7 +44,7 @@ pub(crate) struct Timeline {
     /// `rewritten` has all that were written over before this.
     pub(super) rewrites_known_until: Instant,
     /// The Raft term and the host of the last known leader.
-    leader: Option<(u64, Host)>,
+    leader: Option<(u64, MemberId)>,
     last_read_began: Instant,
 }
 
@@ -98,7 +98,7 @@ impl Timeline {
     /// Takes the result of a linearizable read. `known` is the latest head seen before it began.
     pub(super) fn read(
         &mut self,
-        member: Host,
+        member: MemberId,
         began: Instant,
         known: Option<&Head>,
         head: Option<&Head>,
@@ -126,12 +126,12 @@ impl Timeline {
                 .leader
                 .is_none_or(|(term, host)| status.term >= term || host.index() == status.id.index())
         {
-            self.leader = Some((status.term, Host::ALL[leader.index()]));
+            self.leader = Some((status.term, leader));
         }
     }
 
     /// The store's leader, or its last one.
-    pub(crate) fn store_leader(&self) -> Option<Host> {
+    pub(crate) fn store_leader(&self) -> Option<MemberId> {
         self.leader.map(|(_, host)| host)
     }
 
@@ -147,7 +147,7 @@ impl Timeline {
 mod tests {
     use super::*;
 
-    const MEMBER: Host = Host::ALL[0];
+    const MEMBER: MemberId = MemberId::ARBITERS[0];
 
     fn head(epoch: u64, sequence: u64) -> Head {
         Head {
@@ -170,7 +170,7 @@ mod tests {
         let mut timeline = Timeline::new(start);
         let began = start + Duration::from_millis(1);
         timeline.read(MEMBER, began, Some(&head(1, 9)), Some(&head(1, 8)));
-        assert!(timeline.bounds.is_empty() && timeline.members[0].served.is_none());
+        assert!(timeline.bounds.is_empty() && timeline.members[MEMBER.index()].served.is_none());
         timeline.read(MEMBER, began, Some(&head(1, 9)), Some(&head(1, 9)));
         assert_eq!(timeline.bounds[0].sequence, Sequence(9));
     }

@@ -1,0 +1,86 @@
+//! Arbiters' files, and what is said of zones.
+
+use std::fs;
+
+use picket_config::{Config, MemberConfig, MemberId, Members, Service, init};
+use tempfile::TempDir;
+
+const ARBITERS: &str = "192.0.2.4,Far.Example.com";
+
+fn cluster(arbiters: &str, zones: &str) -> Result<(TempDir, Config), String> {
+    let (folder, hosts) =
+        (tempfile::tempdir().unwrap(), [1, 2, 3].map(|it| [192, 0, 2, it].into()));
+    let args = init::Args {
+        arbiters: arbiters.split_terminator(',').map(|it| it.parse().unwrap()).collect(),
+        zones: zones.split_terminator(',').map(String::from).collect(),
+        ..init::Args::regtest(folder.path(), hosts, "http://rpc:hunter2@192.0.2.9:18443")
+    };
+    let [first, ..] = init::write(&args).map_err(|error| format!("{error:#}"))?;
+    Ok((folder, first))
+}
+
+#[test]
+fn an_arbiter_is_given_no_secret_but_its_own_key_and_runs_no_node() {
+    let (folder, host) = cluster(ARBITERS, "").unwrap();
+    for id in MemberId::ARBITERS {
+        let folder = folder.path().join(id.to_string());
+        let mut files =
+            Vec::from_iter(fs::read_dir(&folder).unwrap().map(|it| it.unwrap().file_name()));
+        files.sort();
+        assert_eq!(files, ["ca.crt", "host.crt", "host.key", "picket.toml"]);
+        let arbiter = MemberConfig::load(&folder.join("picket.toml")).unwrap();
+        assert_eq!((arbiter.id, arbiter.members()), (id, Members::FIVE));
+        arbiter.tls().unwrap();
+        let refusal = format!("{:#}", Config::load(&arbiter.path).unwrap_err());
+        assert!(refusal.contains("runs only `picket store`"), "{refusal}");
+    }
+    let far = host.member_address(MemberId::ARBITERS[1], Service::StorePeer);
+    assert_eq!(far.to_string(), "far.example.com:9740");
+}
+
+#[test]
+fn an_arbiters_certificate_makes_no_host_of_one_that_is_given_its_address() {
+    let (folder, mut host) = cluster(ARBITERS, "").unwrap();
+    host.files = MemberConfig::load(&folder.path().join("arbiter-4/picket.toml")).unwrap().files;
+    (host.cluster.hosts[0], host.cluster.arbiters) = ([192, 0, 2, 4].into(), Vec::new());
+    assert!(host.tls().unwrap_err().to_string().contains("is not for 192.0.2.4"));
+}
+
+#[test]
+fn each_mistake_about_arbiters_and_zones_is_named() {
+    for (arbiters, zones, named) in [
+        ("192.0.2.4", "", "two addresses or none"),
+        ("192.0.2.4,192.0.2.1", "", "192.0.2.1 is listed twice"),
+        ("a.example,A.example.", "", "listed twice"),
+        ("192.0.2.4,0.0.0.0", "", "not the address of one machine"),
+        (ARBITERS, "a,b,c", "each of the 5 machines"),
+        ("", "a, ,c", "a name has"),
+        ("", "a,b,\u{1b}[2J", "a name has"),
+    ] {
+        let error = cluster(arbiters, zones).unwrap_err();
+        assert!(error.contains(named), "{error}");
+    }
+}
+
+#[test]
+fn a_layout_survives_the_zones_that_leave_a_majority() {
+    for (arbiters, zones, survives, warning) in [
+        ("", "", "any one machine. Set `cluster.zones`", None),
+        ("", "a,b,c", "any one machine, or of any one zone.", None),
+        (
+            "",
+            "a,b, B",
+            "any one machine.",
+            Some("zone b holds 2 of the 3 members (host-2, host-3)"),
+        ),
+        (ARBITERS, "a,b,c,a,b", "any two machines at once, or of any one zone.", None),
+        (ARBITERS, "a,b,c,d,d", "any two machines at once, or of any one zone.", None),
+        (ARBITERS, "a,b,c,d,e", "any two machines at once, or of any two zones.", None),
+        (ARBITERS, "a,b,c,c,c", "any two machines at once.", Some("zone c holds 3 of the 5")),
+    ] {
+        let machines = cluster(arbiters, zones).unwrap().1.cluster.machines();
+        assert!(machines.survives().contains(survives), "{zones}: {}", machines.survives());
+        assert_eq!(machines.warning().is_some(), warning.is_some(), "{zones}");
+        assert!(machines.warning().unwrap_or_default().contains(warning.unwrap_or_default()));
+    }
+}
