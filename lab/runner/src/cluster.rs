@@ -16,7 +16,8 @@ use picket_peers::{
 };
 use picket_simchain::Client;
 use picket_testbed::{
-    Attach, CHAIN_ADDRESS, CommittedChannel, CorePlan, Entry, Fault, Layout, SentMessage, Testbed,
+    Attach, CHAIN_ADDRESS, CommittedChannel, CorePlan, Entry, Fault, Host, Layout, SentMessage,
+    Testbed,
 };
 use tempfile::TempDir;
 
@@ -82,6 +83,10 @@ pub struct Setup {
     pub delays_packets: bool,
     /// Whether the hosts keep their default limits on channels.
     pub default_limits: bool,
+    /// The history that they start with.
+    pub heritage: Option<picket_testbed::Heritage>,
+    /// Or else one to make up for them.
+    pub age: Option<crate::Age>,
     /// The faults to come. Disks can delay, lose or roll back writes only if one here needs that.
     pub faults: Vec<Fault>,
     /// Seeds the peers and the choice among a fault's candidates.
@@ -176,17 +181,26 @@ impl Cluster {
 
     /// These metrics of the active instance, if it exports them all. No check may rest on them.
     pub fn metrics(&self, names: &[String]) -> Option<Vec<f64>> {
-        let host = self.testbed.epochs().last()?.host;
-        let address =
-            Config::load(&self.testbed.config_path(host)).ok()?.address(host, Service::Health);
-        let config =
-            ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(2)));
-        let request = config.build().new_agent().get(format!("http://{address}/metrics"));
-        let text = request.call().ok()?.body_mut().read_to_string().ok()?;
+        let text = self.watch(self.testbed.epochs().last()?.host, "metrics")?;
         let value = |name: &String| {
             text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
         };
         names.iter().map(value).collect()
+    }
+
+    /// Whether a host passes a health check, such as `standby`.
+    pub fn passes(&self, host: Host, check: &str) -> bool {
+        self.watch(host, &format!("health/{check}")).is_some()
+    }
+
+    /// A page of a host's health port, unless it is an error.
+    fn watch(&self, host: Host, path: &str) -> Option<String> {
+        let address =
+            Config::load(&self.testbed.config_path(host)).ok()?.address(host, Service::Health);
+        let config =
+            ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(2)));
+        let request = config.build().new_agent().get(format!("http://{address}/{path}"));
+        request.call().ok()?.body_mut().read_to_string().ok()
     }
 }
 
@@ -215,6 +229,7 @@ fn start_hosts(
             setup.layout == Layout::default(),
             "with --attach, the hosts are as you set them up: remove [hosts]"
         );
+        ensure!(setup.age.is_none(), "with --attach, the hosts have their own past: remove [age]");
         let wire_delay = Duration::from_millis(node.wire_delay_ms.unwrap_or(20));
         return Testbed::attach(Attach { cluster, wire_delay, fault_log: node.fault_log });
     }
@@ -223,7 +238,9 @@ fn start_hosts(
     let sabotage = node.sabotage.map(|names| ("PICKET_SABOTAGE".into(), names));
     let entry = setup.layout.entry.or(setup.floating_address.then_some(Entry::Segment));
     let delayed = setup.peers.iter().filter(|_| setup.delays_packets);
+    let past = setup.age.map(|age| age.build(&folder.with_extension("past"))).transpose()?;
     Testbed::start(picket_testbed::Options {
+        heritage: past.map(|past| past.heritage).or(setup.heritage.clone()),
         picket: Some(picket),
         other_node: node.other_node,
         environment: sabotage.into_iter().collect(),

@@ -4,6 +4,8 @@
 //! written down (`record`), checked (`judge`) and summed up in a [`Report`]. Tests that script
 //! their own few payments use a [`Scenario`].
 
+mod age;
+pub mod api;
 pub mod bench;
 mod cluster;
 mod demo;
@@ -19,6 +21,7 @@ mod sharing;
 mod units;
 mod workload;
 
+pub use age::{Age, Past};
 pub use cluster::{Cluster, Node, Setup, executable};
 pub use demo::demo;
 pub use judge::Verdict;

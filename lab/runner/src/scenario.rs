@@ -18,13 +18,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use bitcoin::OutPoint;
 use parking_lot::{Condvar, Mutex};
 use picket_kv::{Freshness, Item, Request, Response};
 use picket_log::{Head, keys};
 use picket_peers::{
-    ChannelIndex, ChannelSpec, ClosureKind, Event, Observation, Outcome, Payment, PaymentId,
+    ChannelIndex, ChannelSpec, Cheat, ClosureKind, Event, Observation, Outcome, Payment, PaymentId,
     PeerIndex, PeerSpec, Step,
 };
+use picket_simchain::Sender;
 use picket_testbed::{Action, EpochSeen, Fault, Host, Target};
 use serde_json::Value;
 
@@ -98,6 +100,14 @@ impl Scenario {
         assert_eq!(self.outcome(self.send(self.payment(from, to, amount_sat))), Outcome::Settled);
     }
 
+    /// How long a small payment takes to settle.
+    pub(crate) fn time_payment(&self, from: usize, to: usize) -> Duration {
+        let (seen, began) = (self.history.0.lock().len(), Instant::now());
+        let payment = self.send(self.payment(from, to, 1_000));
+        let end = Event::Payment(payment, Step::Ended(Outcome::Settled));
+        self.wait_after(seen, "a payment", |it| (it.event == end).then(|| it.at - began))
+    }
+
     /// Starts a payment, and returns once its receiver holds it. The swarm's `release` settles it.
     #[track_caller]
     pub fn hold(&self, from: usize, to: usize, amount_sat: u64) -> PaymentId {
@@ -125,9 +135,19 @@ impl Scenario {
 
     /// The first answer of `find` to an observation, past or future.
     #[track_caller]
-    pub fn wait_for<T>(&self, what: &str, mut find: impl FnMut(&Observation) -> Option<T>) -> T {
+    pub fn wait_for<T>(&self, what: &str, find: impl FnMut(&Observation) -> Option<T>) -> T {
+        self.wait_after(0, what, find)
+    }
+
+    #[track_caller]
+    fn wait_after<T>(
+        &self,
+        mut read: usize,
+        what: &str,
+        mut find: impl FnMut(&Observation) -> Option<T>,
+    ) -> T {
         let deadline = Instant::now() + Self::PATIENCE;
-        let (mut history, mut read) = (self.history.0.lock(), 0);
+        let mut history = self.history.0.lock();
         loop {
             if let Some(found) = history[read..].iter().find_map(&mut find) {
                 return found;
@@ -212,6 +232,39 @@ impl Scenario {
         let epoch = self.testbed.epochs().last().expect("an instance is active").epoch;
         assert_eq!(self.testbed.inject(&[fault])[0].no_effect, None);
         self.testbed.wait_for_epoch_after(epoch, Self::PATIENCE).expect("a standby takes over")
+    }
+
+    /// Makes `host` the active, as soon as it can take over.
+    #[track_caller]
+    pub fn hand_over_to(&self, host: Host) {
+        self.eventually("a handover", || {
+            _ = self.ask(host, &format!("handover --to {host}"));
+            (self.testbed.active() == host).then_some(())
+        });
+    }
+
+    /// Has a peer broadcast its oldest state with an HTLC, which must be of `htlc_sat`, and requires the
+    /// node to take it all. `meanwhile` is called once that has confirmed.
+    #[track_caller]
+    pub fn assert_punished(&self, cheater: usize, htlc_sat: u64, meanwhile: impl FnOnce()) {
+        const ANCHOR_SAT: u64 = 330;
+        let channel = ChannelIndex(cheater);
+        let cheat = Cheat { channel, states_back: 1_000, with_htlcs: true, second_stage: false };
+        let txid = self.swarm.cheat(cheat).unwrap().txid;
+        let revoked = self.chain.transaction(txid).unwrap().unwrap().tx;
+        assert!(revoked.output.iter().any(|output| output.value.to_sat() == htlc_sat));
+        self.chain.mine(1).unwrap();
+        meanwhile();
+        let outputs = (0..).zip(&revoked.output);
+        for (vout, _) in outputs.filter(|(_, output)| output.value.to_sat() != ANCHOR_SAT) {
+            let spender = || self.chain.spender(OutPoint::new(txid, vout)).unwrap();
+            let penalty = self.eventually("a penalty", spender).tx;
+            let mut sent = self.chain.broadcasts().unwrap().into_iter();
+            assert!(sent.any(|sent| sent.tx == penalty && matches!(sent.from, Sender::Rpc(_))));
+        }
+        self.chain.mine(6).unwrap();
+        let punished = Event::CheatPunished(channel);
+        self.wait_for("the penalty", |seen| (seen.event == punished).then_some(()));
     }
 
     /// Checks that no stale state acted: the five stale-state checks of a workload.

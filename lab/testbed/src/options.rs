@@ -33,6 +33,8 @@ pub struct Options {
     pub default_limits: bool,
     /// The faults to come. Disks can lose, delay and roll back writes only if one needs that.
     pub faults: Vec<Fault>,
+    /// The history that the hosts start with.
+    pub heritage: Option<crate::Heritage>,
     /// Decides among equal candidates for a fault's target.
     pub seed: u64,
 }
@@ -53,6 +55,7 @@ impl Options {
             relays_store: false,
             default_limits: false,
             faults: Vec::new(),
+            heritage: None,
             seed: 0,
         }
     }

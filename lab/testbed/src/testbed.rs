@@ -48,6 +48,7 @@ impl Testbed {
         let net = Net::start(&options.layout, &options.round_trips)?;
         let hosts = Hosts::install(&options)?;
         let config = Config::load(&hosts::config_path(&options.folder, Host::ALL[0]))?;
+        options.heritage.iter().try_for_each(|heritage| hosts.inherit(heritage, &config))?;
         let origin = Origin::Started(Host::ALL.map(|host| hosts.instance_births(host)));
         let view = Arc::new(View::start(&config, origin, options.other_node.is_none())?);
         let injector = Arc::new(Injector::new(hosts, view.clone(), options.seed));
@@ -270,6 +271,12 @@ impl Testbed {
             }
         }
         tails
+    }
+
+    /// Takes the hosts' history out of the page cache, and no other file.
+    pub fn evict_history(&self) -> Result<()> {
+        let hosts = self.hosts().context("attached hosts are run from outside")?;
+        Host::ALL.into_iter().try_for_each(|host| hosts.evict_history(host))
     }
 
     /// What the cluster has used so far.

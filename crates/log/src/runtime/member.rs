@@ -84,6 +84,14 @@ struct View {
 impl Member {
     /// Checks the options and reads the mark file. It does not wait for the store.
     pub fn start(options: Options) -> Result<Self, Error> {
+        Self::start_founding_at(options, picket_format::Level::NEWEST)
+    }
+
+    /// The same, with the level of a log that this member begins.
+    pub fn start_founding_at(
+        options: Options,
+        first_level: picket_format::Level,
+    ) -> Result<Self, Error> {
         options.timings.check()?;
         if !is_host_name(&options.host) {
             let host = options.host;
@@ -102,7 +110,7 @@ impl Member {
             other_hosts: options.others.len(),
             timings: options.timings,
             batch_bytes: BATCH_BYTES,
-            first_level: picket_format::Level::NEWEST,
+            first_level,
             unix_ms: options.unix_ms,
         };
         let standby = Standby::new(config, mark_file.saved().clone());

@@ -24,7 +24,7 @@ const TARGETS: [&str; 8] = [
 /// Their targets are for hosts of [`BACKLOG_CORES`].
 const BACKLOGS: [&str; 3] = ["freeze-16000", "freeze-even", "backlog"];
 const BACKLOG_CORES: u16 = 4;
-const OTHERS: [&str; 5] = ["crash", "handover", "refusing-peers", "fleet", "soak"];
+const OTHERS: [&str; 6] = ["crash", "handover", "refusing-peers", "fleet", "soak", "aged"];
 
 /// The workloads that have a target for speed or size.
 pub fn speed_workloads() -> Vec<&'static str> {

@@ -1,6 +1,7 @@
 //! The benchmarks. Each is a series of ordinary runs, whose workload files and reports are kept.
 
 mod acts;
+mod age;
 mod all;
 mod graph;
 mod guests;
@@ -58,6 +59,8 @@ enum Benchmark {
     Neighbours,
     /// Time a cold start and a single hot channel, small and large
     Paths,
+    /// Time a start, a blank machine, a penalty and a query, with no history and with two long ones
+    Age(age::Sizes),
     /// Forward ten million payments, with a crash early and late. Takes 40 minutes
     Soak(soak::Soak),
 }
@@ -77,6 +80,7 @@ pub fn bench(args: Args) -> Result<()> {
         Benchmark::Takeovers(series) => series.run(&trials),
         Benchmark::Neighbours => paths::neighbours(&trials),
         Benchmark::Paths => paths::small_and_large(&trials),
+        Benchmark::Age(sizes) => sizes.run(),
         Benchmark::Soak(soak) => soak.run(&trials),
         Benchmark::All(all) => return all.run(&trials),
     }?;

@@ -85,6 +85,7 @@ pub fn describe(record: &Record, node: Node) -> Setup {
         peers: peers.collect(),
         channels: channels.collect(),
         layout,
+        age: workload.age,
         default_limits: workload.default_limits,
         faults: workload.faults.clone(),
         seed: workload.seed.0 as u64,

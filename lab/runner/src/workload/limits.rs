@@ -24,9 +24,9 @@ pub fn check(workload: &Workload) -> Checked {
     if workload.floating_address.is_some() && workload.hosts.entry.is_some() {
         return Err("floating_address cannot stand beside the hosts' entry".into());
     }
-    if workload.age.is_some() {
-        return Err("this release cannot start a cluster with a history: remove [age]".into());
-    }
+    let age = workload.age.unwrap_or_default();
+    within("age.attempts", age.attempts as f64, 0.0..=1e11)?;
+    within("age.closed_channels", age.closed_channels as f64, 0.0..=1e8)?;
     check_peers(workload)?;
     check_phases(workload)?;
     check_popularity(workload)?;
@@ -179,7 +179,8 @@ mod tests {
             ("hosts.cores = 0", "cores is 0"),
             ("hosts.zone = 1", "unknown field `zone`"),
             ("hosts.arbiters = 1", "must be 0 or 2"),
-            ("age.attempts = 5", "remove [age]"),
+            ("age.attempts = 200_000_000_000", "age.attempts is 2"),
+            ("age.years = 1", "unknown field `years`"),
         ] {
             let error = format!("{wrong}\n{EXAMPLE}").parse::<Workload>().unwrap_err().to_string();
             assert!(error.contains(named), "{wrong}: {error}");

@@ -11,7 +11,6 @@ use std::str::FromStr;
 use anyhow::Context;
 use picket_testbed::{Entry, Fault, Layout};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 
 pub(crate) use self::dist::Dist;
 pub use self::expect::Measure;
@@ -34,7 +33,7 @@ pub struct Workload {
     floating_address: Option<bool>,
     #[serde(default)]
     pub(crate) hosts: Layout,
-    age: Option<IgnoredAny>,
+    pub(crate) age: Option<crate::Age>,
     #[serde(default)]
     pub(crate) default_limits: bool,
     pub(crate) peers: Vec<PeerClass>,
@@ -203,7 +202,7 @@ impl Workload {
         table.to_string().parse()
     }
 
-    /// The same workload with `share` of its peers, channels, cheats, rates and samples.
+    /// The same workload with `share` of its peers, channels, cheats, rates, samples and age.
     pub fn scaled(mut self, share: f64) -> Self {
         let scale = |count: usize| (count as f64 * share).ceil() as usize;
         for class in &mut self.peers {
@@ -217,6 +216,10 @@ impl Workload {
         }
         self.popularity.hot_set.iter_mut().for_each(|hot| hot.channels = scale(hot.channels));
         self.cheats.iter_mut().for_each(|cheats| cheats.peers = scale(cheats.peers));
+        for count in self.age.iter_mut().flat_map(|it| [&mut it.attempts, &mut it.closed_channels])
+        {
+            *count = scale(*count as usize) as u64;
+        }
         self.sampled_channels = scale(self.sampled_channels).max(FEWEST_SAMPLED);
         self.expect.entry(Measure::CompletedPerS).and_modify(|rate| *rate *= share);
         if share < 1.0 {

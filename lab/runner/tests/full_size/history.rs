@@ -4,11 +4,9 @@ use std::collections::HashSet;
 use std::fs;
 use std::path::PathBuf;
 
-use bitcoin::OutPoint;
 use picket_config::Config;
 use picket_lab::{Scenario, Setup};
-use picket_peers::{ChannelIndex, Cheat, Event, Outcome, Payment, Step};
-use picket_simchain::Sender;
+use picket_peers::{Event, Outcome, Payment, Step};
 use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 use serde_json::Value;
 
@@ -17,7 +15,6 @@ const RING: usize = 8;
 const CHEATER: usize = RING;
 const ROUND: usize = 30 * RING;
 const CHEATERS_HTLC_SAT: u64 = 70_000;
-const ANCHOR_SAT: u64 = 330;
 
 /// Settles payments round the ring until `is_enough`, and adds their amounts, which all differ.
 fn forward_until(scenario: &Scenario, amounts_msat: &mut Vec<u64>, is_enough: impl Fn() -> bool) {
@@ -43,26 +40,6 @@ fn forward_until(scenario: &Scenario, amounts_msat: &mut Vec<u64>, is_enough: im
 fn first_segment(scenario: &Scenario, host: Host) -> PathBuf {
     let config = Config::load(&scenario.testbed.config_path(host)).unwrap();
     config.node_dir().join("history/0000000001.segment")
-}
-
-/// Has the cheater broadcast its oldest state with an HTLC, and requires the node to take it all.
-fn cheat_and_be_punished(scenario: &Scenario) {
-    let channel = ChannelIndex(CHEATER);
-    let cheat = Cheat { channel, states_back: 1_000, with_htlcs: true, second_stage: false };
-    let txid = scenario.swarm.cheat(cheat).unwrap().txid;
-    let revoked = scenario.chain.transaction(txid).unwrap().unwrap().tx;
-    assert!(revoked.output.iter().any(|output| output.value.to_sat() == CHEATERS_HTLC_SAT));
-    scenario.chain.mine(1).unwrap();
-    let outputs = (0..).zip(&revoked.output);
-    for (vout, _) in outputs.filter(|(_, output)| output.value.to_sat() != ANCHOR_SAT) {
-        let spender = || scenario.chain.spender(OutPoint::new(txid, vout)).unwrap();
-        let penalty = scenario.eventually("a penalty", spender).tx;
-        let mut sent = scenario.chain.broadcasts().unwrap().into_iter();
-        assert!(sent.any(|sent| sent.tx == penalty && matches!(sent.from, Sender::Rpc(_))));
-    }
-    scenario.chain.mine(6).unwrap();
-    let punished = Event::CheatPunished(channel);
-    scenario.wait_for("the penalty", |seen| (seen.event == punished).then_some(()));
 }
 
 #[test]
@@ -109,12 +86,8 @@ fn a_wiped_host_punishes_the_oldest_state_and_a_damaged_segment_is_repaired() {
         };
         fetches(wiped);
         picket(wiped, &["store", "status"]);
-        scenario.eventually("the wiped host to take over", || {
-            let handover = ["handover", "--to", &wiped.to_string()];
-            scenario.testbed.command(wiped, &handover).output().unwrap();
-            (scenario.testbed.active() == wiped).then_some(())
-        });
-        cheat_and_be_punished(&scenario);
+        scenario.hand_over_to(wiped);
+        scenario.assert_punished(CHEATER, CHEATERS_HTLC_SAT, || {});
 
         scenario.testbed.restart(damaged, Service::Node, None).unwrap();
         fetches(damaged);

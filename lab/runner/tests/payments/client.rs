@@ -6,15 +6,11 @@ use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::lnrpc::*;
 use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_api::proto::routerrpc::{SendPaymentRequest, SendToRouteRequest, TrackPaymentRequest};
-use picket_config::{Config, Service};
 use picket_lab::Scenario;
+use picket_lab::api::{Transport, transport};
 use picket_peers::PeerIndex;
 use picket_testbed::Host;
-use tonic::metadata::AsciiMetadataValue;
-use tonic::service::Interceptor;
-use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
-use tonic::{Request, Result};
+use tonic::Result;
 
 /// The amount of each invoice.
 pub const AMOUNT_SAT: i64 = 100_000;
@@ -50,30 +46,13 @@ pub fn round(
     }
 }
 
-#[derive(Clone)]
-pub struct Macaroon(AsciiMetadataValue);
-
-impl Interceptor for Macaroon {
-    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>> {
-        request.metadata_mut().insert("macaroon", self.0.clone());
-        Ok(request)
-    }
-}
-
-type Transport = InterceptedService<Channel, Macaroon>;
-
 /// A connection to one host.
 #[derive(Clone)]
 pub struct Client(Transport);
 
 impl Client {
     pub fn new(scenario: &Scenario, host: Host) -> Self {
-        let config = Config::load(&scenario.testbed.config_path(host)).unwrap();
-        let ca = Certificate::from_pem(config.tls().unwrap().ca_pem);
-        let endpoint = Endpoint::from_shared(config.url(config.host, Service::Api)).unwrap();
-        let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(ca)).unwrap();
-        let token = hex::encode(config.admin_token().unwrap().expose()).parse().unwrap();
-        Self(InterceptedService::new(endpoint.connect_lazy(), Macaroon(token)))
+        Self(transport(scenario, host).unwrap())
     }
 
     pub fn lnd(&self) -> LightningClient<Transport> {

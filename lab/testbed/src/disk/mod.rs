@@ -57,6 +57,11 @@ impl Disk {
         Ok(Self { directory, layer: Some((medium, mount)) })
     }
 
+    /// Where a path of the data directory really is.
+    pub(crate) fn behind(&self, path: &str) -> PathBuf {
+        self.directory.join(path)
+    }
+
     fn medium(&self) -> Result<&Medium> {
         let (medium, _) = self.layer.as_ref().context("it was not among the announced faults")?;
         Ok(medium)

@@ -2,6 +2,7 @@
 
 mod births;
 mod clock;
+pub(crate) mod heritage;
 mod meter;
 mod network;
 mod process;

@@ -1,0 +1,131 @@
+//! The history with which a cluster starts. The node's own code seals, folds and sweeps it.
+
+mod life;
+
+use std::path::Path;
+use std::{io, thread};
+
+use anyhow::{Result, ensure};
+use picket_format::Level;
+use picket_history::{Archive, Change, Entry, FOLD_SEGMENTS, Grace, History, OtherHosts};
+use picket_router::{Item, Record};
+use picket_testbed::Heritage;
+use serde::Deserialize;
+
+pub(crate) use self::life::{Life, Rank};
+
+/// With room for a merge.
+const BYTES_PER_ATTEMPT: u64 = 90;
+const BYTES_PER_CLOSE: u64 = 400;
+const ALMOST_A_SEGMENT_BYTES: usize = (1 << 20) - 2_000;
+
+/// A workload's `[age]`.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Age {
+    /// At 400 a second, up to the start, on channels other than the run's.
+    pub attempts: u64,
+    /// They closed evenly over that time.
+    pub closed_channels: u64,
+}
+
+/// A history on the lab's disk, for one cluster.
+#[derive(Clone)]
+pub struct Past {
+    /// As the log has it.
+    pub history: History,
+    /// As the hosts get it.
+    pub heritage: Heritage,
+    pub(crate) end_unix_ms: u64,
+}
+
+struct Alone;
+
+impl OtherHosts for Alone {
+    fn copies(&self, _: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+        Box::new(std::iter::empty())
+    }
+}
+
+/// Reads and writes `folder`, and asks nobody.
+pub(crate) fn archive(folder: &Path) -> Archive {
+    Archive::new(folder.into(), Box::new(Alone))
+}
+
+impl Age {
+    /// Writes it to a new `folder`, on the disk that the hosts will use.
+    pub fn build(self, folder: &Path) -> Result<Past> {
+        let past = self.begin(folder, Level::NEWEST)?;
+        let mut life = Life::new(self, past.end_unix_ms);
+        past.live(|_| life.next())
+    }
+
+    /// The same at any level. It is lengthened, so that twenty more forwards seal the last segment of a fold.
+    pub fn build_to_a_fold(self, folder: &Path, level: Level) -> Result<Past> {
+        ensure!(level >= Level::TWO || self.closed_channels == 0, "level 1 files no closes");
+        let past = self.begin(folder, level)?;
+        let mut life = Life::new(self, past.end_unix_ms);
+        let more = Life::new(Self { attempts: 1_000_000, closed_channels: 0 }, past.end_unix_ms);
+        let mut failures = more.filter(|entry| !matches!(entry, Entry::Forward(_)));
+        past.live(|history| {
+            let open_bytes = history.image_bytes() - (history.unsaved_segments() << 20);
+            let is_enough = (history.tip().number + 1) % FOLD_SEGMENTS == 0
+                && open_bytes >= ALMOST_A_SEGMENT_BYTES;
+            life.next().or_else(|| failures.next().filter(|_| !is_enough))
+        })
+    }
+
+    fn begin(self, folder: &Path, level: Level) -> Result<Past> {
+        ensure!(!folder.exists(), "{} is in the way of [age]; remove it", folder.display());
+        std::fs::create_dir_all(folder)?;
+        let bytes = self.attempts * BYTES_PER_ATTEMPT + self.closed_channels * BYTES_PER_CLOSE;
+        let free_bytes = picket_store::DiskSpace::under(folder)?.free_bytes;
+        ensure!(
+            bytes <= free_bytes,
+            "[age] takes about {} MB, and as much again for each host that is wiped; {} has {} MB",
+            bytes >> 20,
+            folder.display(),
+            free_bytes >> 20
+        );
+        let heritage = Heritage { folder: folder.into(), record: Vec::new(), level };
+        let end_unix_ms = picket_history::clock::own_unix_ms();
+        Ok(Past { history: History::default(), heritage, end_unix_ms })
+    }
+}
+
+impl Past {
+    /// Adds entries until there are no more. Each step is folded while the next one's are added.
+    fn live(mut self, mut next: impl FnMut(&History) -> Option<Entry>) -> Result<Self> {
+        let (archive, mut is_over) = (archive(&self.heritage.folder), false);
+        if self.heritage.level >= Level::TWO {
+            self.history.begin_folding();
+        }
+        while !is_over || self.history.is_fold_due() {
+            let before = self.history.clone();
+            let step = thread::scope(|threads| {
+                let folding = threads.spawn(|| archive.fold(&before));
+                archive.sweep(&before, Grace::NONE)?;
+                while !is_over && (self.history.unsaved_segments() as u64) < FOLD_SEGMENTS {
+                    let entry = next(&self.history);
+                    is_over = entry.is_none();
+                    self.apply(entry.map(Change::Add));
+                }
+                archive.save(&self.history)?;
+                anyhow::Ok(folding.join().expect("folding does not panic")?)
+            })?;
+            self.apply([Change::Saved(self.history.tip().number)]);
+            if let Some(step) = step {
+                self.apply([Change::Based(step.manifest.label.last), Change::Adopted(step)]);
+            }
+        }
+        archive.sweep(&self.history, Grace::NONE)?;
+        self.heritage.record = Record::of(&Item::History(self.history.image())).bytes().into();
+        Ok(self)
+    }
+
+    fn apply(&mut self, changes: impl IntoIterator<Item = Change>) {
+        let mut history = Some(std::mem::take(&mut self.history));
+        changes.into_iter().for_each(|change| History::apply(&mut history, change));
+        self.history = history.unwrap_or_default();
+    }
+}
