@@ -108,6 +108,7 @@ simulate: tools
 	cargo run --locked --release -p picket-sim -- together --count 1000000
 	cargo run --locked --release -p picket-sim -- store-of-five --count 200000
 	cargo run --locked --release -p picket-sim -- together-of-five --count 50000
+	cargo run --locked --release -p picket-sim -- zones --count 200000
 	cargo run --locked --release -p picket-sim -- stops --count 20000
 	cargo run --locked --release -p picket-sim -- payments --count 20000
 	cargo run --locked --release -p picket-sim -- lifted --count 20000

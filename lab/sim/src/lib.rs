@@ -18,6 +18,7 @@ mod schedule;
 mod store;
 mod world;
 mod yielding;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -46,6 +47,8 @@ pub enum Workload {
     Stops,
     /// The counters over five production members, and then the loss of two machines.
     TogetherOfFive,
+    /// The counters, with a relay on each host that sends for the active.
+    Zones,
     /// No node: the store's members alone, under dense faults.
     Store,
     /// The same with five members. In odd seeds the faults strike only two at a time.
@@ -138,6 +141,7 @@ pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
         Workload::TogetherOfFive => {
             World::<Counters>::new(seed).on(Members::FIVE).run_to(World::lose_machines)
         }
+        Workload::Zones => World::<Counters>::new(seed).in_zones().run_to(World::use_every_relay),
         Workload::Store => storm(seed, Members::THREE),
         Workload::StoreOfFive => storm(seed, Members::FIVE),
     };

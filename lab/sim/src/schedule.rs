@@ -36,6 +36,7 @@ pub enum Event {
         by: ProcessId,
         call: CallId,
     },
+    Zone(crate::zones::ZoneEvent),
     AtPeer(LinkId, Input),
     /// A parent has reaped this child.
     Reaped(ProcessId, picket_log::HolderId),

@@ -28,7 +28,7 @@ const FAULTS_FROM: Duration = ms(300);
 pub const FAULTS_UNTIL: Duration = ms(8_000);
 pub const HEALED: Duration = ms(13_000);
 /// The promise: forwarding resumes within ten seconds.
-const RECOVERY: Duration = ms(10_000);
+pub const RECOVERY: Duration = ms(10_000);
 
 pub struct World<A: App> {
     seed: u64,
@@ -37,6 +37,7 @@ pub struct World<A: App> {
     pub hosts: [Host<A>; HOSTS],
     pub store: Store,
     pub links: Links,
+    pub zones: Option<[crate::zones::Zone; HOSTS]>,
     pub app: A,
     pub audit: Audit<A>,
     pub batch_bytes: usize,
@@ -94,6 +95,7 @@ impl<A: App> World<A> {
             hosts,
             store: Store::default(),
             links: Links::default(),
+            zones: None,
             app: A::new(&mut schedule),
             audit: Audit::new(),
             batch_bytes: *A::BATCH_BYTES.choose(&mut schedule.rng).expect("there are sizes"),
@@ -328,6 +330,7 @@ impl<A: App> World<A> {
                     self.store.propose(None, Arc::new(txn), &mut self.schedule);
                 }
             }
+            Event::Zone(event) => return self.handle_zone_event(event),
             Event::Start { host } => self.start(host),
             Event::Load if self.schedule.now < FAULTS_UNTIL => {
                 let (peer, messages) = self.app.add_load(&mut self.schedule);
@@ -386,7 +389,7 @@ impl<A: App> World<A> {
         if moves_head && !is_release { Err(Violation::UsedOldStore) } else { Ok(()) }
     }
 
-    fn is_alive(&self, id: ProcessId) -> bool {
+    pub fn is_alive(&self, id: ProcessId) -> bool {
         self.hosts[id.host].process.as_ref().is_some_and(|process| process.id == id)
     }
 
@@ -420,7 +423,7 @@ impl<A: App> World<A> {
             for link in process.active().map(|active| active.disconnect()).unwrap_or_default() {
                 self.links.send_to_peer(link, Input::Disconnected, &mut self.schedule);
             }
-            self.schedule.within(0..=50, Event::Reaped(process.id, process.holder));
+            self.schedule.within(0..=50, self.after_reaping(process.id, process.holder));
         }
     }
 
@@ -520,6 +523,7 @@ impl<A: App> World<A> {
     /// Advances the protocol, and makes its calls.
     fn drive(&mut self, index: usize) -> Result<(), Violation> {
         self.test_reach(index)?;
+        self.drive_tunnel(index);
         let host = &mut self.hosts[index];
         let process = host.process.as_mut().expect("it is alive");
         let (id, leaves) = (process.id, host.mute_until.max(self.schedule.now));

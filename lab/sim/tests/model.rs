@@ -5,6 +5,9 @@
 //! and any number of times, and a standby may see any head that ever was. Probes and marks are
 //! left out: they only ever hold a takeover back. A standby may date a head by its sighting of the
 //! one before, however old: the product's limits on that only make it wait longer.
+//!
+//! With a relay, output becomes a datagram, which may arrive at any later time and any number of times.
+//! The relay may freeze and restart. Relays do not affect each other, so one stands for all.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +30,12 @@ enum Flaw {
     LeaseShorterThanDeadline,
     DatedWithoutTheHoldersClock,
     ReleaseBeforeParking,
+    PermitWithoutDeadline,
+    NoFilterAtRelay,
+    HandOverBeforeRecall,
+    ParentReleasesBeforeRecall,
+    RecallConfirmedInMidSend,
+    PermitForAnyRelay,
 }
 
 struct Cluster {
@@ -36,6 +45,7 @@ struct Cluster {
     /// How far the ticks between two heads are counted. With zero, no head is dated back.
     longest_gap: u8,
     most_writes: usize,
+    has_relay: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -79,6 +89,26 @@ impl Instance {
     }
 }
 
+/// What one instance has given the relay. It outlives that instance.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Loan {
+    /// The epoch of its datagrams, if any could still be admitted.
+    datagram: Option<u8>,
+    /// What is left of their permit.
+    ticks: u8,
+    /// One that has passed the relay's check and has not been sent.
+    in_hand: Option<u8>,
+    /// Whether the relay remembers a recall, and whether it has ever confirmed one.
+    is_recalled: bool,
+    is_confirmed: bool,
+}
+
+impl Loan {
+    fn is_over(&self) -> bool {
+        self.ticks == 0 || self.is_confirmed
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
     /// Every head that was committed, the current one last.
@@ -86,6 +116,7 @@ struct State {
     /// Every write that was sent: the head that it expects, and the next.
     writes: BTreeSet<(Head, Head)>,
     instances: [Instance; INSTANCES],
+    loans: [Loan; INSTANCES],
     sent_uncommitted: bool,
     sent_superseded: bool,
 }
@@ -95,6 +126,15 @@ enum Action {
     Tick(Option<usize>),
     Land(Head, Head),
     Step(usize, Step),
+    Relay(usize, RelayStep),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum RelayStep {
+    Admit,
+    PassOn,
+    Recall,
+    Restart,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -141,10 +181,40 @@ impl Cluster {
         }
     }
 
+    fn tick_loan(&self, loan: &mut Loan) {
+        loan.ticks = loan.ticks.saturating_sub(1);
+        if loan.ticks == 0 {
+            loan.datagram.take_if(|_| !self.has(Flaw::PermitWithoutDeadline));
+            loan.in_hand.take_if(|_| !self.has(Flaw::NoFilterAtRelay));
+        }
+    }
+
+    fn relay_step(&self, state: &mut State, id: usize, step: RelayStep) -> Option<()> {
+        let (epoch, loan) = (state.head().epoch, &mut state.loans[id]);
+        match step {
+            RelayStep::Admit if !loan.is_recalled => loan.in_hand = Some(loan.datagram?),
+            RelayStep::PassOn => state.sent_superseded |= epoch > loan.in_hand.take()?,
+            RelayStep::Recall
+                if !state.instances[id].is_open
+                    && !loan.is_over()
+                    && (loan.in_hand.is_none() || self.has(Flaw::RecallConfirmedInMidSend)) =>
+            {
+                (loan.is_recalled, loan.is_confirmed) = (true, true)
+            }
+            RelayStep::Restart => {
+                (loan.in_hand, loan.is_recalled) = (None, false);
+                loan.datagram.take_if(|_| !self.has(Flaw::PermitForAnyRelay));
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
     /// `None` if the step is not possible.
     fn step(&self, state: &mut State, id: usize, step: Step) -> Option<()> {
         let (stored, mut me) = (state.head().clone(), state.instances[id].clone());
         let may_write = me.write.is_none() && state.writes.len() < self.most_writes;
+        let is_loan_over = state.loans[id].is_over();
         let renewed = Head { renewals: me.head.renewals + 1, gap: me.idle, ..me.head.clone() };
         let mut write = |me: &mut Instance, next: Head, ticks: u8| {
             state.writes.insert((me.head.clone(), next.clone()));
@@ -156,6 +226,7 @@ impl Cluster {
                     && may_write
                     && stored.epoch > 0
                     && stored.holder == id
+                    && (is_loan_over || self.has(Flaw::ParentReleasesBeforeRecall))
                     && (me.remains.is_none() || self.has(Flaw::ReleaseBeforeSocketsClose)) =>
             {
                 state.writes.insert((stored.clone(), Head { lease: 0, ..stored }));
@@ -189,6 +260,7 @@ impl Cluster {
             Step::HandOver
                 if me.is_holder
                     && may_write
+                    && (is_loan_over || self.has(Flaw::HandOverBeforeRecall))
                     && (!me.is_open || self.has(Flaw::ReleaseBeforeParking)) =>
             {
                 write(&mut me, Head { lease: 0, ..renewed }, 0);
@@ -197,7 +269,8 @@ impl Cluster {
                 (next, ticks) if state.heads.contains(&next) && next.lease > 0 => {
                     me.ticks = if self.has(Flaw::DeadlineFromAnswer) { next.lease } else { ticks };
                     (me.head, me.is_holder) = (next, true);
-                    me.is_open |= me.ticks > 0;
+                    // A holder recalls its permits only when it has parked for good.
+                    me.is_open |= me.ticks > 0 && !state.loans[id].is_confirmed;
                 }
                 _ if stored == me.head => return None,
                 _ if me.is_holder => me = Instance { is_dead: true, ..Instance::default() },
@@ -212,6 +285,10 @@ impl Cluster {
             Step::Send => {
                 state.sent_uncommitted |= !stored.log.starts_with(&me.in_hand.take()?);
                 state.sent_superseded |= stored.epoch > me.head.epoch;
+                if self.has_relay {
+                    (state.loans[id].datagram, state.loans[id].ticks) =
+                        (Some(me.head.epoch), me.ticks);
+                }
             }
             Step::Park if me.is_open && me.in_hand.is_none() => me.is_open = false,
             _ => return None,
@@ -230,6 +307,7 @@ impl Model for Cluster {
             heads: vec![Head::default()],
             writes: BTreeSet::new(),
             instances: Default::default(),
+            loans: Default::default(),
             sent_uncommitted: false,
             sent_superseded: false,
         }]
@@ -249,6 +327,11 @@ impl Model for Cluster {
                 .chain(appends.into_iter().flatten())
                 .chain(state.heads.iter().cloned().map(See));
             actions.extend(steps.map(|step| Action::Step(id, step)));
+            let steps =
+                [RelayStep::Admit, RelayStep::PassOn, RelayStep::Recall, RelayStep::Restart];
+            actions.extend(
+                steps.into_iter().filter(|_| self.has_relay).map(|step| Action::Relay(id, step)),
+            );
         }
     }
 
@@ -257,7 +340,8 @@ impl Model for Cluster {
         match action {
             Action::Tick(Some(id)) => self.tick(&mut state.instances[id]),
             Action::Tick(None) => {
-                state.instances.iter_mut().for_each(|instance| self.tick(instance))
+                state.instances.iter_mut().for_each(|instance| self.tick(instance));
+                state.loans.iter_mut().for_each(|loan| self.tick_loan(loan));
             }
             Action::Land(expected, next) => {
                 let is_unfenced = self.has(Flaw::NoFence) && !state.heads.contains(&next);
@@ -267,6 +351,7 @@ impl Model for Cluster {
                 state.heads.push(next);
             }
             Action::Step(id, step) => self.step(&mut state, id, step)?,
+            Action::Relay(id, step) => self.relay_step(&mut state, id, step)?,
         }
         Some(state)
     }
@@ -290,13 +375,18 @@ const BOTH_WRITE: &str = "a successor continues the log";
 
 fn cluster(flaw: Option<Flaw>, lying_clocks: bool) -> Cluster {
     let most_writes = std::env::var("MODEL_WRITES").map_or(4, |count| count.parse().unwrap());
-    Cluster { flaw, lying_clocks, longest_gap: 0, most_writes }
+    Cluster { flaw, lying_clocks, longest_gap: 0, most_writes, has_relay: false }
 }
 
 /// Dating multiplies the states, so it gets one write less.
 fn dating(flaw: Option<Flaw>) -> Cluster {
     let cluster = cluster(flaw, false);
     Cluster { longest_gap: LEASES[1], most_writes: cluster.most_writes - 1, ..cluster }
+}
+
+/// So does a relay. Three writes are a swap, a release and the next swap.
+fn relayed(flaw: Option<Flaw>) -> Cluster {
+    Cluster { has_relay: true, longest_gap: 0, ..dating(flaw) }
 }
 
 /// Explores every state, and returns the properties that some state breaks.
@@ -327,6 +417,27 @@ fn a_head_may_be_dated_by_a_sighting_of_any_age_but_only_with_the_holders_clock(
     };
     assert!(!breaks_silence(None));
     assert!(breaks_silence(Some(Flaw::DatedWithoutTheHoldersClock)));
+}
+
+#[test]
+fn a_relay_keeps_the_silence_but_only_with_every_rule_of_permits() {
+    use Flaw::*;
+    let breaks_silence = |flaw| {
+        let checker =
+            relayed(flaw).checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        println!("{} states", checker.unique_state_count());
+        checker.discovery(SUPERSEDED_IS_SILENT).is_some()
+    };
+    assert!(!breaks_silence(None));
+    let flaws = [
+        PermitWithoutDeadline,
+        NoFilterAtRelay,
+        HandOverBeforeRecall,
+        ParentReleasesBeforeRecall,
+        RecallConfirmedInMidSend,
+        PermitForAnyRelay,
+    ];
+    assert_eq!(flaws.map(|flaw| breaks_silence(Some(flaw))), [true; 6]);
 }
 
 #[test]

@@ -38,6 +38,16 @@ fn with_no_kernel_timer_a_freeze_between_check_and_send_leaks() {
 }
 
 #[test]
+fn a_relay_that_goes_by_epochs_alone_is_seen() {
+    assert_caught("no_permit_deadline", "zones", "Superseded");
+}
+
+#[test]
+fn a_handover_that_recalls_no_permit_is_seen() {
+    assert_caught("no_recall", "zones", "Superseded");
+}
+
+#[test]
 fn a_takeover_that_overlooks_the_stores_doubt_is_seen() {
     assert_caught("doubt_unheeded", "together", "Undoubted");
 }

@@ -96,6 +96,19 @@ fn a_planned_stop_leaves_doubt_only_where_no_receipt_covers_the_power_loss() {
 }
 
 #[test]
+fn no_relay_sends_for_a_superseded_instance_and_few_of_the_actives_packets_are_dropped() {
+    let counts = pass(Workload::Zones, 1_000).counts;
+    assert!(counts["superseded packets whose permits had run out"] > 1_000);
+    assert!(counts["superseded packets dropped before their permits ran out"] > 1_000);
+    assert!(counts["takeovers after a parent's release"] > 100);
+    assert!(counts["takeovers after a handover or halt"] > 100);
+    assert!(
+        counts["packets that a relay sent"]
+            > 10 * counts["packets of the active that a relay dropped"]
+    );
+}
+
+#[test]
 fn a_holder_that_paces_a_slow_store_is_not_taken_for_dead() {
     run(Workload::Counters, 423_042..423_043).unwrap();
 }
