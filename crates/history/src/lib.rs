@@ -30,6 +30,7 @@ mod others;
 mod own;
 mod parcel;
 mod query;
+mod refold;
 pub mod run;
 mod sealed;
 mod segment;

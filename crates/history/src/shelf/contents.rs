@@ -13,7 +13,7 @@ const TAIL_BYTES: u64 = 16 << 10;
 impl Shelf {
     /// Every manifest that says what it is, oldest first.
     pub(crate) fn manifests(&self) -> io::Result<Vec<Run>> {
-        let prefix = format!("{}.", TableId::Manifest);
+        let prefix = format!("{}-", TableId::Manifest);
         let manifest = |file: DirEntry| {
             let name = file.file_name().into_string().ok().filter(|it| it.starts_with(&prefix))?;
             let read = move || {

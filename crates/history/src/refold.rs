@@ -1,0 +1,39 @@
+//! Makes runs again that no machine in reach has, from an older manifest and the segments since.
+//!
+//! A host has those while replaced files stay, and after its store member has stood in for its instance.
+
+use crate::archive::{Archive, Error};
+use crate::manifest::{Folded, Manifest};
+use crate::run::{Blocks, Run};
+use crate::state::History;
+
+impl Archive {
+    /// Does one such step, if one is needed and this disk has a manifest to start from, or segment 1.
+    pub fn refold(&self, history: &History) -> Result<bool, Error> {
+        if !self.is_any_run_out_of_reach(history) {
+            return Ok(false);
+        }
+        let files = self.shelf().manifests().map_err(|source| self.failed(source))?;
+        let is_whole = |file: &Run| {
+            Folded::read(file, history, self.shelf()).is_ok_and(|it| self.holds_whole(&it))
+        };
+        let starts = files.into_iter().rev().filter(|file| file.label.last < history.folded());
+        for start in starts.filter(is_whole).map(Some).chain([None]) {
+            let tip = start.as_ref().and_then(Manifest::tip_of).unwrap_or_default();
+            let mut earlier = history.clone();
+            earlier.folding_mut().manifest = start;
+            let next = self.catalog(&earlier)?.into_iter().next();
+            // It may be another history's.
+            if earlier.folded() == 0 || next.is_some_and(|next| next.previous == tip) {
+                return Ok(self.fold(&earlier)?.is_some());
+            }
+        }
+        Ok(false)
+    }
+
+    fn is_any_run_out_of_reach(&self, history: &History) -> bool {
+        let shelf = self.shelf();
+        let is_gone = |run: &Run| !shelf.holds(run) && shelf.get(run, &run.root).is_err();
+        shelf.stock().lost > 0 || self.folded(history).map_or(true, |it| it.runs().any(is_gone))
+    }
+}
