@@ -1,7 +1,6 @@
 //! What the API needs from the instance that it runs in.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,10 +94,10 @@ pub trait Node: Send + Sync {
         &self,
         keys: Vec<ChannelKey>,
     ) -> Result<BTreeMap<ChannelKey, Vec<PendingHtlc>>, Failure>;
-    /// A page of the settled forwards within `unix_ms`.
+    /// A page of the selected forwards.
     fn forwards(
         &self,
-        unix_ms: Range<u64>,
+        selection: picket_history::Selection,
         skip: u64,
         limit: usize,
     ) -> Result<Vec<Forward>, Failure>;

@@ -9,13 +9,14 @@ use crate::{Breaches, PartlyRetired, Retired};
 /// The retired HTLCs that these commitments hold. If the history has a gap, the error is a [`PartlyRetired`].
 pub fn retired_htlcs(archive: &Archive, history: &History, breaches: &Breaches) -> Result<Retired> {
     let mut found = Retired::new();
-    let outcome = archive.visit_retired_htlcs(history, |channel, htlc| {
+    let commitments = Vec::from_iter(breaches.iter().map(|(key, number)| (key.0, number.0)));
+    let outcome = archive.visit_retired_htlcs(history, &commitments, |channel, htlc| {
         let Some((key, number)) = breaches.get_key_value(&ChannelKey(channel)) else {
             return;
         };
         // Nothing vouches for those from before a gap.
         let Ok(htlc) = postcard::from_bytes::<RetiredHtlc>(htlc) else { return };
-        if htlc.is_in(*number) {
+        if htlc.is_in(*number) && !found.get(key).is_some_and(|seen| seen.contains(&htlc)) {
             found.entry(*key).or_default().push(htlc);
         }
     });
@@ -49,6 +50,27 @@ mod tests {
         let mut history = Some(history);
         changes.into_iter().for_each(|change| History::apply(&mut history, change));
         history.unwrap()
+    }
+
+    /// The history decodes an HTLC to sort it, so a change to its form must be made there too.
+    #[test]
+    fn a_folded_htlc_comes_back_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = Archive::new(folder.path().into(), Box::new(Empty));
+        let htlcs = [Direction::Incoming, Direction::Outgoing].map(|direction| {
+            let [first, last] = [300, 1 << 47].map(CommitmentNumber);
+            RetiredHtlc { direction, hash160: [0xfe; 20], expiry: Height(u32::MAX), first, last }
+        });
+        let entries = htlcs.iter().map(|htlc| (7, postcard::to_stdvec(htlc).unwrap()));
+        let entries = entries.chain(vec![(0, vec![0; 1 << 20]); 8]);
+        let entries = entries.map(|(channel, htlc)| Entry::RetiredHtlc { channel, htlc });
+        let mut history = after(History::default(), entries.map(Change::Add));
+        archive.save(&history).unwrap();
+        history.begin_folding();
+        let history = after(history, [Change::Saved(8)]);
+        let history = history.after(&archive.fold(&history).unwrap().unwrap());
+        let breaches = [(ChannelKey(7), CommitmentNumber(300))].into();
+        assert_eq!(retired_htlcs(&archive, &history, &breaches).unwrap()[&ChannelKey(7)], htlcs);
     }
 
     #[test]

@@ -51,6 +51,16 @@ pub enum Error {
          written off; ask the payee whether it was paid"
     )]
     OutcomeWrittenOff,
+    /// The hash is known to be paid, and all else about it is lost.
+    #[error("this hash was paid, and the rest of its record is in history that is written off")]
+    PaidWrittenOff,
+    /// A query needs forwards that have left for the operator's files.
+    #[error(
+        "some of these forwards are archived, in `node/archive/forwards-{:010}-{:010}.parquet`; \
+         read that file, or ask for a later period",
+        .0.first, .0.last
+    )]
+    Archived(crate::run::Label),
     /// The query's [`Caller`](crate::Caller) has gone.
     #[error("the query was stopped, because its caller has gone")]
     Abandoned,

@@ -13,6 +13,7 @@ use crate::archive::{Archive, Error};
 use crate::entry::{self, Entry};
 use crate::manifest::{Folded, Manifest, ManifestTable, Part, Segments, Standing};
 use crate::run::{self, Blocks, Memory, Place, Pointer, Run, Table, TableId, Verified};
+use crate::sealed::Sealed;
 use crate::segment::{SEGMENT_BYTES, Segment};
 use crate::shelf::Draft;
 use crate::state::{Adopted, History};
@@ -34,11 +35,15 @@ type FoldTables = fn(&mut Step) -> Result<(), Error>;
 const TABLES: &[FoldTables] = &[
     // One line for each file in `tables`.
     |step| step.add::<Segments>(Vec::from_iter(step.read.iter().map(Segment::tip))),
+    crate::tables::penalty::fold,
+    crate::tables::own::fold,
+    crate::tables::ledger::fold,
 ];
 
 /// The making of the next manifest.
 pub struct Step<'a> {
     archive: &'a Archive,
+    history: &'a History,
     before: &'a Folded<'a>,
     /// Its segments, but for any that are written off.
     read: &'a [Segment],
@@ -62,6 +67,12 @@ impl<'a> Step<'a> {
     /// The rows that those give in a table.
     pub fn rows<T: run::Folded>(&self) -> Vec<T::Row> {
         run::fold::<T>(self.read.iter().map(|segment| (segment.tip().number, segment.entries())))
+    }
+
+    /// Those of its segments that are written off, with what the log knows of each.
+    pub(crate) fn written_off(&self) -> impl Iterator<Item = (u64, Option<&Sealed>)> {
+        let is_unread = |number: &u64| self.read.iter().all(|it| it.tip().number != *number);
+        self.segments().filter(is_unread).map(|number| (number, self.history.sealed(number)))
     }
 
     /// All that is older.
@@ -184,7 +195,7 @@ impl Archive {
             manifest.tip = summary.tip;
             manifest.losses.extend(&summary.losses);
         }
-        let mut step = Step { archive: self, before, read: &read, manifest };
+        let mut step = Step { archive: self, history, before, read: &read, manifest };
         TABLES.iter().try_for_each(|fold| fold(&mut step))?;
         let manifest =
             self.keep(self.draft::<ManifestTable>(1, last, step.manifest.into_rows())?)?;

@@ -146,6 +146,8 @@ impl Archive {
                 | Error::Disputed(_)
                 | Error::OutcomeWrittenOff
                 | Error::Gap(_)
+                | Error::PaidWrittenOff
+                | Error::Archived(_)
                 | Error::Abandoned => false,
             };
             if !is_lost {

@@ -9,7 +9,7 @@ use crate::archive::{Archive, Error};
 use crate::entry::{self, Entry};
 use crate::state::{Change, History};
 use crate::summary::Summary;
-use crate::{Books, Kind, Line, OwnKind};
+use crate::{Books, Kind, Line};
 
 /// A segment that is written off. Only a penalty ever looks for it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,26 +99,10 @@ impl Archive {
         Ok(losses)
     }
 
-    /// The latest time at which a payment can have begun that the history has lost. `None` if each of
-    /// the first `count` is in it or among the `open` ones, whose indexes and starts these are.
-    pub fn lost_payment_unix_s(
-        &self,
-        history: &History,
-        count: u64,
-        open: impl IntoIterator<Item = (u64, u64)>,
-    ) -> Result<Option<u64>, Error> {
-        let Some(lost_unix_ms) = self.written_off_unix_ms(history)? else { return Ok(None) };
-        let ended = self.own_marks(history, OwnKind::Payment, |_| true)?.into_iter();
-        let starts = BTreeMap::from_iter(ended.map(|it| (it.index, it.created_unix_s)).chain(open));
-        let lost = (1..=count).rfind(|index| !starts.contains_key(index));
-        // Payments are numbered in the order in which they begin.
-        let next_unix_s = |lost| starts.get(&(lost + 1)).copied().unwrap_or(u64::MAX);
-        Ok(lost.map(|lost| next_unix_s(lost).min(lost_unix_ms / 1000)))
-    }
-
-    /// When a segment was last written off. **A hash that was known by then may have been paid**,
-    /// whatever [`find_own`](Self::find_own) says.
+    /// When a segment was last written off.
     pub fn written_off_unix_ms(&self, history: &History) -> Result<Option<u64>, Error> {
-        Ok(all_losses(&self.catalog(history)?, history).map(|loss| loss.unix_ms).max())
+        let (folded, catalog) = (self.folded(history)?, self.catalog(history)?);
+        let all = folded.losses().iter().copied().chain(all_losses(&catalog, history));
+        Ok(all.map(|loss| loss.unix_ms).max())
     }
 }

@@ -1,24 +1,60 @@
 //! The questions that history answers.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::archive::{Archive, Error, Step, Wait};
 use crate::entry::{self, Entry, Forward};
+use crate::loss;
+use crate::manifest::Folded;
 use crate::state::History;
+use crate::tables::{ledger, penalty};
+
+/// Which forwards a query is about.
+#[derive(Clone, Debug)]
+pub struct Selection {
+    /// When they were settled.
+    pub unix_ms: Range<u64>,
+    /// The short channel ids by which they came in. None means any.
+    pub incoming: BTreeSet<u64>,
+    /// Those by which they left.
+    pub outgoing: BTreeSet<u64>,
+}
+
+impl From<Range<u64>> for Selection {
+    fn from(unix_ms: Range<u64>) -> Self {
+        Self { unix_ms, incoming: BTreeSet::new(), outgoing: BTreeSet::new() }
+    }
+}
+
+impl Selection {
+    /// Whether that is one of them.
+    pub fn admits(&self, forward: &Forward) -> bool {
+        let has = |scids: &BTreeSet<u64>, scid| scids.is_empty() || scids.contains(scid);
+        self.unix_ms.contains(&forward.unix_ms)
+            && has(&self.incoming, &forward.incoming_scid)
+            && has(&self.outgoing, &forward.outgoing_scid)
+    }
+}
 
 impl Archive {
-    /// The forwards within `unix_ms`, in the order of the log, less the first `skip`: `limit` at
-    /// most. Segments outside the time range or the page are not read.
+    /// The selected forwards, in the order of the log, less the first `skip`: `limit` at most. What is
+    /// outside the period or the page is not read.
     pub fn forwards(
         &self,
         history: &History,
-        unix_ms: Range<u64>,
+        selection: impl Into<Selection>,
         mut skip: u64,
         limit: usize,
     ) -> Result<Vec<Forward>, Error> {
-        let mut page = Vec::new();
+        let (selection, mut page) = (selection.into(), Vec::new());
+        ledger::fill(&self.folded(history)?, &selection, &mut skip, (&mut page, limit))?;
+        if page.len() == limit {
+            return Ok(page);
+        }
+        let Selection { unix_ms, incoming, outgoing } = &selection;
         let take = |entries: &[u8], skip: &mut u64, page: &mut Vec<Forward>| {
-            for forward in entry::forwards(entries).filter(|f| unix_ms.contains(&f.unix_ms)) {
+            for forward in entry::forwards(entries).filter(|it| selection.admits(it)) {
                 if *skip > 0 {
                     *skip -= 1;
                 } else if page.len() < limit {
@@ -28,7 +64,8 @@ impl Archive {
         };
         for summary in self.catalog_since(history, unix_ms.start)? {
             let (first, last) = summary.unix_ms.clone().into_inner();
-            if unix_ms.contains(&first) && unix_ms.contains(&last) && summary.forwards <= skip {
+            let is_within = unix_ms.contains(&first) && unix_ms.contains(&last);
+            if is_within && incoming.is_empty() && outgoing.is_empty() && summary.forwards <= skip {
                 skip -= summary.forwards;
             } else if first < unix_ms.end && last >= unix_ms.start && page.len() < limit {
                 take(self.read(summary.tip, history)?.entries(), &mut skip, &mut page);
@@ -44,7 +81,8 @@ impl Archive {
             let recent = entry::forwards(entries).filter(|forward| forward.unix_ms >= unix_ms);
             recent.map(|forward| forward.fee_msat).sum::<u64>()
         };
-        let mut total = earned(&history.open);
+        let mut total =
+            ledger::earned_msat(&self.folded(history)?, unix_ms)? + earned(&history.open);
         for summary in self.catalog_since(history, unix_ms)? {
             if *summary.unix_ms.start() >= unix_ms {
                 total += summary.fees_msat;
@@ -55,16 +93,27 @@ impl Archive {
         Ok(total)
     }
 
-    /// Shows `visit` every retired HTLC and its channel, oldest first. One channel alone can have
-    /// more of them than fit in memory.
+    /// Shows `visit` every retired HTLC of these commitments, each of which is a channel and a number. It
+    /// may be shown one twice, and is also shown all others of the unfolded segments.
     ///
-    /// Even with an error it has shown those of every segment that any host has. Those at or before a
+    /// Even with an error it has shown all that any host has. Those at or before a
     /// gap may be unverified, which is enough to try them against a commitment's outputs.
     pub fn visit_retired_htlcs(
         &self,
         history: &History,
+        commitments: &[(u64, u64)],
         mut visit: impl FnMut(u64, &[u8]),
     ) -> Result<(), Error> {
+        let mut search = |folded: &Folded| {
+            let outcomes = commitments.iter().map(|it| penalty::visit(folded, *it, &mut visit));
+            outcomes.filter_map(Result::err).reduce(|first, _| first).map_or(Ok(()), Err)
+        };
+        // The log may be an old one. A row that it never had does no harm.
+        self.strays(history).iter().for_each(|stray| _ = search(stray));
+        let folded = self.folded(history);
+        let mut losses = Vec::from_iter(folded.iter().flat_map(Folded::losses).copied());
+        let mut outcome = folded.and_then(|folded| search(&folded));
+
         let mut take = |entries: &[u8]| {
             for entry in entry::decode(entries) {
                 if let Entry::RetiredHtlc { channel, htlc } = entry {
@@ -72,25 +121,29 @@ impl Archive {
                 }
             }
         };
-        let tip = |step: Step| Ok(step?.0.tip);
+        // A damaged copy is better than none, and one may turn up after a write-off.
+        let any_copy = |number| Some(self.find(number, None, history, Wait::Briefly).ok()?.segment);
+        let mut tip =
+            |step: Step| step.inspect(|it| losses.extend(&it.0.losses)).map(|it| it.0.tip);
         let steps =
-            self.steps(history, Wait::Briefly).map(|(number, step)| (number, step.map(tip)));
-        let mut outcome = Ok(());
+            self.steps(history, Wait::Briefly).map(|(number, step)| (number, step.map(&mut tip)));
         for (number, tip) in Vec::from_iter(steps).into_iter().rev() {
-            // A damaged copy is better than none, and one may turn up after a write-off.
-            let any_copy = || Some(self.find(number, None, history, Wait::Briefly).ok()?.segment);
             let segment = match tip.map(|tip| self.read(tip?, history)) {
                 Some(Ok(segment)) => Some(segment),
                 Some(Err(gap)) => {
                     let is_lost = matches!(gap, Error::Lost(_));
                     outcome = Err(gap);
-                    is_lost.then(any_copy).flatten()
+                    is_lost.then(|| any_copy(number)).flatten()
                 }
-                None => any_copy(),
+                None => any_copy(number),
             };
             segment.iter().for_each(|segment| take(segment.entries()));
         }
         take(&history.open);
+        losses.extend(loss::losses(&history.open));
+        let folded_as_empty = BTreeSet::from_iter(losses.iter().map(|loss| loss.segment));
+        let copies = folded_as_empty.range(..=history.folded()).copied().filter_map(any_copy);
+        copies.for_each(|segment| take(segment.entries()));
         outcome
     }
 }

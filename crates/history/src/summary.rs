@@ -4,8 +4,9 @@ use std::ops::RangeInclusive;
 
 use crate::entry::{self, Entry};
 use crate::loss::{self, Loss};
-use crate::own::{self, OwnMark};
+use crate::own;
 use crate::segment::{Segment, Tip};
+use crate::tables::own::Mark;
 use crate::{Action, Answer, Booking};
 
 /// What a query needs to know of a segment to pass over it.
@@ -18,7 +19,7 @@ pub(crate) struct Summary {
     pub(crate) unix_ms: RangeInclusive<u64>,
     pub(crate) first_unix_ms: Option<u64>,
     pub(crate) losses: Box<[Loss]>,
-    pub(crate) own: Box<[OwnMark]>,
+    pub(crate) own: Box<[(Mark, u64)]>,
     pub(crate) rebalances: Box<[[u8; 32]]>,
     pub(crate) actions_unix_ms: RangeInclusive<u64>,
     pub(crate) has_closes: bool,

@@ -63,7 +63,7 @@ fn saved(root: &TempDir) -> History {
 fn retired_on_channel_7(archive: &Archive, history: &History) -> Result<Vec<Vec<u8>>, Error> {
     let mut found = Vec::new();
     let keep = |channel, htlc: &[u8]| found.extend((channel == 7).then(|| htlc.to_vec()));
-    archive.visit_retired_htlcs(history, keep)?;
+    archive.visit_retired_htlcs(history, &[], keep)?;
     Ok(found)
 }
 
@@ -212,9 +212,16 @@ fn an_own_payment_is_found_by_hash_and_by_index_in_whichever_segment() {
     assert_eq!(find(hash(3), None), Some(own(OwnKind::Payment, 94)));
     assert_eq!(find(hash(3), Some(10)), Some(own(OwnKind::Payment, 10)));
     assert_eq!((find(hash(3), Some(11)), find([8; 32], None)), (None, None));
-    let paid = archive.own_marks(&history, OwnKind::Invoice, |mark| mark.is_paid).unwrap();
+    let paid = picket_history::OwnPage {
+        kind: OwnKind::Invoice,
+        indices: 0..=u64::MAX,
+        created_unix_s: 0..=u64::MAX,
+        only_paid: true,
+        limit: usize::MAX,
+        from_end: false,
+    };
     let due: Vec<_> = (1..=100).step_by(2).map(|index| own(OwnKind::Invoice, index)).collect();
-    assert!(archive.own_entries(&history, &paid).unwrap() == due);
+    assert!(archive.own_page(&history, &paid).unwrap() == due);
 }
 
 /// 200,000 forwards, one a second, with the books opened at the 50,000th and an action every 10,000.
@@ -355,7 +362,7 @@ fn a_lost_segment_costs_only_what_needs_it() {
     assert!(archive.earned_msat(&history, 100).is_err());
     assert!(archive.find_own(&history, OwnKind::Payment, [1; 32], None).is_err());
     let mut seen = Vec::new();
-    let outcome = archive.visit_retired_htlcs(&history, |_, htlc| seen.push(htlc.to_vec()));
+    let outcome = archive.visit_retired_htlcs(&history, &[], |_, htlc| seen.push(htlc.to_vec()));
     assert!(matches!(outcome, Err(Error::Lost(2))));
     assert!([0, 59_999u64].iter().all(|n| seen.contains(&n.to_be_bytes().repeat(4))));
 }

@@ -128,7 +128,7 @@ fn a_write_off_costs_only_the_lost_segments_and_outlasts_the_process() {
         assert_eq!((books.total_msat(), lost.count()), (250_000, 2));
         assert_eq!(archive.forwards(history, 0..10, 0, 99).unwrap().len(), 10);
         assert_eq!(archive.written_off_unix_ms(history).unwrap(), Some(250_000));
-        archive.visit_retired_htlcs(history, |_, _| {}).unwrap();
+        archive.visit_retired_htlcs(history, &[], |_, _| {}).unwrap();
         archive.mend(history).unwrap();
         assert_eq!(archive.holding(history).remarks().count(), 0);
     }
@@ -421,7 +421,7 @@ fn a_penalty_tries_the_htlcs_of_a_damaged_copy() {
     fs::remove_file(file(&folder, 3)).unwrap();
     damage(&folder, false);
     let mut seen = Vec::new();
-    assert!(archive(&folder).visit_retired_htlcs(&history, |it, _| seen.push(it)).is_err());
+    assert!(archive(&folder).visit_retired_htlcs(&history, &[], |it, _| seen.push(it)).is_err());
     assert_eq!(seen, [7]);
 }
 

@@ -254,7 +254,7 @@ mod tests {
             folders.each_ref().map(|it| Archive::new(it.path().into(), Box::new(hosts.clone())));
         std::thread::scope(|scope| {
             scope.spawn(|| mended.mend(&history).unwrap());
-            let lookup = read.visit_retired_htlcs(&history, |_, _| {});
+            let lookup = read.visit_retired_htlcs(&history, &[], |_, _| {});
             assert!(matches!(lookup, Err(picket_history::Error::Unavailable(1))));
         });
         assert!(mended.holding(&history).is_complete());

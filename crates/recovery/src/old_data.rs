@@ -101,11 +101,11 @@ impl OldData {
         text
     }
 
-    /// The HTLCs of these revoked commitments that any copy knows. It reads all of their history.
+    /// The HTLCs of these revoked commitments that any copy knows.
     pub fn retired_htlcs(&self, breaches: &Breaches) -> Retired {
         let mut all = Retired::new();
         for Copy { folder, state, .. } in &self.0 {
-            let Some(history) = &state.history else { continue };
+            let history = &state.history.clone().unwrap_or_default();
             let archive = Archive::new(history_in(folder), Box::new(NoHosts));
             let found = picket_chain::retired_htlcs(&archive, history, breaches);
             let found = found.unwrap_or_else(|gap| {

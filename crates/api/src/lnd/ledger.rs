@@ -1,14 +1,12 @@
 //! Settled forwards and the fees that they earned.
 
-use std::collections::HashSet;
-use std::ops::Range;
 use std::time::Duration;
 
-use picket_history::Forward;
+use picket_history::{Forward, Selection};
 use tonic::Status;
 
 use crate::active::Active;
-use crate::model::Channel;
+use crate::model::{Channel, View};
 use crate::proto::lnrpc::*;
 
 const DEFAULT_PAGE: u32 = 100;
@@ -25,20 +23,24 @@ pub async fn history(
     let limit = if request.num_max_events == 0 { DEFAULT_PAGE } else { request.num_max_events };
     let limit = limit.min(LARGEST_PAGE).min(u32::MAX - request.index_offset) as usize;
     let skip = request.index_offset.into();
-    let ends = [&request.incoming_chan_ids, &request.outgoing_chan_ids];
-    let forwards = match ends.map(|ids| ids.iter().copied().collect::<HashSet<_>>()) {
-        ends if ends.iter().all(HashSet::is_empty) => {
-            active.query(move |node| node.forwards(unix_ms, skip, limit)).await?
-        }
-        ends => between(active, ends, unix_ms, skip, limit).await?,
-    };
-
+    let [incoming, outgoing] =
+        [request.incoming_chan_ids, request.outgoing_chan_ids].map(FromIterator::from_iter);
     let view = if request.peer_alias_lookup { Some(active.view().await?) } else { None };
+    let events = active.query(move |node| {
+        let forwards = node.forwards(Selection { unix_ms, incoming, outgoing }, skip, limit)?;
+        Ok(Vec::from_iter(forwards.iter().map(|forward| event(forward, view.as_deref()))))
+    });
+    let forwarding_events = events.await?;
+    let last_offset_index = request.index_offset + forwarding_events.len() as u32;
+    Ok(ForwardingHistoryResponse { last_offset_index, forwarding_events })
+}
+
+fn event(forward: &Forward, view: Option<&View>) -> ForwardingEvent {
     let alias = |scid| {
-        let view = view.as_ref()?;
+        let view = view?;
         Some(view.alias_of(&view.with_scid(scid)?.peer))
     };
-    let event = |forward: &Forward| ForwardingEvent {
+    ForwardingEvent {
         timestamp: forward.unix_ms / 1000,
         timestamp_ns: forward.unix_ms.saturating_mul(1_000_000),
         chan_id_in: forward.incoming_scid,
@@ -51,36 +53,6 @@ pub async fn history(
         fee_msat: forward.fee_msat,
         peer_alias_in: alias(forward.incoming_scid).unwrap_or_default(),
         peer_alias_out: alias(forward.outgoing_scid).unwrap_or_default(),
-    };
-    Ok(ForwardingHistoryResponse {
-        last_offset_index: request.index_offset + forwards.len() as u32,
-        forwarding_events: forwards.iter().map(event).collect(),
-    })
-}
-
-/// A page of the forwards that came in and left by these channels, where none means any. The ledger
-/// is read piece by piece, so other queries get their turns.
-async fn between(
-    active: &Active,
-    ends: [HashSet<u64>; 2],
-    unix_ms: Range<u64>,
-    mut skip: u64,
-    limit: usize,
-) -> Result<Vec<Forward>, Status> {
-    let is_wanted = |forward: &Forward| {
-        let mut pairs = ends.iter().zip([forward.incoming_scid, forward.outgoing_scid]);
-        pairs.all(|(ids, id)| ids.is_empty() || ids.contains(&id))
-    };
-    let (mut page, mut seen, size) = (Vec::new(), 0, LARGEST_PAGE as usize);
-    loop {
-        let span = unix_ms.clone();
-        let piece = active.query(move |node| node.forwards(span, seen, size)).await?;
-        let wanted = Vec::from_iter(piece.iter().copied().filter(is_wanted));
-        page.extend(wanted.iter().skip(skip as usize).take(limit - page.len()));
-        (skip, seen) = (skip.saturating_sub(wanted.len() as u64), seen + piece.len() as u64);
-        if piece.len() < size || page.len() == limit {
-            return Ok(page);
-        }
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -485,18 +484,22 @@ impl Node for Scripted {
 
     fn forwards(
         &self,
-        unix_ms: Range<u64>,
+        selection: picket_history::Selection,
         skip: u64,
         limit: usize,
     ) -> Result<Vec<Forward>, Failure> {
         self.call("forwards", |world| {
-            let within = world.forwards.iter().filter(|forward| unix_ms.contains(&forward.unix_ms));
+            let within = world.forwards.iter().filter(|forward| selection.admits(forward));
             within.skip(skip as usize).take(limit).copied().collect()
         })
     }
 
     fn earned_msat(&self, unix_ms: u64) -> Result<u64, Failure> {
-        Ok(self.forwards(unix_ms..u64::MAX, 0, usize::MAX)?.iter().map(|f| f.fee_msat).sum())
+        Ok(self
+            .forwards((unix_ms..u64::MAX).into(), 0, usize::MAX)?
+            .iter()
+            .map(|f| f.fee_msat)
+            .sum())
     }
 
     fn wallet(&self) -> Result<(Balance, Amount), Failure> {

@@ -9,7 +9,6 @@ mod payments;
 mod snapshot;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -118,11 +117,11 @@ impl Node for Ties {
 
     fn forwards(
         &self,
-        unix_ms: Range<u64>,
+        selection: picket_history::Selection,
         skip: u64,
         limit: usize,
     ) -> Result<Vec<Forward>, Failure> {
-        self.ledger(|archive, history| archive.forwards(history, unix_ms, skip, limit))
+        self.ledger(|archive, history| archive.forwards(history, selection, skip, limit))
     }
 
     fn earned_msat(&self, unix_ms: u64) -> Result<u64, Failure> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use picket_api::{Changes, Failure, Only, Page, PaymentError, Payments, QueryLane};
 use picket_channel::{Keys, PaymentHash};
-use picket_history::{Archive, History, Own, OwnKind, OwnMark, clock};
+use picket_history::{Archive, History, Own, OwnKind, OwnPage, clock};
 use picket_router::Shard;
 use picket_router::own::{
     Attempt, HOME, Invoice, InvoiceState, NewInvoice, Order, Path, Payment, Reason, Refused,
@@ -36,7 +36,7 @@ pub struct Cashier {
     /// Paying needs these, so lists take none of their threads.
     lookups: QueryLane,
     lists: QueryLane,
-    /// The first lookup may read every segment. The others wait for it, or each would do the same.
+    /// The first lookup reads every unfolded segment. The others wait for it, or each would do the same.
     first_pass: OnceCell<()>,
 }
 
@@ -100,15 +100,13 @@ impl Cashier {
         if page.only == Only::Open {
             return Ok(Vec::new());
         }
+        let Page { indices, created_unix_s, only, limit, from_end } = page;
+        let only_paid = only == Only::Paid;
+        let page = OwnPage { kind, indices, created_unix_s, only_paid, limit, from_end };
         let history = self.history.clone();
         let entries = self.lists.run(move || {
             let (archive, past) = (&history.archive, &history.snapshot());
-            let admits = |m: &OwnMark| page.admits(m.index, m.created_unix_s, Some(m.is_paid));
-            let list = || {
-                let marks = page.cut(archive.own_marks(past, kind, admits)?, |mark| mark.index);
-                archive.own_entries(past, &marks)
-            };
-            background::report(list).map_err(refused)
+            background::report(|| archive.own_page(past, &page)).map_err(refused)
         });
         Ok(entries.await?.into_iter().map(T::from).collect())
     }
@@ -166,8 +164,12 @@ impl Cashier {
         }
     }
 
-    async fn written_off_unix_ms(&self) -> Result<Option<u64>, Failure> {
-        self.past(|archive, past| archive.written_off_unix_ms(past)).await
+    async fn forgotten_unix_ms(
+        &self,
+        kind: OwnKind,
+        hash: PaymentHash,
+    ) -> Result<Option<u64>, Failure> {
+        self.past(move |archive, past| archive.forgotten_unix_ms(past, kind, hash.0)).await
     }
 
     /// Refuses a hash whose payment may have been in history that is written off.
@@ -176,7 +178,9 @@ impl Cashier {
         hash: PaymentHash,
         dated_unix_s: Option<u64>,
     ) -> Result<(), Failure> {
-        let Some(lost_unix_ms) = self.written_off_unix_ms().await? else { return Ok(()) };
+        let Some(lost_unix_ms) = self.forgotten_unix_ms(OwnKind::Payment, hash).await? else {
+            return Ok(());
+        };
         let is_ours_and_unpaid = move |shard: &mut Shard| {
             shard.state().own().invoices.get(&hash).is_some_and(|it| it.state == InvoiceState::Open)
         };
@@ -212,7 +216,7 @@ impl Payments for Cashier {
         let unix_s = clock::unix_ms() / 1000;
         let may_be_old = invoice.preimage.is_some();
         let invoice = invoice.sign(&self.keys, self.network, unix_s, rand::random())?;
-        if may_be_old && self.written_off_unix_ms().await?.is_some() {
+        if may_be_old && self.forgotten_unix_ms(OwnKind::Invoice, invoice.hash).await?.is_some() {
             return Err(refused(
                 "an invoice with this preimage may have been paid, in history that is written off; \
                  let the node choose the preimage",

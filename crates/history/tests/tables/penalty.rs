@@ -1,0 +1,95 @@
+use std::collections::BTreeSet;
+
+use rand::prelude::*;
+
+use crate::*;
+
+/// Its direction, hash, expiry, and first and last commitments.
+type Htlc = (u8, [u8; 20], u32, u64, u64);
+
+impl Host {
+    fn retire(&mut self, channel: u64, htlc: Htlc) {
+        self.add(Entry::RetiredHtlc { channel, htlc: postcard::to_stdvec(&htlc).unwrap() });
+    }
+
+    /// The HTLCs of a commitment, and whether that is all of them.
+    fn htlcs(&self, channel: u64, number: u64) -> (BTreeSet<Htlc>, bool) {
+        let mut found = BTreeSet::new();
+        let visit = |owner, htlc: &[u8]| {
+            found.extend((owner == channel).then(|| postcard::from_bytes::<Htlc>(htlc).unwrap()));
+        };
+        let outcome = self.archive.visit_retired_htlcs(&self.history, &[(channel, number)], visit);
+        found.retain(|htlc| (htlc.3..=htlc.4).contains(&number));
+        (found, outcome.is_ok())
+    }
+}
+
+fn htlc(first: u64, last: u64) -> Htlc {
+    (1, [last as u8; 20], 800_000, first, last)
+}
+
+#[test]
+fn a_commitments_htlcs_are_those_of_a_scan_across_eras() {
+    let (mut host, random) = (Host::new(), &mut StdRng::seed_from_u64(1));
+    let (mut all, mut commitments) = (Vec::new(), [0_u64; 10]);
+    for number in 0..=530 {
+        host.fold(number);
+        for _ in 0..60 {
+            let channel = 9 / random.random_range(1..=9);
+            let last = &mut commitments[channel as usize];
+            *last += random.random_range(0..3);
+            let held = if random.random_ratio(1, 300) { 20_000 } else { 9 };
+            let first = last.saturating_sub(random.random_range(0..held));
+            let htlc = (random.random_range(0..2), random.random(), random.random(), first, *last);
+            all.push((channel, htlc));
+            host.retire(channel, htlc);
+        }
+    }
+    let mut check = |host: &Host| {
+        for channel in (1..10).cycle().take(60) {
+            let number = random.random_range(0..=commitments[channel as usize] + 1);
+            let scan = all
+                .iter()
+                .filter(|(it, htlc)| *it == channel && (htlc.3..=htlc.4).contains(&number));
+            assert_eq!(host.htlcs(channel, number), (scan.map(|it| it.1).collect(), true));
+        }
+    };
+    check(&host);
+    host.lose(TableId::Spans, 0);
+    check(&host);
+}
+
+#[test]
+fn a_lost_run_is_an_error_and_the_others_are_still_searched() {
+    let mut host = Host::new();
+    for (last, segments) in [(5, 8), (6, 16), (7, 17)] {
+        host.retire(1, htlc(3, last));
+        host.fold(segments);
+    }
+    host.lose(TableId::Penalty, 0);
+    let later = BTreeSet::from([htlc(3, 6), htlc(3, 7)]);
+    assert_eq!(host.htlcs(1, 4), (later.clone(), false));
+    assert_eq!(host.htlcs(1, 6), (later, true));
+}
+
+#[test]
+fn runs_that_an_old_log_does_not_know_are_searched_too() {
+    let mut host = Host::new();
+    host.retire(1, htlc(3, 5));
+    host.fold(8);
+    host.history = History::default();
+    assert_eq!(host.htlcs(1, 4).0, [htlc(3, 5)].into());
+}
+
+#[test]
+fn a_segment_that_was_folded_as_written_off_is_searched_once_it_is_put_back() {
+    let mut host = Host::new();
+    host.retire(1, htlc(3, 5));
+    host.fold(2);
+    let file = host.write_off(1);
+    host.fold(8);
+    assert_eq!(host.htlcs(1, 4).0, [].into());
+    fs::write(host.folder.path().join("0000000001.segment"), file).unwrap();
+    host.fold(16);
+    assert_eq!(host.htlcs(1, 4).0, [htlc(3, 5)].into());
+}
