@@ -137,6 +137,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks part of the history. Keep the other hosts' disks."
+      - alert: PicketFoldingStalled
+        expr: >-
+          picket_history_unfolded_segments > 64 and picket_history_folded_segments > 0
+          and changes(picket_history_folded_segments[1h]) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The history is not being folded, so starts and queries get slower. See `picket status`.
       - alert: PicketDiskFilling
         expr: picket_disk_full_seconds < 14 * 86400
         for: 1h

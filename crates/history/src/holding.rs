@@ -16,6 +16,10 @@ pub struct Holding {
     pub lost: u64,
     /// How many segments are folded.
     pub folded: u64,
+    /// How many from level 1 are due to be.
+    pub unconverted: u64,
+    /// Why it cannot fold the next.
+    pub fold_fault: Option<String>,
     /// What it holds of their runs.
     pub runs: Stock,
     /// Why its disk keeps no more.
@@ -59,7 +63,17 @@ impl Holding {
                 )
             })
         });
-        [fault.clone(), copying.or(missing)].into_iter().chain(lost).flatten()
+        let converting = (self.unconverted > 0).then(|| {
+            let left = self.unconverted;
+            format!("{left} history segments are yet to be converted, which takes all three hosts")
+        });
+        let stuck =
+            self.fold_fault.as_ref().map(|why| format!("it cannot fold its history: {why}"));
+        [fault.clone(), copying.or(missing)]
+            .into_iter()
+            .chain(lost)
+            .chain([stuck.or(converting)])
+            .flatten()
     }
 }
 

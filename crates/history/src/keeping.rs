@@ -50,6 +50,8 @@ impl Archive {
             lost,
             fault: fault.or(runs.fault.clone()),
             folded: history.folded(),
+            unconverted: if history.is_fold_due() { history.unconverted_segments() } else { 0 },
+            fold_fault: None,
             runs,
         }
     }

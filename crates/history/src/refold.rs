@@ -9,6 +9,7 @@ use crate::state::History;
 
 impl Archive {
     /// Does one such step, if one is needed and this disk has a manifest to start from, or segment 1.
+    /// Returns whether more should follow.
     pub fn refold(&self, history: &History) -> Result<bool, Error> {
         if !self.is_any_run_out_of_reach(history) {
             return Ok(false);
@@ -25,7 +26,8 @@ impl Archive {
             let next = self.catalog(&earlier)?.into_iter().next();
             // It may be another history's.
             if earlier.folded() == 0 || next.is_some_and(|next| next.previous == tip) {
-                return Ok(self.fold(&earlier)?.is_some());
+                let step = self.fold(&earlier)?;
+                return Ok(step.is_some_and(|step| step.manifest.label.last < history.folded()));
             }
         }
         Ok(false)

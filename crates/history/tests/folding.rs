@@ -188,7 +188,7 @@ fn runs_that_no_host_has_are_made_again_from_an_older_manifest_and_the_segments_
     let history = host.fold(&host.fold(&grown));
     let all = host.files();
     all.difference(&before).for_each(|file| fs::remove_file(file).unwrap());
-    assert_eq!([(); 3].map(|()| host.start().refold(&history).unwrap()), [true, true, false]);
+    assert_eq!([(); 2].map(|()| host.start().refold(&history).unwrap()), [true, false]);
     assert_eq!(host.files(), all);
 }
 

@@ -128,7 +128,8 @@ impl Hosts {
         Box::new(answers.map(|answer| answer?.map(Vec::from).map_err(io_error)))
     }
 
-    fn ask_both<T: DeserializeOwned>(&self, path: &str) -> [Option<T>; 2] {
+    /// What each of them answers, if it does.
+    pub fn ask_both<T: DeserializeOwned>(&self, path: &str) -> [Option<T>; 2] {
         self.runtime.block_on(async { tokio::join!(self.ask(0, path), self.ask(1, path)) }).into()
     }
 }

@@ -111,6 +111,7 @@ fn live(args: Args) -> Result<()> {
     instance
         .spawn("entry", |it| duties::entry::keep(it).unwrap_or_else(|error| fail(error.into())));
     duties::clocks::start(&instance, &mesh);
+    duties::folding::start(&instance);
     duties::conditions::start(&instance);
     duties::disks::start(&instance, &mesh);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));

@@ -93,6 +93,7 @@ fn add_health(m: &mut Metrics, verdict: &Verdict) {
     m.gauge("history_missing_bytes", "What is left of those", history.missing_bytes());
     m.gauge("history_bytes", "The size of all that it should hold", history.bytes());
     m.gauge("history_folded_segments", "Segments that are folded into runs", history.folded);
+    m.gauge("history_unfolded_segments", "Saved segments that are not folded", history.segments);
     m.gauge("history_lost", "Files of history that are lost on all three hosts", lost);
     let left = ConstGauge::new(health.disk_full_in.map_or(f64::INFINITY, |it| it.as_secs_f64()));
     m.0.register(

@@ -238,6 +238,9 @@ impl Node for Ties {
     }
 
     fn raise_level(&self) -> Result<(), Failure> {
+        if !self.active().journal.log.level().allows(picket_format::Level::TWO) {
+            crate::duties::folding::ensure_room_to_convert(&self.0).map_err(refused)?;
+        }
         self.active().journal.log.raise_level(picket_format::Level::NEWEST);
         self.insist()
     }

@@ -9,6 +9,7 @@ pub mod conditions;
 pub mod disks;
 pub mod entry;
 pub mod feed;
+pub mod folding;
 pub mod graph;
 pub mod history;
 pub mod outages;

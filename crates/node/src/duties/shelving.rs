@@ -39,7 +39,7 @@ pub fn copy(instance: &Arc<Instance>) {
 }
 
 /// What the history may take before this host is short of space.
-fn room_bytes(config: &Config) -> Option<u64> {
+pub fn room_bytes(config: &Config) -> Option<u64> {
     let disk = DiskSpace::under(&config.node_dir().join("history")).ok();
     let DiskSpace { free_bytes, total_bytes } = disk.filter(|disk| disk.total_bytes > 0)?;
     Some(free_bytes.saturating_sub(kept_free_bytes(total_bytes, config.store.quota_mb << 20)))

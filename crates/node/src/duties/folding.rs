@@ -1,0 +1,196 @@
+//! Folds the history on each host, and on the active, logs the steps that the hosts agree on.
+
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router};
+use picket_config::{Config, HostId};
+use picket_format::Level;
+use picket_history::{Change, FoldReport, Grace, Progress};
+use tokio::task::block_in_place;
+
+use super::shelving;
+use crate::background;
+use crate::history::Historian;
+use crate::instance::Instance;
+
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+const IDLE_FOR: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
+/// How long a step that is done waits for a slower host, which would otherwise have to copy it.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// A step that is not adopted by then is done again, in case this host had a passing fault.
+const REDO_AFTER: Duration = Duration::from_secs(600);
+
+pub fn routes() -> Router<Arc<Instance>> {
+    type Shared = State<Arc<Instance>>;
+    let report = async |State(node): Shared| Json(block_in_place(|| node.history.fold_report()));
+    let room = async |State(node): Shared| Json(block_in_place(|| room_bytes(&node.config)));
+    Router::new().route("/folding", get(report)).route("/folding/room", get(room))
+}
+
+pub fn start(instance: &Arc<Instance>) {
+    instance.spawn("history-fold", |instance| fold(instance));
+    instance.spawn("history-adopt", |instance| adopt(instance));
+}
+
+fn room_bytes(config: &Config) -> u64 {
+    shelving::room_bytes(config).unwrap_or(u64::MAX)
+}
+
+fn megabytes(bytes: u64) -> u64 {
+    bytes.div_ceil(1_000_000)
+}
+
+/// Fails unless each host has the room to convert the history.
+pub fn ensure_room_to_convert(Instance { config, hosts, history, .. }: &Instance) -> Result<()> {
+    let others = config.host.others().into_iter().zip(hosts.ask_both("/folding/room"));
+    let rooms = others.chain([(config.host, Some(room_bytes(config)))]);
+    let short = shortages(history.archive.conversion_bytes(&history.snapshot()), rooms).join("; ");
+    ensure!(
+        short.is_empty(),
+        "the format level stays as it is, because converting the history takes room under \
+         `node/history`: {short}"
+    );
+    Ok(())
+}
+
+fn shortages(needed_bytes: u64, rooms: impl Iterator<Item = (HostId, Option<u64>)>) -> Vec<String> {
+    let shortage = |(host, room): (HostId, Option<u64>)| match megabytes(
+        needed_bytes.saturating_sub(room.unwrap_or(0)),
+    ) {
+        0 => None,
+        _ if room.is_none() => Some(format!("{host} does not say how much it has")),
+        lacking => Some(format!("{host} needs {lacking} MB more")),
+    };
+    rooms.filter_map(shortage).collect()
+}
+
+fn fold(instance: &Instance) {
+    let historian = &instance.history;
+    let mut swept = (None, Instant::now());
+    let (mut folded_at, mut refolded_at) = (Instant::now(), Instant::now());
+    loop {
+        let (root, is_due) = historian.look(|it| (it.manifest_root(), it.is_fold_due()));
+        if root != swept.0 || root.is_some() && swept.1.elapsed() >= SWEEP_EVERY {
+            if let Err(error) = sweep(instance) {
+                tracing::warn!(%error, "this host cannot delete history's replaced files");
+            }
+            swept = (root, Instant::now());
+        }
+        if refolded_at.elapsed() >= RETRY_AFTER {
+            while refold(historian) {}
+            refolded_at = Instant::now();
+        }
+        let is_done =
+            matches!(&*historian.last_step.lock(), Ok(Some(step)) if step.previous == root);
+        if !is_due {
+            *historian.last_step.lock() = Ok(None);
+            sleep(IDLE_FOR);
+        } else if is_done && folded_at.elapsed() < REDO_AFTER {
+            sleep(LOOK_EVERY);
+        } else if let Err(error) = step(&instance.config, historian) {
+            tracing::error!(%error, "this host cannot fold history");
+            *historian.last_step.lock() = Err(error.to_string());
+            sleep(RETRY_AFTER);
+        } else {
+            folded_at = Instant::now();
+        }
+    }
+}
+
+fn step(config: &Config, historian: &Historian) -> Result<()> {
+    let (archive, history) = (&historian.archive, historian.snapshot());
+    let step = background::report(|| {
+        let folded = archive.folded(&history)?;
+        if !archive.holds_whole(&folded) {
+            // It is copying, and its status says so.
+            sleep(IDLE_FOR);
+            return Ok(None);
+        }
+        let lacking = megabytes(folded.next_step_bytes().saturating_sub(room_bytes(config)));
+        ensure!(lacking == 0, "its disk needs {lacking} MB more");
+        Ok(archive.fold(&history)?)
+    })?;
+    *historian.last_step.lock() = Ok(step);
+    Ok(())
+}
+
+/// Whether there are more runs to make again. Copying reports those that stay out of reach.
+fn refold(historian: &Historian) -> bool {
+    let (runs, history) = (historian.holding().runs, historian.snapshot());
+    runs.missing + runs.lost > 0
+        && background::report(|| historian.archive.refold(&history)).unwrap_or(false)
+}
+
+fn sweep(instance: &Instance) -> Result<()> {
+    let (archive, mut history) = (&instance.history.archive, instance.history.snapshot());
+    // A standby knows only what is committed, and no step is appended until the instance is active.
+    if let Some(active) = instance.active.get() {
+        history = instance.runtime.block_on(active.journal.confirm_change(history));
+    }
+    background::report(|| {
+        let needed = archive.folded(&history)?.next_step_bytes();
+        let spare_bytes = room_bytes(&instance.config).saturating_sub(needed) / 4;
+        let grace = Grace { bytes: Grace::USUAL.bytes.min(spare_bytes), ..Grace::USUAL };
+        Ok(archive.sweep(&history, grace)?)
+    })
+}
+
+fn adopt(instance: &Instance) {
+    let (journal, historian) = (&instance.active.wait().journal, &instance.history);
+    while !journal.log.level().allows(Level::TWO) {
+        sleep(IDLE_FOR);
+    }
+    let mut first_done: Option<Instant> = None;
+    loop {
+        if !historian.look(|it| it.is_fold_due() || it.base() < it.folded()) {
+            sleep(IDLE_FOR);
+            continue;
+        }
+        let (asked, reports, history) = (Instant::now(), reports(instance), historian.snapshot());
+        if let Some(base) = history.next_base(&reports) {
+            journal.change_history(base);
+        }
+        first_done = history.agreed_step(&reports, false).and(first_done.or(Some(asked)));
+        let is_patient = first_done.is_none_or(|since| since.elapsed() < PATIENCE);
+        let is_willing = |report: &FoldReport| report.progress == Progress::Willing;
+        match history.agreed_step(&reports, is_patient) {
+            Some((step, 2..)) => {
+                journal.change_history(Change::Adopted(step));
+                first_done = None;
+            }
+            _ if history.is_fold_due() && reports.iter().flatten().any(is_willing) => {
+                sleep(LOOK_EVERY + 4 * asked.elapsed());
+            }
+            _ => sleep(IDLE_FOR),
+        }
+    }
+}
+
+/// This host's, and those of the others that answer. A machine that was replaced meanwhile has none.
+fn reports(instance: &Instance) -> [Option<FoldReport>; 3] {
+    let Instance { config, hosts, history, .. } = instance;
+    let machines = || config.host.others().map(|host| config.ip(host));
+    let (own, asked) = (history.fold_report(), machines());
+    let [second, third] = hosts.ask_both("/folding").map(|it| it.filter(|_| machines() == asked));
+    [Some(own), second, third]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_host_that_may_lack_the_room_to_convert_is_named() {
+        let rooms = || HostId::ALL.into_iter().zip([Some(9_000_000), Some(6_500_000), None]);
+        let expected = ["host-2 needs 3 MB more", "host-3 does not say how much it has"];
+        assert_eq!(shortages(9_000_000, rooms()), expected);
+        assert_eq!(shortages(0, rooms()), [""; 0]);
+    }
+}
