@@ -109,6 +109,28 @@ The named wallet without the pool was not run. These runs are from before [a loa
 So that workload is not cured. What is left in its way is the terms of its channels, by elimination the slots of the hot ones. A forward that waits for a slot keeps its incoming cover,
 so a line also takes the node past the peak that was stated.
 
+## Sibling channels
+
+| Option | Verdict, by argument |
+|---|---|
+| Choose a channel when the forward arrives | Its room is known only at the signature, which may be a round trip later |
+| Try each sibling in turn | A probe for too much would wait for a signature of each, and one that waited for a slot would fail on an empty sibling |
+| **After the named channel's turn, move what it held up to a sibling that has room by estimate** | Chosen. Forwards that fit cost nothing more |
+
+Three places assumed the named channel: the hold on a forward that a lost state may have offered, its collection from the chain, and failing an incoming HTLC before it
+expires. All now ask about every channel with the peer. The named channel may be swept and forgotten while a sibling is still in doubt. Keeping it would need a rule for when
+to let go, so a forward from before the doubt whose channel is unknown is held while any channel is in doubt. That delays only failures. A successor of 0.6.0 has none
+of this, so siblings need level 2. The first version failed forwards after each reconnection, because the empty channel was reestablished a moment before the full one.
+
+## Jamming
+
+The plan was to hold back only from a peer whose HTLCs are late. But thirty offers take every slot within a second, when none is late yet, and a good record can be earned first.
+So a tenth is kept from every peer. An honest one loses a tenth of its depth on one channel, and its forwards wait for that rather than fail. Twenty honest payments still fit 27 of 30 slots.
+Two peers can still fill a channel, and one can hold its balance or its value in flight: keeping back a part of those would refuse one large payment.
+
+The operator's limits are in the shared settings and not in a peer's image, which goes with its last channel. An interceptor's rulings are not logged, as that would add a write to
+each forward. LND holds a forward for a silent tool until its expiry is near. Here that ends after 90 s, since a frozen tool would otherwise jam every incoming channel.
+
 ## Tests that were deleted
 
 | Test | Its promise is now guarded by |

@@ -91,7 +91,11 @@ impl Call {
             // A dial may take long, and must not hold up the settings that wait their turn.
             ("lnrpc.Lightning", "ConnectPeer" | "SendCoins" | "BatchOpenChannel")
             | ("picket.Operator", "OpenChannels") => Self::Spend,
-            ("lnrpc.Lightning", "ChannelAcceptor") => Self::Duplex,
+            ("lnrpc.Lightning", "ChannelAcceptor") | ("routerrpc.Router", "HtlcInterceptor") => {
+                Self::Duplex
+            }
+            ("picket.Operator", "GetPeerLimits") => Self::Read,
+            ("picket.Operator", "SetPeerLimits") => Self::Set,
             (
                 "lnrpc.Lightning",
                 "LookupInvoice" | "ListInvoices" | "DecodePayReq" | "ListPayments",

@@ -38,7 +38,8 @@ pub struct Active {
     view: Kept<View>,
     measuring: Kept<()>,
     activity: watch::Sender<Option<Activity>>,
-    pub acceptor: Seat,
+    pub acceptor: Seat<crate::lnd::Open>,
+    pub interceptor: Seat<()>,
 }
 
 /// A value, when it was read, and after how many changes.
@@ -46,7 +47,7 @@ type Kept<T> = Arc<Mutex<Option<(Arc<T>, Instant, u64)>>>;
 
 impl Active {
     pub fn new(node: Arc<dyn Node>) -> Self {
-        let (changes, view, measuring, activity, acceptor) = Default::default();
+        let (changes, view, measuring, activity, acceptor, interceptor) = Default::default();
         let [reading, changing, waiting, spending] = [READS, CHANGES, WAITS_FOR_PEERS, SPENDS]
             .map(|threads| Arc::new(Semaphore::new(threads)));
         Self {
@@ -62,6 +63,7 @@ impl Active {
             measuring,
             activity,
             acceptor,
+            interceptor,
         }
     }
 

@@ -5,9 +5,10 @@ use bitcoin::secp256k1::PublicKey;
 use bitcoin::{Address, Amount, FeeRate, Network, Txid};
 use picket_channel::{Msat, NodeId, PeerAddress, Point, Proposal};
 use picket_config::Config;
-use picket_router::OpenRequest;
+use picket_router::{InboundFee, OpenRequest};
 use tonic::Status;
 
+use crate::instance::Instance;
 use crate::model::{Bounds, Channel, Fees, View};
 use crate::short_id;
 
@@ -68,6 +69,18 @@ pub fn checked_fees(
         anyhow::Ok(Fees { base_msat, rate_ppm, expiry_delta })
     };
     check().map_err(|error| Status::invalid_argument(error.to_string()))
+}
+
+/// Payers that do not know inbound fees would fail at any that is not a discount.
+pub fn checked_inbound(fee: InboundFee, instance: &Instance) -> Result<InboundFee, String> {
+    match fee {
+        (0, 0) => Ok(fee),
+        (..=0, -1_000_000..=0) => instance.require_level_2("an inbound fee").map(|()| fee),
+        _ => {
+            Err("an inbound fee is a discount: a base of 0 or less, and a rate from -1000000 to 0"
+                .into())
+        }
+    }
 }
 
 /// The channel's bounds with these changes, if its terms allow them.

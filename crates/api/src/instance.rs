@@ -52,6 +52,13 @@ pub struct Surveys {
 }
 
 impl Instance {
+    /// Says what to do if the cluster's format level does not allow `what`.
+    pub fn require_level_2(&self, what: &'static str) -> Result<(), String> {
+        use picket_format::{ClusterLevel, Level};
+        let level = self.member.status().head.map_or(Level::ONE, |head| head.level);
+        ClusterLevel::from(level).require(Level::TWO, what).map_err(|refusal| refusal.to_string())
+    }
+
     pub fn active(&self) -> Result<&Active, tonic::Status> {
         self.attached.get().ok_or_else(|| tonic::Status::unavailable("this host is not active"))
     }

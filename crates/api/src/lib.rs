@@ -18,6 +18,7 @@ pub mod model;
 mod node;
 mod operator;
 mod payments;
+mod peer_limits;
 mod planned_stop;
 mod pooled;
 mod resend;

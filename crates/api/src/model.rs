@@ -8,7 +8,7 @@ pub use picket_channel::commitment::Htlc;
 use picket_channel::{
     Balances, ChannelKey, Counters, Height, Msat, NodeId, PeerAddress, ShortChannelId, Side, Terms,
 };
-pub use picket_router::{Bounds, Policy as Fees, Uptime};
+pub use picket_router::{Bounds, Policy as Fees, PolicyChange, Uptime};
 
 /// The node's channels and peers. Each channel is consistent in itself, but two channels may have
 /// been read a few commits apart.
@@ -107,21 +107,10 @@ pub struct Policy {
     pub max_htlc: Msat,
     /// Whether payers are told to avoid it.
     pub disabled: bool,
-    /// LND's base fee and rate for what comes in. This node charges none.
+    /// LND's base fee and rate for what comes in.
     pub inbound: (i32, i32),
     /// When it was last announced.
     pub updated_unix_s: u32,
-}
-
-/// What the operator changes of one channel.
-#[derive(Clone, Copy)]
-pub struct PolicyChange {
-    /// The channel.
-    pub key: ChannelKey,
-    /// Its own fees from now on.
-    pub fees: Option<Fees>,
-    /// What it may forward.
-    pub bounds: Option<Bounds>,
 }
 
 /// What holds after a [`PolicyChange`].

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bitcoin::{Address, Amount, FeeRate, OutPoint, Txid};
 use picket_chain::{Balance, Close};
-use picket_channel::{ChannelKey, Height, NodeId, PeerAddress};
+use picket_channel::{ChannelKey, Height, HtlcId, NodeId, PeerAddress, ShortChannelId};
 use picket_config::HostId;
 use picket_format::Level;
 use picket_history::Forward;
 use picket_log::{Status, StopId, Takeover};
 use picket_onchain::{Feerates, PendingHtlc};
-use picket_router::{Applicant, OpenRequest};
+use picket_router::{Applicant, Interceptor, OpenRequest, Ruling};
 
 use crate::books::Accounts;
 use crate::model::{PolicyChange, PolicyInForce, Snapshot};
@@ -135,6 +135,12 @@ pub trait Node: Send + Sync {
     fn end_screening(&self);
     /// Accepts an applicant, or refuses it for a reason. It never blocks.
     fn judge(&self, peer: NodeId, key: ChannelKey, verdict: Result<(), String>);
+    /// Has every forward wait for the ruling of a tool, or says that the tool has left. It never blocks.
+    fn set_interceptor(&self, tool: Option<Interceptor>);
+    /// Waits until all that the workers have done so far has committed.
+    fn commit_turns(&self) -> Result<(), Failure>;
+    /// Passes on that tool's ruling on an incoming HTLC. It never blocks.
+    fn rule(&self, channel: ShortChannelId, htlc: HtlcId, ruling: Ruling);
     /// The channels as memory has them, which a full store does not hold up. It proves nothing, and
     /// only serves to find the channel for a change.
     fn glance(&self) -> Snapshot;

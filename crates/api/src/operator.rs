@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::future::select_ok;
 use picket_channel::{ChannelKey, Msat};
 use picket_config::{HostId, SharedSettings};
-use picket_format::{ClusterLevel, Level};
+use picket_format::Level;
 use tonic::{Request, Response, Status};
 
 use crate::input::*;
@@ -87,9 +87,8 @@ impl Operator for Operations {
         let StopRequest { holder, stop } = request.into_inner();
         let id = planned_stop::parse(&stop)?;
         let head = self.0.member.status().head.filter(|head| head.holder.to_string() == holder);
-        let head = head.ok_or_else(|| Status::failed_precondition(planned_stop::OVERTAKEN))?;
-        let allowed = ClusterLevel::from(head.level).require(Level::TWO, "a planned stop");
-        allowed.map_err(|refusal| Status::failed_precondition(refusal.to_string()))?;
+        head.ok_or_else(|| Status::failed_precondition(planned_stop::OVERTAKEN))?;
+        self.0.require_level_2("a planned stop").map_err(Status::failed_precondition)?;
         self.leave(move |node| node.stop(id))
     }
 
@@ -189,13 +188,29 @@ impl Operator for Operations {
             })?;
             let is_disabled = request.disabled.unwrap_or(bounds.is_disabled);
             let bounds = Some(Bounds { is_disabled, ..bounds });
-            Ok(PolicyChange { key: channel.key, fees: fees.transpose()?, bounds })
+            let (base, rate, old) =
+                (request.inbound_base_msat, request.inbound_rate_ppm, channel.policy.inbound);
+            let inbound = base
+                .or(rate)
+                .map(|_| checked_inbound((base.unwrap_or(old.0), rate.unwrap_or(old.1)), &self.0));
+            let inbound = inbound.transpose().map_err(Status::invalid_argument)?;
+            Ok(PolicyChange { key: channel.key, fees: fees.transpose()?, inbound, bounds })
         };
         let changes = channels.into_iter().map(change).collect::<Result<Vec<_>, Status>>()?;
         let changed = FeesChanged { channels: changes.len() as u64 };
         drop(view);
         active.set_policies(changes).await?;
         Ok(Response::new(changed))
+    }
+
+    async fn get_peer_limits(&self, _: Request<Empty>) -> Answer<PeerLimitList> {
+        Ok(self.0.active()?.read(|node| node.choices()).await?.peer_limits.list().into())
+    }
+
+    async fn set_peer_limits(&self, request: Request<PeerLimits>) -> Answer<PeerLimitList> {
+        self.0.require_level_2("a limit on a peer").map_err(Status::failed_precondition)?;
+        let chosen = self.choose(move |choices| choices.peer_limits.change(request.into_inner()));
+        Ok(chosen.await?.peer_limits.list().into())
     }
 
     async fn new_address(&self, _: Request<Empty>) -> Answer<Address> {

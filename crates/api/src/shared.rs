@@ -10,6 +10,8 @@ use picket_config::{Config, Fees, SharedSettings, Values};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub use crate::peer_limits::ChosenLimits;
+
 const OUTAGES_KEPT: usize = 64;
 const MAX_TOKENS: usize = 64;
 /// Room for lists of about 7,000 node ids.
@@ -45,6 +47,9 @@ pub struct Choices {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub earlier_fees: Vec<(Fees, u32)>,
     pub(crate) tokens: Vec<Token>,
+    /// From level 2.
+    #[serde(skip_serializing_if = "ChosenLimits::is_empty")]
+    pub peer_limits: ChosenLimits,
     #[serde(flatten)]
     later: Values,
 }

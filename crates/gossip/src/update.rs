@@ -2,7 +2,7 @@
 
 use bitcoin::constants::ChainHash;
 use lightning::ln::msgs::{ChannelUpdate, DecodeError, UnsignedChannelUpdate};
-use picket_channel::{Channel, Keys, Msat, NodeId, ShortChannelId, encode, read};
+use picket_channel::{Channel, Extras, Keys, Msat, NodeId, ShortChannelId, encode, read};
 use serde::{Deserialize, Serialize};
 
 use crate::{RENEW_AFTER_S, signed};
@@ -11,6 +11,8 @@ const MUST_BE_ONE: u8 = 1;
 const DONT_FORWARD: u8 = 2;
 const SECOND_NODE: u8 = 1;
 const DISABLED: u8 = 2;
+/// The tag of LND's record.
+const INBOUND_FEE: u64 = 55555;
 
 /// A peer's update is stored whole so that it can be relayed, unknown fields and all.
 const MAX_EXCESS_BYTES: usize = 256;
@@ -38,6 +40,9 @@ pub struct Update {
     pub base_msat: u32,
     /// Charged in millionths of the amount.
     pub rate_ppm: u32,
+    /// LND's base fee and rate for what comes in. A stored update of ours has its channel's.
+    #[serde(skip)]
+    pub inbound: (i32, i32),
 }
 
 impl Update {
@@ -54,6 +59,8 @@ impl Update {
     /// The signed message, for our channel with `peer`.
     pub fn sign(&self, keys: &Keys, chain_hash: ChainHash, peer: NodeId) -> Vec<u8> {
         let flag = |is_set, flag| if is_set { flag } else { 0 };
+        let fee = [self.inbound.0, self.inbound.1].map(i32::to_be_bytes).concat();
+        let inbound = (self.inbound != (0, 0)).then_some((INBOUND_FEE, &fee[..]));
         let contents = UnsignedChannelUpdate {
             chain_hash,
             short_channel_id: self.scid.0,
@@ -65,7 +72,7 @@ impl Update {
             htlc_maximum_msat: self.htlc_maximum.0,
             fee_base_msat: self.base_msat,
             fee_proportional_millionths: self.rate_ppm,
-            excess_data: Vec::new(),
+            excess_data: Extras::new(inbound).bytes().to_vec(),
         };
         encode(&ChannelUpdate { signature: signed::sign(&contents, &keys.node_secret()), contents })
     }
@@ -83,6 +90,7 @@ impl From<&UnsignedChannelUpdate> for Update {
             htlc_maximum: Msat(contents.htlc_maximum_msat),
             base_msat: contents.fee_base_msat,
             rate_ppm: contents.fee_proportional_millionths,
+            inbound: inbound_fee(contents),
         }
     }
 }
@@ -93,7 +101,7 @@ pub fn inbound_fee(contents: &UnsignedChannelUpdate) -> (i32, i32) {
         let mut fee: Option<(i32, i32)> = None;
         #[expect(clippy::drop_non_drop, reason = "it is inside the macro")]
         {
-            lightning::decode_tlv_stream!(records, { (55555, fee, option) });
+            lightning::decode_tlv_stream!(records, { (INBOUND_FEE, fee, option) });
         }
         Ok(fee)
     };
@@ -130,11 +138,6 @@ impl PeerUpdate {
     /// What it says.
     pub fn update(&self) -> Update {
         Update::from(&self.contents())
-    }
-
-    /// Its [`inbound_fee`].
-    pub fn inbound_fee(&self) -> (i32, i32) {
-        inbound_fee(&self.contents())
     }
 
     fn contents(&self) -> UnsignedChannelUpdate {

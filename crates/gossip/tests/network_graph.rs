@@ -75,6 +75,7 @@ fn open(peer: u8, scid: ShortChannelId) -> [Channel; 2] {
 
 fn update(scid: ShortChannelId, timestamp: u32) -> Update {
     Update {
+        inbound: (0, 0),
         scid,
         timestamp,
         public: true,

@@ -1,8 +1,12 @@
 //! The latest failed forwards. Anybody can make them for free, so they are kept in memory only.
 
+mod limit;
+
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
+
+pub use self::limit::Limit;
 
 /// How many are kept. They take 32 MB.
 pub const FAILURES_KEPT: usize = 500_000;
@@ -54,7 +58,7 @@ pub enum Reason {
     Overload,
     /// Its onion cannot be read, or has been forwarded before.
     BadOnion,
-    /// The incoming channel is past a limit on dust or on pending HTLCs, so its onion was dropped.
+    /// The incoming channel is past a limit on dust or on pending HTLCs, or its peer past one of the operator's.
     IncomingLimit,
 }
 
@@ -80,6 +84,9 @@ pub struct Failed {
     pub fee_msat: u64,
     /// Why.
     pub reason: Reason,
+    /// The limit that refused it, if one did.
+    #[serde(skip)]
+    pub limit: Option<Limit>,
 }
 
 /// Names a failure: the epoch that saw it, and its number there.
@@ -124,6 +131,21 @@ impl Failures {
         self.extend(older);
     }
 
+    /// At most `count` of those after `id`, for another host: the failures, and then their limits.
+    pub fn encode_after(&self, id: FailureId, count: usize) -> Vec<u8> {
+        let newer = Vec::from_iter(self.after(id).take(count));
+        let limits = Vec::from_iter(newer.iter().map(|(_, failed)| failed.limit));
+        postcard::to_stdvec(&(newer, limits)).expect("writing to memory succeeds")
+    }
+
+    /// Reads that. Limits that this release cannot read are left out.
+    pub fn decode(bytes: &[u8]) -> Option<Vec<(FailureId, Failed)>> {
+        let (mut failures, rest) = postcard::take_from_bytes::<Vec<(_, Failed)>>(bytes).ok()?;
+        let limits: Vec<_> = postcard::from_bytes(rest).unwrap_or_default();
+        failures.iter_mut().zip(limits).for_each(|((_, failed), limit)| failed.limit = limit);
+        Some(failures)
+    }
+
     /// Those that are newer than `id`.
     pub fn after(&self, id: FailureId) -> impl DoubleEndedIterator<Item = &(FailureId, Failed)> {
         self.0.range(self.0.partition_point(|(other, _)| *other <= id)..)
@@ -137,11 +159,27 @@ mod tests {
     fn failed(unix_ms: u64) -> Failed {
         let (incoming_scid, outgoing_scid, amount_msat, fee_msat) = (1, 2, 3, 4);
         let reason = Reason::NoBalance;
-        Failed { unix_ms, incoming_scid, outgoing_scid, amount_msat, fee_msat, reason }
+        Failed {
+            unix_ms,
+            incoming_scid,
+            outgoing_scid,
+            amount_msat,
+            fee_msat,
+            reason,
+            limit: Some(Limit::Balance),
+        }
     }
 
     fn times(failures: &Failures) -> Vec<u64> {
         failures.after((0, 0)).map(|(_, failed)| failed.unix_ms).collect()
+    }
+
+    #[test]
+    fn another_host_is_told_the_limit() {
+        let mut failures = Failures::default();
+        (0..3).for_each(|time| failures.push(1, failed(time)));
+        let told = Failures::decode(&failures.encode_after((1, 1), 1));
+        assert_eq!(told.unwrap(), [((1, 2), failed(1))]);
     }
 
     #[test]

@@ -48,7 +48,7 @@ pub use booking::{Block, Booking, Incoming, Kind, Line, Transaction};
 pub use books::Books;
 pub use caller::{Caller, Interest};
 pub use entry::{Entry, Forward};
-pub use failures::{FAILURES_KEPT, Failed, FailureId, Failures, Reason};
+pub use failures::{FAILURES_KEPT, Failed, FailureId, Failures, Limit, Reason};
 pub use fold::{ERA_SEGMENTS, FOLD_SEGMENTS, Step};
 pub use holding::Holding;
 pub use loss::Loss;

@@ -154,6 +154,7 @@ pub fn impose(choices: &Choices, settings: &mut Settings) {
     settings.former_policies = former.map(|(fees, unix_s)| (policy(*fees), *unix_s)).collect();
     settings.max_expiry = chosen.fees.max_expiry;
     settings.limits = chosen.channels;
+    settings.peer_rules = choices.peer_limits.rules().into();
 }
 
 pub fn policy(Fees { base_msat, rate_ppm, expiry_delta, .. }: Fees) -> Policy {

@@ -49,6 +49,7 @@ impl Standing {
             },
             policy: shared::policy(config.fees),
             former_policies: Vec::new(),
+            peer_rules: Default::default(),
             max_expiry: config.fees.max_expiry,
             reconnect_wait: config.node.reconnect_wait(),
             backlog: Backlog::default(),

@@ -1,6 +1,6 @@
 //! Which shard owns which peer and channel.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
 use bitcoin::secp256k1::PublicKey;
@@ -43,6 +43,8 @@ pub struct Directory {
 #[derive(Debug)]
 struct Entries {
     owners: HashMap<ChannelKey, ShardId>,
+    peers: HashMap<ChannelKey, NodeId>,
+    by_peer: BTreeSet<(NodeId, ChannelKey)>,
     /// A reorganisation can give a closed channel's short id to another.
     names: HashMap<ShortChannelId, Vec<ChannelKey>>,
     /// Channels that payers may know only by their alias.
@@ -60,8 +62,8 @@ impl Default for Entries {
     /// The node's own payments come from a channel that never closes.
     fn default() -> Self {
         let (owners, open) = ([(Source::OWN, own::HOME)].into(), [Source::OWN].into());
-        let (names, alias_only, scids, unfunded, doubted) = Default::default();
-        Self { owners, names, alias_only, scids, open, unfunded, doubted }
+        let (peers, by_peer, names, alias_only, scids, unfunded, doubted) = Default::default();
+        Self { owners, peers, by_peer, names, alias_only, scids, open, unfunded, doubted }
     }
 }
 
@@ -72,6 +74,23 @@ impl Entries {
 
     fn bearer(&self, scid: ShortChannelId) -> Option<ChannelKey> {
         self.names.get(&scid)?.iter().copied().max_by_key(|key| self.is_open(*key))
+    }
+
+    /// The channels over which a forward to `scid` may have left: all of the next peer's.
+    fn exits(&self, scid: ShortChannelId) -> Option<impl Iterator<Item = ChannelKey>> {
+        let peers = self.names.get(&scid)?.iter().map(|key| self.peers[key]);
+        let all_of =
+            |peer| self.by_peer.range((peer, ChannelKey(0))..=(peer, ChannelKey(u64::MAX)));
+        Some(peers.flat_map(all_of).map(|(_, key)| *key))
+    }
+
+    /// Those of them whose state may be old. Once the named channel is forgotten, so is its peer,
+    /// and that may be any.
+    fn doubted_exits(&self, scid: ShortChannelId) -> Vec<ChannelKey> {
+        match self.exits(scid) {
+            Some(exits) => exits.filter(|key| self.doubted.contains_key(key)).collect(),
+            None => self.doubted.keys().copied().collect(),
+        }
     }
 
     fn unname(&mut self, scid: ShortChannelId, key: ChannelKey) {
@@ -145,16 +164,46 @@ impl Directory {
     }
 
     /// The channel that has this short id or alias, whether or not payers may use it.
-    pub(crate) fn bearer(&self, scid: ShortChannelId) -> Option<ChannelKey> {
+    pub fn bearer(&self, scid: ShortChannelId) -> Option<ChannelKey> {
         self.entries.read().bearer(scid)
     }
 
-    /// Whether a forward to `scid` is sure to have been for a channel that is still open, and
+    /// Whether a forward to `scid` is sure to have left by a channel that is still open, and
     /// that the node may close at an HTLC's deadline.
-    pub(crate) fn names_only_enforceable(&self, scid: ShortChannelId) -> bool {
+    pub(crate) fn has_only_enforceable_exits(&self, scid: ShortChannelId) -> bool {
         let entries = self.entries.read();
         let is_enforceable = |key| entries.is_open(key) && !entries.doubted.contains_key(&key);
-        entries.names.get(&scid).is_some_and(|all| all.iter().copied().all(is_enforceable))
+        entries.exits(scid).is_some_and(|mut all| all.all(is_enforceable))
+    }
+
+    /// Whether a lost state may have offered a forward to `scid`.
+    pub(crate) fn has_doubted_exit(&self, scid: ShortChannelId) -> bool {
+        !self.entries.read().doubted_exits(scid).is_empty()
+    }
+
+    /// The preimage with which the peer has claimed such a forward, and on which channel.
+    pub(crate) fn revealed_at_exit(
+        &self,
+        scid: ShortChannelId,
+        hash: PaymentHash,
+    ) -> Option<(ChannelKey, Preimage)> {
+        let entries = self.entries.read();
+        let shown = |key| Some((key, *entries.doubted[&key].get(&hash)?));
+        entries.doubted_exits(scid).into_iter().filter_map(shown).min_by_key(|(key, _)| *key)
+    }
+
+    /// The other end of a channel.
+    pub(crate) fn peer_of(&self, key: ChannelKey) -> Option<NodeId> {
+        self.entries.read().peers.get(&key).copied()
+    }
+
+    /// The same for many, each with a value.
+    pub(crate) fn by_peer<T>(
+        &self,
+        all: impl Iterator<Item = (ChannelKey, T)>,
+    ) -> Vec<(NodeId, T)> {
+        let entries = self.entries.read();
+        all.filter_map(|(key, value)| Some((*entries.peers.get(&key)?, value))).collect()
     }
 
     /// Where a channel is in the chain.
@@ -228,6 +277,8 @@ impl Directory {
             .set_capacity(channel.key(), is_real.then_some(channel.terms().capacity));
         let mut entries = self.entries.write();
         entries.owners.insert(channel.key(), self.shard_of_peer(&channel.peer()));
+        entries.peers.insert(channel.key(), channel.peer());
+        entries.by_peer.insert((channel.peer(), channel.key()));
         if let Some(before) = channel.scid().and_then(|it| entries.scids.insert(channel.key(), it))
         {
             entries.unname(before, channel.key());
@@ -254,6 +305,8 @@ impl Directory {
     pub(crate) fn remove(&self, channel: &Channel) {
         let mut entries = self.entries.write();
         entries.owners.remove(&channel.key());
+        entries.peers.remove(&channel.key());
+        entries.by_peer.remove(&(channel.peer(), channel.key()));
         entries.scids.remove(&channel.key());
         entries.unfunded.remove(&channel.key());
         entries.doubted.remove(&channel.key());

@@ -26,20 +26,21 @@ mod stored;
 mod uptime;
 mod verification;
 
-pub use admission::Limit;
+pub use admission::{Intercepted, Interceptor, Losses, PeerLimits, PeerRules, Ruling};
 pub use directory::{Directory, ShardId};
 pub use mail::Mail;
 pub use output::{Connection, Output};
 pub use peer::Peer;
 pub use picket_gossip::{COLOR, PeerProfile, Profile, Update};
-pub use policy::{Bounds, Policy, keep_old_policy};
+pub use picket_history::Limit;
+pub use policy::{Bounds, InboundFee, Policy, keep_old_policy};
 pub use record::{Item, Record, RecordError};
 pub use replays::Replays;
 pub use resume::{Share, resume};
 pub use settings::{Backlog, Now, Settings, Store, features};
 pub use shard::{
-    Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, OpenRequest, SCREENING_WITHIN, Shard, Stats,
-    Stock,
+    Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, OpenRequest, PolicyChange, SCREENING_WITHIN,
+    Shard, Stats, Stock,
 };
 pub use stale::Stale;
 pub use state::{Link, State};

@@ -7,9 +7,9 @@ use picket_channel::{
     ChannelKey, Extras, Height, NewHtlc, Outcome, PaymentHash, ShortChannelId, Source,
 };
 
-use crate::ShardId;
 use crate::admission::Cause;
 use crate::own::Part;
+use crate::{InboundFee, ShardId};
 
 /// A message from one shard to another, or to itself. Deliver it once, in order, to
 /// [`Shard::handle_mail`](crate::Shard::handle_mail).
@@ -45,8 +45,25 @@ pub(crate) struct Forward {
     pub(crate) source_expiry: Height,
     /// The name by which the payer knows the outgoing channel.
     pub(crate) scid: ShortChannelId,
-    /// For how long it has waited for room on its incoming channel.
+    /// For how long it has waited in earlier lines.
     pub(crate) waited: Duration,
+    /// The incoming channel's inbound fees, of which it must meet one.
+    pub(crate) inbound_fees: Vec<InboundFee>,
+    /// How often it has moved to another channel with the next peer.
+    pub(crate) moves: u8,
+}
+
+impl Forward {
+    pub(crate) fn new(htlc: NewHtlc, source_expiry: Height, scid: ShortChannelId) -> Self {
+        Self {
+            htlc,
+            source_expiry,
+            scid,
+            waited: Duration::ZERO,
+            inbound_fees: Vec::new(),
+            moves: 0,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

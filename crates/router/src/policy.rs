@@ -1,9 +1,10 @@
 //! What the node asks in return for a forward: a fee, and time to claim upstream.
 
-use picket_channel::{FailureCode, Height, Msat, NewHtlc, Terms};
+use picket_channel::{FailureCode, Msat, Terms};
 use serde::{Deserialize, Serialize};
 
 use crate::Settings;
+use crate::mail::Forward;
 
 /// For this long after a change, payers who have not heard of it may still use the old policy.
 const OLD_POLICY_GRACE_S: u32 = 600;
@@ -40,9 +41,17 @@ impl Policy {
         Msat(u64::try_from(proportional + u128::from(self.base_msat)).unwrap_or(u64::MAX))
     }
 
-    fn check(&self, htlc: &NewHtlc, source_expiry: Height) -> Result<(), FailureCode> {
+    fn check(&self, forward: &Forward) -> Result<(), FailureCode> {
+        let (htlc, source_expiry) = (&forward.htlc, forward.source_expiry);
+        let outbound = i128::from(self.fee(htlc.amount).0);
+        // As LND reckons it: on the amount with the outbound fee, and rounded towards zero.
+        let inbound = |&(base, rate): &InboundFee| {
+            i128::from(base) + i128::from(rate) * (i128::from(htlc.amount.0) + outbound) / 1_000_000
+        };
+        let due = outbound + forward.inbound_fees.iter().map(inbound).min().unwrap_or(0);
+        // No discount lets more leave than came in.
         let offered_fee = htlc.source_amount.0.checked_sub(htlc.amount.0);
-        if offered_fee.is_none_or(|fee| Msat(fee) < self.fee(htlc.amount)) {
+        if offered_fee.is_none_or(|fee| i128::from(fee) < due) {
             return Err(FailureCode::FeeInsufficient(htlc.source_amount));
         }
         if source_expiry < htlc.expiry.plus(self.expiry_delta.into()) {
@@ -104,20 +113,44 @@ impl Policies {
         &self,
         settings: &Settings,
         unix_s: u32,
-        htlc: &NewHtlc,
-        source_expiry: Height,
+        forward: &Forward,
     ) -> Result<(), FailureCode> {
-        let meets = |policy: Policy| policy.check(htlc, source_expiry).is_ok();
+        let meets = |policy: Policy| policy.check(forward).is_ok();
         let meets_default = || {
             let mut former = settings.former_policies.iter();
             meets(settings.policy)
                 || former.any(|(old, at)| is_in_grace(*at, unix_s) && meets(*old))
         };
-        self.current.unwrap_or(settings.policy).check(htlc, source_expiry).or_else(|code| {
+        self.current.unwrap_or(settings.policy).check(forward).or_else(|code| {
             let old = self.earlier.iter().copied().chain([(self.previous, self.changed_unix_s)]);
             let old = old.filter(|(_, at)| is_in_grace(*at, unix_s)).map(|(old, _)| old);
             let is_met = old.chain([self.current]).any(|it| it.map_or_else(meets_default, meets));
             is_met.then_some(()).ok_or(code)
         })
+    }
+}
+
+/// LND's base fee in msat and rate in millionths, added for forwards that come in over a channel.
+pub type InboundFee = (i32, i32);
+
+/// A channel's inbound fee, and those before it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct InboundFees {
+    pub(crate) current: InboundFee,
+    /// Each with the time of its replacement.
+    pub(crate) earlier: Vec<(InboundFee, u32)>,
+}
+
+impl InboundFees {
+    pub(crate) fn replace(&mut self, fee: InboundFee, unix_s: u32) {
+        keep_old_policy(&mut self.earlier, Some((self.current, unix_s)), unix_s);
+        self.current = fee;
+    }
+
+    /// Those of which a payer may meet any. Empty if the channel has never had one.
+    pub(crate) fn honoured(&self, unix_s: u32) -> Vec<InboundFee> {
+        let earlier = self.earlier.iter().filter(|(_, at)| is_in_grace(*at, unix_s));
+        let current = (*self != Self::default()).then_some(self.current);
+        earlier.map(|(fee, _)| *fee).chain(current).collect()
     }
 }

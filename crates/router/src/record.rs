@@ -4,7 +4,7 @@ use picket_channel::{ChannelKey, Event, Msat, NodeId, Source};
 use picket_format::{ClusterLevel, Level};
 use picket_gossip::{PeerUpdate, Update};
 
-use crate::{Bounds, Link, Peer, Policy, Replays, stored};
+use crate::{Bounds, InboundFee, Link, Peer, Policy, Replays, stored};
 
 const FORMAT_VERSION: u8 = 1;
 /// Most records without an onion fit in this.
@@ -53,6 +53,8 @@ pub enum Item {
     Bounds(ChannelKey, Bounds),
     /// For the node's own invoices and payments.
     Own(crate::own::Change),
+    /// The operator gave a channel an inbound fee at this Unix time in seconds. From level 2.
+    InboundFee(ChannelKey, InboundFee, u32),
 }
 
 /// Why a committed record cannot be read.

@@ -1,5 +1,6 @@
 //! What a shard is told about the node, the chain and the time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::constants::ChainHash;
@@ -9,7 +10,7 @@ use picket_format::{ClusterLevel, Level};
 use picket_gossip::Profile;
 use picket_onchain::View;
 
-use crate::Policy;
+use crate::{PeerRules, Policy};
 
 /// What the operator has chosen.
 #[derive(Clone)]
@@ -18,6 +19,8 @@ pub struct Settings {
     pub keys: Keys,
     /// The terms for its channels.
     pub limits: Limits,
+    /// The limits on the forwards that each peer sends.
+    pub peer_rules: Arc<PeerRules>,
     /// The chain that it is on.
     pub chain_hash: ChainHash,
     /// What the node announces about itself.

@@ -9,8 +9,8 @@ use picket_channel::{
 use picket_gossip::{PeerUpdate, Update};
 
 use crate::own::Book;
-use crate::policy::Policies;
-use crate::{Bounds, Item, Peer, Policy, Record, Replays};
+use crate::policy::{InboundFees, Policies};
+use crate::{Bounds, InboundFee, Item, Peer, Policy, Record, Replays};
 
 /// A channel, and what forwarding adds to it.
 #[derive(Clone, Debug)]
@@ -18,6 +18,7 @@ pub struct Link {
     /// The channel.
     pub channel: Channel,
     pub(crate) policies: Policies,
+    pub(crate) inbound_fees: InboundFees,
     /// How forwards on this channel ended, kept until their incoming channels have logged it.
     /// Without this a successor would find an incoming HTLC with no outgoing one, and pay again.
     pub(crate) outcomes: BTreeMap<Source, Outcome>,
@@ -40,6 +41,7 @@ impl Link {
         Self {
             channel,
             policies: Policies::default(),
+            inbound_fees: InboundFees::default(),
             outcomes: BTreeMap::new(),
             outcome_extras: BTreeMap::new(),
             update: None,
@@ -72,9 +74,14 @@ impl Link {
         self.peer_update.as_ref().map(PeerUpdate::update)
     }
 
-    /// The base fee and rate that the peer adds for what comes in from us.
-    pub fn peer_inbound_fee(&self) -> (i32, i32) {
-        self.peer_update.as_ref().map(PeerUpdate::inbound_fee).unwrap_or_default()
+    /// What the node adds to the fee of a forward that comes in over the channel.
+    pub fn inbound_fee(&self) -> InboundFee {
+        self.inbound_fees.current
+    }
+
+    /// An update is logged without the inbound fee, since a new one follows each change of that.
+    pub(crate) fn set_update(&mut self, update: Option<Update>) {
+        self.update = update.map(|update| Update { inbound: self.inbound_fee(), ..update });
     }
 
     /// Whether the channel's state may be old, so that the node will not broadcast its commitment.
@@ -157,7 +164,10 @@ impl State {
             Item::Policy(key, policy, unix_s) => {
                 self.change(key, |link| link.policies.replace(policy, unix_s));
             }
-            Item::Update(key, update) => self.change(key, |link| link.update = Some(update)),
+            Item::Update(key, update) => self.change(key, |link| link.set_update(Some(update))),
+            Item::InboundFee(key, fee, unix_s) => {
+                self.change(key, |link| link.inbound_fees.replace(fee, unix_s));
+            }
             Item::PeerUpdate(key, update) => {
                 self.change(key, |link| link.peer_update = Some(update))
             }

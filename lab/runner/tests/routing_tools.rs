@@ -153,7 +153,7 @@ fn bos_works_at_the_floating_address_across_a_takeover() {
         scenario.take_over_by(Fault::new(Target::Active, Action::Kill, 600.0));
         scenario.pay(0, 1, 1_000_000);
         tools.expect("bos call getWalletVersion", &["is_walletrpc_enabled"]);
-        tools.expect("bos call getWalletInfo", &["0.17.5-picket commit=picket-"]);
+        tools.expect("bos call getWalletInfo", &["0.18.5-picket commit=picket-"]);
     });
 }
 

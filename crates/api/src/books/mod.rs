@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use picket_chain::{Purse, Worth};
 use picket_history::{Action, Answer, Block, Books, Entry, Failed, Loss};
-use picket_router::{Directory, HtlcEvent, HtlcStep};
+use picket_router::{Directory, HtlcEvent, HtlcStep, Limit, Losses};
 use tokio::sync::broadcast;
 
 pub(crate) use self::service::Bookkeeper;
 use crate::Failure;
+use crate::proto::picket::Refusals;
 
 /// The active instance's records. As with [`Node`](crate::Node), answers have been committed.
 pub trait Accounts: Send + Sync {
@@ -89,6 +90,21 @@ impl Observed {
             amount_msat: amount.0,
             fee_msat: legs.incoming.0.saturating_sub(amount).0,
             reason,
+            limit: self.event.limit,
         })
+    }
+}
+
+impl Refusals {
+    /// Names what `limit` has refused.
+    pub fn new(limit: Limit, losses: Losses, recent: bool) -> Self {
+        Self {
+            limit: names::name(limit),
+            forwards: losses.forwards,
+            fee_msat: losses.fees.0,
+            recent,
+            description: limit.to_string(),
+            remedy: limit.remedy().into(),
+        }
     }
 }

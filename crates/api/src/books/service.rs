@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use picket_history::{Action, FAILURES_KEPT, Failed, Line, Reason};
+use picket_history::{Action, FAILURES_KEPT, Failed, Limit, Line, Reason};
 use strum::VariantArray;
 use tokio::sync::Mutex;
 use tokio::time::{Interval, MissedTickBehavior};
@@ -168,7 +168,7 @@ fn failures(
     reasons: &[Reason],
     limit: usize,
 ) -> FailureList {
-    let (period, is_summary) = (span(query.period), query.by_from || query.by_to);
+    let (period, is_summary) = (span(query.period), query.by_from || query.by_to || query.by_limit);
     let (mut latest, mut sums) = (VecDeque::new(), HashMap::new());
     let (mut kept, mut oldest) = (0, u64::MAX);
     accounts.visit_failures(&mut |failed| {
@@ -181,8 +181,12 @@ fn failures(
         if is_wanted && is_summary {
             // A payer can name any number of channels that do not exist.
             let by_to = query.by_to && reason != Reason::UnknownChannel;
-            let key =
-                (query.by_from.then_some(incoming_scid), by_to.then_some(outgoing_scid), reason);
+            let key = (
+                query.by_from.then_some(incoming_scid),
+                by_to.then_some(outgoing_scid),
+                reason,
+                failed.limit,
+            );
             add(sums.entry(key).or_insert_with(|| empty(key, unix_ms)), failed);
         } else if is_wanted {
             latest.push_back(*failed);
@@ -192,7 +196,8 @@ fn failures(
     let mut rows: Vec<_> = sums.into_values().collect();
     rows.sort_by_key(|row| (Reverse((row.fee_msat, row.count)), row.from, row.to));
     rows.extend(latest.iter().map(|failed| {
-        let key = (Some(failed.incoming_scid), Some(failed.outgoing_scid), failed.reason);
+        let key =
+            (Some(failed.incoming_scid), Some(failed.outgoing_scid), failed.reason, failed.limit);
         let mut row = empty(key, failed.unix_ms);
         add(&mut row, failed);
         row
@@ -201,7 +206,10 @@ fn failures(
     FailureList { rows, kept_since_unix_ms: is_cut_short.then_some(oldest) }
 }
 
-fn empty((from, to, reason): (Option<u64>, Option<u64>, Reason), unix_ms: u64) -> FailedForwards {
+fn empty(
+    (from, to, reason, limit): (Option<u64>, Option<u64>, Reason, Option<Limit>),
+    unix_ms: u64,
+) -> FailedForwards {
     let (to, ours) = (to.filter(|scid| *scid != 0), reason.is_ours());
     FailedForwards {
         first_unix_ms: unix_ms,
@@ -209,6 +217,8 @@ fn empty((from, to, reason): (Option<u64>, Option<u64>, Reason), unix_ms: u64) -
         to,
         reason: name(reason),
         ours,
+        limit: limit.map(name),
+        remedy: limit.map(|it| it.remedy().into()),
         ..Default::default()
     }
 }

@@ -72,8 +72,8 @@ pub struct Failures {
     /// Only for these reasons, such as no-balance or downstream. `ours` is all that this node refused
     #[arg(long, value_delimiter = ',')]
     reason: Vec<String>,
-    /// Add them up by reason and channel, with the most fees missed first
-    #[arg(long, value_name = "BY", num_args = 0..=1, default_missing_value = "to")]
+    /// Add them up by reason and limit, with the most fees missed first
+    #[arg(long, value_name = "BY", num_args = 0..=1, default_missing_value = "limit")]
     summary: Option<By>,
     /// Show the newest so many
     #[arg(long, default_value_t = 1000, conflicts_with = "summary")]
@@ -82,6 +82,8 @@ pub struct Failures {
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum By {
+    /// Over all channels
+    Limit,
     /// The outgoing channel
     To,
     /// The incoming channel
@@ -255,9 +257,17 @@ impl Failures {
     pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
         let Self { span, from, to, reason: reasons, summary, limit } = self;
         let [by_from, by_to] =
-            [By::To, By::From].map(|other| summary.is_some_and(|by| by != other));
-        let query =
-            FailureQuery { period: Some(span.period()?), limit, from, to, reasons, by_from, by_to };
+            [By::From, By::To].map(|side| summary.is_some_and(|by| by == side || by == By::Pair));
+        let query = FailureQuery {
+            period: Some(span.period()?),
+            limit,
+            from,
+            to,
+            reasons,
+            by_from,
+            by_to,
+            by_limit: summary.is_some(),
+        };
         let list = session.books.list_failures(query).await?.into_inner();
         if let Some(unix_ms) = list.kept_since_unix_ms {
             eprintln!("failures before {} are no longer kept", timestamp(unix_ms));
@@ -280,7 +290,9 @@ impl Failures {
                     first,
                     last,
                     it.from_alias,
-                    it.to_alias
+                    it.to_alias,
+                    it.limit,
+                    it.remedy
                 ]
             });
             let columns = [
@@ -295,6 +307,8 @@ impl Failures {
                 "last",
                 "from_alias",
                 "to_alias",
+                "limit",
+                "remedy",
             ];
             printer.print(columns, rows)
         } else {
@@ -309,7 +323,8 @@ impl Failures {
                     it.ours,
                     it.reason,
                     it.from_alias,
-                    it.to_alias
+                    it.to_alias,
+                    it.limit
                 ]
             });
             let columns = [
@@ -322,6 +337,7 @@ impl Failures {
                 "reason",
                 "from_alias",
                 "to_alias",
+                "limit",
             ];
             printer.print(columns, rows)
         }

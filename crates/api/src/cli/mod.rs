@@ -3,6 +3,7 @@
 mod books;
 mod channels;
 mod cluster;
+mod limits;
 mod money;
 mod output;
 mod paying;
@@ -58,6 +59,8 @@ pub enum Command {
     Vouch(With<channels::Vouch>),
     /// Show what channels charge and carry, or change it
     Fees(With<money::Fees>),
+    /// Show or change the limits on the forwards that a peer sends, or stop them
+    Limits(With<limits::Limits>),
     /// Show balances, get an address, withdraw, or raise a fee
     Wallet(With<money::Wallet>),
     /// List settled forwards
@@ -185,6 +188,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
             (common, Access::Read)
         }
         Command::Fees(With { common, own }) => (common, own.access()),
+        Command::Limits(With { common, own }) => (common, own.access()),
         Command::Wallet(With { common, own }) => (common, own.access()),
         Command::Settings(With { common, own }) => (common, own.access()),
         Command::Token(With { common, .. }) => (common, Access::Keyholder),
@@ -207,6 +211,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Close(with) => with.own.run(session, printer).await,
         Command::Vouch(with) => with.own.run(session, printer).await,
         Command::Fees(with) => with.own.run(session, printer).await,
+        Command::Limits(with) => with.own.run(session, printer).await,
         Command::Wallet(with) => with.own.run(session, printer).await,
         Command::Forwards(with) => with.own.run(session, printer).await,
         Command::Pay(with) => with.own.run(session, printer).await,

@@ -37,6 +37,12 @@ struct Change {
     /// Charge this many millionths of the amount
     #[arg(long, value_name = "PPM")]
     rate_ppm: Option<u32>,
+    /// Add this, which is 0 or less, to the fee of a forward that comes in over the channel
+    #[arg(long, value_name = "MSAT", allow_negative_numbers = true)]
+    inbound_base_msat: Option<i32>,
+    /// The same, in millionths of the amount
+    #[arg(long, value_name = "PPM", allow_negative_numbers = true)]
+    inbound_rate_ppm: Option<i32>,
     /// Require the incoming HTLC to outlast the outgoing one by this much
     #[arg(long, value_name = "BLOCKS")]
     expiry_delta: Option<u32>,
@@ -114,6 +120,8 @@ impl Fees {
             all,
             base_msat: change.base_msat,
             rate_ppm: change.rate_ppm,
+            inbound_base_msat: change.inbound_base_msat,
+            inbound_rate_ppm: change.inbound_rate_ppm,
             expiry_delta: change.expiry_delta,
             min_htlc_msat: change.min_htlc_msat,
             max_htlc_msat: change.max_htlc_msat,
@@ -145,6 +153,8 @@ async fn list_fees(mut session: Session, printer: Printer<'_>) -> Result<()> {
             ours.min_htlc,
             ours.max_htlc_msat,
             ours.disabled,
+            ours.inbound_fee_base_msat,
+            ours.inbound_fee_rate_milli_msat,
         ]
     };
     let columns = [
@@ -157,6 +167,8 @@ async fn list_fees(mut session: Session, printer: Printer<'_>) -> Result<()> {
         "min_htlc_msat",
         "max_htlc_msat",
         "disabled",
+        "inbound_base_msat",
+        "inbound_rate_ppm",
     ];
     printer.print(columns, graph.await?.into_inner().edges.into_iter().map(row))
 }

@@ -6,51 +6,33 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{BoxStream, StreamExt, unfold};
-use picket_mesh::Caller;
 use picket_router::{Applicant, SCREENING_WITHIN};
 use tokio::sync::mpsc::{self, Sender};
-use tokio::sync::{Mutex, Notify, watch};
 use tonic::{Request, Status, Streaming};
 
-use crate::callers::{Line, VERDICT_WITHIN};
+use super::seat::UNSEATED;
+use crate::callers::Line;
 use crate::instance::Instance;
 use crate::proto::lnrpc::{ChannelAcceptRequest, ChannelAcceptResponse, CommitmentType};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-const GIVE_WAY_WITHIN: Duration = VERDICT_WITHIN.saturating_add(ASK_EVERY);
 /// As many offers as the node can hold at once. Room is taken only as it is needed.
 const MAX_UNREAD: usize = 16_384;
-const UNSEATED: &str = "this tool did not answer, and another has its seat";
 
 pub type Questions = BoxStream<'static, Result<ChannelAcceptRequest, Status>>;
 
 /// The offers that have no verdict, and since when. Each has a name of our own, since two peers may
 /// choose the same id.
-type Open = HashMap<[u8; 32], (Applicant, Instant)>;
-
-/// The place of the one tool that decides on offered channels.
-#[derive(Default)]
-pub struct Seat {
-    /// Locked by that tool. The next one finds here what it left.
-    open: Arc<Mutex<Open>>,
-    /// Each tool that waits for the seat has a receiver.
-    rivals: watch::Sender<()>,
-    rival_came: Notify,
-}
+pub type Open = HashMap<[u8; 32], (Applicant, Instant)>;
 
 pub async fn start(
     instance: Arc<Instance>,
     request: Request<Streaming<ChannelAcceptResponse>>,
 ) -> Result<Questions, Status> {
-    let (headers, mut extensions, answers) = request.into_parts();
-    let line = Line::new(extensions.remove::<Caller>().expect("the listener adds it"), &headers);
     let active = instance.active()?;
-    let (seat, node) = (&active.acceptor, active.node.clone());
-    let _waiting = seat.rivals.subscribe();
-    seat.rival_came.notify_waiters();
-    let open = tokio::time::timeout(GIVE_WAY_WITHIN, seat.open.clone().lock_owned()).await;
-    let mut open =
-        open.map_err(|_| Status::already_exists("another tool is accepting channels"))?;
+    let node = active.node.clone();
+    let (mut open, line, answers) =
+        active.acceptor.take(request, "another tool is accepting channels").await?;
     let (questions, asked) = mpsc::channel(MAX_UNREAD);
     tokio::spawn(async move {
         let outcome = converse(&instance, &line, &mut open, answers, &questions).await;
@@ -61,16 +43,6 @@ pub async fn start(
         }
     });
     Ok(unfold(asked, async |mut asked| Some((asked.recv().await?, asked))).boxed())
-}
-
-/// Ends once a rival has come, and the holder has proved to be frozen.
-async fn until_frozen(instance: &Instance, seat: &Seat, holder: &Line) {
-    loop {
-        seat.rival_came.notified().await;
-        if holder.is_frozen(instance).await {
-            return;
-        }
-    }
 }
 
 async fn converse(
@@ -90,12 +62,12 @@ async fn converse(
     // The first question since the tool last answered.
     let mut silent_since = (!open.is_empty()).then(Instant::now);
     let mut rival = pin!(seat.rival_came.notified());
-    let mut frozen = pin!(until_frozen(instance, seat, line));
+    let mut frozen = pin!(seat.until_frozen(instance, line));
     loop {
         let should_go = tokio::select! {
             () = questions.closed() => return Ok(()),
             () = &mut frozen => {
-                frozen.set(until_frozen(instance, seat, line));
+                frozen.set(seat.until_frozen(instance, line));
                 true
             }
             () = &mut rival => {
@@ -122,7 +94,7 @@ async fn converse(
             }
         };
         // With the seat empty, the settings alone would decide.
-        if should_go && seat.rivals.receiver_count() > 0 {
+        if should_go && seat.has_rival() {
             return Err(Status::aborted(UNSEATED));
         }
     }

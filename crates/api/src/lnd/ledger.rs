@@ -68,6 +68,8 @@ pub async fn fee_report(active: &Active) -> Result<FeeReportResponse, Status> {
         base_fee_msat: channel.policy.fees.base_msat.into(),
         fee_per_mil: channel.policy.fees.rate_ppm.into(),
         fee_rate: f64::from(channel.policy.fees.rate_ppm) / 1e6,
+        inbound_base_fee_msat: channel.policy.inbound.0,
+        inbound_fee_per_mil: channel.policy.inbound.1,
     };
     let channel_fees = active.view().await?.open_channels().map(report).collect();
     Ok(FeeReportResponse {

@@ -6,12 +6,14 @@ mod closing;
 mod features;
 mod graph;
 mod htlc_events;
+mod interceptor;
 mod invoices;
 mod ledger;
 mod pathfinding;
 mod payments;
 mod policy;
 mod routes;
+mod seat;
 mod sending;
 mod spending;
 mod transactions;
@@ -23,8 +25,9 @@ use std::time::Duration;
 use picket_channel::Msat;
 use tonic::{Request, Response, Status, Streaming};
 
-pub use self::acceptor::Seat;
+pub use self::acceptor::Open;
 pub use self::channels::{CLOSING, IN_DOUBT};
+pub use self::seat::Seat;
 pub use self::transactions::{address, confirmations};
 use crate::input::{parse_node_id, parse_peer_address};
 use crate::instance::Instance;
@@ -259,6 +262,15 @@ impl Lightning for Lnd {
 
 #[tonic::async_trait]
 impl Router for Lnd {
+    type HtlcInterceptorStream = interceptor::Questions;
+
+    async fn htlc_interceptor(
+        &self,
+        request: Request<Streaming<crate::proto::routerrpc::ForwardHtlcInterceptResponse>>,
+    ) -> Answer<interceptor::Questions> {
+        Ok(interceptor::start(self.0.clone(), request).await?.into())
+    }
+
     async fn send_to_route_v2(&self, request: Request<SendToRouteRequest>) -> Answer<HtlcAttempt> {
         let attempt = payments::send_to_route(self.0.active()?, request).await?;
         Ok(routes::attempt(&attempt).into())

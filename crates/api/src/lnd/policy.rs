@@ -5,7 +5,7 @@ use picket_channel::Msat;
 use tonic::Status;
 
 use crate::active::Active;
-use crate::input::{checked_bounds, checked_fees, parse_txid};
+use crate::input::{checked_bounds, checked_fees, checked_inbound, parse_txid};
 use crate::instance::Instance;
 use crate::model::{Bounds, Channel, Fees, PolicyChange, Stage};
 use crate::proto::lnrpc::*;
@@ -29,7 +29,9 @@ pub async fn update(
     };
     let min = request.min_htlc_msat_specified.then_some(Msat(request.min_htlc_msat));
     let max = (request.max_htlc_msat != 0).then_some(Msat(request.max_htlc_msat));
-    let has_inbound_fee = request.inbound_fee.is_some_and(|fee| fee != InboundFee::default());
+    let inbound = request
+        .inbound_fee
+        .map(|fee| checked_inbound((fee.base_fee_msat, fee.fee_rate_ppm), instance));
 
     let (mut changes, mut failed_updates) = (Vec::new(), Vec::new());
     for (funding, channel) in targets {
@@ -53,10 +55,8 @@ pub async fn update(
             let alone = |min, max| checked_bounds(channel, min, max).ok();
             alone(min, None).xor(alone(None, max))
         });
-        if has_inbound_fee {
-            leave("Picket charges no inbound fees".into());
-        }
-        changes.push(PolicyChange { key: channel.key, fees, bounds });
+        let inbound = inbound.clone().and_then(|fee| fee.map_err(leave).ok());
+        changes.push(PolicyChange { key: channel.key, fees, inbound, bounds });
     }
     drop(view);
     active.set_policies(changes).await?;
@@ -71,7 +71,7 @@ pub async fn set_status(active: &Active, request: &UpdateChanStatusRequest) -> R
     let channel = check_open(view.with_funding(funding));
     let channel = channel.map_err(|(_, text)| Status::not_found(text))?;
     let bounds = Bounds { is_disabled: action == ChanStatusAction::Disable, ..channel.bounds };
-    let change = PolicyChange { key: channel.key, fees: None, bounds: Some(bounds) };
+    let change = PolicyChange::new(channel.key, None, Some(bounds));
     drop(view);
     Ok(active.set_policies(vec![change]).await?)
 }

@@ -6,8 +6,8 @@ use super::{Answer, Lnd};
 use crate::proto::verrpc::versioner_server::Versioner;
 use crate::proto::verrpc::{Version, VersionRequest};
 
-/// The last LND without inbound fees, which tools would otherwise try to set.
-const LND_API: (u32, u32, u32) = (0, 17, 5);
+/// Tools set inbound fees from LND 0.18 on.
+const LND_API: (u32, u32, u32) = (0, 18, 5);
 const BUILD: &str = concat!("picket-", env!("CARGO_PKG_VERSION"));
 
 fn version() -> Version {

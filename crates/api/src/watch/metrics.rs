@@ -3,7 +3,8 @@
 use picket_channel::curve::Operation;
 use picket_log::{Offline, Role, Takeover};
 use picket_store::{Report, Waiting};
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
@@ -186,4 +187,12 @@ fn add_activity(m: &mut Metrics, activity: &Activity) {
         activity.failed_downstream,
     );
     m.counter("forwards_failed_here", "Forwards that this node failed", activity.failed_here);
+    let [forwards, fees]: [Family<_, Counter>; 2] = Default::default();
+    for refusals in &activity.refusals {
+        let limit = [("limit", refusals.limit.clone())];
+        forwards.get_or_create(&limit).inc_by(refusals.forwards);
+        fees.get_or_create(&limit).inc_by(refusals.fee_msat);
+    }
+    m.0.register("forwards_refused", "Forwards that a limit refused", forwards);
+    m.0.register("refused_fees_msat", "The fees that those offered", fees);
 }

@@ -164,7 +164,15 @@ fn failures_are_filtered_and_added_up_with_the_most_fees_missed_first() {
     ];
     let failed = |(unix_ms, (from, to, fee_msat, reason))| {
         let (incoming_scid, outgoing_scid, amount_msat) = (scid(from), scid(to), fee_msat * 1000);
-        Failed { unix_ms, incoming_scid, outgoing_scid, amount_msat, fee_msat, reason }
+        Failed {
+            unix_ms,
+            incoming_scid,
+            outgoing_scid,
+            amount_msat,
+            fee_msat,
+            reason,
+            limit: (reason == Reason::NoBalance).then_some(picket_history::Limit::Balance),
+        }
     };
     cluster.world.lock().accounts.failures = (0..).zip(failures).map(failed).collect();
     let ask = |arguments: &str, columns: &[&str]| {
@@ -174,8 +182,15 @@ fn failures_are_filtered_and_added_up_with_the_most_fees_missed_first() {
         json!(Vec::from_iter(rows.as_array().unwrap().iter().map(pick)))
     };
     assert_eq!(
-        ask("--reason ours --summary", &["to", "reason", "count", "largest_msat", "fee_msat"]),
+        ask("--reason ours --summary to", &["to", "reason", "count", "largest_msat", "fee_msat"]),
         json!([["101x1x0", "no-balance", 2, 7_000, 12], ["100x1x0", "fee-too-low", 1, 1_000, 1]])
+    );
+    assert_eq!(
+        ask("--reason ours --summary", &["to", "limit", "fee_msat", "remedy"]),
+        json!([
+            [null, "balance", 12, picket_history::Limit::Balance.remedy()],
+            [null, null, 1, null]
+        ])
     );
     assert_eq!(ask("--from 100x1x0", &["fee_msat", "ours"]), json!([[5, true], [90, false]]));
     assert_eq!(ask("--to 101x1x0 --limit 1", &["from"]), json!([["102x1x0"]]));

@@ -56,6 +56,9 @@ pub struct World {
     pub stop: Option<Stop>,
     pub stages: Vec<Stage>,
     pub fees: BTreeMap<ChannelKey, Fees>,
+    pub last_inbound: Option<(i32, i32)>,
+    pub interceptor: Option<picket_router::Interceptor>,
+    pub rulings: Vec<(u64, u64, picket_router::Ruling)>,
     pub last_bounds: Option<picket_api::model::Bounds>,
     pub applicants: Vec<Applicant>,
     pub is_screening: bool,
@@ -519,8 +522,8 @@ impl Node for Scripted {
 
     fn set_policies(&self, changes: Vec<PolicyChange>) -> Result<Vec<PolicyInForce>, Failure> {
         self.call("set_fees", |world| {
-            let set = |PolicyChange { key, fees, bounds }| {
-                world.last_bounds = bounds;
+            let set = |PolicyChange { key, fees, inbound, bounds }| {
+                (world.last_bounds, world.last_inbound) = (bounds, inbound);
                 let fees = *world.fees.entry(key).insert_entry(fees?).get();
                 let Channel { terms, policy, bounds, .. } = channel(key.0, Stage::Active, fees);
                 Some(PolicyInForce { funding: terms.funding, policy, bounds })
@@ -549,6 +552,18 @@ impl Node for Scripted {
 
     fn end_screening(&self) {
         self.1.lock().is_screening = false;
+    }
+
+    fn set_interceptor(&self, tool: Option<picket_router::Interceptor>) {
+        self.1.lock().interceptor = tool;
+    }
+
+    fn commit_turns(&self) -> Result<(), Failure> {
+        self.call("commit_turns", |_| ())
+    }
+
+    fn rule(&self, scid: ShortChannelId, htlc: HtlcId, ruling: picket_router::Ruling) {
+        self.1.lock().rulings.push((scid.0, htlc.0, ruling));
     }
 
     fn judge(&self, _: NodeId, _: ChannelKey, _: Result<(), String>) {}

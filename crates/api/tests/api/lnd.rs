@@ -143,7 +143,7 @@ fn a_policy_change_is_checked_and_read_back_at_once() {
     }
     assert!(cluster.world.lock().fees.is_empty());
 
-    let inbound_fee = Some(InboundFee { base_fee_msat: -1, fee_rate_ppm: 0 });
+    let inbound_fee = Some(InboundFee { base_fee_msat: 1, fee_rate_ppm: 0 });
     for partly in [
         PolicyUpdateRequest { max_htlc_msat: 1_000_000_001, ..good(0) },
         PolicyUpdateRequest { inbound_fee, ..good(0) },
@@ -153,7 +153,14 @@ fn a_policy_change_is_checked_and_read_back_at_once() {
         assert_eq!(cluster.world.lock().fees.remove(&ChannelKey(0)).unwrap().rate_ppm, 249);
     }
 
-    assert_eq!(update(good(0)).unwrap().failed_updates, []);
+    let discount = Some(InboundFee { base_fee_msat: -1, fee_rate_ppm: -2 });
+    for (inbound_fee, set) in [(discount, Some((-1, -2))), (None, None)] {
+        assert_eq!(
+            update(PolicyUpdateRequest { inbound_fee, ..good(0) }).unwrap().failed_updates,
+            []
+        );
+        assert_eq!(cluster.world.lock().last_inbound, set);
+    }
     let set = Fees { base_msat: 5, rate_ppm: 249, expiry_delta: 144 };
     assert_eq!(cluster.world.lock().fees, [(ChannelKey(0), set)].into());
     let report = cluster.wait(cluster.lnd(2).fee_report(FeeReportRequest {})).unwrap();

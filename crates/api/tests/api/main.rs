@@ -9,6 +9,7 @@ mod fields;
 mod fixture;
 mod graph;
 mod handover;
+mod limits;
 mod lnd;
 mod paying;
 mod planned_stop;

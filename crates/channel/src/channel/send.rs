@@ -50,11 +50,10 @@ impl Channel {
         if htlc.amount < theirs.htlc_minimum.max(Msat(1)) {
             return Err(Refusal::BelowMinimum);
         }
-        if count >= usize::from(theirs.max_accepted_htlcs.min(self.terms.local.max_accepted_htlcs))
-        {
+        if count >= self.slots() {
             return Err(Refusal::NoSlot);
         }
-        if htlc.amount > contents.local || !self.can_afford(&contents, htlc.amount) {
+        if htlc.amount > self.spendable(&contents, &[htlc.amount]) {
             return Err(Refusal::Balance);
         }
         if in_flight + htlc.amount > theirs.max_in_flight {
@@ -92,18 +91,38 @@ impl Channel {
         amounts.filter(|amount| amount.floor() >= dust_limit).count()
     }
 
-    fn can_afford(&self, contents: &Contents, amount: Msat) -> bool {
-        let (terms, left) = (&self.terms, contents.local - amount);
-        let outputs = self.most_outputs(contents.htlcs.iter().map(|h| h.amount).chain([amount]));
+    /// The most HTLCs that we may have offered at once.
+    pub fn slots(&self) -> usize {
+        self.terms.remote.max_accepted_htlcs.min(self.terms.local.max_accepted_htlcs).into()
+    }
+
+    /// How many more HTLCs could be offered, and of what sum, behind HTLCs of the amounts `ahead`.
+    /// The sum allows for the fee of one. Only [`Channel::offer`] is sure.
+    pub fn room(&self, ahead: &[Msat]) -> (usize, Msat) {
+        let contents = self.planned_contents();
+        let (count, in_flight) = contents.offered_by(Side::Local);
+        let spendable = self.spendable(&contents, &[ahead, &[contents.local]].concat());
+        let most = spendable.min(self.terms.remote.max_in_flight.saturating_sub(in_flight));
+        let slots = self.slots().saturating_sub(count + ahead.len());
+        (slots, most.saturating_sub(ahead.iter().copied().sum()))
+    }
+
+    /// The balance that we may offer, if the commitment gains the outputs of the `new` HTLCs.
+    fn spendable(&self, contents: &Contents, new: &[Msat]) -> Msat {
+        let terms = &self.terms;
+        let outputs =
+            self.most_outputs(contents.htlcs.iter().map(|h| h.amount).chain(new.iter().copied()));
         if terms.funder == Side::Local {
             let (incoming, _) = contents.offered_by(Side::Remote);
-            left >= (terms.local.reserve + terms.fee_buffer(contents.feerate, outputs, incoming))
-                .into()
-        } else {
-            let funder_floor = terms.remote.reserve + funder_cost(contents.feerate, outputs);
-            // Also for dust, which costs it no fee: LDK force-closes over any HTLC that finds it short.
-            left >= terms.local.reserve.into() && contents.remote >= funder_floor.into()
+            let buffer = terms.fee_buffer(contents.feerate, outputs, incoming);
+            return contents.local.saturating_sub((terms.local.reserve + buffer).into());
         }
+        // Also for dust, which costs it no fee: LDK force-closes over any HTLC that finds it short.
+        if contents.remote < (terms.remote.reserve + funder_cost(contents.feerate, outputs)).into()
+        {
+            return Msat::ZERO;
+        }
+        contents.local.saturating_sub(terms.local.reserve.into())
     }
 
     /// Gives a locked-in incoming HTLC its outcome. That is durable at once, whether or not the

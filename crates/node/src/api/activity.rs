@@ -1,10 +1,13 @@
 //! The counters and alerts that `status`, the metrics and the page show.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use bitcoin::Txid;
 use picket_api::model::Stage;
-use picket_api::proto::picket::Activity;
+use picket_api::proto::picket::{Activity, Refusals};
 use picket_channel::ChannelKey;
-use picket_router::Shard;
+use picket_router::{Losses, Shard};
 use picket_transport::floating::Floating;
 
 use super::snapshot::{awaited_funding, stage};
@@ -33,6 +36,8 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
         });
         activity.channels += (others + funded) as u64;
     }
+
+    activity.refusals = refusals(active).await;
 
     let inherited = active.floating.as_ref().map(Floating::inherited).unwrap_or_default();
     (activity.sessions_resumed, activity.sessions_reset) = (inherited.resumed, inherited.reset);
@@ -86,6 +91,22 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     let raised = alerts.into_iter().filter(|(count, threshold, _)| count >= threshold);
     activity.alerts = raised.map(|(count, _, text)| format!("{count} {text}")).collect();
     activity
+}
+
+/// What each limit has refused, with the most fees first.
+async fn refusals(active: &Active) -> Vec<Refusals> {
+    let mut totals = BTreeMap::<_, (Losses, bool)>::new();
+    let each = active.workers.ask_each(|shard| Vec::from_iter(shard.losses())).await;
+    for (limit, losses, is_recent) in each.concat() {
+        let total = totals.entry(limit).or_default();
+        total.0.add(losses);
+        total.1 |= is_recent;
+    }
+    let mut all = Vec::from_iter(
+        totals.into_iter().map(|(limit, (losses, recent))| Refusals::new(limit, losses, recent)),
+    );
+    all.sort_by_key(|it| Reverse((it.fee_msat, it.forwards)));
+    all
 }
 
 /// The channels that are not closed: how many surely count, and those that await our funding.

@@ -39,9 +39,8 @@ pub async fn set_policies(workers: &Workers, changes: Vec<PolicyChange>) -> Vec<
 }
 
 fn set_policy(shard: &mut Shard, change: PolicyChange) -> Option<PolicyInForce> {
-    let PolicyChange { key, fees, bounds } = change;
-    shard.set_terms(key, fees, bounds);
-    let link = shard.state().link(key)?;
+    shard.set_terms(change);
+    let link = shard.state().link(change.key)?;
     let policy = snapshot::policies(shard, link).0;
     Some(PolicyInForce { funding: link.channel.terms().funding, policy, bounds: link.bounds() })
 }

@@ -18,12 +18,12 @@ use picket_api::proto::picket::Activity;
 use picket_api::shared::Choices;
 use picket_api::{Change, Failure, Node};
 use picket_chain::{Balance, Close};
-use picket_channel::{ChannelKey, NodeId, PeerAddress};
+use picket_channel::{ChannelKey, HtlcId, NodeId, PeerAddress, ShortChannelId, Source};
 use picket_config::HostId;
 use picket_history::{Archive, Forward, History};
 use picket_log::{Cause, StopId};
 use picket_onchain::{Feerates, PendingHtlc};
-use picket_router::{Applicant, InDoubt, OpenRequest, Shard};
+use picket_router::{Applicant, InDoubt, Interceptor, OpenRequest, Ruling, Shard};
 
 pub use self::member::Member;
 pub use self::payments::Cashier;
@@ -196,6 +196,26 @@ impl Node for Ties {
         let workers = &self.active().workers;
         workers
             .tell(workers.directory.shard_of_peer(&peer), move |shard| shard.judge(key, verdict));
+    }
+
+    fn set_interceptor(&self, tool: Option<Interceptor>) {
+        let workers = &self.active().workers;
+        for (shard, tool) in workers.shards().zip(std::iter::repeat(tool)) {
+            workers.tell(shard, |shard| shard.set_interceptor(tool));
+        }
+    }
+
+    fn commit_turns(&self) -> Result<(), Failure> {
+        self.committed(self.active().workers.ask_each(|_| ())).map(drop)
+    }
+
+    fn rule(&self, scid: ShortChannelId, htlc: HtlcId, ruling: Ruling) {
+        let workers = &self.active().workers;
+        if let Some(channel) = workers.directory.bearer(scid)
+            && let Some(owner) = workers.directory.shard_of_channel(channel)
+        {
+            workers.tell(owner, move |shard| shard.rule(Source { channel, htlc }, ruling));
+        }
     }
 
     fn glance(&self) -> Snapshot {

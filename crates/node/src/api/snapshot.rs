@@ -149,7 +149,7 @@ pub fn policies(shard: &Shard, link: &Link) -> (Policy, Option<Policy>) {
         min_htlc,
         max_htlc,
         disabled: link.update().is_some_and(|ours| ours.disabled),
-        inbound: (0, 0),
+        inbound: link.inbound_fee(),
         updated_unix_s: link.update().map_or(0, |ours| ours.timestamp),
     };
     let theirs = link.peer_update().map(|theirs| Policy {
@@ -161,7 +161,7 @@ pub fn policies(shard: &Shard, link: &Link) -> (Policy, Option<Policy>) {
         min_htlc: theirs.htlc_minimum,
         max_htlc: theirs.htlc_maximum,
         disabled: theirs.disabled,
-        inbound: link.peer_inbound_fee(),
+        inbound: theirs.inbound,
         updated_unix_s: theirs.timestamp,
     });
     (ours, theirs)

@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use picket_api::books::Observed;
-use picket_history::{Failed, FailureId};
+use picket_history::{FailureId, Failures};
 use picket_router::HtlcStep;
 
 use crate::active::Active;
@@ -48,8 +48,7 @@ fn copy(instance: &Instance, other: usize) {
     let mut last: FailureId = (0, 0);
     loop {
         let answer = instance.hosts.download(other, &format!("/failures/{}/{}", last.0, last.1));
-        let newer: Vec<(FailureId, Failed)> =
-            answer.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default();
+        let newer = answer.and_then(|bytes| Failures::decode(&bytes)).unwrap_or_default();
         let is_all = newer.len() < FAILURES_PER_ANSWER;
         last = newer.last().map_or(last, |(id, _)| *id);
         instance.feed.failures.lock().extend(newer);
@@ -61,7 +60,5 @@ fn copy(instance: &Instance, other: usize) {
 
 /// The answer to a host that has the failures up to `last`.
 pub fn failures_after(instance: &Instance, last: FailureId) -> Vec<u8> {
-    let failures = instance.feed.failures.lock();
-    let newer: Vec<_> = failures.after(last).take(FAILURES_PER_ANSWER).collect();
-    postcard::to_stdvec(&newer).expect("writing to memory succeeds")
+    instance.feed.failures.lock().encode_after(last, FAILURES_PER_ANSWER)
 }

@@ -172,6 +172,18 @@ impl Bands {
         Self([dust, half, usual, spike, worst])
     }
 
+    /// So many `percent` of each limit, with nothing held. One HTLC always fits.
+    pub fn part(&self, percent: u8) -> Self {
+        let part = |whole: u64| (u128::from(whole) * u128::from(percent) / 100) as u64;
+        Self(self.0.clone().map(|band| Band {
+            budget: Msat(part(band.budget.0)),
+            places: part(band.places).max(1),
+            held: Msat::ZERO,
+            count: 0,
+            ..band
+        }))
+    }
+
     /// Counts a pending HTLC.
     pub fn add(&mut self, amount: Msat) {
         for band in self.0.iter_mut().filter(|band| band.sizes.contains(&amount.floor())) {

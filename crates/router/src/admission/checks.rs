@@ -30,7 +30,7 @@ pub(super) fn usable<'a>(context: &Context<'a>) -> Result<&'a Link, Grounds> {
 
 /// Checks a forward against what the operator asks for the use of `link`.
 pub(super) fn policy(context: &Context, link: &Link, forward: &Forward) -> Result<(), Grounds> {
-    let Forward { htlc, source_expiry, .. } = forward;
+    let htlc = &forward.htlc;
     if htlc.source.is_own() {
         return Ok(());
     }
@@ -39,7 +39,7 @@ pub(super) fn policy(context: &Context, link: &Link, forward: &Forward) -> Resul
         FailureCode::TemporaryChannelFailure => Grounds::temporarily(Reason::AboveMaximum),
         _ => code.into(),
     })?;
-    Ok(link.policies.check(context.settings, context.now.unix_s(), htlc, *source_expiry)?)
+    Ok(link.policies.check(context.settings, context.now.unix_s(), forward)?)
 }
 
 /// Checks a forward's expiries against the chain's tip.

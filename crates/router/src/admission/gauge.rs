@@ -59,11 +59,13 @@ impl Gauge {
     }
 
     fn limit(&self, lack: Lack) -> Limit {
-        match lack {
-            Lack::Dust => Limit::Dust(self.direction),
-            Lack::Room => Limit::SmallHtlcs(self.direction),
-            Lack::Pool => Limit::Pool,
-            Lack::Funds => Limit::Cover,
+        match (lack, self.direction) {
+            (Lack::Dust, Direction::Incoming) => Limit::IncomingDust,
+            (Lack::Dust, Direction::Outgoing) => Limit::OutgoingDust,
+            (Lack::Room, Direction::Incoming) => Limit::IncomingSmall,
+            (Lack::Room, Direction::Outgoing) => Limit::OutgoingSmall,
+            (Lack::Pool, _) => Limit::Pool,
+            (Lack::Funds, _) => Limit::Cover,
         }
     }
 

@@ -4,10 +4,15 @@
 
 use std::time::Duration;
 
-use picket_channel::{Channel, ChannelKey, Direction, HtlcId, IncomingHtlc, Route, Source};
+use picket_channel::{
+    Channel, ChannelKey, Direction, Failure, FailureCode, HtlcId, IncomingHtlc, Preimage, Route,
+    Source,
+};
 use picket_history::Reason;
 
 use super::gauge::Gauge;
+use super::interceptor::{Hearing, Interception, Ruling};
+use super::peers::Quota;
 use super::verdict::Verdict;
 use super::{Admission, Cause, Context, Grounds, Limit};
 use crate::{Directory, State};
@@ -18,23 +23,39 @@ pub(super) struct Line(Vec<Unrouted>);
 
 pub(super) struct Unrouted {
     id: HtlcId,
-    since: Duration,
+    pub since: Duration,
     pub is_in_doubt: bool,
+    pub hearing: Hearing,
 }
 
 impl Line {
     pub fn find(&self, id: HtlcId) -> Option<&Unrouted> {
         self.0.binary_search_by_key(&id, |it| it.id).ok().map(|at| &self.0[at])
     }
+
+    pub fn find_mut(&mut self, id: HtlcId) -> Option<&mut Unrouted> {
+        self.0.binary_search_by_key(&id, |it| it.id).ok().map(|at| &mut self.0[at])
+    }
 }
 
-/// An HTLC that has left the line: to be routed after so long a wait, or to be failed.
-pub(crate) type Decided = (HtlcId, Result<Duration, Grounds>);
+/// What to do with an HTLC that has left the line.
+pub(crate) enum Decision {
+    /// Act on its onion. It has waited so long.
+    Route(Duration),
+    /// Collect it with the interceptor's preimage.
+    Settle(Preimage),
+    Fail(Failure, Cause),
+}
 
 impl Admission {
     /// Takes an HTLC that is locked in.
     pub fn receive(&mut self, source: Source, now: Duration) {
-        let htlc = Unrouted { id: source.htlc, since: now, is_in_doubt: false };
+        let htlc = Unrouted {
+            id: source.htlc,
+            since: now,
+            is_in_doubt: false,
+            hearing: Hearing::default(),
+        };
         self.inward.entry(source.channel).or_default().0.push(htlc);
         self.note_changed(source.channel);
     }
@@ -61,8 +82,13 @@ impl Admission {
     }
 
     /// Counts the channel's HTLCs afresh, and tries its line. Those `in_doubt`, which are in order of
-    /// id, neither go nor fail.
-    pub fn admit_incoming(&mut self, context: &Context, in_doubt: &[HtlcId]) -> Vec<Decided> {
+    /// id, neither go nor fail. The channel's peer has so many forwards `pending`.
+    pub fn admit_incoming(
+        &mut self,
+        context: &Context,
+        in_doubt: &[HtlcId],
+        pending: usize,
+    ) -> Vec<(HtlcId, Decision)> {
         let (key, now, mut decided) = (context.key, context.now.online, Vec::new());
         for it in self.inward.get_mut(&key).into_iter().flat_map(|line| &mut line.0) {
             it.is_in_doubt = in_doubt.binary_search(&it.id).is_ok();
@@ -70,6 +96,12 @@ impl Admission {
         self.gauge(context, Direction::Outgoing).publish();
         let mut gauge = self.gauge(context, Direction::Incoming);
         let mut line = self.inward.remove(&key).unwrap_or_default();
+        let peer = context.channel().map(Channel::peer);
+        let mut quota = Quota {
+            limits: peer.map(|peer| context.settings.peer_rules.of(peer)).unwrap_or_default(),
+            pending,
+            refilled_at: peer.and_then(|peer| self.refilled_at.remove(&peer)).unwrap_or_default(),
+        };
         line.0.retain_mut(|it| {
             let htlc = context.channel().and_then(|channel| channel.incoming_htlc(it.id));
             let Some(htlc) = htlc.filter(|htlc| !htlc.is_settled()) else { return false };
@@ -77,18 +109,50 @@ impl Admission {
                 it.since = now;
                 return true;
             }
-            match try_route(&mut gauge, context, htlc, it.since) {
-                Verdict::Wait(_) => return true,
-                Verdict::Go => decided.push((it.id, Ok(now - it.since))),
-                Verdict::Fail(grounds) => decided.push((it.id, Err(grounds))),
-            }
-            false
+            let decision = decide(context, htlc, it, (&mut gauge, &mut quota), &self.interception);
+            let stays = decision.is_none();
+            decided.extend(decision.map(|decision| (it.id, decision)));
+            stays
         });
+        self.refilled_at.extend(peer.zip(Some(quota.refilled_at).filter(|at| *at > now)));
         if !line.0.is_empty() {
             self.inward.insert(key, line);
         }
         self.put_down(gauge);
         decided
+    }
+}
+
+/// Asks in turn the limits on its peer, the interceptor, and the channel's room. `None` if it waits.
+fn decide(
+    context: &Context,
+    htlc: &IncomingHtlc,
+    it: &mut Unrouted,
+    (gauge, quota): (&mut Gauge, &mut Quota),
+    interception: &Interception,
+) -> Option<Decision> {
+    let (now, is_forward) =
+        (context.now.online, matches!(htlc.route(), Some(Route::Forward { .. })));
+    if let Some(limit) = quota.refusal(now).filter(|_| is_forward) {
+        return Some(Decision::Fail(FailureCode::TemporaryChannelFailure.into(), limit.into()));
+    }
+    let decision = match interception.hear(context, htlc, &mut it.hearing, it.since)? {
+        Ruling::Fail(failure) => return Some(Decision::Fail(failure, Limit::Interceptor.into())),
+        // On a closed channel the HTLC may have no output, and routing fails it.
+        Ruling::Settle(preimage) if gauge.directory.is_open(context.key) => {
+            Decision::Settle(preimage)
+        }
+        Ruling::Settle(_) | Ruling::Resume => Decision::Route(now - it.since),
+    };
+    match try_route(gauge, context, htlc, it.since) {
+        Verdict::Wait(_) => None,
+        Verdict::Fail(Grounds(code, cause)) => Some(Decision::Fail(code.into(), cause)),
+        Verdict::Go => {
+            if is_forward {
+                quota.take(now);
+            }
+            Some(decision)
+        }
     }
 }
 
@@ -104,7 +168,7 @@ fn obstacle_ahead(htlc: &IncomingHtlc, directory: &Directory) -> Option<Cause> {
     }
     let (_, key) = directory.find(scid)?;
     let is_full = directory.burdens.lock().excludes_dust(key, amount);
-    is_full.then_some(Limit::Dust(Direction::Outgoing).into())
+    is_full.then_some(Limit::OutgoingDust.into())
 }
 
 fn try_route(
@@ -120,7 +184,7 @@ fn try_route(
         && let Some(cause) = obstacle_ahead(htlc, &gauge.directory)
     {
         return match gauge.wait.for_room(since, Duration::ZERO) {
-            true => Verdict::Wait(Limit::Dust(Direction::Incoming)),
+            true => Verdict::Wait(Limit::IncomingDust),
             false => Verdict::Fail(Grounds(code, cause)),
         };
     }

@@ -12,8 +12,13 @@ mod burdens;
 mod burn;
 mod checks;
 mod gauge;
+mod interceptor;
 mod inward;
+mod losses;
 mod outward;
+mod peers;
+mod shares;
+mod siblings;
 mod storage;
 mod verdict;
 mod wait;
@@ -23,21 +28,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::Amount;
-use picket_channel::{Channel, ChannelKey, Direction, HtlcId};
+use picket_channel::{Channel, ChannelKey, Direction, HtlcId, NodeId};
+use picket_history::Limit;
 use picket_onchain::exposure::Cover;
 use picket_onchain::{Feerates, View};
 
 pub(crate) use self::burdens::Burdens;
+pub use self::interceptor::{Intercepted, Interceptor, Ruling};
+pub(crate) use self::inward::Decision;
+pub use self::losses::Losses;
 pub(crate) use self::outward::Refused;
 use self::outward::Waiting;
+pub use self::peers::{PeerLimits, PeerRules};
 use self::storage::Storage;
-pub use self::verdict::Limit;
 pub(crate) use self::verdict::{Cause, Grounds};
 use self::wait::{Pace, Wait, longest_wait};
 use crate::{Directory, Link, Now, Settings, ShardId};
 
 const DIRECTIONS: [Direction; 2] = [Direction::Incoming, Direction::Outgoing];
-/// For how long a forward that failed for want of funds is reported.
+/// For how long a forward that a limit refused is reported.
 const REPORTED_FOR: Duration = Duration::from_secs(600);
 
 /// All that a verdict on one channel's HTLCs may depend on.
@@ -77,6 +86,11 @@ pub(crate) struct Admission {
     terms: Option<(Amount, Feerates)>,
     /// The forwards that have failed for want of funds, and when the last did.
     unfunded: (usize, Duration),
+    /// When each peer with a limit on its rate has its whole allowance back.
+    refilled_at: HashMap<NodeId, Duration>,
+    interception: interceptor::Interception,
+    /// What each limit has refused since the takeover.
+    pub losses: BTreeMap<Limit, Losses>,
     pub storage: Storage,
 }
 
@@ -84,7 +98,21 @@ impl Admission {
     pub fn new(shard: ShardId, directory: Arc<Directory>) -> Self {
         let (inward, outward, paces, changed, claimed, terms, unfunded) = Default::default();
         let storage = Storage::new(shard, directory.clone());
-        Self { directory, inward, outward, paces, changed, claimed, terms, unfunded, storage }
+        let (refilled_at, interception, losses) = Default::default();
+        Self {
+            directory,
+            refilled_at,
+            interception,
+            losses,
+            inward,
+            outward,
+            paces,
+            changed,
+            claimed,
+            terms,
+            unfunded,
+            storage,
+        }
     }
 
     /// The channel's HTLCs have changed, or what one of them waits for has.
@@ -131,6 +159,7 @@ impl Admission {
 
     /// Forgets what no longer bears on any wait.
     pub fn tick(&mut self, now: Duration, settings: &Settings) {
+        self.refilled_at.retain(|_, at| *at > now);
         self.paces.retain(|_, pace| !pace.is_over(now, longest_wait(settings.reconnect_wait)));
     }
 

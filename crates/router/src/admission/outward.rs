@@ -7,6 +7,7 @@ use picket_channel::{Channel, ChannelKey, Direction, Env, FailureCode, Height, R
 use picket_history::Reason;
 
 use super::gauge::Gauge;
+use super::shares::Shares;
 use super::verdict::Verdict;
 use super::{Admission, Cause, Context, Grounds, Limit, checks, longest_wait};
 use crate::mail::Forward;
@@ -18,10 +19,16 @@ const MAX_WAITING: usize = 2 * 483;
 const WAIT_FOR_ABSENT_PEER: Duration = Duration::from_secs(3);
 
 pub(super) struct Waiting {
-    forward: Forward,
-    since: Duration,
+    pub forward: Forward,
+    pub since: Duration,
     /// What held it up at its last try.
-    limit: Option<Limit>,
+    pub limit: Option<Limit>,
+}
+
+impl Waiting {
+    pub fn new(forward: Forward, since: Duration) -> Self {
+        Self { forward, since, limit: None }
+    }
 }
 
 /// A forward that is to be failed.
@@ -32,6 +39,7 @@ pub(crate) struct Round {
     key: ChannelKey,
     line: VecDeque<Waiting>,
     gauge: Gauge,
+    shares: Shares,
     max_expiry: u16,
     outcome: Offers,
 }
@@ -62,7 +70,7 @@ impl Admission {
         if let Err(grounds) = self.check_new(context, &forward) {
             return Some((forward, grounds));
         }
-        let waiting = Waiting { forward, since: context.now.online, limit: None };
+        let waiting = Waiting::new(forward, context.now.online);
         self.outward.entry(context.key).or_default().push_back(waiting);
         None
     }
@@ -93,10 +101,12 @@ impl Admission {
     /// Takes out the channel's line, if it has one. [`end_round`](Self::end_round) must follow.
     pub fn begin_round(&mut self, context: &Context) -> Option<Round> {
         let (key, max_expiry) = (context.key, context.settings.max_expiry);
-        let line = self.outward.remove(&key)?;
+        let (channel, line) = (context.channel()?, self.outward.remove(&key)?);
         let mut gauge = self.gauge(context, Direction::Outgoing);
         gauge.wait.begin(line.front()?.since);
-        Some(Round { key, line, gauge, max_expiry, outcome: Offers::default() })
+        let (bands, rules) = (&gauge.exposure.bands, context.settings.peer_rules.clone());
+        let shares = Shares::new(channel, bands, self.directory.clone(), rules);
+        Some(Round { key, line, gauge, shares, max_expiry, outcome: Offers::default() })
     }
 
     pub fn end_round(&mut self, round: Round) -> Offers {
@@ -175,6 +185,16 @@ impl Round {
         if let Err(grounds) = checks::expiry(env.height, self.max_expiry, &it.forward) {
             return Verdict::Fail(grounds);
         }
+        // A full channel is the truer cause, and a larger share would not help there.
+        if gauge.exposure.bands.check(htlc.amount).is_ok()
+            && !self.shares.allow(htlc.source.channel, htlc.amount)
+        {
+            let waits = match self.shares.has_slot(htlc.source.channel) {
+                true => gauge.wait.for_room(it.since, Duration::ZERO),
+                false => gauge.wait.for_slot(),
+            };
+            return Verdict::past(Limit::PeerShare, waits);
+        }
         if let held_up @ (Verdict::Wait(_) | Verdict::Fail(_)) = gauge.admit(htlc.amount, it.since)
         {
             return held_up;
@@ -182,6 +202,7 @@ impl Round {
         let Err(refusal) = channel.offer(env, htlc.clone()) else {
             gauge.add(htlc.amount, it.since);
             gauge.wait.took_slot();
+            self.shares.take(htlc.source.channel, htlc.amount);
             return Verdict::Go;
         };
         // Only the end of a pending HTLC can make room.

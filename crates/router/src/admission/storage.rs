@@ -114,7 +114,7 @@ impl Storage {
         } else if self.spare_onions == 0 {
             Limit::Storage.into()
         } else {
-            Reason::Overload.into()
+            Limit::Load.into()
         }
     }
 }

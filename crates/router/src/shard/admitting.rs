@@ -1,14 +1,14 @@
 //! Tells [`Admission`] what it needs to know, and has its lines tried when they may move.
 
 use bitcoin::{Amount, FeeRate};
-use picket_channel::{Channel, ChannelKey};
+use picket_channel::{Channel, ChannelKey, Source};
 use picket_onchain::exposure::Cover;
 use picket_onchain::reserve;
 
 use super::Shard;
-use crate::Item;
 use crate::admission::{Admission, Context};
 use crate::mail::Letter;
+use crate::{Interceptor, Item, Limit, Losses, Ruling};
 
 impl Shard {
     /// How many forwards wait for their outgoing channel.
@@ -25,6 +25,35 @@ impl Shard {
     pub fn htlc_fees(&self, rate: FeeRate) -> Amount {
         let channels = self.state.links().map(|link| &link.channel);
         channels.map(|it| reserve::for_channel(it, self.admission.claimed(it.key()), rate)).sum()
+    }
+
+    /// What each limit has refused since the takeover, and whether it has done so lately.
+    pub fn losses(&self) -> impl Iterator<Item = (Limit, Losses, bool)> {
+        self.admission
+            .losses
+            .iter()
+            .map(|(limit, it)| (*limit, *it, it.are_recent(self.now.online)))
+    }
+
+    /// Has every forward wait for the ruling of a tool, or says that the tool has left.
+    pub fn set_interceptor(&mut self, tool: Option<Interceptor>) {
+        self.admission.set_interceptor(tool, self.now.online);
+    }
+
+    /// Takes the tool's ruling. One that is late, or has another's preimage, changes nothing.
+    pub fn rule(&mut self, source: Source, ruling: Ruling) {
+        let htlc = self.channel(source.channel).and_then(|it| it.incoming_htlc(source.htlc));
+        if !matches!(&ruling, Ruling::Settle(it) if Some(it.hash()) != htlc.map(|it| it.hash)) {
+            self.admission.rule(source, ruling, self.now.online);
+        }
+    }
+
+    /// The pending forwards from the channel's peer, if the operator has limited those.
+    pub(super) fn pending_of_limited_peer(&self, key: ChannelKey) -> Option<usize> {
+        let peer = self.channel(key)?.peer();
+        self.settings.peer_rules.of(peer).max_pending.and(self.admission.unrouted(key).next())?;
+        let channels = self.channels_with(peer).into_iter().filter_map(|key| self.channel(key));
+        Some(channels.map(|channel| self.admission.routed(channel)).sum())
     }
 
     /// Asks for a verdict on HTLCs of one channel.

@@ -175,6 +175,7 @@ impl Shard {
             htlc_maximum,
             base_msat: policy.base_msat,
             rate_ppm: policy.rate_ppm,
+            inbound: link.inbound_fee(),
         })
     }
 

@@ -34,8 +34,8 @@ impl Shard {
 
     /// Whether an incoming HTLC that has not been handed over must wait until a doubt is lifted.
     ///
-    /// One that is older than the doubt also waits for its outgoing channel. A later state of that
-    /// channel may have offered it already, and failing it would then lose its amount.
+    /// One that is older than the doubt also waits for every channel with its next peer. A later
+    /// state of one may have offered it already, and failing it would then lose its amount.
     pub(super) fn is_held_by_doubt(&self, key: ChannelKey, id: HtlcId) -> bool {
         let Some(link) = self.state.link(key) else { return false };
         let Some(htlc) = link.channel.incoming_htlc(id) else { return false };
@@ -43,7 +43,7 @@ impl Shard {
             let Some(Route::Forward { scid, .. }) = htlc.route() else { return false };
             id.0 < link.doubted_below
                 && !is_expiring(htlc, self.chain.height)
-                && self.directory.is_doubted(*scid)
+                && self.directory.has_doubted_exit(*scid)
         };
         link.in_doubt && !link.channel.is_closed() || may_have_left()
     }
@@ -54,8 +54,8 @@ impl Shard {
         let htlc = link.channel.incoming_htlc(id)?;
         let &Route::Forward { scid, amount, .. } = htlc.route()? else { return None };
         let (hash, source) = (htlc.hash, Source { channel: key, htlc: id });
-        let outcome = Outcome::Fulfilled(self.directory.revealed(scid, hash)?);
-        let (_, outgoing) = self.directory.find(scid)?;
+        let (outgoing, preimage) = self.directory.revealed_at_exit(scid, hash)?;
+        let outcome = Outcome::Fulfilled(preimage);
         let scid = self.directory.scid_of(outgoing);
         self.settle(Settle { scid, ..Settle::here(source, outcome) });
         self.book_lost_forward(key, amount, hash);

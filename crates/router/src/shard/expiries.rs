@@ -79,6 +79,6 @@ impl Shard {
         let Some(Route::Forward { scid, .. }) = htlc.route() else { return false };
         htlc.is_locked_in()
             && is_expiring(htlc, self.chain.height)
-            && !self.directory.names_only_enforceable(*scid)
+            && !self.directory.has_only_enforceable_exits(*scid)
     }
 }

@@ -10,7 +10,7 @@ use picket_history::Entry;
 use picket_sabotage::sabotaged;
 
 use super::Shard;
-use crate::admission::{Cause, Grounds};
+use crate::admission::{Cause, Decision};
 use crate::mail::{Forward, Letter, Settle};
 use crate::own::{self, Part};
 
@@ -40,12 +40,20 @@ impl Shard {
         let held = self.admission.unrouted(key).filter(|id| self.is_held_by_doubt(key, *id));
         let held = Vec::from_iter(held);
         held.iter().for_each(|id| _ = self.collect_lost_forward(key, *id));
-        for (htlc, verdict) in self.admit(key, |it, context| it.admit_incoming(context, &held)) {
+        let pending = self.pending_of_limited_peer(key).unwrap_or_default();
+        for (htlc, decision) in
+            self.admit(key, |it, context| it.admit_incoming(context, &held, pending))
+        {
             let source = Source { channel: key, htlc };
-            match verdict.map(|waited| self.destination(source, waited)) {
-                Ok(Ok((shard, letter))) => self.post(shard, letter),
-                Ok(Err(failure)) => self.fail_unrouted(source, failure, None),
-                Err(Grounds(code, cause)) => self.fail_unrouted(source, code.into(), Some(cause)),
+            match decision {
+                Decision::Route(waited) => match self.destination(source, waited) {
+                    Ok((shard, letter)) => self.post(shard, letter),
+                    Err(failure) => self.fail_unrouted(source, failure, None),
+                },
+                Decision::Settle(preimage) => {
+                    self.settle(Settle::here(source, Outcome::Fulfilled(preimage)))
+                }
+                Decision::Fail(failure, cause) => self.fail_unrouted(source, failure, Some(cause)),
             }
         }
     }
@@ -91,7 +99,9 @@ impl Shard {
                     onion: onion.clone(),
                     extras: channel.extras(Carrier::PeerAdd, source.htlc),
                 };
-                let forward = Forward { htlc, source_expiry: incoming.expiry, scid: *scid, waited };
+                let inbound_fees = link.inbound_fees.honoured(self.now.unix_s());
+                let forward =
+                    Forward { waited, inbound_fees, ..Forward::new(htlc, incoming.expiry, *scid) };
                 Ok((shard, Letter::Forward(key, forward)))
             }
         }

@@ -49,7 +49,7 @@ use self::feerates::Peak;
 use self::gossip::Audience;
 pub use self::observing::{HtlcEvent, HtlcStep, Legs};
 use self::opening::Openings;
-pub use self::operator::InDoubt;
+pub use self::operator::{InDoubt, PolicyChange};
 use self::paying::Callers;
 pub use self::proposing::OpenRequest;
 use self::proposing::Proposals;

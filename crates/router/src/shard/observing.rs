@@ -4,10 +4,10 @@ use picket_channel::{
     ChannelKey, Failure, FailureCode, Height, HtlcId, Msat, Outcome, Preimage, Route,
     ShortChannelId, Source,
 };
-use picket_history::Reason;
+use picket_history::{Limit, Reason};
 
 use super::Shard;
-use crate::admission::{Cause, Grounds, Limit};
+use crate::admission::{Cause, Grounds, Losses};
 use crate::mail::Settle;
 
 /// A step of a forward, or of a payment from or to this node.
@@ -147,6 +147,11 @@ impl Shard {
                 (code.number(), reason.unwrap_or(Grounds::from(*code).1.reason))
             }
         };
+        if let Some(limit) = cause.and_then(|it| it.limit).filter(|_| !is_for_us) {
+            let fee = outgoing.map(|_| legs.incoming.0.saturating_sub(legs.outgoing.0));
+            let loss = Losses::one(fee.unwrap_or_default(), self.now.online);
+            self.admission.losses.entry(limit).or_default().add(loss);
+        }
         let step = if is_for_us {
             HtlcStep::Declined(legs, code)
         } else {

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use picket_channel::{ChannelKey, NodeId, PeerAddress};
+use picket_format::Level;
 
 use super::Shard;
-use crate::{Bounds, Item, Link, Peer, Policy, Settings};
+use crate::{Bounds, InboundFee, Item, Link, Peer, Policy, Settings};
 
 /// Why nothing is broadcast for a close: the channel's state may be old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,6 +15,26 @@ pub enum InDoubt {
     StaysOpen,
     /// It was force-closed before the doubt, and its commitment [waits](Link::is_close_withheld).
     HeldBack,
+}
+
+/// What the operator changes of one channel.
+#[derive(Clone, Copy)]
+pub struct PolicyChange {
+    /// The channel.
+    pub key: ChannelKey,
+    /// Its own fees from now on.
+    pub fees: Option<Policy>,
+    /// Its inbound fee. Only level 2 takes one.
+    pub inbound: Option<InboundFee>,
+    /// What it may forward.
+    pub bounds: Option<Bounds>,
+}
+
+impl PolicyChange {
+    /// A change of the fees and the bounds alone.
+    pub fn new(key: ChannelKey, fees: Option<Policy>, bounds: Option<Bounds>) -> Self {
+        Self { key, fees, inbound: None, bounds }
+    }
 }
 
 impl Shard {
@@ -37,14 +58,18 @@ impl Shard {
         change(Arc::make_mut(&mut self.settings));
     }
 
-    /// Gives a channel, if it is here, its own policy or bounds.
-    pub fn set_terms(&mut self, key: ChannelKey, policy: Option<Policy>, bounds: Option<Bounds>) {
+    /// Gives a channel, if it is here, terms of its own.
+    pub fn set_terms(&mut self, PolicyChange { key, fees: policy, inbound, bounds }: PolicyChange) {
         let Some(link) = self.state.link(key) else { return };
         // Even if nothing changes, the operator's answer waits for this turn's record.
         self.turn.record.begin();
         let policy = policy.filter(|policy| link.policy() != Some(*policy));
+        let inbound = inbound.filter(|fee| link.inbound_fee() != *fee);
         if let Some(bounds) = bounds.filter(|bounds| link.bounds != *bounds) {
             self.change(Item::Bounds(key, bounds));
+        }
+        if let Some(fee) = inbound.filter(|_| self.settings.level.allows(Level::TWO)) {
+            self.change(Item::InboundFee(key, fee, self.now.unix_s()));
         }
         if let Some(policy) = policy {
             self.change(Item::Policy(key, policy, self.now.unix_s()));

@@ -1,6 +1,10 @@
 //! The outgoing side of a forward: wait for the channel, offer once, and report how it ended.
 
-use picket_channel::{Channel, ChannelKey, Extras, Failure, Outcome, Preimage, Source};
+use picket_channel::{
+    Channel, ChannelKey, Extras, Failure, FailureCode, Outcome, Preimage, Source,
+};
+use picket_format::Level;
+use rand::seq::SliceRandom;
 
 use super::Shard;
 use crate::Update;
@@ -9,6 +13,8 @@ use crate::mail::{Forward, Letter, Settle};
 
 /// So many updates are worth a signature of their own, and a rest would only hold up slots.
 const FULL_BATCH: usize = 32;
+/// Bounds the work for a forward that fits none of a hub's channels.
+const SIBLINGS_TRIED: usize = 32;
 
 impl Shard {
     pub(super) fn enqueue(&mut self, key: ChannelKey, forward: Forward) {
@@ -56,7 +62,7 @@ impl Shard {
             Some((channel.peer(), channel.begin_signing(env, effects)?))
         });
         self.turn.signings.extend(signing.flatten());
-        let offers = round.map(|round| self.admission.end_round(round)).unwrap_or_default();
+        let mut offers = round.map(|round| self.admission.end_round(round)).unwrap_or_default();
         let offered = offers.source_expiries.len();
         self.observe_offers(key, &offers.source_expiries);
         self.stats.offered += offered as u64;
@@ -69,7 +75,28 @@ impl Shard {
             self.note_burn(key);
         }
         self.scheduler.untouch(key);
+        self.try_siblings(key, &mut offers.refused);
         offers.refused.into_iter().for_each(|refused| self.refuse(key, refused));
+    }
+
+    /// Has the peer's other channels take what this one cannot. At level 1 a successor in doubt may
+    /// look for a forward on the named channel alone.
+    fn try_siblings(&mut self, key: ChannelKey, refused: &mut Vec<Refused>) {
+        if !self.admission.wants_sibling(key, refused) || !self.settings.level.allows(Level::TWO) {
+            return;
+        }
+        let mut siblings =
+            self.channel(key).map(|it| self.channels_with(it.peer())).unwrap_or_default();
+        siblings.retain(|it| *it != key);
+        // At random, so that they fill evenly.
+        for &mut sibling in siblings.partial_shuffle(&mut self.rng, SIBLINGS_TRIED).0 {
+            if self.admit(sibling, |admission, context| admission.relieve(context, key, refused)) {
+                self.scheduler.touch([sibling]);
+            }
+            if !self.admission.wants_sibling(key, refused) {
+                return;
+            }
+        }
     }
 
     /// Fails the waiting forwards that have run out of time or of hope.
@@ -94,6 +121,8 @@ impl Shard {
     /// Fails a forward that was never signed. Nothing is logged: a successor would try it afresh.
     fn refuse(&mut self, key: ChannelKey, (forward, Grounds(code, cause)): Refused) {
         let (source, scid) = (forward.htlc.source, forward.scid);
+        // Its payer would take a sibling's state for that of the channel which it named.
+        let code = if forward.moves > 0 { FailureCode::TemporaryChannelFailure } else { code };
         tracing::debug!(?source, ?code, ?cause, "refused a forward");
         let with_update = self.state.link(key).filter(|_| code.needs_update()).and_then(|link| {
             // A payer that knows only an alias must not learn where the channel is in the chain.

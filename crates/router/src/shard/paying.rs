@@ -137,7 +137,7 @@ impl Shard {
         };
         match self.directory.find(scid) {
             Some((shard, key)) => {
-                let forward = Forward { htlc, source_expiry: expiry, scid, waited: Duration::ZERO };
+                let forward = Forward::new(htlc, expiry, scid);
                 self.post(shard, Letter::Forward(key, forward));
             }
             None => self.end_attempt(source, Outcome::Failed(FailureCode::UnknownNextPeer.into())),

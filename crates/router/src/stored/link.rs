@@ -11,6 +11,7 @@ use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
 use super::Item;
+use crate::policy::InboundFees;
 use crate::{Bounds, Policy, keep_old_policy};
 
 frozen! {
@@ -22,7 +23,7 @@ frozen! {
         peer_update: Option<PeerUpdate>,
         swept: bool,
         in_doubt: bool,
-    } without { burn, bounds, doubted_below, outcome_extras }
+    } without { burn, bounds, doubted_below, outcome_extras, inbound_fees }
 }
 
 frozen! {
@@ -42,6 +43,7 @@ pub(super) enum LinkField {
     Burn(Msat),
     Channel(ChannelField),
     OutcomeExtras(Source, Extras),
+    InboundFees((i32, i32), Vec<((i32, i32), u32)>),
 }
 
 impl LinkField {
@@ -50,11 +52,16 @@ impl LinkField {
         let mut earlier = link.policies.earlier.clone();
         keep_old_policy(&mut earlier, None, unix_s);
         let has_doubted = link.channel.incoming().any(|htlc| htlc.id.0 < link.doubted_below);
+        let (inbound, mut earlier_inbound) =
+            (link.inbound_fee(), link.inbound_fees.earlier.clone());
+        keep_old_policy(&mut earlier_inbound, None, unix_s);
+        let has_inbound = inbound != (0, 0) || !earlier_inbound.is_empty();
         let single = [
             (!earlier.is_empty()).then_some(Self::EarlierPolicies(earlier)),
             (link.bounds != Bounds::default()).then_some(Self::Bounds(link.bounds)),
             has_doubted.then_some(Self::DoubtedBelow(link.doubted_below)),
             (link.burn > Msat::ZERO).then_some(Self::Burn(link.burn)),
+            has_inbound.then_some(Self::InboundFees(inbound, earlier_inbound)),
         ];
         let extras = link.outcome_extras.clone().into_iter();
         (single.into_iter().flatten())
@@ -74,6 +81,10 @@ pub(super) fn restore(base: Link, fields: Vec<LinkField>) -> Box<crate::Link> {
             LinkField::Burn(burn) => link.burn = burn,
             LinkField::Channel(field) => field.restore(&mut link.channel),
             LinkField::OutcomeExtras(source, it) => drop(link.outcome_extras.insert(source, it)),
+            LinkField::InboundFees(current, earlier) => {
+                link.inbound_fees = InboundFees { current, earlier };
+                link.set_update(link.update);
+            }
         }
     }
     link
@@ -105,8 +116,8 @@ fn write_at_level_1(
                 rest.push(Item::Acknowledged(Source::OWN, bound));
             }
             LinkField::Burn(burn) => rest.push(Item::Burn(key, burn)),
-            LinkField::Channel(_) | LinkField::OutcomeExtras(..) => {
-                unreachable!("only level 2 keeps extras, and the level never falls")
+            LinkField::Channel(_) | LinkField::OutcomeExtras(..) | LinkField::InboundFees(..) => {
+                unreachable!("only level 2 has these, and the level never falls")
             }
         }
     }

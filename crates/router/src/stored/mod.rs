@@ -49,6 +49,7 @@ enum Item<'a> {
     // Level 2 begins here.
     LinkImage(Box<Link>, Vec<LinkField>),
     PeerImage(NodeId, Peer, Vec<PeerField>),
+    InboundFee(ChannelKey, (i32, i32), u32),
 }
 
 impl Item<'_> {
@@ -80,6 +81,7 @@ pub(crate) fn write(item: &Live, level: Level, record: &mut Vec<u8>) {
         Live::Burn(key, burn) => Item::Burn(*key, *burn),
         Live::Replays(image) => Item::Replays(Borrowed(image)),
         Live::Bounds(key, bounds) => Item::Bounds(*key, *bounds),
+        Live::InboundFee(key, fee, unix_s) => Item::InboundFee(*key, *fee, *unix_s),
         Live::Own(change) => Item::Own(Borrowed(change)),
     };
     stored.write(record);
@@ -118,6 +120,7 @@ pub(crate) fn read(mut bytes: &[u8]) -> postcard::Result<Vec<Live>> {
             Item::Burn(key, burn) => Live::Burn(key, burn),
             Item::Replays(image) => Live::Replays(image.into_owned()),
             Item::Bounds(key, bounds) => Live::Bounds(key, bounds),
+            Item::InboundFee(key, fee, unix_s) => Live::InboundFee(key, fee, unix_s),
             Item::Own(change) => Live::Own(change.into_owned()),
         };
         items.push(item);

@@ -81,7 +81,9 @@ fn an_update_bears_the_present_time_after_the_wall_clock_was_briefly_ahead() {
     let mut node = announced();
     node.wait_with_clock_ahead(5, Duration::from_secs(10 * DAY_S));
     let (key, policy) = (node.key(RECEIVER), Policy { rate_ppm: 900, ..POLICY });
-    node.turn(RECEIVER, |shard| shard.set_terms(key, Some(policy), None));
+    node.turn(RECEIVER, |shard| {
+        shard.set_terms(picket_router::PolicyChange::new(key, Some(policy), None))
+    });
     node.wait(2);
     let last = updates(&node, RECEIVER).pop().unwrap();
     assert_eq!(last.fee_proportional_millionths, 900);
@@ -294,7 +296,9 @@ fn an_update_bears_the_present_time_after_hours_parked() {
     let mut node = announced();
     node.park(5 * 3600);
     let (key, policy) = (node.key(RECEIVER), Policy { rate_ppm: 900, ..POLICY });
-    node.turn(RECEIVER, |shard| shard.set_terms(key, Some(policy), None));
+    node.turn(RECEIVER, |shard| {
+        shard.set_terms(picket_router::PolicyChange::new(key, Some(policy), None))
+    });
     node.wait(2);
     let last = updates(&node, RECEIVER).pop().unwrap();
     assert!(u64::from(last.timestamp).abs_diff(node.unix_s()) < 10);
@@ -307,7 +311,9 @@ fn a_successor_whose_clock_is_days_ahead_dates_no_update_in_the_future() {
     crate::take_over_and_reconnect(&mut node);
     node.wait(2 * 3600);
     let (key, policy) = (node.key(RECEIVER), Policy { rate_ppm: 900, ..POLICY });
-    node.turn(RECEIVER, |shard| shard.set_terms(key, Some(policy), None));
+    node.turn(RECEIVER, |shard| {
+        shard.set_terms(picket_router::PolicyChange::new(key, Some(policy), None))
+    });
     let last = node.shards[RECEIVER].state().links().next().unwrap().update().unwrap();
     assert_eq!((last.rate_ppm, u64::from(last.timestamp)), (900, node.unix_s()));
 }

@@ -78,6 +78,7 @@ fn a_high_dust_limit_leaves_that_much_less_room_for_dust() {
     let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |settings| {
         settings.limits.max_dust_sat = None
     });
+    node.lift_shares();
     node.open_as_usual(PAYER);
     node.open_changed(RECEIVER, |open| open.dust_limit_satoshis = 5_000);
     node.peers[RECEIVER].holds = true;

@@ -4,10 +4,12 @@ mod limits;
 mod mishaps;
 mod opening;
 mod own;
+mod peer;
 mod resuming;
 
 pub(crate) use limits::{also_with_lifted_limits, lift_limits, usual_limits};
 pub use opening::halved;
+pub use peer::Peer;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,6 +34,8 @@ use rand_chacha::ChaCha20Rng;
 
 pub const PAYER: usize = 0;
 pub const RECEIVER: usize = 1;
+/// For [`scid`]: the receiver's second channel.
+pub const TWIN: usize = 7;
 pub const POLICY: Policy = Policy { base_msat: 1000, rate_ppm: 100, expiry_delta: 80 };
 pub const TIP: Height = Height(1000);
 pub const CAPACITY: Amount = Amount::from_sat(1_000_000);
@@ -89,94 +93,6 @@ impl Payment {
     }
 }
 
-pub struct Peer {
-    keys: Keys,
-    limits: Limits,
-    opening: Option<Opening>,
-    pub channel: Option<Channel>,
-    connection: Option<Connection>,
-    inbox: VecDeque<Vec<u8>>,
-    outbox: VecDeque<Vec<u8>>,
-    to_offer: Vec<NewHtlc>,
-    /// What the log would tell a successor, while it shows the connection at rest.
-    memo: Option<Vec<u8>>,
-    /// The hash of each HTLC that was locked in here.
-    pub received: Vec<PaymentHash>,
-    pub outcomes: Vec<Outcome>,
-    /// Every message that it has read.
-    pub heard: Vec<Vec<u8>>,
-    /// Answer no HTLC.
-    pub holds: bool,
-    /// Fail with a reason of this many bytes.
-    pub failure_bytes: Option<usize>,
-    /// What follows its HTLCs and its outcomes.
-    pub extras: picket_channel::Extras,
-}
-
-impl Peer {
-    fn act(&mut self, action: impl FnOnce(&mut Self, &Env, &mut Effects)) {
-        let (keys, limits, view) = (self.keys.clone(), self.limits.clone(), view(TIP, true));
-        let env = env(&keys, &limits, &view);
-        let mut effects = Effects::default();
-        action(self, &env, &mut effects);
-        if let Some(channel) = &mut self.channel {
-            for notice in std::mem::take(&mut effects.notices) {
-                match notice {
-                    Notice::Resolved { outcome, .. } => self.outcomes.push(outcome),
-                    Notice::LockedIn(id) => {
-                        let hash = channel.incoming_htlc(id).unwrap().hash;
-                        let mut known = (0..50).map(|half| Preimage([2 * half; 32]));
-                        let failed = Outcome::Failed(match self.failure_bytes {
-                            Some(bytes) => Failure::Downstream(vec![7; bytes]),
-                            None => FailureCode::TemporaryNodeFailure.into(),
-                        });
-                        let found = known.find(|preimage| preimage.hash() == hash);
-                        if !self.holds {
-                            let outcome = found.map_or(failed, Outcome::Fulfilled);
-                            channel.settle_with(id, outcome, &self.extras, &mut effects);
-                        }
-                        self.received.push(hash);
-                    }
-                    _ => {}
-                }
-            }
-            if channel.can_sign() {
-                self.to_offer.retain(|htlc| match channel.offer(&env, htlc.clone()) {
-                    Ok(()) => false,
-                    Err(Refusal::NoSlot) => true,
-                    Err(refusal) => panic!("the peer cannot pay: {refusal}"),
-                });
-            }
-            channel.sign(&env, &mut effects);
-        }
-        self.outbox.extend(effects.messages);
-    }
-
-    /// Settles an HTLC that it has held.
-    pub fn fulfil(&mut self, id: u64, preimage: Preimage) {
-        self.act(|peer, _, effects| {
-            let channel = peer.channel.as_mut().unwrap();
-            assert!(channel.settle(HtlcId(id), Outcome::Fulfilled(preimage), effects));
-        });
-    }
-
-    fn receive(&mut self, bytes: &[u8]) {
-        self.heard.push(bytes.to_vec());
-        let Ok(message) = decode(bytes) else { return };
-        self.act(|peer, env, effects| match (&mut peer.channel, &mut peer.opening) {
-            (Some(channel), _) => channel.handle(env, message, effects).unwrap(),
-            (None, Some(opening)) => match opening.handle(env, message, effects).unwrap() {
-                Progress::Funded(channel) => peer.channel = Some(*channel),
-                Progress::NeedsFunding(output) => {
-                    let txid = Txid::hash(output.script_pubkey.as_bytes());
-                    opening.fund(env, OutPoint::new(txid, 0), effects).unwrap();
-                }
-            },
-            (None, None) => panic!("a message before any channel"),
-        });
-    }
-}
-
 pub struct Fixture {
     pub peers: [Peer; 2],
     pub shards: Vec<Shard>,
@@ -228,6 +144,7 @@ impl Fixture {
             profile: Default::default(),
             policy: POLICY,
             former_policies: Vec::new(),
+            peer_rules: limits::usual_rules().into(),
             max_expiry: 2016,
             reconnect_wait: Duration::from_secs(90),
             backlog: Backlog::default(),
@@ -237,25 +154,10 @@ impl Fixture {
         };
         change(&mut settings);
         let directory = Arc::new(Directory::new(2));
-        let peer = |shard: usize| Peer {
-            limits: limits[shard].clone(),
-            keys: (1..=255)
-                .map(|seed| Keys::from_seed(&[seed; 32]))
-                .find(|keys| directory.shard_of_peer(&keys.node_id()) == shard)
-                .unwrap(),
-            opening: None,
-            channel: None,
-            connection: None,
-            inbox: VecDeque::new(),
-            outbox: VecDeque::new(),
-            to_offer: Vec::new(),
-            memo: None,
-            received: Vec::new(),
-            outcomes: Vec::new(),
-            heard: Vec::new(),
-            holds: false,
-            failure_bytes: None,
-            extras: Default::default(),
+        let peer = |shard: usize| {
+            let mut keys = (1..=255).map(|seed| Keys::from_seed(&[seed; 32]));
+            let keys = keys.find(|keys| directory.shard_of_peer(&keys.node_id()) == shard);
+            Peer::new(keys.unwrap(), limits[shard].clone())
         };
         let mut this = Self {
             peers: [PAYER, RECEIVER].map(peer),
@@ -280,7 +182,8 @@ impl Fixture {
 
     /// The node's end of a peer's channel.
     pub fn channel(&self, peer: usize) -> &Channel {
-        &self.shards[peer].state().links().next().unwrap().channel
+        let mut channels = self.shards[peer].state().links().map(|link| &link.channel);
+        channels.find(|channel| channel.scid() != Some(scid(TWIN))).unwrap()
     }
 
     pub fn key(&self, peer: usize) -> ChannelKey {
@@ -324,9 +227,7 @@ impl Fixture {
         self.connections += 1;
         let (connection, peer) = (Connection(self.connections), &mut self.peers[index]);
         peer.connection = Some(connection);
-        peer.act(|peer, env, effects| {
-            peer.channel.iter_mut().for_each(|channel| channel.connected(env, effects));
-        });
+        peer.reestablish();
         let (id, address) = (peer.keys.node_id(), ([127, 0, 0, 1], 9735).into());
         self.turn(index, |shard| {
             shard.handle_connected(id, connection, address, true, picket_router::features())
@@ -347,11 +248,7 @@ impl Fixture {
     }
 
     fn cut(&mut self, index: usize) {
-        let peer = &mut self.peers[index];
-        (peer.connection, peer.memo) = (None, None);
-        peer.inbox.clear();
-        peer.outbox.clear();
-        peer.channel.iter_mut().for_each(Channel::disconnected);
+        self.peers[index].cut();
     }
 
     /// The peer stays connected, and never acts on what it has been sent so far.

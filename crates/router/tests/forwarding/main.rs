@@ -11,12 +11,16 @@ mod extras;
 mod fixture;
 mod hostile;
 mod implementations;
+mod inbound_fees;
+mod interceptor;
 mod own;
+mod peer_limits;
 mod proposals;
 mod quarrels;
 mod queries;
 mod reorganised;
 mod resuming;
+mod siblings;
 mod unanswered;
 mod unclaimable;
 mod uptime;
@@ -223,8 +227,13 @@ fn an_expiry_past_only_the_operators_limit_is_a_failure_of_the_channel() {
 fn an_old_policy_is_honoured_for_ten_minutes() {
     let mut node = Fixture::new();
     let key = node.key(RECEIVER);
-    let raise =
-        |shard: &mut Shard| shard.set_terms(key, Some(Policy { rate_ppm: 500, ..POLICY }), None);
+    let raise = |shard: &mut Shard| {
+        shard.set_terms(picket_router::PolicyChange::new(
+            key,
+            Some(Policy { rate_ppm: 500, ..POLICY }),
+            None,
+        ))
+    };
     node.turn(RECEIVER, raise);
     take_over_and_reconnect(&mut node);
     node.pay(Payment::new(2));
@@ -241,7 +250,9 @@ fn each_old_policy_has_its_own_ten_minutes_however_soon_the_next_change_comes() 
     let key = node.key(RECEIVER);
     for base_msat in [2_000, 3_000, 4_000] {
         let policy = Policy { base_msat, ..POLICY };
-        node.turn(RECEIVER, |shard| shard.set_terms(key, Some(policy), None));
+        node.turn(RECEIVER, |shard| {
+            shard.set_terms(picket_router::PolicyChange::new(key, Some(policy), None))
+        });
         node.wait(100);
     }
     take_over_and_reconnect(&mut node);
@@ -260,7 +271,9 @@ fn each_old_policy_outlasts_a_start_from_a_checkpoint() {
     let key = node.key(RECEIVER);
     for base_msat in [2_000, 3_000, 4_000] {
         let policy = Policy { base_msat, ..POLICY };
-        node.turn(RECEIVER, |shard| shard.set_terms(key, Some(policy), None));
+        node.turn(RECEIVER, |shard| {
+            shard.set_terms(picket_router::PolicyChange::new(key, Some(policy), None))
+        });
         node.wait(100);
     }
     // The first policy ends at 600 s, the second at 700 s and the third at 800 s.

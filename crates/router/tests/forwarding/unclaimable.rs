@@ -107,6 +107,7 @@ fn a_channel_keeps_its_share_while_another_has_the_pool_also_after_a_takeover() 
 fn a_peer_that_holds_small_htlcs_in_a_spike_gets_thirty_on_either_channel() {
     for shard in [PAYER, RECEIVER] {
         let mut node = with_large_channels(25_000_000, Limits::default());
+        node.lift_shares();
         node.peers[RECEIVER].holds = true;
         show(&mut node, &[shard], &chain(20, Amount::ONE_BTC));
         (0..37).for_each(|number| node.pay(payment(number, 7_000)));
@@ -122,6 +123,7 @@ fn a_peer_that_holds_small_htlcs_in_a_spike_gets_thirty_on_either_channel() {
 #[test]
 fn htlcs_taken_while_fees_are_low_are_limited_for_a_spike_also_by_a_successor() {
     let mut node = with_many_slots();
+    node.lift_shares();
     node.peers[RECEIVER].holds = true;
     (0..41).for_each(|number| node.pay(payment(number, 30_000)));
     node.wait(3);
@@ -338,6 +340,7 @@ fn a_channel_keeps_its_share_however_much_a_rise_of_the_rate_makes_small_elsewhe
 fn a_loan_takes_a_channel_to_thirty_htlcs_of_any_size() {
     for sat in [7_000, 40_000] {
         let mut node = with_many_slots();
+        node.lift_shares();
         node.peers[RECEIVER].holds = true;
         (0..100).for_each(|number| node.pay(payment(number, sat)));
         node.wait(11);

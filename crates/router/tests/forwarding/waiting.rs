@@ -22,7 +22,7 @@ pub fn limits(node: &Fixture) -> Vec<Limit> {
     node.events.iter().filter_map(|event| event.limit).collect()
 }
 
-fn payment(half: u8, sat: u64) -> Payment {
+pub fn payment(half: u8, sat: u64) -> Payment {
     let amount = Msat(sat * 1000);
     Payment { amount, fee: POLICY.fee(amount), ..Payment::new(2 * half) }
 }
@@ -133,7 +133,7 @@ fn a_backlog_waits_for_room_while_it_moves_and_for_one_bound_in_all() {
     assert_eq!(ends(&node), (11, vec![]));
     node.wait(3);
     assert_eq!(ends(&node), (11, vec![Reason::Exposure; 2]));
-    assert_eq!(limits(&node), [Limit::SmallHtlcs(Direction::Incoming); 2]);
+    assert_eq!(limits(&node), [Limit::IncomingSmall; 2]);
 }
 
 #[test]
@@ -273,7 +273,7 @@ fn a_forward_that_expires_before_it_is_routed_is_not_listed_as_ended_on_chain() 
 
 #[test]
 fn dust_for_a_channel_that_is_full_of_held_dust_fails_after_ten_seconds() {
-    for (roomy, full) in [(RECEIVER, Direction::Incoming), (PAYER, Direction::Outgoing)] {
+    for (roomy, full) in [(RECEIVER, Limit::IncomingDust), (PAYER, Limit::OutgoingDust)] {
         let mut node = Fixture::configured(|settings| settings.limits.max_dust_sat = Some(2_000));
         node.shards[roomy].reconfigure(|settings| settings.limits.max_dust_sat = Some(9_000));
         node.peers[RECEIVER].holds = true;
@@ -283,7 +283,7 @@ fn dust_for_a_channel_that_is_full_of_held_dust_fails_after_ten_seconds() {
         assert_eq!(ends(&node), (0, vec![]));
         node.wait(1);
         assert_eq!(ends(&node), (0, vec![Reason::Exposure]));
-        assert_eq!(limits(&node), [Limit::Dust(full)]);
+        assert_eq!(limits(&node), [full]);
     }
 }
 

@@ -85,6 +85,16 @@ impl Ledger {
         self.0[route.to].pending += 1;
     }
 
+    /// The node has sent a payment over `to`, which may be another channel with the same peer.
+    pub fn reroute(&mut self, route: Route, to: usize) -> Route {
+        self.0[route.to].node += route.amount;
+        self.0[route.to].pending -= 1;
+        // The node does not know what has been set aside there for others.
+        self.0[to].node = self.0[to].node.saturating_sub(route.amount);
+        self.0[to].pending += 1;
+        Route { to, ..route }
+    }
+
     /// Gives what was set aside to its new owner, or back to its old one.
     pub fn finish(&mut self, route: Route, settled: bool) {
         if settled {

@@ -267,6 +267,7 @@ impl<'a> Driver<'a> {
         let (now, route) = (self.clock.now(), self.open.remove(&id).expect("payments end once"));
         let payment = &self.record.payments[id];
         self.progress.count(payment);
+        let route = self.ledger.reroute(route, payment.route.to);
         if payment.settled_at().is_some() {
             return self.plan(now + SETTLING_TIME, Task::Book(id, route));
         }

@@ -243,6 +243,11 @@ impl App for Payments {
             profile: Default::default(),
             policy: POLICY,
             former_policies: Vec::new(),
+            peer_rules: schedule
+                .lifts_limits
+                .then(picket_router::PeerRules::lifted)
+                .unwrap_or_default()
+                .into(),
             max_expiry: 2_016,
             reconnect_wait: Duration::from_secs(90),
             backlog: if is_behind { ONE_JOB_A_TURN } else { Backlog::default() },

@@ -219,6 +219,7 @@ fn dust_that_waits_for_an_absent_peer_keeps_out_no_other() {
 #[test]
 fn freed_room_goes_to_the_oldest_dust_that_fits() {
     let mut node = with_bound(2_000);
+    node.lift_shares();
     node.peers[RECEIVER].holds = true;
     for (number, sat) in [(0, 490), (2, 490), (4, 400), (6, 200), (8, 50)] {
         pay(&mut node, (PAYER, RECEIVER), number, sat);

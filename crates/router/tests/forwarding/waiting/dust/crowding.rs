@@ -17,7 +17,7 @@ fn dust_that_waits_for_a_full_channel_keeps_out_no_other() {
     node.wait(1);
     assert_eq!(ends(&node), (1, vec![]));
     node.wait(10);
-    assert_eq!(limits(&node), [Limit::Dust(Direction::Outgoing); 20]);
+    assert_eq!(limits(&node), [Limit::OutgoingDust; 20]);
 }
 
 /// The receiver ends one of 200 sat each second, and the payer sends another.

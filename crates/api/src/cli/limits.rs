@@ -1,0 +1,96 @@
+//! `limits`.
+
+use anyhow::Result;
+
+use super::output::{Printer, row};
+use super::session::Session;
+use crate::access::Access;
+use crate::proto::picket::{Empty, PeerLimits};
+
+#[derive(clap::Args)]
+pub struct Limits {
+    /// The peer to change: its node id, or `default` for all that have no such limit of their own
+    #[arg(requires = "change")]
+    peer: Option<String>,
+    #[command(flatten)]
+    change: Change,
+}
+
+#[derive(clap::Args)]
+#[group(id = "change", requires = "peer")]
+struct Change {
+    /// Fail every new forward that the peer sends. Its channels stay open, and it can still be paid
+    #[arg(long, conflicts_with = "resume")]
+    stop: bool,
+    /// Undo --stop
+    #[arg(long)]
+    resume: bool,
+    /// Fail its forwards while so many are pending. 0 is no limit
+    #[arg(long, value_name = "FORWARDS")]
+    max_pending: Option<u32>,
+    /// Fail its forwards past this rate. 0 is no limit
+    #[arg(long, value_name = "FORWARDS")]
+    max_per_minute: Option<u32>,
+    /// Let it fill so much of any outgoing channel's slots, and of its room for small HTLCs
+    #[arg(long, value_name = "PERCENT")]
+    max_share_percent: Option<u32>,
+    /// Forward nothing of its without the word of a tool that calls HtlcInterceptor
+    #[arg(long, value_name = "BOOL")]
+    needs_interceptor: Option<bool>,
+    /// First forget all that was set for it
+    #[arg(long)]
+    reset: bool,
+}
+
+impl Limits {
+    pub(super) fn access(&self) -> Access {
+        if self.peer.is_some() { Access::Admin } else { Access::Read }
+    }
+
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let Change {
+            stop,
+            resume,
+            max_pending,
+            max_per_minute,
+            max_share_percent,
+            needs_interceptor,
+            reset,
+        } = self.change;
+        let list = match self.peer {
+            None => session.operator.get_peer_limits(Empty {}).await?,
+            Some(peer) => {
+                let stopped = (stop || resume).then_some(stop);
+                let change = PeerLimits {
+                    peer,
+                    stopped,
+                    max_pending,
+                    max_per_minute,
+                    max_share_percent,
+                    needs_interceptor,
+                    reset,
+                };
+                session.operator.set_peer_limits(change).await?
+            }
+        };
+        let row = |it: PeerLimits| {
+            row![
+                it.peer,
+                it.stopped,
+                it.max_pending,
+                it.max_per_minute,
+                it.max_share_percent,
+                it.needs_interceptor
+            ]
+        };
+        let columns = [
+            "peer",
+            "stopped",
+            "max_pending",
+            "max_per_minute",
+            "max_share_percent",
+            "needs_interceptor",
+        ];
+        printer.print(columns, list.into_inner().peers.into_iter().map(row))
+    }
+}

@@ -1,0 +1,92 @@
+//! A tool rules on forwards, and none is held for long whatever becomes of it.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
+
+use picket_channel::*;
+use picket_router::{Intercepted, Limit, PeerLimits, Ruling};
+
+use crate::fixture::*;
+use crate::peer_limits::limited;
+use crate::take_over_and_reconnect;
+use crate::waiting::limits;
+
+fn seat_tool(node: &mut Fixture) -> Receiver<Intercepted> {
+    let (tool, questions) = channel();
+    node.turn(PAYER, |shard| shard.set_interceptor(Some(Arc::new(move |it| _ = tool.send(it)))));
+    questions
+}
+
+fn intercept(node: &mut Fixture, payment: Payment) -> Intercepted {
+    let questions = seat_tool(node);
+    node.pay(payment);
+    node.wait(5);
+    let [question] = Vec::from_iter(questions.try_iter()).try_into().unwrap();
+    assert_eq!((question.hash, node.peers[RECEIVER].received.len()), (payment.preimage.hash(), 0));
+    question
+}
+
+fn rule(node: &mut Fixture, question: &Intercepted, ruling: Ruling) {
+    node.turn(PAYER, |shard| shard.rule(question.source, ruling));
+    node.settle();
+}
+
+#[test]
+fn only_the_first_ruling_counts() {
+    let fail = || Ruling::Fail(FailureCode::TemporaryChannelFailure.into());
+    for (rulings, offered) in [([Ruling::Resume, fail()], 1), ([fail(), Ruling::Resume], 0)] {
+        let mut node = Fixture::new();
+        node.peers[RECEIVER].holds = true;
+        let question = intercept(&mut node, Payment::new(2));
+        rulings.into_iter().for_each(|ruling| rule(&mut node, &question, ruling));
+        assert_eq!(node.peers[RECEIVER].received.len(), offered);
+        assert_eq!(limits(&node), vec![Limit::Interceptor; 1 - offered]);
+    }
+}
+
+#[test]
+fn a_tool_collects_a_forward_to_a_made_up_channel_with_its_preimage_alone() {
+    let (mut node, payment) = (Fixture::new(), Payment { scid: scid(99), ..Payment::new(3) });
+    let question = intercept(&mut node, payment);
+    rule(&mut node, &question, Ruling::Settle(Preimage([1; 32])));
+    assert_eq!(node.peers[PAYER].outcomes, []);
+    rule(&mut node, &question, Ruling::Settle(payment.preimage));
+    assert_eq!(node.peers[PAYER].outcomes, [Outcome::Fulfilled(payment.preimage)]);
+}
+
+#[test]
+fn a_forward_without_a_ruling_fails_by_the_clock_or_well_before_its_expiry() {
+    for is_by_height in [false, true] {
+        let mut node = Fixture::new();
+        let question = intercept(&mut node, Payment::new(2));
+        let (tip, seconds) = if is_by_height { (question.fails_at, 1) } else { (TIP, 90) };
+        node.turn(PAYER, |shard| shard.set_chain(view(tip, true)));
+        node.wait(seconds);
+        assert_eq!(limits(&node), [Limit::Interceptor]);
+    }
+}
+
+#[test]
+fn the_next_tool_is_asked_again_and_with_none_the_forward_goes_on() {
+    let mut node = Fixture::new();
+    intercept(&mut node, Payment::new(2));
+    node.turn(PAYER, |shard| shard.set_interceptor(None));
+    node.wait(2);
+    assert_eq!(seat_tool(&mut node).try_iter().count(), 1);
+    node.turn(PAYER, |shard| shard.set_interceptor(None));
+    node.wait(4);
+    assert_eq!(node.ledger().len(), 1);
+}
+
+#[test]
+fn a_successor_waits_for_the_tool_only_if_the_operator_needs_one() {
+    for needs_interceptor in [false, true] {
+        let mut node = limited(PeerLimits { needs_interceptor, ..PeerLimits::default() });
+        intercept(&mut node, Payment::new(2));
+        take_over_and_reconnect(&mut node);
+        node.wait(30);
+        assert_eq!(node.ledger().is_empty(), needs_interceptor);
+        seat_tool(&mut node).try_iter().for_each(|it| rule(&mut node, &it, Ruling::Resume));
+        assert_eq!(node.ledger().len(), 1);
+    }
+}

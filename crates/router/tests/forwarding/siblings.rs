@@ -1,0 +1,141 @@
+//! A forward takes any channel with the next peer, and only one.
+
+use picket_channel::*;
+use picket_format::Level;
+use picket_history::Reason;
+use picket_onchain::Finding;
+use picket_router::{Bounds, Limit, Policy, PolicyChange};
+
+use crate::doubt::restart_in_doubt;
+use crate::fixture::*;
+use crate::take_over_and_reconnect;
+use crate::waiting::{ends, limits, payment};
+
+/// The node has nothing in the channel that payers name. Also gives the other one.
+fn with_an_empty_channel(level: Level) -> (Fixture, ChannelKey) {
+    let mut node =
+        Fixture::without_channels([usual_limits(), usual_limits()], |it| it.level = level.into());
+    node.open_as_usual(PAYER);
+    node.open_by_peer(RECEIVER, Proposal { push: Msat::ZERO, ..halved() });
+    node.confirm(RECEIVER, scid(RECEIVER));
+    let twin = node.open_twin();
+    (node, twin)
+}
+
+/// How many HTLCs the receiver got over the named channel, and over the other.
+fn received(node: &Fixture) -> [usize; 2] {
+    let named = &node.peers[RECEIVER];
+    [named, named.twin.as_ref().unwrap()].map(|end| end.received.len())
+}
+
+fn paid() -> [Outcome; 1] {
+    [Outcome::Fulfilled(Payment::new(2).preimage)]
+}
+
+#[test]
+fn a_sibling_carries_it_once_whenever_a_takeover_comes_and_the_ledger_says_so() {
+    for steps in 0.. {
+        let (mut node, _) = with_an_empty_channel(Level::TWO);
+        node.pay(Payment::new(2));
+        let is_over = !(0..steps).all(|_| node.step());
+        take_over_and_reconnect(&mut node);
+        node.settle();
+        assert_eq!((&node.peers[PAYER].outcomes[..], received(&node)), (&paid()[..], [0, 1]));
+        assert_eq!(node.ledger()[0].outgoing_scid, scid(TWIN).0);
+        if is_over {
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_forward_waits_for_a_sibling_that_is_reestablished_a_moment_later() {
+    let (mut node, _) = with_an_empty_channel(Level::TWO);
+    node.hang_up(RECEIVER);
+    node.pay(Payment::new(2));
+    node.settle();
+    node.connect(RECEIVER);
+    node.settle();
+    assert_eq!(node.peers[PAYER].outcomes, paid());
+}
+
+#[test]
+fn the_named_channel_gives_the_fee_and_a_disabled_sibling_carries_nothing() {
+    let (mut node, twin) = with_an_empty_channel(Level::TWO);
+    let dear = Some(Policy { rate_ppm: 9_000, ..POLICY });
+    for (number, is_disabled) in [(2, false), (4, true)] {
+        let bounds = Some(Bounds { is_disabled, ..Bounds::default() });
+        node.turn(RECEIVER, |shard| shard.set_terms(PolicyChange::new(twin, dear, bounds)));
+        node.wait(601);
+        node.pay(Payment::new(number));
+        node.settle();
+    }
+    assert_eq!(ends(&node), (1, vec![Reason::NoBalance]));
+}
+
+#[test]
+fn at_level_1_only_the_named_channel_is_used() {
+    let (mut node, _) = with_an_empty_channel(Level::ONE);
+    node.pay(Payment::new(2));
+    node.settle();
+    assert_eq!(limits(&node), [Limit::Balance]);
+}
+
+#[test]
+fn those_that_find_no_slot_move_at_once() {
+    let few = Limits { max_htlcs: Some(10), ..usual_limits() };
+    let mut node = Fixture::with_peers([usual_limits(), few], |_| ());
+    node.open_twin();
+    node.peers[RECEIVER].holds = true;
+    node.peers[RECEIVER].as_twin(|twin| twin.holds = true);
+    (0..20).for_each(|half| node.pay(payment(half, 5_000)));
+    node.settle();
+    assert_eq!((received(&node), node.shards[RECEIVER].waiting_forwards()), ([9, 9], 2));
+}
+
+/// The forward is accepted and not offered. All channels but the sibling are out of doubt.
+fn with_the_sibling_in_doubt() -> (Fixture, ChannelKey) {
+    let (mut node, twin) = with_an_empty_channel(Level::TWO);
+    node.hang_up(RECEIVER);
+    node.pay(Payment::new(2));
+    node.settle();
+    restart_in_doubt(&mut node);
+    node.connect(PAYER);
+    let named = node.key(RECEIVER);
+    node.turn(RECEIVER, |shard| shard.vouch(named));
+    (node, twin)
+}
+
+#[test]
+fn a_forward_that_a_lost_state_may_have_given_a_sibling_is_held_and_collected() {
+    for is_named_forgotten in [false, true] {
+        let (mut node, twin) = with_the_sibling_in_doubt();
+        let named = node.key(RECEIVER);
+        for finding in
+            [Finding::Spent, Finding::Resolved].into_iter().filter(|_| is_named_forgotten)
+        {
+            node.turn(RECEIVER, |shard| shard.handle_finding(named, finding));
+        }
+        node.wait(200);
+        assert_eq!(node.peers[PAYER].outcomes, []);
+        for finding in [Finding::Spent, Finding::HtlcResolved(HtlcId(0), paid()[0].clone())] {
+            node.turn(RECEIVER, |shard| shard.handle_finding(twin, finding));
+        }
+        node.wait(1);
+        assert_eq!(node.peers[PAYER].outcomes, paid());
+        assert_eq!(node.ledger()[0].outgoing_scid, scid(TWIN).0);
+    }
+}
+
+#[test]
+fn a_forward_that_a_closed_sibling_holds_is_failed_before_it_costs_the_incoming_channel() {
+    let (mut node, twin) = with_an_empty_channel(Level::TWO);
+    node.peers[RECEIVER].as_twin(|twin| twin.holds = true);
+    node.pay(Payment::new(2));
+    node.settle();
+    node.turn(RECEIVER, |shard| shard.handle_finding(twin, Finding::Spent));
+    let tip = Height(node.channel(PAYER).incoming().next().unwrap().expiry.0 - 3);
+    node.turn(PAYER, |shard| shard.set_chain(view(tip, true)));
+    node.wait(12);
+    assert_eq!(ends(&node), (0, vec![Reason::OnChain]));
+}
