@@ -238,7 +238,7 @@ fn failures_survive_a_takeover() {
             );
             sleep(Duration::from_secs(1));
             stage.take_over();
-            Some(stage.rows("failures --summary")).filter(|rows| rows.len() == 2)
+            Some(stage.rows("failures --summary to")).filter(|rows| rows.len() == 2)
         });
         let columns = ["to_alias", "largest_msat", "reason"];
         let failures = Vec::from_iter(failures.iter().map(|it| columns.map(|name| &it[name])));
