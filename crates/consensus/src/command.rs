@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use picket_format::Level;
-use picket_kv::Txn;
+use picket_kv::{Txn, Voters};
 use serde::{Deserialize, Serialize};
 
 /// Tells the process that took a call which entry or read is that call's.
@@ -28,6 +28,16 @@ enum Data {
     Bare(Command),
     /// With the [incarnation](crate::Settings::incarnation) of the leader that appended it.
     Authored(u64, Command),
+    /// The same once the members have changed. So the end of a log tells who counts, whatever is unread.
+    Rostered(Voters, u64, Command),
+}
+
+/// How [`Data`] begins.
+#[derive(Deserialize)]
+enum Opening {
+    Bare,
+    Authored,
+    Rostered(Voters),
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
@@ -39,8 +49,9 @@ impl Command {
         encode(&Data::Bare(self))
     }
 
-    pub fn into_entry(self, author: u64, level: Level) -> Bytes {
+    pub fn into_entry(self, author: u64, level: Level, voters: Voters) -> Bytes {
         let data = match level >= Level::TWO {
+            _ if voters.version > 0 => encode(&Data::Rostered(voters, author, self)),
             true => encode(&Data::Authored(author, self)),
             false => encode(&(Data::Bare(self), author.to_be_bytes())),
         };
@@ -52,7 +63,9 @@ impl Command {
     pub fn decode(data: &[u8]) -> Option<(Self, Option<u64>)> {
         Some(match postcard::take_from_bytes(data).ok()? {
             (Data::Bare(command), rest) => (command, rest.try_into().ok().map(u64::from_be_bytes)),
-            (Data::Authored(author, command), _) => (command, Some(author)),
+            (Data::Authored(author, command) | Data::Rostered(_, author, command), _) => {
+                (command, Some(author))
+            }
         })
     }
 }
@@ -60,6 +73,14 @@ impl Command {
 /// The leader that appended an entry's data, unless that ran 0.5.0.
 pub(crate) fn author(data: &[u8]) -> Option<u64> {
     Command::decode(data)?.1
+}
+
+/// Who counts from the entry with this data on, unless the founders do.
+pub(crate) fn voters(data: &[u8]) -> Option<Voters> {
+    match postcard::take_from_bytes(data).ok()?.0 {
+        Opening::Bare | Opening::Authored => None,
+        Opening::Rostered(voters) => Some(voters),
+    }
 }
 
 #[cfg(test)]
@@ -76,7 +97,9 @@ mod tests {
         let txn = Txn { puts: vec![("k".into(), "v".into())], ..Txn::default() };
         let command = Command { tag: Tag { incarnation: 1, serial: 2 }, room_bytes: 3, txn };
         let of_0_5_0 = b"\0\x01\x02\x03\0\0\0\x01\x01k\x01v\0";
-        let [first, second] = [Level::ONE, Level::TWO].map(|it| command.clone().into_entry(9, it));
+        let three = Voters::founding(picket_kv::Members::THREE);
+        let [first, second] =
+            [Level::ONE, Level::TWO].map(|it| command.clone().into_entry(9, it, three));
         assert_eq!(first, [&of_0_5_0[..], b"\0\0\0\0\0\0\0\x09"].concat());
         assert_eq!(second, [b"\x01\x09", &of_0_5_0[1..]].concat());
         for (data, author) in [(&of_0_5_0[..], None), (&first, Some(9)), (&second, Some(9))] {

@@ -5,14 +5,14 @@
 //! a quorum of that, it needs one of the three. So each frame names the process of every member that
 //! its sender last met, and two members count together only if each names the other's.
 //!
-//! Three members need none of this, since both others have greeted a process that asks them.
+//! Three members whose roster has never changed do without this: both others have greeted a process that asks them.
 
 use picket_kv::{MemberId, PerMember};
 use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
 /// The [incarnation](crate::Settings::incarnation) of one process, and of the last that it has met of
-/// each other member. The default is that of every member of three, and conflicts with no other.
+/// each other member. The default is that of every such member, and conflicts with no other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CrashVector(PerMember<Option<u64>>);
 

@@ -1,10 +1,10 @@
 //! What goes to a member's disk, and what comes back from it.
 
 use bytes::Bytes;
-use picket_kv::MemberId;
+use picket_kv::{MemberId, Voters};
 use serde::{Deserialize, Serialize};
 
-use crate::command::Command;
+use crate::command::{Command, voters};
 use crate::{Damage, Image};
 
 /// Names an entry. Ordered as Raft orders logs in an election.
@@ -60,9 +60,19 @@ pub struct Stored {
     /// If only the end of the log has been read: the committed entry that `entries` follow. The image
     /// is then the default, until [`Member::handle_loaded`](crate::Member::handle_loaded).
     pub unread: Option<LogId>,
+    /// Who counted at that entry, unless the founders did.
+    pub unread_voters: Option<Voters>,
 }
 
 impl Stored {
+    /// The end of a log, from the first committed write among `entries`. Only a write tells who counts.
+    pub fn tail(hard: HardState, mut entries: Vec<Entry>) -> Option<Self> {
+        let place = entries.iter().position(|it| !it.data.is_empty() && it.id.index <= hard.commit);
+        let Entry { id, data } = entries.drain(..=place?).next_back()?;
+        let (unread, unread_voters) = (Some(id), voters(&data));
+        Some(Self { hard, image: Image::default(), entries, unread, unread_voters })
+    }
+
     /// The state after all of its entries, whether or not they were committed. No member may act on it.
     pub fn replayed(self) -> Result<Image, Damage> {
         let mut image = self.image;

@@ -3,7 +3,7 @@
 //! Raft's messages are copied into types of our own, so that no protobuf is ever parsed.
 
 use bytes::Bytes;
-use picket_kv::{MemberId, PerMember, Phase};
+use picket_kv::{Generation, MemberId, Members, PerMember, Phase, Voters};
 use raft::prelude::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +27,20 @@ pub struct Frame(pub(crate) Body, pub(crate) Sender, pub(crate) Option<Origin>);
 pub(crate) enum Sender {
     /// Never sent. It keeps the next one's number.
     Unknown,
+    /// One of three founders that knows of no change.
     OfThree(Word),
-    OfFive(Word, CrashVector),
+    /// Any other, with the last voters in its log.
+    Named(Word, CrashVector, Generation, Voters),
+}
+
+impl Sender {
+    /// Its machine, and who counts by its log.
+    pub fn seat(&self) -> (Generation, Voters) {
+        match *self {
+            Self::Named(.., generation, voters) => (generation, voters),
+            _ => (Generation::default(), Voters::founding(Members::THREE)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

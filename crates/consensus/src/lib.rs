@@ -12,11 +12,13 @@
 //! | A member votes as if its disk had forgotten nothing | `recovery.rs` |
 //! | Witnesses may answer for the missing members | `pact.rs`, `member/promising.rs` |
 //! | If the store may have lost a write, it says so before it takes another | `doubt.rs` |
+//! | Quorums meet while the members change | `change.rs`, `member/changing.rs` |
 //! | No log or image replaces a history that it lacks | `member/forks.rs`, `lineage.rs` |
 //! | A vote or an acknowledgement waits for the disk | `member/replication.rs` |
 //! | A member votes before it has read all of its disk | `member/loading.rs` |
 //! | Damage is found, and never copied | `machine.rs`, `comparison.rs`, `transfer.rs` |
 
+pub mod change;
 mod clients;
 mod command;
 mod comparison;

@@ -2,16 +2,18 @@
 
 use std::collections::VecDeque;
 
-use picket_kv::Members;
+use picket_kv::{MemberId, Members, Size, Voters};
 use raft::prelude::{ConfState, Entry, HardState, RaftState, Snapshot, Storage};
 use raft::{GetEntriesContext, StorageError};
 
+use crate::command;
 use crate::disk::raft_id;
 use crate::{Damage, Image, LogId, Stored};
 
 pub(crate) struct Log {
     pub applied: Image,
-    members: Members,
+    founders: Voters,
+    unread_voters: Option<Voters>,
     initial: HardState,
     /// The entry before the first one held.
     base: LogId,
@@ -28,8 +30,8 @@ impl Log {
     /// A write may have been cut short before its hard state, or a disk may have lost its last
     /// entries, so the hard state is fitted to the log.
     pub fn new(
-        Stored { hard, image, entries, unread }: Stored,
-        members: Members,
+        Stored { hard, image, entries, unread, unread_voters }: Stored,
+        founders: Voters,
     ) -> Result<Self, Damage> {
         let base = unread.unwrap_or(image.at());
         let last = end_of(base, &entries)?;
@@ -41,7 +43,7 @@ impl Log {
         };
         let entries: VecDeque<_> = entries.into_iter().map(Entry::from).collect();
         let size_bytes = entries.iter().map(size_bytes).sum();
-        Ok(Self { members, initial, base, entries, size_bytes, applied: image })
+        Ok(Self { founders, unread_voters, initial, base, entries, size_bytes, applied: image })
     }
 
     /// Puts what was unread before the rest.
@@ -63,6 +65,16 @@ impl Log {
 
     pub fn entry(&self, index: u64) -> Option<&Entry> {
         self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
+    }
+
+    /// Whom the last write up to `through` names, if `unstable` replaces the end of the log. With no write, the image tells.
+    pub fn voters_at(&self, through: u64, unstable: &[Entry]) -> Option<Option<Voters>> {
+        let end = unstable.first().map_or(u64::MAX, |entry| entry.index);
+        let kept = self.entries.iter().filter(|entry| entry.index < end);
+        match kept.chain(unstable).rfind(|entry| entry.index <= through && !entry.data.is_empty()) {
+            Some(write) => Some(command::voters(&write.data)),
+            None => (self.applied.at().index < self.base.index).then_some(self.unread_voters),
+        }
     }
 
     pub fn append(&mut self, entries: &[Entry]) {
@@ -98,21 +110,27 @@ fn end_of(base: LogId, entries: &[crate::Entry]) -> Result<LogId, Damage> {
 }
 
 /// A snapshot as Raft sees it: only its place. Its state travels in frames of its own.
-pub(crate) fn snapshot_at(at: LogId, members: Members) -> Snapshot {
+pub(crate) fn snapshot_at(at: LogId, voters: Voters) -> Snapshot {
     let mut snapshot = Snapshot::default();
     let metadata = snapshot.mut_metadata();
     (metadata.term, metadata.index) = (at.term, at.index);
-    metadata.set_conf_state(voters(members));
+    metadata.set_conf_state(configuration(voters));
     snapshot
 }
 
-fn voters(members: Members) -> ConfState {
-    ConfState::from((members.iter().map(raft_id), []))
+/// The arbiters' seats are learners while they do not vote, so that Raft always tracks all five.
+pub(crate) fn configuration(voters: Voters) -> ConfState {
+    let learners = MemberId::ARBITERS.into_iter().filter(|_| voters.size == Size::Three);
+    let outgoing = Members::THREE.iter().filter(|_| voters.size == Size::Joint);
+    ConfState {
+        voters_outgoing: outgoing.map(raft_id).collect(),
+        ..ConfState::from((voters.members().iter().map(raft_id), learners.map(raft_id)))
+    }
 }
 
 impl Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::new(self.initial.clone(), voters(self.members)))
+        Ok(RaftState::new(self.initial.clone(), configuration(self.founders)))
     }
 
     fn entries(
@@ -155,7 +173,7 @@ impl Storage for Log {
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         match self.applied.at().index < self.base.index {
             true => Err(StorageError::SnapshotTemporarilyUnavailable.into()),
-            false => Ok(snapshot_at(self.applied.at(), self.members)),
+            false => Ok(snapshot_at(self.applied.at(), self.founders)),
         }
     }
 }

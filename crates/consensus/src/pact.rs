@@ -14,12 +14,12 @@
 //! A goodbye is the same promise, made at a shutdown. A member has one pact at a time, and all
 //! of this lives in memory only.
 
-use picket_kv::{MemberId, Members, PerMember, Phase};
+use picket_kv::{Generation, MemberId, Members, PerMember, Phase, Size, Voters};
 use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
-use crate::LogId;
 use crate::recovery::Standing;
+use crate::{LogId, Memory};
 
 /// A promise to ignore all members but some.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,6 +32,11 @@ impl Pact {
     /// The pact with these.
     pub fn with(witnesses: impl IntoIterator<Item = MemberId>) -> Self {
         Self { witnesses: witnesses.into_iter().collect() }
+    }
+
+    /// Whether it makes a bare quorum of these. Only then does each later process that takes a floor hear a witness.
+    pub fn fits(self, voters: &Voters) -> bool {
+        voters.size != Size::Joint && self.witnesses.count() == voters.members().minority()
     }
 
     /// Whether it binds a process that learns of it from a witness.
@@ -90,12 +95,14 @@ pub struct Pacts {
     /// Those whose promise was made by an earlier process than the last one met.
     succeeded: Members,
     releases_seen: PerMember<u32>,
+    /// The latest machine of each seat that it has met.
+    pub(crate) machines: PerMember<Generation>,
 }
 
 impl Pacts {
     /// Begins bound by the pact that the parent remembers.
-    pub fn new(own: Option<Pact>) -> Self {
-        Self { own, ..Self::default() }
+    pub fn new(memory: Memory) -> Self {
+        Self { own: memory.pact(), machines: memory.machines, ..Self::default() }
     }
 
     /// The pact that binds this member.
@@ -159,12 +166,31 @@ impl Pacts {
         self.vouched_by = self.vouched_by.without(peer);
     }
 
+    /// Comes before each frame, and returns whether it counts. Two machines of one seat can run at once,
+    /// so the old one's promise must not serve the new one, nor may it let go of a promise to the new one.
+    pub fn meet_machine(&mut self, peer: MemberId, generation: Generation) -> bool {
+        let met = self.machines[peer.index()];
+        if generation > met && !sabotaged("promise_passes_to_new_machine") {
+            self.set_held(peer, None);
+        }
+        self.machines[peer.index()] = met.max(generation);
+        generation >= met || sabotaged("old_machine_lets_go")
+    }
+
     /// This member has [met](crate::CrashVector::meet) a new process of `peer`.
     pub fn handle_successor(&mut self, peer: MemberId) {
         if self.succeeded.contains(peer) && !sabotaged("promise_serves_twice") {
             self.set_held(peer, None);
-        } else if self.held(peer).is_some() {
+        } else if self.held(peer).is_some_and(|held| !held.pact.is_inherited()) {
             self.succeeded = self.succeeded.with(peer);
+        }
+    }
+
+    /// Comes after each pledge and each change of the log, which now ends with `voters`.
+    pub fn keep_fitting(&mut self, voters: &Voters) {
+        let is_unfit = |id| self.held(id).is_some_and(|held| !held.pact.fits(voters));
+        for peer in Members::FIVE.filter(is_unfit).iter().filter(|_| !sabotaged("unfit_pact")) {
+            self.set_held(peer, None);
         }
     }
 

@@ -15,14 +15,16 @@
 //!
 //! Nothing that an earlier process said may count after the others have answered. With three members,
 //! both are asked after both have greeted this process. With five, [`CrashVector`]s see to it.
+//!
+//! An old disk may have an old roster. So a quorum, and "all", are those of the latest log that answers.
 
-use picket_kv::{MemberId, Members, PerMember, Phase};
+use picket_kv::{Generation, MemberId, Members, PerMember, Phase, Voters};
 use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::FOUNDING_TERM;
 use crate::doubt::Word;
-use crate::pact::{Held, Pact};
+use crate::pact::{Held, Pact, Pacts};
 use crate::{CrashVector, LogId};
 
 /// A term, and the end of a log.
@@ -63,6 +65,8 @@ pub struct Memory {
     is_sure: bool,
     /// Whether the pact is more than a goodbye, so that it lasts until a missing member is heard from.
     pub(crate) is_pact_due: bool,
+    /// Which machines can end the pact.
+    pub(crate) machines: PerMember<Generation>,
 }
 
 impl Memory {
@@ -127,13 +131,29 @@ pub struct Reply {
     pub word: Word,
     /// Whom it had met.
     pub vector: CrashVector,
+    /// Which of its seat's machines it is.
+    pub generation: Generation,
+    /// The last in its log.
+    pub voters: Voters,
+}
+
+impl Reply {
+    fn log(&self) -> (LogId, Voters) {
+        (self.answer.standing.last, self.voters)
+    }
+
+    /// A retired machine knows nothing of what its seat has promised since.
+    fn speaks_for_seat(&self, voters: &Voters) -> bool {
+        !voters.has_retired(self.from, self.generation) || sabotaged("retired_machine_answers")
+    }
 }
 
 /// How far one process has come in trusting its disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Recovery {
     id: MemberId,
-    members: Members,
+    /// The end of its log, and who counts by it.
+    log: (LogId, Voters),
     floor: Option<Standing>,
     is_whole: bool,
     /// Whether the floor holds however many disks have forgotten: see [`crate::doubt`].
@@ -152,11 +172,11 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Begins with a disk whose log ends at `last`.
+    /// Begins with a disk whose log ends at `last`, in a store that `members` founded.
     pub fn new(id: MemberId, members: Members, last: LogId, memory: Memory) -> Self {
         Self {
             id,
-            members,
+            log: (last, Voters::founding(members)),
             floor: memory.floor,
             is_whole: false,
             is_sure: memory.is_sure,
@@ -164,11 +184,7 @@ impl Recovery {
             is_new: false,
             has_seen_election: last.is_past_founding(),
             is_past_founding: last.is_past_founding(),
-            ungreeted: if members == Members::THREE {
-                members.without(id)
-            } else {
-                Members::default()
-            },
+            ungreeted: Members::THREE.without(id),
             replies: Default::default(),
         }
     }
@@ -189,9 +205,35 @@ impl Recovery {
         }
     }
 
+    /// The log now ends at `last`, where `voters` count.
+    pub fn handle_log(&mut self, last: LogId, voters: Voters) {
+        self.log = (last, voters);
+    }
+
+    /// Its frames now carry a [`CrashVector`], which fences the earlier processes without any greeting.
+    pub fn handle_naming(&mut self) {
+        self.ungreeted = Members::default();
+    }
+
+    /// Who counts by its own log.
+    pub fn voters(&self) -> Voters {
+        self.log.1
+    }
+
+    /// The same, unless it is not yet whole and a later log has answered.
+    pub fn latest_voters(&self) -> Voters {
+        let heard = self.replies().filter(|_| !self.is_whole).map(Reply::log);
+        self.latest(heard.chain([self.log]))
+    }
+
+    fn latest(&self, logs: impl Iterator<Item = (LogId, Voters)>) -> Voters {
+        let latest = logs.max_by_key(|(last, _)| *last);
+        latest.filter(|_| !sabotaged("roster_of_own_disk")).unwrap_or(self.log).1
+    }
+
     /// The other members.
     pub fn others(&self) -> Members {
-        self.members.without(self.id)
+        self.latest_voters().members().without(self.id)
     }
 
     /// Whether it is [sure](crate::doubt).
@@ -263,10 +305,13 @@ impl Recovery {
             return;
         }
         let (mut floor, mut is_sure) = (Standing::default(), true);
+        let answered = self.replies().filter(|it| pact.witnesses.contains(it.from));
+        let voters = self.latest(answered.chain([&latest]).map(Reply::log));
         for id in
             pact.witnesses.filter(|id| id == latest.from || !sabotaged("one_witness_of_two")).iter()
         {
             let reply = if id == latest.from { Some(latest) } else { self.replies[id.index()] };
+            let reply = reply.filter(|it| it.speaks_for_seat(&voters));
             let Some(Reply { answer, word, .. }) = reply else { return };
             let vouches = |held: &Held| {
                 (held.pact == pact || sabotaged("witnesses_of_two_pacts"))
@@ -282,26 +327,32 @@ impl Recovery {
 
     fn take_floor_of_sure_quorum(&mut self) {
         let is_sure = |it: &&Reply| it.word.answers_surely || sabotaged("any_quorum_answers");
-        let needed = self.members.quorum() - usize::from(sabotaged("minority_answers"));
-        if self.replies().filter(is_sure).count() >= needed {
-            self.lower(covering(self.replies().filter(is_sure)), true);
+        let voters = self.latest(self.replies().filter(is_sure).map(Reply::log));
+        let sure = self.replies_of(voters).filter(is_sure).map(|it| it.from);
+        if voters.is_quorum(sure.chain(sabotaged("minority_answers").then_some(self.id)).collect())
+        {
+            self.lower(covering(self.replies_of(voters).filter(is_sure)), true);
         }
     }
 
     /// The answers must be from processes that have met. Otherwise one disk after another may have
     /// answered while it had forgotten, although no more than a minority ever had at once.
     fn take_floor_of_all(&mut self) {
+        let voters = self.latest_voters();
         let has_met_all = |one: &Reply| {
-            self.replies()
+            self.replies_of(voters)
                 .all(|it| CrashVector::agree((one.from, &one.vector), (it.from, &it.vector)))
         };
-        if self.replies().count() == self.others().count()
-            && (self.replies().all(has_met_all) || sabotaged("answers_of_any_age"))
+        // A machine that does not vote yet is not needed, and waits for a sure floor.
+        if self.replies_of(voters).count() + 1 == voters.members().count()
+            && voters.members().contains(self.id)
+            && (self.replies_of(voters).all(has_met_all) || sabotaged("answers_of_any_age"))
             && !self.knows_quorum_forgot()
         {
-            let is_sure =
-                self.replies().any(|it| it.word.answers_surely && it.word.answers_for_third);
-            self.lower(covering(self.replies()), is_sure);
+            let is_sure = self
+                .replies_of(voters)
+                .any(|it| it.word.answers_surely && it.word.answers_for_third);
+            self.lower(covering(self.replies_of(voters)), is_sure);
         }
     }
 
@@ -309,15 +360,22 @@ impl Recovery {
         self.replies.iter().flatten()
     }
 
+    fn replies_of(&self, voters: Voters) -> impl Iterator<Item = &Reply> {
+        let is_voter = move |it: &&Reply| voters.members().contains(it.from);
+        self.replies().filter(is_voter).filter(move |it| it.speaks_for_seat(&voters))
+    }
+
     /// Whether most disks have lost data, so that the rest may lack a commit too.
     pub fn knows_quorum_forgot(&self) -> bool {
-        let answers = || self.replies().map(|reply| &reply.answer);
-        let has_run =
-            self.is_past_founding || answers().any(|it| it.standing.last.is_past_founding());
-        let others = answers().filter(|it| {
-            it.has_forgotten || is_shown_lost(has_run, it.standing.term > FOUNDING_TERM)
+        let voters = self.latest_voters();
+        let has_run = self.is_past_founding
+            || self.replies().any(|it| it.answer.standing.last.is_past_founding());
+        let others = self.replies_of(voters).filter(|Reply { answer, .. }| {
+            answer.has_forgotten || is_shown_lost(has_run, answer.standing.term > FOUNDING_TERM)
         });
-        others.count() + usize::from(self.counts_as_loss()) >= self.members.quorum()
+        let own = self.counts_as_loss().then_some(self.id);
+        let lost = Members::from_iter(others.map(|it| it.from).chain(own));
+        voters.halves().iter().any(|it| it.filter(|id| lost.contains(id)).count() >= it.quorum())
             && !sabotaged("no_count_of_losses")
     }
 
@@ -341,8 +399,8 @@ impl Recovery {
         self.is_past_founding = durable.last.is_past_founding();
     }
 
-    /// What the parent must hold before anything leaves that rests on `durable` or on `pact`.
-    pub fn memory(&self, durable: Standing, pact: Option<Pact>) -> Memory {
+    /// What the parent must hold before anything leaves that rests on `durable` or on `pacts`.
+    pub fn memory(&self, durable: Standing, pacts: &Pacts) -> Memory {
         let floor = self.floor.map(|floor| match self.is_whole {
             _ if sabotaged("parent_trusts_disk") => Standing::default(),
             true => Standing { term: floor.term.max(durable.term), ..durable },
@@ -352,7 +410,8 @@ impl Recovery {
             floor,
             durable: durable.last,
             has_forgotten: self.has_forgotten,
-            pact,
+            pact: pacts.own(),
+            machines: pacts.machines,
             is_sure: self.is_sure,
             is_pact_due: false,
         }

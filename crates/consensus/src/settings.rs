@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use picket_kv::{MemberId, Members};
+use picket_kv::{Generation, MemberId, Members};
 
 use crate::lineage::Descent;
 use crate::{Damage, Image};
@@ -19,12 +19,14 @@ pub(crate) const HEARTBEAT: Ticks = 2;
 pub(crate) const REPORT: Ticks = 5;
 pub(crate) const SECOND: Ticks = 100;
 
-/// A member's settings. Only the first three and the last bear on safety.
+/// A member's settings. Only the first four and the last bear on safety.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Which member this is.
     pub id: MemberId,
-    /// All of the store's members: three or five. It is the one setting on which they must agree.
+    /// Which of its seat's machines this is.
+    pub generation: Generation,
+    /// The three or five that founded the store, who count until the log has a roster. They must agree on it.
     pub members: Members,
     /// A number that no earlier process of this member has had. A random one will do.
     pub incarnation: u64,
@@ -55,6 +57,7 @@ impl Settings {
     pub fn new(id: MemberId, incarnation: u64) -> Self {
         Self {
             id,
+            generation: Generation::default(),
             members: Members::THREE,
             incarnation,
             failover: Duration::from_millis(100),

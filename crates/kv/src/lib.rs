@@ -5,7 +5,9 @@ pub mod link;
 mod machines;
 mod members;
 mod request;
+mod roster;
 mod status;
+mod voters;
 
 pub use client::{Ask, CLIENT_PROTOCOL, Client, Reply, Unanswered, Watch};
 pub use machines::{Address, Endpoint, Machine};
@@ -14,4 +16,6 @@ pub use request::{
     DOUBT_KEY, Freshness, GAP_KEY, Guard, Item, LARGEST_ANSWER_BYTES, LARGEST_TXN_BYTES, LEVEL_KEY,
     Pair, REPORTS_DOUBT_KEY, Request, Response, Revision, Txn,
 };
+pub use roster::{Change, ROSTER_KEY, Roster, Seat};
 pub use status::{Phase, Status, Waiting};
+pub use voters::{Generation, Size, Voters};

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use picket_consensus::change::roster_in;
 use picket_consensus::{Entry, Image, Record, Stored, Write};
 use picket_sabotage::sabotaged;
 use rand::Rng;
@@ -171,5 +172,9 @@ pub(crate) fn leave_unread(stored: &mut Stored, kept: usize) -> Option<(Image, V
     let committed = stored.entries.partition_point(|entry| entry.id.index <= stored.hard.commit);
     let place = committed.checked_sub(1)?.saturating_sub(kept);
     stored.unread = Some(stored.entries[place].id);
-    Some((std::mem::take(&mut stored.image), stored.entries.drain(..=place).collect()))
+    let (image, entries) = (std::mem::take(&mut stored.image), stored.entries.drain(..=place));
+    let unread = Stored { image, entries: entries.collect(), ..Stored::default() };
+    let roster = unread.clone().replayed().and_then(|image| roster_in(&image));
+    stored.unread_voters = roster.ok().flatten().map(|roster| roster.voters);
+    Some((unread.image, unread.entries))
 }

@@ -51,9 +51,9 @@ impl Backup {
 impl Quorum {
     /// Stops a member for `down`. Its disk stays sound if that keeps those that have forgotten a minority.
     pub fn stop(&mut self, id: MemberId, how: Stop, disk: Disk, down: Duration) {
-        let forgetful =
-            self.members().without(id).filter(|it| self.hosts[it.index()].has_forgotten);
-        let may_forget = forgetful.count() < self.members().minority();
+        // A retired machine never recovers, so its disk would count as forgetful for ever.
+        let is_retired = self.hosts[id.index()].generation < self.newest(id).generation;
+        let may_forget = self.forgetful().with(id).count() <= self.may_forget() && !is_retired;
         if how == Stop::Reboot
             && let Some(process) = &mut self.hosts[id.index()].process
         {
@@ -67,7 +67,7 @@ impl Quorum {
     pub fn stop_regardless(&mut self, id: MemberId, how: Stop, disk: Disk, down: Duration) {
         tracing::info!(now = ?self.now, %id, ?how, ?disk, ?down, status = ?self.status(id), "stops");
         if let Some(process) = self.hosts[id.index()].process_id().filter(|_| how == Stop::Crash) {
-            self.members().without(id).iter().for_each(|peer| self.hang_up(process, peer));
+            self.machines().without(id).iter().for_each(|peer| self.hang_up(process, peer));
         }
         if let Some(status) = self.status(id).filter(|status| status.pact_with.is_some()) {
             let is_vouched = status.pact_with.and_then(|witness| self.status(witness));
@@ -193,7 +193,7 @@ impl Quorum {
 
     /// Holds back all that a member sends and receives.
     pub fn cut_off(&mut self, id: MemberId, length: Duration) {
-        for peer in self.members().without(id).iter() {
+        for peer in Members::FIVE.without(id).iter() {
             self.stall(id, peer, length);
             self.stall(peer, id, length);
         }

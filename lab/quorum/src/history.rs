@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use picket_consensus::recovery::Standing;
 use picket_consensus::{Call, ClientId, Entry, LogId};
-use picket_kv::{Freshness, Item, MemberId, PerMember, Request, Response};
+use picket_kv::{Freshness, Item, MemberId, PerMember, Request, Response, Voters};
 
 /// Sorts after all of the node's keys.
 pub(crate) const TRAIL: &str = "~trail";
@@ -114,15 +114,17 @@ impl History {
         &mut self,
         applied: LogId,
         floors: PerMember<Option<Standing>>,
-        quorum: usize,
+        voters: Voters,
     ) {
         self.applied = self.applied.max(applied);
         let term = self.leaders.last_key_value().map_or(0, |(term, _)| *term);
-        let floors = || floors.iter().flatten();
-        let lack_commit = floors().filter(|floor| floor.last < self.applied).count();
-        self.require(lack_commit < quorum, "a quorum could lose a committed write");
-        let lack_term = floors().filter(|floor| floor.term < term).count();
-        self.require(lack_term < quorum, "a quorum could elect a second leader in a term");
+        let is_quorum = |such: &dyn Fn(Standing) -> bool| {
+            voters.is_quorum(voters.members().filter(|id| floors[id.index()].is_some_and(such)))
+        };
+        let lacks_commit = is_quorum(&|floor| floor.last < self.applied);
+        self.require(!lacks_commit, "a quorum could lose a committed write");
+        let lacks_term = is_quorum(&|floor| floor.term < term);
+        self.require(!lacks_term, "a quorum could elect a second leader in a term");
     }
 
     pub fn check_leader(&mut self, term: u64, leader: MemberId) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use picket_consensus::{Call, Damage, Effect, Member, Memory, Settings, TICK};
-use picket_kv::{Freshness, MemberId, PerMember, Phase, Request, Response};
+use picket_kv::{Freshness, Generation, MemberId, PerMember, Phase, Request, Response};
 use rand::Rng;
 
 use crate::disk::{Medium, leave_unread};
@@ -33,6 +33,7 @@ pub(crate) struct Process {
 #[derive(Default)]
 pub(crate) struct Host {
     pub process: Option<Process>,
+    pub generation: Generation,
     pub disk: Medium,
     pub memory: Memory,
     /// Whether its disk has forgotten something, and the member has not been whole since.
@@ -82,7 +83,12 @@ impl Quorum {
         }
         let host = &mut self.hosts[id.index()];
         tracing::info!(now = ?self.now, %id, ?host.memory, "starts");
-        let settings = Settings { id, incarnation: start, ..self.settings.clone() };
+        let settings = Settings {
+            id,
+            generation: host.generation,
+            incarnation: start,
+            ..self.settings.clone()
+        };
         let mut stored = host.disk.load();
         // The auditor must see each write when it is first applied, so a start must not do that.
         let unseen = (stored.hard.commit > self.history.applied.index).then_some((ms(0), 0));
@@ -182,8 +188,10 @@ impl Quorum {
             }
         }
         self.begin_sync(from);
-        let floors = self.hosts.each_ref().map(|host| host.memory.floor());
-        self.history.check_floors(applied, floors, self.settings.members.quorum());
+        self.follow_roster(id);
+        let (mut floors, voters) = (PerMember::default(), self.roster.voters);
+        voters.members().iter().for_each(|id| floors[id.index()] = self.newest(id).memory.floor());
+        self.history.check_floors(applied, floors, voters);
         let host = &mut self.hosts[id.index()];
         let process = host.process.as_mut().expect("it runs");
         let status = process.member.status();

@@ -4,6 +4,7 @@
 //! fail to sync and to open, tear and lose their last writes, go back to any earlier state, and have bits
 //! flipped. Every step is checked against the one history that the store must have.
 
+mod changes;
 mod disk;
 mod faults;
 mod history;
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use picket_consensus::{Call, ClientId, Damage, Order, Settings, TICK};
-use picket_kv::{MemberId, Members, PerMember, Request, Response, Status};
+use picket_kv::{MemberId, Members, PerMember, Request, Response, Roster, Status};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -49,6 +50,8 @@ enum Event {
     Isolate(MemberId, Duration),
     /// Has a member lose power, and start at once from an old disk.
     Forget(MemberId),
+    /// Gives a seat back to its newest machine.
+    Reseat(MemberId),
 }
 
 /// The members, and the time that they live in.
@@ -65,6 +68,12 @@ pub struct Quorum {
     serial: u64,
     settings: Settings,
     hosts: PerMember<Host>,
+    /// The last that any member has applied.
+    roster: Roster,
+    /// A seat's other machine, old or new. It stands still until it [swaps](Self::swap) places.
+    aside: PerMember<Option<Host>>,
+    /// The change that a storm keeps asking for.
+    wanted: Option<picket_kv::Change>,
     network: Network,
     history: History,
     /// Those that random faults leave alone. While they are a quorum, there must be no doubt.
@@ -90,7 +99,10 @@ impl Quorum {
             rng,
             events: BTreeMap::new(),
             serial: 0,
+            roster: changes::founding(settings.members),
             settings,
+            aside: Default::default(),
+            wanted: None,
             hosts: Default::default(),
             network: Network::default(),
             history: History::default(),
@@ -111,7 +123,13 @@ impl Quorum {
 
     /// Who the members are.
     pub fn members(&self) -> Members {
-        self.settings.members
+        self.roster.members()
+    }
+
+    /// The same with any arbiters that were removed, which run on.
+    fn machines(&self) -> Members {
+        let had_arbiters = self.roster.goal.generations[MemberId::ARBITERS[0].index()].0 > 0;
+        if had_arbiters { Members::FIVE } else { self.members() }
     }
 
     /// What each running member says of itself.
@@ -220,6 +238,7 @@ impl Quorum {
     fn handle(&mut self, event: Event) {
         let id = match &event {
             Event::Start(id) => return self.start(*id),
+            Event::Reseat(id) => return self.reseat(*id),
             Event::Isolate(id, longest) => return self.isolate(*id, *longest),
             Event::Forget(id) => return self.stop(*id, Stop::PowerLoss, Disk::Old, ms(20)),
             Event::Tick(id)
@@ -229,6 +248,13 @@ impl Quorum {
             | Event::Packet(id, _)
             | Event::Request(id, ..) => *id,
         };
+        let aside = self.aside[id.member.index()].as_mut().and_then(|host| host.process.as_mut());
+        if let Some(process) = aside.filter(|process| process.id == id) {
+            return match event {
+                Event::Tick(_) => self.at(self.now + TICK, event),
+                _ => process.backlog.push_back(event),
+            };
+        }
         let host = &mut self.hosts[id.member.index()];
         let Some(process) = host.process.as_mut().filter(|process| process.id == id) else {
             return;

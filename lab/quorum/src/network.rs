@@ -94,7 +94,7 @@ impl Quorum {
 
     /// Ends silent connections, and has the lower number dial.
     pub(crate) fn tend_links(&mut self, id: ProcessId) {
-        for peer in self.members().without(id.member).iter() {
+        for peer in self.machines().without(id.member).iter() {
             let (now, link) = (self.now, *self.link(id, peer));
             if link.connection.is_some() {
                 if now > link.heard + SILENCE {

@@ -17,15 +17,26 @@ const RECOVERY: Duration = ms(8_000);
 /// What the store may take of the 3 s within which forwarding resumes after two failures.
 const RESUMPTION: Duration = ms(2_000);
 
-/// Runs one seed. Returns how often each rare thing happened, or the promise that was broken.
-pub fn run(seed: u64, members: Members) -> Result<BTreeMap<&'static str, u64>, (Duration, String)> {
+/// Runs one seed.
+pub fn run(seed: u64, members: Members) -> Outcome {
+    let spares_three = members == Members::FIVE && seed % 2 == 1;
+    run_with(seed, members, if spares_three { Quorum::storms_on_two } else { Quorum::storm })
+}
+
+/// The same while the members keep changing. Odd seeds begin with five.
+pub fn run_changing(seed: u64) -> Outcome {
+    run_with(seed, [Members::THREE, Members::FIVE][seed as usize % 2], Quorum::storm_of_changes)
+}
+
+/// How often each rare thing happened, or when which promise was broken.
+pub type Outcome = Result<BTreeMap<&'static str, u64>, (Duration, String)>;
+
+fn run_with(seed: u64, members: Members, storm: fn(&mut Quorum) -> Result<(), String>) -> Outcome {
     let mut quorum = Quorum::new(seed, |settings, rng| {
         settings.members = members;
         Quorum::cramp(settings, rng);
     });
-    let spares_three = members == Members::FIVE && seed % 2 == 1;
-    let outcome = if spares_three { quorum.storms_on_two() } else { quorum.storm() };
-    outcome.map_err(|violation| (quorum.now, violation))?;
+    storm(&mut quorum).map_err(|violation| (quorum.now, violation))?;
     quorum.marks.insert("writes committed", quorum.commits() as u64);
     Ok(quorum.marks)
 }
@@ -61,6 +72,27 @@ impl Quorum {
                 let gap = self.draw(ms(10));
                 self.run_until(self.now + gap)?;
                 strikes = self.rng.random_ratio(1, 3);
+            }
+        }
+        self.recover(FAULTS_UNTIL)
+    }
+
+    /// A change takes milliseconds, so the faults come just as it has begun.
+    fn storm_of_changes(&mut self) -> Result<(), String> {
+        self.run_until(ms(500))?;
+        self.raise_level();
+        let longest = LONGEST_FAULT / (1 << self.rng.random_range(1..6));
+        while self.now < FAULTS_UNTIL {
+            self.step()?;
+            let mut strikes = self.ask_for_change() || self.rng.random_ratio(1, 24);
+            while strikes {
+                let gap = self.draw(ms(20));
+                self.run_until(self.now + gap)?;
+                match self.rng.random_ratio(1, 4) {
+                    true => self.bring_back_any(longest),
+                    false => self.strike(longest),
+                }
+                strikes = self.rng.random_ratio(2, 3);
             }
         }
         self.recover(FAULTS_UNTIL)
@@ -121,12 +153,13 @@ impl Quorum {
         self.run_until(self.now + gap)
     }
 
-    /// Whether all are whole, up to date and free of pacts.
+    /// Whether all are whole, up to date and free of pacts, and no change is under way.
     pub fn is_healthy(&self) -> bool {
-        self.members().iter().all(|id| {
-            self.status(id).is_some_and(|it| {
-                it.is_healthy() && it.pact_with.is_none() && it.vouches_for.is_empty()
+        self.roster.is_settled()
+            && self.members().iter().all(|id| {
+                self.status(id).is_some_and(|it| {
+                    it.is_healthy() && it.pact_with.is_none() && it.vouches_for.is_empty()
+                })
             })
-        })
     }
 }

@@ -25,6 +25,7 @@ use std::fmt;
 use std::ops::Range;
 
 use picket_kv::Members;
+use picket_quorum::storm;
 use rayon::prelude::*;
 
 use crate::apps::{Counters, Payments};
@@ -53,6 +54,8 @@ pub enum Workload {
     Store,
     /// The same with five members. In odd seeds the faults strike only two at a time.
     StoreOfFive,
+    /// The same while arbiters come and go, and machines are replaced and return.
+    StoreChanging,
 }
 
 /// A broken promise.
@@ -142,8 +145,9 @@ pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
             World::<Counters>::new(seed).on(Members::FIVE).run_to(World::lose_machines)
         }
         Workload::Zones => World::<Counters>::new(seed).in_zones().run_to(World::use_every_relay),
-        Workload::Store => storm(seed, Members::THREE),
-        Workload::StoreOfFive => storm(seed, Members::FIVE),
+        Workload::Store => weigh(seed, storm::run(seed, Members::THREE)),
+        Workload::StoreOfFive => weigh(seed, storm::run(seed, Members::FIVE)),
+        Workload::StoreChanging => weigh(seed, storm::run_changing(seed)),
     };
     let run_one = |seed| {
         let violation = Violation::Panic;
@@ -163,8 +167,8 @@ pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
     Ok(total)
 }
 
-fn storm(seed: u64, members: Members) -> Result<Coverage, Failure> {
-    match picket_quorum::storm::run(seed, members) {
+fn weigh(seed: u64, outcome: storm::Outcome) -> Result<Coverage, Failure> {
+    match outcome {
         Ok(counts) => Ok(Coverage { fingerprint: counts["writes committed"], counts }),
         Err((at, broken)) => {
             Err(Failure { seed, at_ms: at.as_millis() as u64, violation: Violation::Store(broken) })

@@ -61,6 +61,13 @@ fn the_members_keep_every_write_alone_and_under_the_log() {
 }
 
 #[test]
+fn members_that_keep_changing_keep_every_write() {
+    let counts = pass(Workload::StoreChanging, 600).counts;
+    assert!(counts["changes of members"] > 2_000);
+    assert!(counts["retired machines that came back"] > 1_000);
+}
+
+#[test]
 fn five_members_keep_every_write_and_go_on_without_any_two() {
     let alone = pass(Workload::StoreOfFive, 1_500);
     let together = pass(Workload::TogetherOfFive, 300);

@@ -15,6 +15,7 @@ impl Member {
     pub(super) fn is_clearing(&self) -> bool {
         let awaits = |peer: MemberId| {
             self.doubts.covers(peer)
+                && self.is_seated(peer)
                 && self.sessions.is_greeted(peer)
                 && self.words[peer.index()].is_some_and(|word| !word.is_sure)
         };
@@ -25,7 +26,9 @@ impl Member {
     pub(super) fn weigh(&mut self, peer: MemberId, word: Word, message: &Message) {
         if [MsgAppend, MsgHeartbeat].contains(&message.msg_type) {
             self.weigh_leader(word, message.term);
-        } else if [StateRole::Candidate, StateRole::Leader].contains(&self.node.raft.state) {
+        } else if [StateRole::Candidate, StateRole::Leader].contains(&self.node.raft.state)
+            && self.is_seated(peer)
+        {
             self.doubts.handle_supporter(peer, word, &mut self.recovery);
         }
     }
@@ -45,7 +48,7 @@ impl Member {
         self.record_reign();
         if self.doubts.is_notice_due(&self.recovery) {
             self.node.raft.abort_leader_transfer();
-            let covers = self.others().filter(|peer| self.sessions.is_greeted(peer));
+            let covers = self.peers().filter(|peer| self.sessions.is_greeted(peer));
             self.doubts.handle_notice(self.standing().last.index + 1, covers);
             self.put(DOUBT_KEY);
         }

@@ -146,7 +146,7 @@ impl Member {
                 && (!self.has_other_reigns[peer.index()] || sabotaged("majority_decides_fork"))
                 && (shares_log || sabotaged("majority_decides_fork"))
         });
-        outvoting.count() >= self.settings.members.quorum()
+        outvoting.count() >= self.members().quorum()
     }
 
     pub(super) fn descent_of(&mut self, image: &Image) -> Descent {

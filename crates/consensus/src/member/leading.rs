@@ -70,9 +70,9 @@ impl Member {
         self.election.wait_for(Awaited::Outcome);
         self.leading.followers_silence =
             self.leading.followers_silence.map(|it| it.saturating_add(1));
-        let silences =
-            self.others().iter().map(|peer| self.leading.followers_silence[peer.index()]);
-        if self.for_quorum(silences) > Some(self.settings.missing_ticks()) {
+        let silence = |peer: MemberId| self.leading.followers_silence[peer.index()];
+        let following = self.others().filter(|peer| silence(peer) <= self.settings.missing_ticks());
+        if !self.voters().is_quorum(following.with(self.id())) {
             let term = self.node.raft.term;
             return self.node.raft.become_follower(term, INVALID_ID);
         }
@@ -97,7 +97,7 @@ impl Member {
     fn for_quorum(&self, times: impl Iterator<Item = Ticks>) -> Option<Ticks> {
         let mut times = Vec::from_iter(times);
         times.sort_unstable();
-        times.get(self.settings.members.minority() - 1).copied()
+        times.get(self.members().minority() - 1).copied()
     }
 
     /// Passes the lead to `peer` if that will be quick, or will get round a disk that is stuck.
@@ -116,7 +116,7 @@ impl Member {
         let heard = rest.filter(|id| report.missing.of(*id).is_none());
         let without_ours = self.for_quorum(heard.map(|id| sync(id).unwrap_or(0))).map(with_peer);
         let gets_round = own > STUCK_SYNC && without_ours.is_some_and(|sync| sync < own / 2);
-        let progress = self.node.raft.prs().get(raft_id(peer)).expect("the membership is fixed");
+        let progress = self.node.raft.prs().get(raft_id(peer)).expect("Raft tracks all five seats");
         // Both followers of a distant leader are far from the end of its log.
         let is_close = progress.state == ProgressState::Replicate
             && progress.matched + 16 >= self.node.raft.raft_log.committed;
@@ -131,7 +131,7 @@ impl Member {
     }
 
     pub(super) fn pass_lead(&mut self, peer: MemberId) {
-        if self.is_leader() && self.node.raft.lead_transferee.is_none() && self.works_with(peer) {
+        if self.is_leader() && self.node.raft.lead_transferee.is_none() && self.leads(peer) {
             self.leading.since_passing = 0;
             self.node.transfer_leader(raft_id(peer));
         }
@@ -144,8 +144,7 @@ impl Member {
         let agreeing = rest.filter(|id| self.comparison.agrees_with(id));
         let differing = rest.filter(|id| self.comparison.differs_from(id));
         let is_doubted = differing.count() > agreeing.count() || self.is_loading();
-        if !self.is_leader() || !self.sessions.is_greeted(to) || !self.works_with(to) || is_doubted
-        {
+        if !self.is_leader() || !self.sessions.is_greeted(to) || !self.leads(to) || is_doubted {
             return self.node.report_snapshot(raft_id(to), SnapshotStatus::Failure);
         }
         let sending = Sending::new(self.node.raft.term, self.image().clone());
@@ -163,9 +162,9 @@ impl Member {
     }
 
     fn tick_images(&mut self) {
-        for peer in self.others().iter() {
+        for peer in self.peers().iter() {
             let raft = &self.node.raft;
-            let progress = raft.prs().get(raft_id(peer)).expect("the membership is fixed");
+            let progress = raft.prs().get(raft_id(peer)).expect("Raft tracks all five seats");
             let is_awaited = self.is_leader() && progress.state == ProgressState::Snapshot;
             let Some((sending, idle)) = &mut self.leading.images[peer.index()] else { continue };
             let standing = self.sessions.report(peer).map(|report| report.standing);

@@ -1,5 +1,6 @@
 //! One member: raft-rs, with the recovery rules in front of it.
 
+mod changing;
 mod doubting;
 mod forks;
 mod leading;
@@ -12,7 +13,7 @@ mod serving;
 mod status;
 mod syncing;
 
-use picket_kv::{MemberId, Members, PerMember, Phase};
+use picket_kv::{Generation, MemberId, Members, PerMember, Phase, Roster, Voters};
 use raft::{INVALID_ID, RawNode, StateRole};
 
 use self::leading::Leading;
@@ -43,8 +44,11 @@ pub struct Member {
     doubts: Doubts,
     /// Each member's latest.
     words: PerMember<Option<Word>>,
+    generations: PerMember<Generation>,
     /// Likewise, and this process's own.
     vectors: PerMember<CrashVector>,
+    /// The image's, with the entry that put it.
+    roster: Option<(u64, Roster)>,
     /// Whether this leader has seen to it that the store says so.
     has_declared: bool,
     /// The last term that this process has led.
@@ -79,12 +83,12 @@ impl Member {
     /// process before. A parent that has just started gives the default.
     pub fn new(settings: Settings, mut stored: Stored, memory: Memory) -> Result<Self, Damage> {
         let Settings { id, members, .. } = settings;
-        assert!([Members::THREE, Members::FIVE].contains(&members) && members.contains(id));
+        assert!([Members::THREE, Members::FIVE].contains(&members));
         let is_founding = stored.is_founding();
         // Spent here, it costs no sync when the floor's term is the disk's.
         stored.hard.vote = spent_vote(id, stored.hard.vote);
         let loading = if stored.unread.is_some() { Loading::Reading } else { Loading::Done };
-        let log = Log::new(stored, members)?;
+        let log = Log::new(stored, Voters::founding(members))?;
         let config = raft::Config {
             id: raft_id(id),
             applied: log.base().index,
@@ -93,16 +97,17 @@ impl Member {
             max_inflight_msgs: 1_024,
             ..raft::Config::default()
         };
-        let silent = slog::Logger::root(slog::Discard, slog::o!());
-        let node = RawNode::new(&config, log, &silent).expect("a valid configuration");
+        let node = RawNode::new(&config, log, &silent()).expect("a valid configuration");
         let standing = standing_of(&node);
         let mut member = Self {
             node,
             recovery: Recovery::new(id, members, standing.last, memory),
-            pacts: Pacts::new(memory.pact()),
+            pacts: Pacts::new(memory),
             doubts: Doubts::default(),
             words: Default::default(),
+            generations: Default::default(),
             vectors: Default::default(),
+            roster: None,
             has_declared: false,
             recorded_term: 0,
             sessions: Sessions::new(settings.missing_ticks()),
@@ -129,9 +134,11 @@ impl Member {
         if is_founding {
             member.recovery.handle_founding();
         }
-        if members == Members::FIVE {
-            member.vectors[id.index()].meet(id, Some(member.settings.incarnation), false);
+        if member.settings.generation != Generation::default() {
+            member.name_process();
         }
+        member.follow_image();
+        member.follow_log();
         for ignored in member.ignored().iter().filter(|_| memory.is_pact_due) {
             member.sessions.inherit_silence(ignored, ticks(member.settings.pact_after));
         }
@@ -166,6 +173,7 @@ impl Member {
     pub fn poll(&mut self) -> Vec<Effect> {
         if self.damage.is_none() {
             self.tend_doubt();
+            self.tend_roster();
             self.send_writes();
             self.advance();
             self.release_synced();
@@ -175,7 +183,7 @@ impl Member {
         if let Some(damage) = &self.damage {
             return vec![Effect::Damaged(damage.clone())];
         }
-        let mut memory = self.recovery.memory(self.syncing.durable, self.pacts.own());
+        let mut memory = self.recovery.memory(self.syncing.durable, &self.pacts);
         let silence = self.ignored().iter().map(|id| self.sessions.missing(id)).min().flatten();
         memory.is_pact_due = silence >= Some(ticks(self.settings.pact_after));
         if self.remembered.replace(memory) != Some(memory) {
@@ -191,6 +199,19 @@ impl Member {
 
     fn id(&self) -> MemberId {
         self.settings.id
+    }
+
+    fn voters(&self) -> Voters {
+        self.recovery.voters()
+    }
+
+    fn members(&self) -> Members {
+        self.recovery.latest_voters().members()
+    }
+
+    /// All with whom it may have a session, also arbiters that do not vote.
+    fn peers(&self) -> Members {
+        Members::FIVE.without(self.id())
     }
 
     fn others(&self) -> Members {
@@ -231,16 +252,25 @@ impl Member {
 
     fn sender_for(&self, peer: MemberId) -> Sender {
         let word = self.doubts.word(peer, &self.recovery, &self.pacts, self.standing().last);
-        match self.settings.members {
-            Members::THREE => Sender::OfThree(word),
-            _ => Sender::OfFive(word, self.vectors[self.id().index()]),
+        let vector = self.vectors[self.id().index()];
+        match self.is_named() {
+            true => Sender::Named(word, vector, self.settings.generation, self.voters()),
+            false => Sender::OfThree(word),
         }
+    }
+
+    fn is_named(&self) -> bool {
+        self.vectors[self.id().index()].of(self.id()).is_some()
     }
 
     /// Returns what a sound state gave, or marks the member as damaged.
     fn sound<T>(&mut self, result: Result<T, Damage>) -> Option<T> {
         result.map_err(|damage| self.damage.get_or_insert(damage)).ok()
     }
+}
+
+fn silent() -> slog::Logger {
+    slog::Logger::root(slog::Discard, slog::o!())
 }
 
 fn standing_of(node: &RawNode<Log>) -> Standing {

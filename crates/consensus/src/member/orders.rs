@@ -106,7 +106,7 @@ impl Member {
         let witness = witnesses.and_then(|all| all.iter().next());
         let is_witnessed =
             witnesses.is_some_and(|all| all.iter().all(|it| self.sessions.report(it).is_some()));
-        let is_needed = self.reports().count() == self.settings.members.minority();
+        let is_needed = self.reports().count() == self.members().minority();
         let is_done = self.has_said_goodbye() && !self.is_leader();
         if let Some(witness) = witness.filter(|_| self.has_said_goodbye()) {
             self.pass_lead(witness);

@@ -7,6 +7,7 @@ use raft::prelude::Message;
 use raft::prelude::MessageType::MsgHeartbeat;
 
 use super::Member;
+use super::replication::is_support;
 use crate::comparison::Sample;
 use crate::disk::{member_id, raft_id};
 use crate::doubt::Word;
@@ -20,7 +21,7 @@ impl Member {
     /// Returns `false` if a later one is up already. No effect that was polled before this call may
     /// be sent on it, and each that is polled after it must be.
     pub fn handle_connected(&mut self, peer: MemberId, session: SessionId) -> bool {
-        if !self.others().contains(peer) || !self.sessions.open(peer, session) {
+        if peer == self.id() || !self.sessions.open(peer, session) {
             return false;
         }
         if !sabotaged("no_ending_sessions") {
@@ -31,7 +32,7 @@ impl Member {
         if !sabotaged("no_voiding_acks") {
             self.void_acknowledgements(peer);
         }
-        if !sabotaged("vote_outlives_session") && self.settings.members == Members::FIVE {
+        if !sabotaged("vote_outlives_session") && self.is_named() {
             self.void_vote(peer);
         }
         self.pacts.handle_session(peer);
@@ -67,15 +68,23 @@ impl Member {
     /// A frame has come. Those of one session must come in order, with none left out.
     pub fn handle_frame(&mut self, peer: MemberId, session: SessionId, frame: Frame) {
         let Frame(body, sender, origin) = frame;
-        let (word, vector) = match (sender, self.settings.members) {
-            (Sender::OfThree(word), Members::THREE) => (word, CrashVector::default()),
-            (Sender::OfFive(word, vector), Members::FIVE) => (word, vector),
-            // Its quorums need not meet ours.
-            _ => return,
+        let (word, vector) = match sender {
+            _ if self.is_of_other_founding(&sender) => return,
+            Sender::Unknown => return,
+            Sender::OfThree(word) => (word, CrashVector::default()),
+            Sender::Named(word, vector, ..) => (word, vector),
         };
-        if self.damage.is_some() || !self.sessions.hear(peer, session) {
+        let (generation, voters) = sender.seat();
+        if self.damage.is_some()
+            || !self.pacts.meet_machine(peer, generation)
+            || !self.sessions.hear(peer, session)
+        {
             return;
         }
+        if matches!(sender, Sender::Named(..)) {
+            self.name_process();
+        }
+        self.generations[peer.index()] = generation;
         (self.words[peer.index()], self.vectors[peer.index()]) = (Some(word), vector);
         if self.vectors[self.id().index()].meet(peer, vector.of(peer), matches!(body, Body::Hello))
         {
@@ -92,7 +101,9 @@ impl Member {
                 let answer = self.recovery.answer(question, self.standing(), self.pacts.held(peer));
                 self.send(peer, Body::Tell(answer));
             }
-            Body::Tell(answer) => self.handle_answer(Reply { from: peer, answer, word, vector }),
+            Body::Tell(answer) => {
+                self.handle_answer(Reply { from: peer, answer, word, vector, generation, voters })
+            }
             Body::Report(report) => {
                 self.compare_reigns(peer, origin);
                 self.handle_report(peer, report, word);
@@ -100,6 +111,7 @@ impl Member {
             _ if !self.works_with(peer) => {}
             Body::Raft(message) => {
                 if let Some(message) = message.unpack(peer, self.id())
+                    && (self.is_seated(peer) || !is_support(&message))
                     && !self.finds_rival(peer, &message, origin)
                 {
                     self.weigh(peer, word, &message);
@@ -107,7 +119,7 @@ impl Member {
                 }
             }
             Body::Propose { term, data } => {
-                if term == self.node.raft.term && self.takes_proposals() {
+                if term == self.node.raft.term && self.takes_proposals() && self.is_seated(peer) {
                     self.propose(data);
                 }
             }
@@ -132,14 +144,14 @@ impl Member {
 
     pub(super) fn ask(&mut self) {
         if let Some(question) = self.recovery.question() {
-            self.others().iter().for_each(|peer| self.send(peer, Body::Ask(question)));
+            self.peers().iter().for_each(|peer| self.send(peer, Body::Ask(question)));
         }
     }
 
     pub(super) fn report(&mut self) {
         let (phase, standing) = (self.phase(), self.standing());
         let origin = self.sound(Origin::of(self.image())).flatten();
-        for peer in self.others().iter() {
+        for peer in self.peers().filter(|it| self.sessions.is_greeted(it)).iter() {
             let rest = self.others().without(peer);
             let agreeing = rest.filter(|id| self.comparison.agrees_with(id));
             let report = Report {
@@ -150,7 +162,7 @@ impl Member {
                 missing: self.missing_among(rest),
                 pledge: self.pacts.pledge(peer, phase, standing),
                 sample: Sample::of(self.image()),
-                agrees_with_quorum: agreeing.count() >= self.settings.members.minority(),
+                agrees_with_quorum: agreeing.count() >= self.members().minority(),
             };
             self.send_with(peer, Body::Report(report), origin);
         }
@@ -160,14 +172,14 @@ impl Member {
     pub(super) fn void_rival_support(&mut self, peer: MemberId, is_vote: bool) {
         let named = |id: MemberId| (id, &self.vectors[id.index()]);
         let is_rival = |id| CrashVector::voids(named(peer), named(id), is_vote);
-        for rival in self.others().filter(is_rival).iter() {
+        for rival in self.peers().filter(is_rival).iter() {
             if is_vote {
                 self.void_vote(rival);
             } else {
                 // A fresh start would have a leader probe two members in turn while their link is down.
                 let committed = self.node.raft.raft_log.committed;
                 let progress = self.node.raft.mut_prs().get_mut(raft_id(rival));
-                let progress = progress.expect("the membership is fixed");
+                let progress = progress.expect("Raft tracks all five seats");
                 progress.matched = progress.matched.min(committed);
             }
         }
@@ -185,7 +197,7 @@ impl Member {
         self.leading.stop_sending(peer);
         let raft = &mut self.node.raft;
         let fresh = Progress::new(raft.raft_log.last_index() + 1, raft.max_inflight);
-        *raft.mut_prs().get_mut(raft_id(peer)).expect("the membership is fixed") = fresh;
+        *raft.mut_prs().get_mut(raft_id(peer)).expect("Raft tracks all five seats") = fresh;
     }
 
     fn missing_among(&self, rest: Members) -> Missing {
@@ -193,7 +205,7 @@ impl Member {
         rest.iter().for_each(|id| silences[id.index()] = self.sessions.missing(id));
         match silences.into_iter().flatten().next() {
             None => Missing::None,
-            Some(silence) if rest.count() == 1 => Missing::Third(silence),
+            Some(silence) if !self.is_named() => Missing::Third(silence),
             Some(_) => Missing::Each(silences),
         }
     }
@@ -214,6 +226,7 @@ impl Member {
         }
         let (before, ignored) = (self.pacts.clone(), self.ignored());
         self.pacts.handle_pledge(self.id(), peer, report.pledge);
+        self.pacts.keep_fitting(&self.voters());
         if report.pledge.promises() {
             self.doubts.handle_promise(peer, word);
         }

@@ -20,6 +20,9 @@ impl Member {
             return;
         }
         let before = self.pacts.clone();
+        if self.pacts.own().is_some_and(|it| !it.fits(&self.recovery.latest_voters())) {
+            self.pacts.release();
+        }
         for pact in self.possible_pacts() {
             let Some(missed) = self.silences_outside(pact).min() else { continue };
             if missed >= Some(ticks(self.settings.pact_after)) {
@@ -41,7 +44,7 @@ impl Member {
     /// missing, one that is behind will do: it vouches only once its log is long enough.
     pub(super) fn say_goodbye_among(&mut self, heard: Members) {
         let missing = self.others().filter(|peer| self.sessions.missing(peer).is_some());
-        let has_choice = missing.count() < self.settings.members.minority();
+        let has_choice = missing.count() < self.members().minority();
         let least = if has_choice { Phase::Whole } else { Phase::Behind };
         let is_fit = |pact: &Pact| {
             pact.witnesses.iter().all(|witness| heard.contains(witness))
@@ -56,7 +59,10 @@ impl Member {
     }
 
     fn possible_pacts(&self) -> impl Iterator<Item = Pact> + use<> {
-        self.others().subsets(self.settings.members.minority()).map(|witnesses| Pact { witnesses })
+        let voters = self.recovery.latest_voters();
+        let others = self.others().filter(|_| voters.members().contains(self.id()));
+        let pacts = others.subsets(voters.members().minority()).map(|witnesses| Pact { witnesses });
+        pacts.filter(move |pact| pact.fits(&voters))
     }
 
     fn are_witnesses(&self, pact: Pact, such: impl Fn(Report) -> bool) -> bool {

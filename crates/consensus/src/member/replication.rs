@@ -11,6 +11,7 @@ use raft::prelude::MessageType::{
 };
 
 use super::Member;
+use crate::change;
 use crate::disk::{member_id, raft_id};
 use crate::election::Awaited;
 use crate::frame::{Body, RaftMessage};
@@ -69,13 +70,18 @@ impl Member {
         if !is_allowed {
             return;
         }
-        if [MsgAppendResponse, MsgRequestVoteResponse].contains(&kind) {
+        if [MsgAppendResponse, MsgRequestVoteResponse].contains(&kind)
+            && self.voters().members().contains(peer)
+        {
             self.void_rival_support(peer, kind == MsgRequestVoteResponse);
         }
         let vote = |raft: &raft::Raft<_>| (raft.term, raft.vote);
         let before = vote(&self.node.raft);
         // It fails only for messages that members do not send.
         _ = self.node.step(message);
+        if kind != MsgSnapshot {
+            self.follow_log();
+        }
         self.tend_doubt();
         let raft = &self.node.raft;
         if vote(raft) != before
@@ -109,7 +115,7 @@ impl Member {
     pub(super) fn handle_image(&mut self, peer: MemberId, term: u64, image: Image) {
         let mut message = Message { msg_type: MsgSnapshot, term, ..Message::default() };
         (message.from, message.to) = (raft_id(peer), self.node.raft.id);
-        message.set_snapshot(snapshot_at(image.at(), self.settings.members));
+        message.set_snapshot(snapshot_at(image.at(), self.voters()));
         // Entries that are committed but not yet applied must not be applied on top of the image.
         self.advance();
         let is_current = term >= self.node.raft.term && self.works_with(peer);
@@ -169,6 +175,8 @@ impl Member {
         self.syncing.discard_image();
         self.syncing.durable.last = self.syncing.durable.last.min(image.at());
         self.node.mut_store().install(image);
+        self.follow_image();
+        self.follow_log();
     }
 
     /// Lets go of all that waited for the disk.
@@ -199,10 +207,10 @@ impl Member {
     }
 
     fn send_raft(&mut self, message: Message) {
-        let to = member_id(message.to).expect("the membership is fixed");
+        let to = member_id(message.to).expect("Raft tracks all five seats");
         if message.msg_type == MsgSnapshot {
             self.send_image(to);
-        } else if self.works_with(to) {
+        } else if self.leads(to) || self.works_with(to) && is_support(&message) {
             let author = self.author_before(&message).map(Origin::Author);
             self.send_with(to, Body::Raft(RaftMessage::pack(message)), author);
         }
@@ -221,7 +229,8 @@ impl Member {
         let is_installing = log.applied + 1 < log.first_index();
         let is_current = self.recovery.admits(self.standing().last)
             || (self.phase() != Phase::Asking && sabotaged("no_floor_for_standing"));
-        is_current && !is_installing && !self.has_said_goodbye()
+        let counts = change::counts(&self.voters(), self.id(), self.settings.generation);
+        counts && is_current && !is_installing && !self.has_said_goodbye()
     }
 
     /// A member that hears its leader helps nobody to depose it. Of two that stand at once with
@@ -243,6 +252,13 @@ impl Member {
         self.election.wait_for(Awaited::Outcome);
         true
     }
+}
+
+/// What goes to a leader or a candidate. A member gives it to any, since its own roster may be the old one.
+pub(super) fn is_support(message: &Message) -> bool {
+    let votes = [MsgRequestVoteResponse, MsgRequestPreVoteResponse];
+    votes.contains(&message.msg_type)
+        || [MsgAppendResponse, MsgHeartbeatResponse, MsgReadIndex].contains(&message.msg_type)
 }
 
 /// These need not wait for the disk, so a slow disk does not make its member look dead.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use picket_kv::{Freshness, LARGEST_TXN_BYTES, Request, Response, Revision};
+use picket_kv::{Freshness, LARGEST_TXN_BYTES, Request, Response, Revision, Voters};
 use raft::prelude::{Entry, Message, MessageType};
 
 use super::Member;
@@ -79,9 +79,17 @@ impl Member {
     }
 
     pub(super) fn propose(&mut self, data: Bytes) {
+        self.propose_under(self.voters(), data);
+    }
+
+    pub(super) fn propose_under(&mut self, voters: Voters, data: Bytes) {
         let Some((mut command, _)) = Command::decode(&data) else { return };
         vouch(&mut command.txn);
-        let data = command.into_entry(self.settings.incarnation, level_in(Some(self.image()), &[]));
+        let data = command.into_entry(
+            self.settings.incarnation,
+            level_in(Some(self.image()), &[]),
+            voters,
+        );
         let entries = vec![Entry { data, ..Entry::default() }].into();
         let (msg_type, from) = (MessageType::MsgPropose, self.node.raft.id);
         let proposal = Message { msg_type, from, entries, ..Message::default() };
@@ -118,6 +126,7 @@ impl Member {
             self.syncing.unsaved_bytes += size_bytes(&entry);
             budget = budget.saturating_sub(size_bytes(&entry));
         }
+        self.follow_image();
         let image = self.image();
         let period_bytes = self.settings.save_every_bytes.max(image.size_bytes());
         if self.syncing.unsaved_bytes > period_bytes.min(self.settings.save_within_bytes) {

@@ -9,7 +9,7 @@ impl Member {
     /// The member's state.
     pub fn status(&self) -> Status {
         let those = |holds: &dyn Fn(MemberId) -> bool| {
-            self.others().iter().filter(|peer| holds(*peer)).collect()
+            self.peers().iter().filter(|peer| holds(*peer)).collect()
         };
         let (standing, image) = (self.standing(), self.image());
         Status {
@@ -40,7 +40,7 @@ impl Member {
     }
 
     pub(super) fn waiting(&self) -> Option<Waiting> {
-        if self.reports().count() < self.settings.members.minority() {
+        if self.reports().count() < self.members().minority() {
             return Some(Waiting::Alone);
         }
         let best =

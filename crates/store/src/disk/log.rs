@@ -105,7 +105,7 @@ impl Log {
         Ok(stored)
     }
 
-    /// The hard state and the entries that are in view, if the first is committed. A log that is
+    /// The hard state and the entries that are in view, if a write among them is committed. A log that is
     /// committed as far as the image is one that leads to it.
     pub fn load_tail(&self, image: LogId) -> Result<Option<Stored>, Trouble> {
         let hard = state(&*self.engine()?)?.hard;
@@ -113,9 +113,7 @@ impl Log {
         let Some((from, last)) = span.filter(|(from, last)| *from <= hard.commit.min(*last)) else {
             return Ok(None);
         };
-        let mut entries = self.fetch(from..=last)?;
-        let unread = Some(entries.remove(0).id);
-        Ok(Some(Stored { hard, entries, unread, ..Stored::default() }))
+        Ok(Stored::tail(hard, self.fetch(from..=last)?))
     }
 
     /// Whether all entries after `image` are in view.

@@ -1,5 +1,6 @@
 //! What the members do in each named case, in simulated time.
 
+mod changes;
 mod damage;
 mod doubt;
 mod five;

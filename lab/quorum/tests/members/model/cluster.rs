@@ -2,18 +2,26 @@
 
 use std::sync::Arc;
 
+use picket_consensus::change::{self, Lead};
 use picket_consensus::doubt::{Doubts, Word};
 use picket_consensus::pact::{Pact, Pacts, Pledge};
 use picket_consensus::recovery::{Answer, Question, Reply};
 use picket_consensus::{CrashVector, LogId, Memory};
-use picket_kv::{MemberId, Members, PerMember, Phase};
+use picket_kv::{Generation, MemberId, Members, PerMember, Phase, Voters};
 
 use super::host::{Disk, Host, Log, Role};
+use super::plan::Plan;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Stand(MemberId),
     Write(MemberId),
+    /// The next step of a change of members, towards the plan's first goal or else its second.
+    Step(MemberId, bool),
+    /// Every step that can be taken and then a write, each of which reaches only these. It is for openings.
+    Hurry(MemberId, Members),
+    /// The seat's other machine runs: at first a new one, and then the old one with its memory.
+    Swap(MemberId),
     Sync(MemberId),
     Send(MemberId, MemberId, Request, Timing),
     /// The oldest delayed message from the first to the second arrives.
@@ -70,6 +78,9 @@ pub struct Message {
     body: Body,
     word: Word,
     vector: CrashVector,
+    generation: Generation,
+    /// Only an answer's matter.
+    voters: Option<Voters>,
 }
 
 impl Message {
@@ -89,7 +100,10 @@ impl Message {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Cluster {
+    pub plan: Plan,
     pub members: Members,
+    /// It stands still until the next swap.
+    pub aside: Option<Arc<Host>>,
     /// States share those that a step has not changed.
     pub hosts: Vec<Arc<Host>>,
     /// With whom each has a session.
@@ -112,32 +126,45 @@ pub struct Cluster {
     pub has_had_three_down: bool,
 }
 
-/// Names the first process of each of five members.
-fn first_vector(members: Members) -> CrashVector {
+/// Names the first process of each member, unless there are never any but three founders.
+fn first_vector(plan: Plan) -> CrashVector {
     let mut vector = CrashVector::default();
-    for id in members.iter().filter(|_| members == Members::FIVE) {
+    for id in plan.seats().iter().filter(|_| plan != Members::THREE.into()) {
         vector.meet(id, Some(0), false);
     }
     vector
 }
 
+fn newcomer(id: MemberId, plan: Plan) -> Host {
+    let has_forgotten = plan.0.contains(id);
+    let mut host =
+        Host::start((id, Generation(1)), plan, Disk::default(), Memory::default(), has_forgotten);
+    host.vector.meet(id, Some(100), false);
+    host
+}
+
 impl Cluster {
     /// All are whole and have one entry, and the first leads.
-    pub fn new(members: Members, minds_doubt: bool) -> Self {
+    pub fn new(plan: impl Into<Plan>, minds_doubt: bool) -> Self {
+        let plan = plan.into();
+        let members = plan.seats();
         let disk = Disk { term: 1, vote: Some(MemberId::ALL[0]), log: Log::default().and(1) };
-        let start = |id| Host::start(id, members, disk, Memory::default(), false);
-        let mut hosts = Vec::from_iter(members.iter().map(start));
+        let start = |id| Host::start((id, Generation(0)), plan, disk, Memory::default(), false);
+        let mut hosts = Vec::from_iter(plan.0.iter().map(start));
         for host in &mut hosts {
             host.trust_disk();
             host.check_disk();
             host.recovery.set_sure(minds_doubt);
-            host.vector = first_vector(members);
+            host.vector = first_vector(plan);
         }
+        hosts.extend(members.filter(|id| !plan.0.contains(id)).iter().map(|id| newcomer(id, plan)));
         hosts[0].role = Role::Leader(PerMember::default());
         Self {
+            plan,
             members,
+            aside: None,
             hosts: hosts.into_iter().map(Arc::new).collect(),
-            sessions: PerMember::default().map(|()| members),
+            sessions: std::array::from_fn(|index| plan.0.filter(|_| index < plan.0.count())),
             has_had_three_down: false,
             delayed: Vec::new(),
             backup: None,
@@ -168,6 +195,52 @@ impl Cluster {
         &self.hosts[id.index()]
     }
 
+    /// Who counts by the committed log.
+    pub fn voters(&self) -> Voters {
+        self.plan.voters(self.committed)
+    }
+
+    /// Whether a seat's disk has forgotten. One that is changing hands will have.
+    pub fn has_forgotten(&self, id: MemberId) -> bool {
+        let newest = self.aside.as_deref().filter(|it| it.id == id && it.generation.0 > 0);
+        let is_due = |it: &Arc<Host>| {
+            it.plan
+                .voters(it.now.log.prefix(it.now.log.steps().next().map_or(0, |it| it.0)))
+                .vacant
+                .contains(id)
+        };
+        newest.unwrap_or(self.host(id)).has_forgotten
+            || self.aside.is_none() && self.hosts.iter().any(is_due)
+    }
+
+    /// The seat whose new machine may connect, if the old one runs instead.
+    pub fn awaited(&self) -> Option<MemberId> {
+        let (voters, goal) = (self.voters(), self.plan.goal(false));
+        let is_old = |id: &MemberId| goal.has_retired(*id, self.host(*id).generation);
+        goal.members().iter().find(is_old).filter(|_| voters.version > 0)
+    }
+
+    /// Whether a leader can take a step. It knows of each commit, and of all that may have acknowledged.
+    pub fn may_step(&self, id: MemberId, is_second: bool) -> bool {
+        let (host, log) = (self.host(id), self.host(id).now.log);
+        let (len, was_second) = log.steps().last().unwrap_or_default();
+        let holds = |it: &Host| it.disk.log.starts_with(log.prefix(len)) || it.has_forgotten;
+        let lead = Lead {
+            is_committed: self.committed.starts_with(log.prefix(len)),
+            has_own_commit: self.committed.term() == host.now.term,
+            holders: self.members.filter(|it| holds(self.host(it))),
+        };
+        let next = change::next(host.voters(), self.plan.goal(is_second), lead);
+        // An operator's request is refused unless the rest are whole.
+        let is_spared = |it: Voters| {
+            len > 0
+                || self.members.iter().all(|id| it.vacant.contains(id) || !self.has_forgotten(id))
+        };
+        is_second >= was_second
+            && self.plan.1.len() > usize::from(is_second)
+            && next.is_some_and(|it| change::counts(&it, id, host.generation) && is_spared(it))
+    }
+
     pub fn is_connected(&self, a: MemberId, b: MemberId) -> bool {
         self.sessions[a.index()].contains(b)
     }
@@ -175,8 +248,13 @@ impl Cluster {
     /// Whether nothing has left or reached this host since it lost power.
     pub fn is_off(&self, id: MemberId) -> bool {
         let host = self.host(id);
-        let mut fresh =
-            Host::start(id, self.members, host.disk, Memory::default(), host.has_forgotten);
+        let mut fresh = Host::start(
+            (id, host.generation),
+            self.plan,
+            host.disk,
+            Memory::default(),
+            host.has_forgotten,
+        );
         fresh.vector = host.vector;
         *host == fresh && self.sessions[id.index()].without(id).count() == 0
     }
@@ -185,6 +263,24 @@ impl Cluster {
         match action {
             Action::Stand(id) => self.change(id, |host| host.stand(host.now.term + 1)),
             Action::Write(id) => self.change(id, |it| it.now.log = it.now.log.and(it.now.term)),
+            Action::Step(id, is_second) => {
+                self.change(id, |it| it.now.log = it.now.log.and_step(it.now.term, is_second));
+            }
+            Action::Hurry(id, followers) => {
+                let may_step = self.may_step(id, false);
+                self.take(if may_step { Action::Step(id, false) } else { Action::Write(id) });
+                self.take(Action::Sync(id));
+                let append = Request::Append(self.host(id).now.log.len);
+                followers.iter().for_each(|to| self.send(id, to, append, Timing::Prompt));
+                if may_step {
+                    self.take(action);
+                }
+            }
+            Action::Swap(id) => {
+                let other = self.aside.take().unwrap_or_else(|| newcomer(id, self.plan).into());
+                self.aside = Some(std::mem::replace(&mut self.hosts[id.index()], other));
+                self.end_sessions(id);
+            }
             Action::Sync(id) => self.change(id, |host| host.disk = host.now),
             Action::Send(from, to, request, timing) => self.send(from, to, request, timing),
             Action::Arrive(from, to, timing) => {
@@ -200,7 +296,7 @@ impl Cluster {
             Action::GreetLate(from, to) => {
                 self.begin_session(to, from);
                 self.end_session(from, to);
-                let vector = first_vector(self.members);
+                let vector = first_vector(self.plan);
                 self.host_mut(to).hear(from, vector, true);
             }
             Action::Promise(id, pact) => {
@@ -226,7 +322,7 @@ impl Cluster {
         let is_over = |(id, peer): (MemberId, MemberId)| {
             self.host(id).pacts.own().is_none() && self.host(id).pacts.held(peer).is_none()
         };
-        if self.delayed.is_empty() && self.pairs().all(is_over) {
+        if self.plan.1.is_empty() && self.delayed.is_empty() && self.pairs().all(is_over) {
             let stale = self.hosts.iter_mut().filter(|host| host.pacts != Pacts::default());
             stale.for_each(|host| Arc::make_mut(host).pacts = Pacts::default());
         }
@@ -243,11 +339,13 @@ impl Cluster {
         } else {
             host.doubts = Doubts::default();
         }
+        let voters = host.voters();
         let Role::Leader(acked) = &mut host.role else { return host.forget_vectors() };
         let mut counts = *acked;
         counts[id.index()] = host.disk.log.len;
-        counts.sort();
-        let log = host.now.log.prefix(counts[counts.len() - self.members.quorum()]);
+        let is_held =
+            |len: &u8| voters.is_quorum(Members::FIVE.filter(|it| counts[it.index()] >= *len));
+        let log = host.now.log.prefix(counts.into_iter().filter(is_held).max().unwrap_or(0));
         if log.term() == host.now.term && !self.committed.starts_with(log) {
             if !log.starts_with(self.committed) {
                 (self.has_forked, self.lost) = (true, Some(self.committed));
@@ -266,10 +364,16 @@ impl Cluster {
     }
 
     fn restart(&mut self, id: MemberId, disk: Option<Disk>, memory: Memory) {
-        let (members, incarnation) = (self.members, self.host(id).vector.of(id));
+        let (plan, incarnation) = (self.plan, self.host(id).vector.of(id));
         self.change(id, |host| {
             let has_forgotten = host.has_forgotten || disk.is_some();
-            *host = Host::start(id, members, disk.unwrap_or(host.disk), memory, has_forgotten);
+            *host = Host::start(
+                (id, host.generation),
+                plan,
+                disk.unwrap_or(host.disk),
+                memory,
+                has_forgotten,
+            );
             host.vector.meet(id, incarnation.map(|last| last + 1), false);
         });
         self.end_sessions(id);
@@ -321,12 +425,26 @@ impl Cluster {
             (Request::Pledge, ..) => {
                 Body::Pledge(host.pacts.pledge(to, host.phase(), host.standing()))
             }
-            _ if !host.works_with(to) => return,
+            _ if !host.works_with(to)
+                || !change::is_led(
+                    [host.voters(), self.voters()],
+                    to,
+                    self.host(to).generation,
+                ) =>
+            {
+                return;
+            }
             (Request::Vote, Role::Candidate(_), _) => Body::RequestVote(term, log.id()),
             (Request::Append(len), Role::Leader(_), _) => Body::Append(term, log.prefix(len)),
             _ => return,
         };
-        self.post(Message { from, to, body, word: host.word(to), vector: host.vector }, timing);
+        self.post(self.message(from, to, body), timing);
+    }
+
+    fn message(&self, from: MemberId, to: MemberId, body: Body) -> Message {
+        let host @ &Host { vector, generation, .. } = self.host(from);
+        let voters = matches!(body, Body::Tell(_)).then(|| host.voters());
+        Message { from, to, body, word: host.word(to), vector, generation, voters }
     }
 
     fn oldest(&self, from: MemberId, to: MemberId) -> Option<usize> {
@@ -346,16 +464,22 @@ impl Cluster {
         }
     }
 
-    fn deliver(&mut self, Message { from, to, body, word, vector }: Message, timing: Timing) {
+    fn deliver(&mut self, message: Message, timing: Timing) {
+        let Message { from, to, body, word, vector, generation, voters } = message;
         let (mut reply, mut elected) = (None, 0);
-        let minority = self.members.minority();
+        if !self.host_mut(to).pacts.meet_machine(from, generation) {
+            return;
+        }
         self.host_mut(to).hear(from, vector, false);
         self.change(to, |host| match body {
             Body::Ask(question) => {
                 let answer = host.recovery.answer(question, host.standing(), host.pacts.held(from));
                 reply = Some(Body::Tell(answer));
             }
-            Body::Tell(answer) => host.handle_answer(Reply { from, answer, word, vector }),
+            Body::Tell(answer) => {
+                let voters = voters.expect("an answer has them");
+                host.handle_answer(Reply { from, answer, word, vector, generation, voters });
+            }
             Body::Pledge(pledge) => {
                 host.pacts.handle_pledge(to, from, pledge);
                 if pledge.promises() {
@@ -363,6 +487,7 @@ impl Cluster {
                 }
             }
             _ if !host.works_with(from) => {}
+            Body::Vote(_) | Body::Ack(..) if !host.seats(from, generation) => {}
             Body::RequestVote(term, last)
                 if term >= host.now.term && host.recovery.admits(last) =>
             {
@@ -377,9 +502,10 @@ impl Cluster {
                 if term == host.now.term && matches!(host.role, Role::Candidate(_)) =>
             {
                 host.weigh(from, word, vector);
+                let electorate = host.voters();
                 let Role::Candidate(voters) = &mut host.role else { return };
                 (host.disk, *voters) = (host.now, voters.with(from));
-                if voters.count() >= minority {
+                if electorate.is_quorum(voters.with(to)) {
                     (host.role, elected) = (Role::Leader(PerMember::default()), 1 << term);
                     host.now.log = host.now.log.and(term);
                 }
@@ -410,7 +536,6 @@ impl Cluster {
             self.take(Action::Sync(to));
         }
         let timing = if timing == Timing::LateReply { Timing::LateRequest } else { Timing::Prompt };
-        let (word, vector) = (self.host(to).word(from), self.host(to).vector);
-        self.post(Message { from: to, to: from, body, word, vector }, timing);
+        self.post(self.message(to, from, body), timing);
     }
 }

@@ -10,8 +10,8 @@ use super::cluster::Timing::Prompt;
 use super::search::{Bounds, Forgetting};
 use super::{A, B, C, NONE, first_disk};
 
-const D: MemberId = MemberId::ARBITERS[0];
-const E: MemberId = MemberId::ARBITERS[1];
+pub const D: MemberId = MemberId::ARBITERS[0];
+pub const E: MemberId = MemberId::ARBITERS[1];
 
 #[track_caller]
 fn check(bounds: Bounds, opening: &[&[Action]], script: &[Action]) {
@@ -23,12 +23,12 @@ fn check_doubt(bounds: Bounds, opening: &[&[Action]], script: &[Action]) {
     bounds.check(Members::FIVE, &opening.concat(), script, Forgetting::AnyDisks);
 }
 
-fn sends(from: MemberId, request: Request, to: &[MemberId]) -> Vec<Action> {
+pub fn sends(from: MemberId, request: Request, to: &[MemberId]) -> Vec<Action> {
     to.iter().map(|to| Send(from, *to, request, Prompt)).collect()
 }
 
 /// A new process reaches these, and asks each.
-fn asks(id: MemberId, peers: &[MemberId]) -> Vec<Action> {
+pub fn asks(id: MemberId, peers: &[MemberId]) -> Vec<Action> {
     let ask = |&peer: &MemberId| [Connect(id.min(peer), id.max(peer)), Send(id, peer, Ask, Prompt)];
     peers.iter().flat_map(ask).collect()
 }
@@ -42,7 +42,7 @@ fn pact(id: MemberId, witnesses: [MemberId; 2]) -> Vec<Action> {
     [vec![Promise(id, Pact::with(witnesses))], sends(id, Pledge, &witnesses)].concat()
 }
 
-fn put_back(id: MemberId) -> Action {
+pub fn put_back(id: MemberId) -> Action {
     PowerLoss(id, first_disk())
 }
 

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use picket_consensus::change;
 use picket_consensus::doubt::{Doubts, Word};
 use picket_consensus::pact::Pacts;
 use picket_consensus::recovery::{Recovery, Reply, Standing, spent_vote};
 use picket_consensus::{CrashVector, LogId, Memory};
-use picket_kv::{MemberId, Members, PerMember, Phase};
+use picket_kv::{Generation, MemberId, Members, PerMember, Phase, Voters};
+
+use super::plan::Plan;
 
 /// The model counts terms from the first election. In production, the founding has term 1.
 fn true_term(term: u8) -> u64 {
@@ -19,6 +22,9 @@ pub struct Log {
     terms: [u8; 12],
     /// A bit for each entry that is a notice of doubt.
     notices: u16,
+    /// Likewise for each step of a change of members, and for those towards the plan's second goal.
+    steps: u16,
+    second_steps: u16,
     pub len: u8,
 }
 
@@ -40,7 +46,9 @@ impl Log {
 
     pub fn prefix(mut self, len: u8) -> Self {
         self.terms[len.into()..].fill(0);
-        Self { len, notices: self.notices & ((1 << len) - 1), ..self }
+        let [notices, steps, second_steps] =
+            [self.notices, self.steps, self.second_steps].map(|bits| bits & ((1 << len) - 1));
+        Self { len, notices, steps, second_steps, ..self }
     }
 
     pub fn and(mut self, term: u8) -> Self {
@@ -50,6 +58,17 @@ impl Log {
 
     pub fn and_notice(self, term: u8) -> Self {
         Self { notices: self.notices | 1 << self.len, ..self.and(term) }
+    }
+
+    pub fn and_step(self, term: u8, is_second: bool) -> Self {
+        let second_steps = self.second_steps | u16::from(is_second) << self.len;
+        Self { steps: self.steps | 1 << self.len, second_steps, ..self.and(term) }
+    }
+
+    /// The length of the log with each step, and whether that is towards the second goal.
+    pub fn steps(self) -> impl Iterator<Item = (u8, bool)> {
+        let places = (0..self.len).filter(move |place| self.steps >> place & 1 == 1);
+        places.map(move |place| (place + 1, self.second_steps >> place & 1 == 1))
     }
 
     /// Whether it has a notice that `other` lacks.
@@ -94,6 +113,8 @@ pub enum Role {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Host {
     pub id: MemberId,
+    pub generation: Generation,
+    pub plan: Plan,
     /// What the disk will hold after the next sync.
     pub now: Disk,
     pub disk: Disk,
@@ -110,19 +131,21 @@ pub struct Host {
 
 impl Host {
     pub fn start(
-        id: MemberId,
-        members: Members,
+        (id, generation): (MemberId, Generation),
+        plan: Plan,
         disk: Disk,
         memory: Memory,
         has_forgotten: bool,
     ) -> Self {
         let is_founding = disk == Disk::founded();
         let disk = Disk { vote: spent_vote(id, disk.vote), ..disk };
-        let recovery = Recovery::new(id, members, disk.log.id(), memory);
-        let (role, pacts) = (Role::Follower, Pacts::new(memory.pact()));
+        let recovery = Recovery::new(id, plan.0, disk.log.id(), memory);
+        let (role, pacts) = (Role::Follower, Pacts::new(memory));
         let (doubts, vector, supporters) = Default::default();
         let mut host = Self {
             id,
+            generation,
+            plan,
             now: disk,
             disk,
             role,
@@ -137,7 +160,25 @@ impl Host {
             host.recovery.handle_founding();
         }
         host.adopt_floor();
+        host.follow_log();
         host
+    }
+
+    fn follow_log(&mut self) {
+        let voters = self.voters();
+        self.recovery.handle_log(self.now.log.id(), voters);
+        self.pacts.keep_fitting(&voters);
+        if self.plan != Members::THREE.into() {
+            self.recovery.handle_naming();
+        }
+    }
+
+    pub fn voters(&self) -> Voters {
+        self.plan.voters(self.now.log)
+    }
+
+    pub fn seats(&self, peer: MemberId, generation: Generation) -> bool {
+        change::is_seated(&self.voters(), peer, generation)
     }
 
     pub fn phase(&self) -> Phase {
@@ -150,11 +191,12 @@ impl Host {
 
     /// What its parent holds.
     pub fn memory(&self) -> Memory {
-        self.recovery.memory(self.durable(), self.pacts.own())
+        self.recovery.memory(self.durable(), &self.pacts)
     }
 
     pub fn may_stand(&self) -> bool {
         self.recovery.admits(self.now.log.id())
+            && change::counts(&self.voters(), self.id, self.generation)
     }
 
     pub fn works_with(&self, peer: MemberId) -> bool {
@@ -203,6 +245,9 @@ impl Host {
     pub fn weigh(&mut self, peer: MemberId, word: Word, vector: CrashVector) {
         self.doubts.handle_supporter(peer, word, &mut self.recovery);
         self.supporters.insert(peer, vector);
+        if !self.voters().members().contains(peer) {
+            return;
+        }
         for (id, theirs) in &self.supporters {
             let voids = |is_vote| CrashVector::voids((peer, &vector), (*id, theirs), is_vote);
             match &mut self.role {
@@ -238,13 +283,13 @@ impl Host {
         if before != Phase::Whole && self.phase() == Phase::Whole {
             let term = self.recovery.term_to_adopt().filter(|term| *term > durable.term);
             let is_sure = self.recovery.is_sure();
-            let members = self.recovery.others().with(self.id);
-            self.recovery = Recovery::new(self.id, members, durable.last, Memory::default());
+            self.recovery = Recovery::new(self.id, self.plan.0, durable.last, Memory::default());
             self.recovery.assume(Standing { term: term.unwrap_or(0), ..Standing::default() });
             self.recovery.handle_durable(durable);
             self.recovery.set_sure(is_sure);
             self.has_forgotten = false;
         }
+        self.follow_log();
     }
 
     fn durable(&self) -> Standing {

@@ -8,6 +8,7 @@ mod cluster;
 mod five;
 mod forks;
 mod host;
+mod plan;
 mod promises;
 mod rosters;
 mod search;

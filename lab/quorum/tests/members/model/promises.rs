@@ -39,7 +39,9 @@ impl Cluster {
         let last = candidate.now.log.id();
         let others = self.hosts.iter().filter(|it| it.id != candidate.id && willing(it));
         let voters = others.filter(|it| it.recovery.admits(last) && last >= it.now.log.id());
-        candidate.may_stand() && voters.count() >= self.members.minority()
+        let voters = voters.filter(|it| candidate.seats(it.id, it.generation)).map(|it| it.id);
+        candidate.may_stand()
+            && candidate.voters().is_quorum(voters.chain([candidate.id]).collect())
     }
 
     /// Whether one of five takes part without being sure, although no more than two were ever down.
@@ -57,6 +59,14 @@ impl Cluster {
         let mut whole = Vec::from_iter(self.hosts.iter().filter(|it| it.phase() == Phase::Whole));
         whole.sort_by_key(|host| (host.now.log.id(), host.role != Role::Follower));
         self.settles(whole[..3].iter().fold(self.recovering(), |all, host| all.with(host.id)))
+    }
+
+    /// Whether the machines of the committed roster [settle](Self::settles) by themselves.
+    pub fn settles_after_change(&self) -> bool {
+        let mut cluster = self.clone();
+        self.awaited().into_iter().for_each(|id| cluster.take(Action::Swap(id)));
+        let is_retired = |id| self.voters().has_retired(id, cluster.host(id).generation);
+        cluster.settles(self.members.filter(|id| !is_retired(id)))
     }
 
     /// With no more faults and no operator: do all that are `present` become whole, and commit another write?
@@ -80,7 +90,15 @@ impl Cluster {
         let append = Request::Append(cluster.host(id).now.log.len);
         others.for_each(|peer| cluster.send(id, peer, append, Timing::Prompt));
         cluster.take(Action::Sync(id));
+        // A seat that was vacant is led only now.
+        self.voters()
+            .vacant
+            .without(id)
+            .iter()
+            .for_each(|peer| cluster.send(id, peer, append, Timing::Prompt));
         cluster.committed.term() == 15
-            && cluster.recovering().iter().all(|it| !present.contains(it))
+            && cluster.recovering().iter().all(|it| {
+                !present.contains(it) || !cluster.host(id).seats(it, cluster.host(it).generation)
+            })
     }
 }

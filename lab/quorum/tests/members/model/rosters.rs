@@ -1,132 +1,141 @@
-//! A design for changes of members, which no production code has yet: `journal/five-members.md`.
-//!
-//! The *roster* changes by joint consensus, so an old disk has an old roster. This asks only whom such
-//! a member must hear for its floor. There is one log and no election, and answers come all at once.
+//! Changes of members. A leader may take each step at any moment at which the rules allow it.
 
-use std::collections::HashSet;
+use picket_consensus::pact::Pact;
+use picket_kv::{MemberId, Members};
 
-/// A bit for each machine.
-type Set = u8;
+use super::cluster::Action::{self, *};
+use super::cluster::Request::{Append, Pledge, Vote};
+use super::five::{D, E, asks, put_back, sends};
+use super::plan::{Goal, Plan};
+use super::search::{Bounds, Forgetting};
+use super::{A, B, C, NONE};
 
-const MACHINES: usize = 6;
-/// The log has the joint roster, a write, the new roster, and a write.
-const JOINT: u8 = 1;
-const NEW: u8 = 3;
-const END: u8 = 4;
+const ADD: Plan = Plan(Members::THREE, &[Goal::Five]);
+const ADD_AND_UNDO: Plan = Plan(Members::THREE, &[Goal::Five, Goal::Three]);
+const REMOVE: Plan = Plan(Members::FIVE, &[Goal::Three]);
+const REPLACE_OF_THREE: Plan = Plan(Members::THREE, &[Goal::Replace(C)]);
+const REPLACE_OF_FIVE: Plan = Plan(Members::FIVE, &[Goal::Replace(E)]);
 
-/// Adding arbiters, removing them, and replacing one machine of three and one of five.
-const CHANGES: [[Set; 2]; 4] =
-    [[0b111, 0b1_1111], [0b1_1111, 0b111], [0b111, 0b1011], [0b1_1111, 0b10_1111]];
-
-#[derive(Clone, Copy, PartialEq)]
-enum Design {
-    /// The answers must meet every quorum of the latest roster that any of them shows, and of each half of a joint one.
-    Proposed,
-    RosterOfOwnDisk,
-    EitherHalfOfJointRoster,
-    NoJointRoster,
+#[track_caller]
+fn check(plan: Plan, bounds: Bounds, opening: &[&[Action]], script: &[Action]) {
+    bounds.check(plan, &opening.concat(), script, Forgetting::Minority);
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct State {
-    appended: u8,
-    committed: u8,
-    logs: [u8; MACHINES],
-    /// It is zero once the log has reached it.
-    floors: [Option<u8>; MACHINES],
-    restarts_left: u8,
+/// The first leader has taken a step for each of these lengths of its log, and these have it.
+fn stepped(lengths: impl IntoIterator<Item = u8>, followers: &[MemberId]) -> Vec<Action> {
+    let step = |len| [vec![Step(A, false), Sync(A)], sends(A, Append(len), followers)].concat();
+    lengths.into_iter().flat_map(step).collect()
 }
 
-struct Search(Design, [Set; 2]);
-
-fn those(such: impl Fn(usize) -> bool) -> Set {
-    (0..MACHINES).filter(|id| such(*id)).map(|id| 1 << id).sum()
+/// The arbiters have caught up, and do not vote yet.
+fn joined() -> Vec<Action> {
+    let floors = [D, E].map(|id| asks(id, &[A, B, C][..2])).concat();
+    let rest = vec![Connect(C, D), Connect(C, E), Connect(D, E)];
+    [stepped([2], &[B, C]), floors, rest, sends(A, Append(2), &[D, E])].concat()
 }
 
-fn each(set: Set) -> impl Iterator<Item = usize> {
-    (0..MACHINES).filter(move |id| set >> id & 1 == 1)
+#[test]
+fn one_of_three_is_replaced_while_another_loses_power_at_any_step() {
+    for id in [A, B] {
+        check(REPLACE_OF_THREE, NONE, &[], &[PowerLoss(id, None)]);
+    }
 }
 
-impl Search {
-    /// Whether `set` has a majority of each half of the roster that a log of this length ends with.
-    fn majorities(&self, set: Set, length: u8) -> [bool; 2] {
-        let Self(design, [old, new]) = *self;
-        let halves = match length {
-            ..JOINT => [old; 2],
-            JOINT..NEW if design != Design::NoJointRoster => [old, new],
-            _ => [new; 2],
-        };
-        halves.map(|half| 2 * (set & half).count_ones() > half.count_ones())
+#[test]
+fn one_of_three_is_replaced_around_an_election_and_the_step_may_never_commit() {
+    for id in [B, C] {
+        check(REPLACE_OF_THREE, NONE, &[], &[Stand(id), Swap(C), Swap(C)]);
     }
+}
 
-    fn could_lose_a_write(&self, State { logs, floors, committed, .. }: State) -> bool {
-        (0..MACHINES).filter(|id| floors[*id] == Some(0) && logs[*id] < committed).any(|id| {
-            let voters =
-                those(|it| floors[it].is_some_and(|floor| floor.max(logs[it]) <= logs[id]));
-            self.majorities(voters, logs[id]) == [true; 2]
-        })
-    }
+#[test]
+fn a_replaced_host_comes_back_to_one_that_is_put_back_from_before() {
+    let done = [stepped(2..=3, &[B]), vec![Swap(C)], asks(C, &[A, B]), vec![Write(A)]].concat();
+    check(REPLACE_OF_THREE, NONE, &[&done], &[put_back(A), Swap(C)]);
+}
 
-    fn floor(&self, state: State, id: usize, answerers: Set) -> Option<u8> {
-        let longest = each(answerers).map(|it| state.logs[it]).max()?;
-        let known = state.logs[id].max(if self.0 == Design::RosterOfOwnDisk { 0 } else { longest });
-        match self.majorities(!answerers, known) {
-            [false, false] => Some(longest),
-            [true, true] => None,
-            _ => (self.0 == Design::EitherHalfOfJointRoster).then_some(longest),
-        }
-    }
+#[test]
+fn a_witness_of_three_is_replaced() {
+    let script = [Promise(A, Pact::with([C])), Swap(C), Write(A), put_back(A), Swap(C)];
+    check(REPLACE_OF_THREE, NONE, &[], &script);
+}
 
-    fn successors(&self, state: State) -> Vec<State> {
-        let mut all = Vec::new();
-        let mut step = |change: &dyn Fn(&mut State)| {
-            let mut next = state;
-            change(&mut next);
-            for (floor, log) in next.floors.iter_mut().zip(next.logs) {
-                *floor = floor.map(|floor| if log >= floor { 0 } else { floor });
-            }
-            let holders = those(|id| next.floors[id].is_some() && next.logs[id] == next.appended);
-            if self.majorities(holders, next.appended) == [true; 2] {
-                next.committed = next.appended;
-            }
-            all.push(next);
-        };
-        if state.appended < END && (state.appended + 1 != NEW || state.committed >= JOINT) {
-            step(&|it| it.appended += 1);
-        }
-        let whole = those(|id| state.floors[id] == Some(0)) & (self.1[0] | self.1[1]);
-        for id in each(self.1[0] | self.1[1]) {
-            if state.floors[id].is_some() {
-                step(&|it| it.logs[id] = it.appended);
-            } else {
-                for answerers in (0..=whole).filter(|set| set & !whole == 0) {
-                    step(&|it| it.floors[id] = self.floor(state, id, answerers));
-                }
-            }
-            for kept in (0..state.logs[id]).filter(|_| state.restarts_left > 0) {
-                step(&|it| {
-                    (it.logs[id], it.floors[id]) = (kept, None);
-                    it.restarts_left -= 1;
-                });
-            }
-        }
-        all
-    }
+/// The third host's successor is whole.
+fn replaced() -> Vec<Action> {
+    [stepped(2..=3, &[B]), vec![Swap(C)], asks(C, &[A, B]), sends(A, Append(3), &[C])].concat()
+}
 
-    fn is_safe(&self) -> bool {
-        let (logs, floors) = ([0; MACHINES], [Some(0); MACHINES]);
-        let first = State { appended: 0, committed: 0, logs, floors, restarts_left: 2 };
-        let (mut seen, mut open) = (HashSet::new(), vec![first]);
-        while let Some(state) = open.pop() {
-            if self.could_lose_a_write(state) {
-                return false;
-            }
-            open.extend(self.successors(state).into_iter().filter(|next| seen.insert(*next)));
-        }
-        println!("{} states", seen.len());
-        assert!(seen.iter().any(|it| it.committed == END), "the change never ends");
-        true
-    }
+#[test]
+fn the_old_machine_comes_back_during_a_pact_with_the_new_one() {
+    let pact = [vec![Promise(B, Pact::with([C]))], sends(B, Pledge, &[C]), vec![Swap(C), Write(A)]];
+    check(REPLACE_OF_THREE, NONE, &[&replaced(), &pact.concat()], &[put_back(B), Swap(C)]);
+}
+
+#[test]
+fn the_old_machine_makes_a_pact_with_a_process_that_never_met_the_new_one() {
+    let write = [vec![Write(A), Sync(A)], sends(A, Append(4), &[C])].concat();
+    let goodbye = [vec![Promise(B, Pact::with([A]))], sends(B, Pledge, &[A])].concat();
+    let rebooted = [goodbye, vec![PowerLoss(B, None)], asks(B, &[A])].concat();
+    let pact = [vec![Swap(C), Connect(B, C), Promise(C, Pact::with([B]))], sends(C, Pledge, &[B])];
+    check(
+        REPLACE_OF_THREE,
+        NONE,
+        &[&replaced(), &rebooted, &write, &pact.concat()],
+        &[Swap(C), put_back(C)],
+    );
+}
+
+#[test]
+fn a_witness_of_five_is_replaced_and_its_successor_lets_go() {
+    let pact = [vec![Promise(B, Pact::with([D, E]))], sends(B, Pledge, &[D, E])].concat();
+    let done = [stepped(2..=3, &[C, D]), vec![Swap(E)], asks(E, &[A, C, D])].concat();
+    let ended = [vec![Connect(B, E), Release(B)], sends(B, Pledge, &[E]), sends(E, Pledge, &[B])];
+    let write = [sends(A, Append(3), &[E]), vec![Write(A), Sync(A)], sends(A, Append(4), &[B, C])];
+    let opening = [&pact[..], &done, &ended.concat(), &write.concat(), &[put_back(B), Swap(E)]];
+    check(REPLACE_OF_FIVE, NONE, &opening, &[]);
+}
+
+#[test]
+fn arbiters_are_added_around_an_election() {
+    check(ADD, NONE, &[&joined()], &[Stand(B)]);
+}
+
+#[test]
+fn arbiters_are_removed_around_an_election() {
+    check(REMOVE, NONE, &[], &[Stand(C)]);
+}
+
+#[test]
+fn an_addition_is_undone_while_its_last_step_waits_in_another_log() {
+    let rival = [stepped([3], &[B, C, D, E]), stepped([4], &[]), vec![Stand(B)]].concat();
+    check(ADD_AND_UNDO, NONE, &[&joined(), &rival, &sends(B, Vote, &[C, D])], &[]);
+}
+
+#[test]
+fn a_host_is_put_back_from_before_the_arbiters() {
+    let write = [stepped([4], &[D, E]), vec![Write(A), Sync(A)], sends(A, Append(5), &[D, E])];
+    check(ADD, NONE, &[&joined(), &stepped([3], &[B, C]), &write.concat(), &[put_back(A)]], &[]);
+}
+
+#[test]
+fn two_hosts_are_put_back_as_soon_as_there_are_five() {
+    let asked = [vec![put_back(A), put_back(B)], asks(A, &[B, C]), asks(B, &[C])].concat();
+    check(ADD, NONE, &[&joined(), &stepped([3], &[B, C, D]), &stepped([4], &[B, D]), &asked], &[]);
+}
+
+#[test]
+fn a_host_that_has_worked_with_the_new_machine_is_put_back_and_meets_the_old_one() {
+    let begun = [stepped([2], &[B]), vec![Swap(C)], asks(C, &[A, B])].concat();
+    let worked = [Hurry(A, Members::from_iter([C]))];
+    check(REPLACE_OF_THREE, NONE, &[&begun, &worked], &[put_back(A), Swap(C)]);
+}
+
+#[test]
+fn a_pact_of_three_is_still_held_once_there_are_five() {
+    let pact = [vec![Promise(B, Pact::with([C]))], sends(B, Pledge, &[C])].concat();
+    let five = [stepped([3], &[B, C, D, E]), pact, stepped([4], &[D, E])].concat();
+    let unbound = [vec![PowerLoss(B, None)], asks(B, &[A, D, E]), vec![Write(A), Sync(A)]].concat();
+    check(ADD, NONE, &[&joined(), &five, &unbound, &sends(A, Append(5), &[B, D])], &[put_back(B)]);
 }
 
 /// These are for `make simulate`.
@@ -134,18 +143,34 @@ mod large {
     use super::*;
 
     #[test]
-    #[ignore = "checks no production code"]
-    fn a_floor_by_the_latest_roster_heard_of_keeps_every_write() {
-        assert_eq!(CHANGES.map(|change| Search(Design::Proposed, change).is_safe()), [true; 4]);
+    #[ignore = "takes a minute or more"]
+    fn two_hosts_are_put_back_at_any_moments_once_there_are_five() {
+        check(
+            ADD,
+            NONE,
+            &[&joined(), &[Hurry(A, Members::from_iter([B, D, E]))]],
+            &[put_back(A), put_back(B)],
+        );
     }
 
     #[test]
-    #[ignore = "checks no production code"]
-    fn each_simpler_design_loses_a_write() {
-        for design in
-            [Design::RosterOfOwnDisk, Design::EitherHalfOfJointRoster, Design::NoJointRoster]
-        {
-            assert!(CHANGES.iter().any(|change| !Search(design, *change).is_safe()));
+    #[ignore = "takes a minute or more"]
+    fn one_of_three_is_replaced_around_any_restart_or_election() {
+        for bounds in [
+            Bounds { elections: 1, ..NONE },
+            Bounds { crashes: 1, ..NONE },
+            Bounds { power_losses: 1, ..NONE },
+        ] {
+            check(REPLACE_OF_THREE, bounds, &[], &[Swap(C), Swap(C)]);
+        }
+    }
+
+    #[test]
+    #[ignore = "takes a minute or more"]
+    fn one_is_put_back_at_any_step_of_an_addition_or_a_removal() {
+        for id in [A, B] {
+            check(ADD, NONE, &[&joined()], &[put_back(id)]);
+            check(REMOVE, NONE, &[], &[put_back(id)]);
         }
     }
 }

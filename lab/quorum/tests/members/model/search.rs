@@ -1,11 +1,12 @@
 //! Every order of steps, within bounds.
 
 use picket_consensus::pact::{Pact, Pacts};
-use picket_kv::{MemberId, Members, Phase};
+use picket_kv::{MemberId, Members, Phase, Size};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::cluster::{Action, Cluster, Request, Timing};
 use super::host::{Disk, Role};
+use super::plan::Plan;
 
 /// How often each thing may happen in one run. Every other step may come at any time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -73,15 +74,18 @@ impl Bounds {
     #[track_caller]
     pub fn check(
         self,
-        members: Members,
+        plan: impl Into<Plan>,
         opening: &[Action],
         script: &[Action],
         forgetting: Forgetting,
     ) {
+        let plan = plan.into();
         let mut cluster =
-            Cluster::new(members, members == Members::FIVE || forgetting == Forgetting::AnyDisks);
+            Cluster::new(plan, plan != Members::THREE.into() || forgetting == Forgetting::AnyDisks);
         for action in opening {
-            assert!(steps(&cluster, forgetting).contains(action), "{action:?} is not possible");
+            let is_possible =
+                matches!(action, Action::Hurry(..)) || steps(&cluster, forgetting).contains(action);
+            assert!(is_possible, "{action:?} is not possible");
             cluster.take(*action);
         }
         let threads = std::env::var("MODEL_THREADS").map_or(1, |it| it.parse().expect("a number"));
@@ -104,8 +108,9 @@ impl Bounds {
 /// What a member's disk may turn into, unless too many have forgotten: any shorter log with any
 /// lower term, down to an empty disk, or a backup.
 fn old_disks(cluster: &Cluster, id: MemberId, forgetting: Forgetting) -> Vec<Disk> {
-    let forgetful = cluster.members.without(id).filter(|other| cluster.host(other).has_forgotten);
-    if forgetful.count() >= cluster.members.minority() && forgetting == Forgetting::Minority {
+    let forgetful = cluster.members.without(id).filter(|other| cluster.has_forgotten(other));
+    let is_five = cluster.voters().size == Size::Five && cluster.plan.goal(true).size == Size::Five;
+    if forgetful.count() > usize::from(is_five) && forgetting == Forgetting::Minority {
         return Vec::new();
     }
     if forgetting == Forgetting::TwoEmptied {
@@ -139,6 +144,12 @@ fn own_steps(cluster: &Cluster, id: MemberId, forgetting: Forgetting, actions: &
     let steps = [
         (!leads && host.may_stand(), Action::Stand(id)),
         (leads, Action::Write(id)),
+        (leads && cluster.may_step(id, false), Action::Step(id, false)),
+        (leads && cluster.may_step(id, true), Action::Step(id, true)),
+        (
+            cluster.aside.as_ref().map(|it| it.id).or(cluster.awaited()) == Some(id),
+            Action::Swap(id),
+        ),
         (host.disk != host.now, Action::Sync(id)),
         (true, Action::BackUp(id)),
         (host.pacts.own().is_some(), Action::Release(id)),
@@ -146,7 +157,9 @@ fn own_steps(cluster: &Cluster, id: MemberId, forgetting: Forgetting, actions: &
         (witnesses.iter().any(|it| cluster.is_off(it)), Action::WitnessIsOff(id)),
     ];
     actions.extend(steps.into_iter().filter_map(|(is_possible, step)| is_possible.then_some(step)));
-    let pacts = others.subsets(cluster.members.minority()).filter(|_| host.pacts.own().is_none());
+    let counts = cluster.plan.0.minority()..=cluster.members.minority();
+    let pacts =
+        counts.flat_map(|count| others.subsets(count)).filter(|_| host.pacts.own().is_none());
     actions.extend(pacts.map(|witnesses| Action::Promise(id, Pact { witnesses })));
     for disk in old_disks(cluster, id, forgetting).into_iter().map(Some).chain([None]) {
         actions.extend([Action::Crash(id, disk), Action::PowerLoss(id, disk)]);
@@ -206,6 +219,7 @@ fn spend(mut left: Bounds, cluster: &Cluster, action: Action) -> Option<Bounds> 
             return None;
         }
         Action::Connect(a, b) if cluster.is_connected(a, b) => &mut left.reconnections,
+        Action::Swap(_) => return None,
         Action::BackUp(_) => &mut left.backups,
         Action::DiskNotRestored(_) | Action::WitnessIsOff(_) => &mut left.orders,
         _ => return Some(left),
@@ -255,9 +269,9 @@ impl Model for Search {
         let mut all = vec![
             keeps,
             Property::<Self>::always("no term is led twice", |_, (it, ..)| !it.leads_twice()),
-            Property::<Self>::always("the store resumes", |_, (it, ..)| it.settles(it.members)),
+            Property::<Self>::always("the store resumes", |_, (it, ..)| it.settles_after_change()),
         ];
-        if self.first.0.members == Members::FIVE {
+        if self.first.0.plan == Members::FIVE.into() {
             all.extend([
                 Property::<Self>::always("two failures raise no doubt", |_, (it, ..)| {
                     !it.doubts_needlessly()
