@@ -90,7 +90,7 @@ mod tests {
 
         let [file, copy] = ["0000000001.segment", "copy"].map(|name| folder.path().join(name));
         fs::rename(&file, &copy).unwrap();
-        let losses = archive.write_off(&history, 0, |_| 0).unwrap();
+        let losses = archive.write_off(&history, 0, |_| 0).unwrap().losses;
         let history =
             after(history, losses.iter().copied().map(Entry::WrittenOff).map(Change::Add));
         let partly = || {

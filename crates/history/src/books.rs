@@ -1,24 +1,32 @@
 //! The books: every change to the node's balance since their opening, read from the history.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use crate::archive::{Archive, Error};
 use crate::booking::{Block, Booking, Incoming, Kind, Line};
-use crate::entry::{self, Entry, Forward};
-use crate::own;
+use crate::entry::{self, Entry};
+use crate::run::Times;
 use crate::state::History;
 use crate::summary::Summary;
-
-const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+use crate::tables::books::memos::{self, Key, Memo};
+use crate::tables::books::postings::{self, DAY_MS, Fees, Posting, Stretch};
+use crate::tables::books::{Sequel, booked};
+use crate::tables::ledger;
+use crate::{Folded, own};
 
 /// The books as of one position in the log.
 #[derive(Debug, Default)]
 pub struct Books {
-    /// Oldest first. Forwards have one line for each UTC day.
+    /// Oldest first: all of the period that was asked for, and maybe others. Forwards have one line for
+    /// each UTC day.
     pub lines: Vec<Line>,
-    /// The blocks of the best chain that concern the node, oldest first.
+    /// The sum of the lines before the period that are not listed.
+    pub earlier_msat: i64,
+    /// And of those after it.
+    pub later_msat: i64,
+    /// The blocks of the best chain that concern the node, oldest first. Only [`Books::of`] lists them.
     pub blocks: Vec<Block>,
     /// See [`Booking::Stranded`].
     pub stranded: HashSet<Incoming>,
@@ -27,89 +35,107 @@ pub struct Books {
 }
 
 impl Books {
+    /// The period to ask for if only the total matters.
+    pub const NO_LINES: Range<u64> = u64::MAX..u64::MAX;
+
     /// What the node owns, if the books are right.
     pub fn total_msat(&self) -> i64 {
-        self.lines.iter().map(|line| line.change_msat).sum()
+        let listed_msat: i64 = self.lines.iter().map(|line| line.change_msat).sum();
+        self.earlier_msat + listed_msat + self.later_msat
     }
 
-    /// All but the forwards.
+    /// Those of a node that has forwarded nothing.
     pub fn of(bookings: impl IntoIterator<Item = Booking>) -> Self {
-        let (mut books, mut credits) = (Self::default(), Vec::new());
-        // A lost segment may have undone any block from before the last write-off.
-        let mut unsure_blocks = 0;
-        for booking in bookings {
-            match booking {
-                Booking::Opening(line) => {
-                    (books.lines, credits) = (vec![line], Vec::new());
-                    books.stranded.clear();
-                }
-                Booking::Line(line) => {
-                    if line.kind == Kind::LostHistory {
-                        (books.has_undone_unknown_block, unsure_blocks) =
-                            (false, books.blocks.len());
-                    }
-                    books.lines.push(line);
-                }
-                Booking::Connected(block) => {
-                    books.lines.extend(block.lines.iter().cloned());
-                    books.blocks.push(block);
-                }
-                Booking::Disconnected(height, unix_ms) => {
-                    let block = books.blocks.pop_if(|block| block.height == height);
-                    books.has_undone_unknown_block |=
-                        block.is_none() || books.blocks.len() < unsure_blocks;
-                    let lines = block.into_iter().flat_map(|block| block.lines);
-                    books.lines.extend(lines.map(|line| line.reversal(unix_ms)));
-                }
-                Booking::Undone(height, lines) => {
-                    books.blocks.pop_if(|block| block.height == height);
-                    books.lines.extend(lines);
-                }
-                Booking::Credit(htlc, line) => credits.push((htlc, line)),
-                Booking::Stranded(htlc) => _ = books.stranded.insert(htlc),
-            }
+        let Sequel { opening, lines, blocks, stranded, carry, .. } =
+            Sequel::of(&Folded::empty(), bookings).expect("no run is read");
+        Self {
+            lines: opening.into_iter().chain(lines).collect(),
+            blocks: blocks.into_values().flatten().collect(),
+            stranded,
+            has_undone_unknown_block: carry.has_undone_unknown_block,
+            ..Self::default()
         }
-        credits.retain(|(htlc, _)| !books.stranded.contains(htlc));
-        books.lines.extend(credits.into_iter().map(|(_, line)| line));
-        books
     }
 }
 
-/// Names the lines of the hashes that the node paid to itself. A hash that it has both paid and
-/// received need not be one: anybody who knows its preimage can make an invoice for it.
-fn name_rebalances(lines: &mut [Line], hashes: impl Iterator<Item = [u8; 32]>) {
-    let circular: HashSet<_> = hashes.map(Some).collect();
-    for line in lines.iter_mut().filter(|line| circular.contains(&line.reference)) {
-        line.kind = match line.kind {
-            Kind::Payment | Kind::Receipt => Kind::Rebalance,
-            Kind::PaymentFee => Kind::RebalanceFee,
-            other => other,
-        };
+/// What a line is called if the node paid its hash to itself. A hash that it has both paid and received
+/// need not be one: anybody who knows its preimage can make an invoice for it.
+fn as_rebalance(line: &Line) -> Option<([u8; 32], Kind)> {
+    match line.kind {
+        Kind::Payment | Kind::Receipt => Some((line.reference?, Kind::Rebalance)),
+        Kind::PaymentFee => Some((line.reference?, Kind::RebalanceFee)),
+        _ => None,
     }
 }
 
-/// Forwards, summed by UTC day and by which side of a period's ends they are on.
-struct Days {
+/// The books of a period, while they are read.
+struct Reading {
     period: Range<u64>,
-    /// The last time, the count and the fees.
-    sums: BTreeMap<(u64, bool, bool), (u64, u64, u64)>,
+    books: Books,
+    /// By UTC day, and by which side of the period's ends they are on.
+    fees: BTreeMap<(u64, bool, bool), Fees>,
 }
 
-impl Days {
+impl Reading {
     fn key(&self, unix_ms: u64) -> (u64, bool, bool) {
         (unix_ms / DAY_MS, unix_ms >= self.period.start, unix_ms >= self.period.end)
     }
 
-    fn add(&mut self, last_unix_ms: u64, forwards: u64, fees_msat: u64) {
-        let sum = self.sums.entry(self.key(last_unix_ms)).or_default();
-        *sum = (sum.0.max(last_unix_ms), sum.1 + forwards, sum.2 + fees_msat);
+    fn fit_one_line(&self, fees: &Fees) -> bool {
+        self.key(fees.unix_ms.earliest) == self.key(fees.unix_ms.latest)
     }
 
-    fn read(&mut self, entries: &[u8]) {
+    fn add_fees(&mut self, fees: Fees) {
+        self.fees
+            .entry(self.key(fees.unix_ms.latest))
+            .and_modify(|it| it.add(&fees))
+            .or_insert(fees);
+    }
+
+    fn open(&mut self) {
+        (self.books, self.fees) = Default::default();
+    }
+
+    fn add_folded(&mut self, folded: &Folded, stretch: Stretch) -> Result<(), Error> {
+        match stretch {
+            Stretch::Unread(subtotal) => {
+                if subtotal.opens {
+                    self.open();
+                }
+                match subtotal.unix_ms.latest < self.period.start {
+                    true => self.books.earlier_msat += subtotal.change_msat,
+                    false => self.books.later_msat += subtotal.change_msat,
+                }
+            }
+            Stretch::Read(Posting::Opening(line)) => {
+                self.open();
+                self.books.lines.push(line);
+            }
+            Stretch::Read(Posting::Line(line)) => self.books.lines.push(line),
+            Stretch::Read(Posting::Fees(_, fees)) if self.fit_one_line(&fees) => {
+                self.add_fees(fees)
+            }
+            Stretch::Read(Posting::Fees(segment, fees)) => {
+                let mut each =
+                    Vec::from_iter(ledger::of_segment(folded, segment)?.iter().map(Fees::of));
+                each.retain(|it| it.day() == fees.day());
+                match each.len().checked_sub(fees.forwards as usize) {
+                    Some(before_opening) => {
+                        each.drain(before_opening..).for_each(|it| self.add_fees(it))
+                    }
+                    // Some are written off.
+                    None => self.add_fees(fees),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_forwards(&mut self, entries: &[u8]) {
         for entry in entry::decode(entries) {
             match entry {
-                Entry::Booking(Booking::Opening(_)) => self.sums.clear(),
-                Entry::Forward(Forward { unix_ms, fee_msat, .. }) => self.add(unix_ms, 1, fee_msat),
+                Entry::Booking(Booking::Opening(_)) => self.open(),
+                Entry::Forward(forward) => self.add_fees(Fees::of(&forward)),
                 _ => {}
             }
         }
@@ -122,40 +148,64 @@ fn bookings(catalog: &[Arc<Summary>], history: &History) -> impl Iterator<Item =
 }
 
 impl Archive {
-    /// The books. No line of forwards spans an end of `period`, and only a segment that spans one,
-    /// or a midnight, is read.
+    /// The books. No line of forwards spans an end of `period`. Single forwards are read only from a
+    /// segment that spans one, or that spans a midnight and is not folded.
     pub fn books(&self, history: &History, period: Range<u64>) -> Result<Books, Error> {
-        let catalog = self.catalog(history)?;
-        let mut days = Days { period, sums: BTreeMap::new() };
+        let (folded, catalog) = (&self.folded(history)?, self.catalog(history)?);
+        let stretches = postings::around(folded, &period)?;
+        let mut reading = Reading { period, books: Books::default(), fees: BTreeMap::new() };
+        stretches.into_iter().try_for_each(|stretch| reading.add_folded(folded, stretch))?;
         for summary in &catalog {
-            let (first, last) = (*summary.unix_ms.start(), *summary.unix_ms.end());
+            let unix_ms =
+                Times { earliest: *summary.unix_ms.start(), latest: *summary.unix_ms.end() };
+            let fees = Fees { unix_ms, forwards: summary.forwards, msat: summary.fees_msat };
             let opens = summary.bookings.iter().any(|it| matches!(it, Booking::Opening(_)));
-            if opens || summary.forwards > 0 && days.key(first) != days.key(last) {
-                days.read(self.read(summary.tip, history)?.entries());
-            } else if summary.forwards > 0 {
-                days.add(last, summary.forwards, summary.fees_msat);
+            if opens || fees.forwards > 0 && !reading.fit_one_line(&fees) {
+                reading.add_forwards(self.read(summary.tip, history)?.entries());
+            } else if fees.forwards > 0 {
+                reading.add_fees(fees);
             }
         }
-        days.read(&history.open);
+        reading.add_forwards(&history.open);
 
-        let mut books = Books::of(bookings(&catalog, history));
+        let (mut books, sequel) = (reading.books, Sequel::of(folded, bookings(&catalog, history))?);
+        books.lines.extend(sequel.opening.into_iter().chain(sequel.lines));
+        books.stranded = &memos::stranded(folded, &sequel.carry)? | &sequel.stranded;
+        books.has_undone_unknown_block = sequel.carry.has_undone_unknown_block;
+
         let sealed = catalog.iter().flat_map(|summary| summary.rebalances.iter().copied());
-        name_rebalances(&mut books.lines, sealed.chain(own::rebalances(&history.open)));
-        books.lines.extend(days.sums.into_values().map(|(unix_ms, forwards, fees_msat)| Line {
-            note: format!("forwards: {forwards}"),
-            ..Line::new(unix_ms, Kind::ForwardFees, fees_msat as i64)
+        let mut circular: HashSet<_> = sealed.chain(own::rebalances(&history.open)).collect();
+        let within = books.lines.iter().filter(|line| reading.period.contains(&line.unix_ms));
+        let asked =
+            BTreeSet::from_iter(within.filter_map(as_rebalance).map(|it| Key::Rebalance(it.0)));
+        for memo in memos::find(folded, &sequel.carry, &asked)? {
+            circular.extend(if let Memo::Rebalance(hash) = memo { Some(hash) } else { None });
+        }
+        for line in &mut books.lines {
+            line.kind = as_rebalance(line)
+                .filter(|it| circular.contains(&it.0))
+                .map_or(line.kind, |it| it.1);
+        }
+
+        books.lines.extend(reading.fees.into_values().map(|fees| Line {
+            note: format!("forwards: {}", fees.forwards),
+            ..Line::new(fees.unix_ms.latest, Kind::ForwardFees, fees.msat as i64)
         }));
         books.lines.sort_by_key(|line| line.unix_ms);
         Ok(books)
     }
 
-    /// The blocks of the best chain that concern the node, oldest first, and any that only a segment
-    /// that is written off had undone. No segment is read.
+    /// The blocks of the best chain that concern the node, oldest first, and any that only history
+    /// that is written off had undone.
     pub fn blocks(&self, history: &History) -> Result<Vec<Block>, Error> {
-        let catalog = self.catalog(history)?;
+        let (folded, catalog) = (&self.folded(history)?, self.catalog(history)?);
         let is_about_blocks = |it: &Booking| {
             matches!(it, Booking::Connected(_) | Booking::Disconnected(..) | Booking::Undone(..))
         };
-        Ok(Books::of(bookings(&catalog, history).filter(is_about_blocks)).blocks)
+        let mut blocks = booked::all(folded)?;
+        blocks.extend(
+            Sequel::of(folded, bookings(&catalog, history).filter(is_about_blocks))?.blocks,
+        );
+        Ok(blocks.into_values().flatten().collect())
     }
 }

@@ -57,6 +57,17 @@ pub enum Entry {
     },
 }
 
+impl Entry {
+    /// The step of the books that it is, if any.
+    pub(crate) fn into_booking(self) -> Option<Booking> {
+        match self {
+            Entry::Booking(booking) => Some(booking),
+            Entry::WrittenOff(loss) => Some(Booking::Line(loss.line())),
+            _ => None,
+        }
+    }
+}
+
 /// The entries in `bytes`, which this crate encoded and a hash or the log has vouched for.
 pub(crate) fn decode(mut bytes: &[u8]) -> impl Iterator<Item = Entry> {
     std::iter::from_fn(move || {
@@ -88,11 +99,7 @@ pub(crate) fn forwards(bytes: &[u8]) -> impl Iterator<Item = Forward> {
 
 /// The steps of the books among the entries in `bytes`.
 pub(crate) fn bookings(bytes: &[u8]) -> impl Iterator<Item = Booking> {
-    decode(bytes).filter_map(|entry| match entry {
-        Entry::Booking(booking) => Some(booking),
-        Entry::WrittenOff(loss) => Some(Booking::Line(loss.line())),
-        _ => None,
-    })
+    decode(bytes).filter_map(Entry::into_booking)
 }
 
 /// The final closes among the entries in `bytes`, each after its channel.

@@ -34,6 +34,9 @@ type FoldTables = fn(&mut Step) -> Result<(), Error>;
 /// Each adds one run to each of its tables.
 const TABLES: &[FoldTables] = &[
     // One line for each file in `tables`.
+    crate::tables::actions::fold,
+    crate::tables::books::fold,
+    crate::tables::closes::fold,
     |step| step.add::<Segments>(Vec::from_iter(step.read.iter().map(Segment::tip))),
     crate::tables::penalty::fold,
     crate::tables::own::fold,

@@ -1,20 +1,19 @@
-//! Segments that no host has, and that the operator has given up.
+//! Segments and runs that no host has, and that the operator has given up.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, Error};
 use crate::entry::{self, Entry};
+use crate::run::{Blocks, Cause, Gap, Run};
 use crate::state::{Change, History};
-use crate::summary::Summary;
 use crate::{Books, Kind, Line};
 
 /// A segment that is written off. Only a penalty ever looks for it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
-    /// Its number.
+    /// Its number. For a write-off of runs, it is the last that they cover.
     pub segment: u64,
     /// When it was written off.
     pub unix_ms: u64,
@@ -38,24 +37,95 @@ pub(crate) fn losses(bytes: &[u8]) -> impl Iterator<Item = Loss> {
     })
 }
 
-/// Those that `catalog` and the entries that are not sealed yet record.
-pub(crate) fn all_losses(
-    catalog: &[Arc<Summary>],
-    history: &History,
-) -> impl Iterator<Item = Loss> {
-    let sealed = catalog.iter().flat_map(|summary| summary.losses.iter().copied());
-    sealed.chain(losses(&history.open))
+/// What to log, in this order, to go on without what is lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WriteOff {
+    /// Empty if nothing is lost.
+    pub losses: Vec<Loss>,
+    /// The runs that lack a block.
+    pub runs: Vec<Run>,
+}
+
+impl WriteOff {
+    /// The change that writes off the runs, if there are any.
+    pub fn of_runs(&self) -> Option<Change> {
+        let roots = Vec::from_iter(self.runs.iter().map(|run| run.root.hash));
+        (!roots.is_empty()).then_some(Change::RunsWrittenOff(roots))
+    }
+
+    /// The segments that it writes off whole.
+    pub fn segments(&self) -> impl Iterator<Item = u64> {
+        let all = self.losses.iter().map(|loss| loss.segment);
+        all.filter(|segment| self.runs.iter().all(|run| run.label.last != *segment))
+    }
 }
 
 impl Archive {
-    /// The losses that would write off every segment of which each host now says that it has no good
-    /// copy. `owned_msat` gives what the books must add up to as of `history`.
+    /// What would write off everything of which each host now says that it has no good copy.
+    /// `owned_msat` gives what the books must add up to as of `history`.
     pub fn write_off(
         &self,
         history: &History,
         unix_ms: u64,
         owned_msat: impl FnOnce(&Books) -> i64,
-    ) -> Result<Vec<Loss>, Error> {
+    ) -> Result<WriteOff, Error> {
+        let runs = self.lost_runs(history)?;
+        let last = runs.iter().map(|run| run.label.last).max();
+        let of_runs = last.map(|segment| Loss { segment, unix_ms, change_msat: 0, previous: None });
+        let losses = of_runs.into_iter().chain(self.lost_segments(history, unix_ms)?).collect();
+        let mut write_off = WriteOff { losses, runs };
+
+        let mut after = Some(history.clone());
+        let entries = write_off.losses.iter().map(|loss| Change::Add(Entry::WrittenOff(*loss)));
+        entries.chain(write_off.of_runs()).for_each(|change| History::apply(&mut after, change));
+        let books = self.books(&after.unwrap_or_default(), Books::NO_LINES)?;
+        let change_msat = owned_msat(&books) - books.total_msat();
+        if let Some(last) = write_off.losses.last_mut() {
+            last.change_msat = change_msat;
+        } else if change_msat != 0 && books.has_undone_unknown_block {
+            // Its lines may be part of an earlier write-off's sum, and nothing has reversed them.
+            let earlier = self.all_losses(history)?.pop();
+            write_off.losses.extend(earlier.map(|it| Loss { unix_ms, change_msat, ..it }));
+        }
+        Ok(write_off)
+    }
+
+    /// When history was last written off.
+    pub fn written_off_unix_ms(&self, history: &History) -> Result<Option<u64>, Error> {
+        Ok(self.all_losses(history)?.iter().map(|loss| loss.unix_ms).max())
+    }
+
+    fn all_losses(&self, history: &History) -> Result<Vec<Loss>, Error> {
+        let mut all = self.folded(history)?.losses().to_vec();
+        self.catalog(history)?.iter().for_each(|summary| all.extend(&summary.losses));
+        all.extend(losses(&history.open));
+        Ok(all)
+    }
+
+    /// Only those are read that this host lacks, or in which a query or the scrub has met damage.
+    fn lost_runs(&self, history: &History) -> Result<Vec<Run>, Error> {
+        let is_loss = |error: &Error| matches!(error, Error::Gap(Gap { cause: Cause::Lost, .. }));
+        let (shelf, mut lost) = (self.shelf(), Vec::new());
+        let is_lost = |run: &Run| {
+            let read = |block: Result<_, _>| shelf.get(run, &block?).map(drop);
+            match (!shelf.seems_sound(run)).then(|| run.pointers(shelf).try_for_each(read)) {
+                Some(Err(error)) => is_loss(&error).then_some(true).ok_or(error),
+                _ => Ok(false),
+            }
+        };
+        let folded = match self.folded(history) {
+            Err(error) if is_loss(&error) => {
+                return Ok(Vec::from_iter(history.manifest().cloned()));
+            }
+            folded => folded?,
+        };
+        for run in folded.runs() {
+            lost.extend(is_lost(run)?.then(|| run.clone()));
+        }
+        Ok(lost)
+    }
+
+    fn lost_segments(&self, history: &History, unix_ms: u64) -> Result<Vec<Loss>, Error> {
         let (mut lost, mut hashes) = (Vec::new(), BTreeMap::new());
         let mut unrecorded = Vec::new();
         // The hash below each gap is logged for good, so this host's word for it is not enough.
@@ -83,26 +153,6 @@ impl Archive {
         let again = unrecorded.into_iter().map(|it| Loss { unix_ms, change_msat: 0, ..it });
         let mut losses = Vec::from_iter(lost.into_iter().map(loss).chain(again));
         losses.sort_unstable_by_key(|loss| loss.segment);
-        let mut after = Some(history.clone());
-        for entry in losses.iter().copied().map(Entry::WrittenOff) {
-            History::apply(&mut after, Change::Add(entry));
-        }
-        let books = self.books(&after.unwrap_or_default(), 0..u64::MAX)?;
-        let change_msat = owned_msat(&books) - books.total_msat();
-        if let Some(last) = losses.last_mut() {
-            last.change_msat = change_msat;
-        } else if change_msat != 0 && books.has_undone_unknown_block {
-            // Its lines may be part of an earlier write-off's sum, and nothing has reversed them.
-            let earlier = all_losses(&self.catalog(history)?, history).last();
-            losses.extend(earlier.map(|it| Loss { unix_ms, change_msat, ..it }));
-        }
         Ok(losses)
-    }
-
-    /// When a segment was last written off.
-    pub fn written_off_unix_ms(&self, history: &History) -> Result<Option<u64>, Error> {
-        let (folded, catalog) = (self.folded(history)?, self.catalog(history)?);
-        let all = folded.losses().iter().copied().chain(all_losses(&catalog, history));
-        Ok(all.map(|loss| loss.unix_ms).max())
     }
 }

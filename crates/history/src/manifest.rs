@@ -1,14 +1,14 @@
 //! The manifest: the run that lists all others. The log holds its root, so a reader never lists a folder.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
 use crate::archive::{Archive, Error};
 use crate::loss::Loss;
-use crate::run::{Blocks, Label, Run, Table, TableId};
+use crate::run::{Blocks, Label, Memory, Run, Table, TableId};
 use crate::segment::Tip;
 use crate::state::{Folding, History};
 
@@ -179,6 +179,12 @@ pub struct Folded<'a> {
 }
 
 impl<'a> Folded<'a> {
+    /// With nothing folded.
+    pub(crate) fn empty() -> Self {
+        static NO_BLOCKS: LazyLock<Memory> = LazyLock::new(Memory::default);
+        Self { listing: Arc::default(), blocks: &*NO_BLOCKS }
+    }
+
     /// Another manifest than that of `history`.
     pub(crate) fn read(
         file: &Run,

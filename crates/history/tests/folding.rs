@@ -214,7 +214,7 @@ fn a_lost_segment_holds_folding_up_until_it_is_written_off_and_a_copy_is_never_d
     fs::remove_file(host.segment(3)).unwrap();
     assert!(matches!(host.start().fold(&history), Err(Error::Lost(3))));
 
-    let losses = host.start().write_off(&history, 0, |_| 9).unwrap();
+    let losses = host.start().write_off(&history, 0, |_| 9).unwrap().losses;
     let history = changed(history, losses.iter().copied().map(Entry::WrittenOff).map(Change::Add));
     fs::write(host.segment(3), copy).unwrap();
     let history = fold_all(&host.start(), host.grow(history, 7, 1));

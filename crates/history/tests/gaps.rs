@@ -117,7 +117,7 @@ fn a_write_off_costs_only_the_lost_segments_and_outlasts_the_process() {
     let history = saved(&folder, forwards(0..250_000, 1));
     [2, 3].into_iter().for_each(|number| fs::remove_file(file(&folder, number)).unwrap());
     assert!(archive(&folder).written_off_unix_ms(&history).is_err());
-    let losses = archive(&folder).write_off(&history, 250_000, |_| 250_000).unwrap();
+    let losses = archive(&folder).write_off(&history, 250_000, |_| 250_000).unwrap().losses;
     assert_eq!(Vec::from_iter(losses.iter().map(|loss| loss.segment)), [2, 3]);
     let open = grown(history, losses.iter().flat_map(logged));
     let sealed = grown(open.clone(), forwards(250_000..300_000, 0));
@@ -192,7 +192,7 @@ fn forget_hashes(folder: &TempDir) {
 }
 
 fn written_off(archive: &Archive, history: History) -> (Vec<u64>, History) {
-    let losses = archive.write_off(&history, 0, |_| 1_000_000).unwrap();
+    let losses = archive.write_off(&history, 0, |_| 1_000_000).unwrap().losses;
     let segments = losses.iter().map(|loss| loss.segment).collect();
     (segments, grown(history, losses.iter().flat_map(logged)))
 }
@@ -270,16 +270,16 @@ fn a_write_off_can_be_repeated_only_to_book_what_a_reorganisation_has_undone_of_
     let (history, archive) = (saved(&folder, forwards(0..150_000, 1)), archive(&folder));
     let undo = |history| grown(history, [Entry::Booking(Booking::Disconnected(7, 0))]);
     let history = undo(history);
-    assert_eq!(archive.write_off(&history, 0, |_| 5).unwrap(), []);
+    assert_eq!(archive.write_off(&history, 0, |_| 5).unwrap().losses, []);
     fs::remove_file(file(&folder, 2)).unwrap();
     let (_, history) = written_off(&archive, history);
-    assert_eq!(archive.write_off(&history, 0, |_| 5).unwrap(), []);
+    assert_eq!(archive.write_off(&history, 0, |_| 5).unwrap().losses, []);
     let history = undo(history);
-    assert_eq!(archive.write_off(&history, 0, |_| 1_000_000).unwrap(), []);
-    let again = archive.write_off(&history, 0, |_| 5).unwrap();
+    assert_eq!(archive.write_off(&history, 0, |_| 1_000_000).unwrap().losses, []);
+    let again = archive.write_off(&history, 0, |_| 5).unwrap().losses;
     let history = grown(history, again.iter().flat_map(logged));
     assert_eq!(archive.books(&history, 0..u64::MAX).unwrap().total_msat(), 5);
-    assert_eq!(archive.write_off(&history, 0, |_| 6).unwrap(), []);
+    assert_eq!(archive.write_off(&history, 0, |_| 6).unwrap().losses, []);
 }
 
 #[test]
@@ -334,7 +334,7 @@ fn a_lost_payment_began_before_the_next_one_and_before_the_write_off() {
     let history = saved(&folder, entries);
     fs::remove_file(file(&folder, 2)).unwrap();
     let archive = archive(&folder);
-    let losses = archive.write_off(&history, 900_000, |_| 0).unwrap();
+    let losses = archive.write_off(&history, 900_000, |_| 0).unwrap().losses;
     let history = grown(history, losses.iter().flat_map(logged));
     let later = grown(history.clone(), [payment(3, 3, 0)]);
     let lost = |history, count, open| archive.lost_payment_unix_s(history, count, open).unwrap();
@@ -454,7 +454,7 @@ fn a_write_off_can_be_repeated_if_a_lost_segment_had_undone_the_block_already() 
     fs::remove_file(file(&folder, 2)).unwrap();
     let archive = archive(&folder);
     let history = grown(written_off(&archive, history).1, undone());
-    let again = archive.write_off(&history, 0, |_| 1_000_000).unwrap();
+    let again = archive.write_off(&history, 0, |_| 1_000_000).unwrap().losses;
     let history = grown(history, again.iter().flat_map(logged));
     assert_eq!(archive.books(&history, 0..u64::MAX).unwrap().total_msat(), 1_000_000);
 }

@@ -49,14 +49,3 @@ fn the_first_report_after_a_start_reads_only_the_segments_of_its_period() {
     assert_eq!(archive.earned_msat(&history, 249_990).unwrap(), 10);
     assert!(reads.load(Ordering::Relaxed) <= 1, "known bug books 5");
 }
-
-#[test]
-#[should_panic(expected = "known bug edge 19")]
-fn the_books_of_a_late_period_need_no_old_segment() {
-    let root = TempDir::new().unwrap();
-    let (_, history) = saved(&root);
-    let folder = root.path().join("other");
-    std::fs::remove_file(folder.join("0000000001.segment")).unwrap();
-    let books = Archive::new(folder, Box::new(Nobody)).books(&history, 249_990..250_000);
-    assert_eq!(books.expect("known bug edge 19").total_msat(), 250_000);
-}

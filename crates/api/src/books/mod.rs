@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use picket_chain::{Purse, Worth};
-use picket_history::{Action, Answer, Block, Books, Entry, Failed, Loss};
+use picket_history::{Action, Answer, Block, Books, Entry, Failed, WriteOff};
 use picket_router::{Directory, HtlcEvent, HtlcStep, Limit, Losses};
 use tokio::sync::broadcast;
 
@@ -20,8 +20,8 @@ use crate::proto::picket::Refusals;
 pub trait Accounts: Send + Sync {
     /// All the books, and a count made at their last line. No line spans an end of `unix_ms`.
     fn statement(&self, unix_ms: Range<u64>) -> Result<Statement, Failure>;
-    /// Writes off the segments of the history that all three hosts lack.
-    fn write_off(&self) -> Result<Vec<Loss>, Failure>;
+    /// Writes off the parts of the history that all three hosts lack.
+    fn write_off(&self) -> Result<WriteOff, Failure>;
     /// Books deposits that were missed, if the books are short of exactly that.
     fn book_deposit(&self, amount_msat: u64) -> Result<(), Failure>;
     /// The blocks with the wallet's transactions, oldest first.

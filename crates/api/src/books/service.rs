@@ -48,7 +48,7 @@ impl Books for Bookkeeper {
             let before = books.lines.iter().filter(|line| line.unix_ms < period.start);
             let within = books.lines.iter().filter(|line| period.contains(&line.unix_ms));
             Ok(Statement {
-                before_msat: before.map(|line| line.change_msat).sum(),
+                before_msat: books.earlier_msat + before.map(|line| line.change_msat).sum::<i64>(),
                 lines: within.map(book_line).collect(),
                 books_msat: books.total_msat(),
                 wallet_msat: worth.wallet_msat,
@@ -99,9 +99,10 @@ impl Books for Bookkeeper {
     }
 
     async fn write_off_history(&self, _: Request<WriteOffRequest>) -> Answer<WriteOff> {
-        let losses = self.instance.active()?.change(|node| node.accounts().write_off()).await?;
-        let segments = losses.iter().map(|loss| loss.segment).collect();
-        Ok(WriteOff { segments, change_msat: losses.iter().map(|it| it.change_msat).sum() }.into())
+        let done = self.instance.active()?.change(|node| node.accounts().write_off()).await?;
+        let change_msat = done.losses.iter().map(|loss| loss.change_msat).sum();
+        let files = done.runs.iter().map(|run| run.file_name()).collect();
+        Ok(WriteOff { segments: done.segments().collect(), change_msat, files }.into())
     }
 
     async fn book_deposit(&self, request: Request<MissedDeposit>) -> Answer<MissedDeposit> {

@@ -212,7 +212,10 @@ pub async fn transactions(span: Span, mut session: Session, printer: Printer<'_>
 pub async fn write_off(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let done = session.books.write_off_history(WriteOffRequest {}).await?.into_inner();
     let segments = Vec::from_iter(done.segments.iter().map(u64::to_string)).join(" ");
-    printer.print(["segments", "change_msat"], [row![segments, done.change_msat]])
+    printer.print(
+        ["segments", "change_msat", "files"],
+        [row![segments, done.change_msat, done.files.join(" ")]],
+    )
 }
 
 impl BookDeposit {

@@ -50,8 +50,8 @@ impl Accounts for Scripted {
         Ok(Statement { books, worth, in_transit_msat: 0 })
     }
 
-    fn write_off(&self) -> Result<Vec<picket_history::Loss>, Failure> {
-        Ok(Vec::new())
+    fn write_off(&self) -> Result<picket_history::WriteOff, Failure> {
+        Ok(Default::default())
     }
 
     fn book_deposit(&self, amount_msat: u64) -> Result<(), Failure> {

@@ -54,6 +54,10 @@ pub enum TableId {
     Forwards,
     /// Forwards, under each of their channels.
     ByChannel,
+    /// The blocks that concern the node.
+    Booked,
+    /// What later lines of the books may depend on.
+    Memos,
 }
 
 /// Where an entry is in the log's order. It needs no count of what earlier segments hold.

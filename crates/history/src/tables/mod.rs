@@ -1,5 +1,8 @@
 //! The tables that segments are folded into, one file for each lifetime of data.
 
+pub(crate) mod actions;
+pub(crate) mod books;
+pub(crate) mod closes;
 pub mod ledger;
 pub(crate) mod own;
 pub(crate) mod penalty;

@@ -1,5 +1,6 @@
 //! Questions to folded history get the answers that a scan of all entries gives.
 
+mod books;
 #[path = "../common/mod.rs"]
 mod common;
 mod ledger;
@@ -85,7 +86,7 @@ impl Host {
         let bytes = fs::read(&path).unwrap();
         fs::remove_file(path).unwrap();
         self.restart();
-        for loss in self.archive.write_off(&self.history, 9000, |_| 0).unwrap() {
+        for loss in self.archive.write_off(&self.history, 9000, |_| 0).unwrap().losses {
             self.add(Entry::WrittenOff(loss));
         }
         bytes

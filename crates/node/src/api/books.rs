@@ -8,7 +8,7 @@ use picket_api::Failure;
 use picket_api::books::{Accounts, Observed, Statement};
 use picket_chain::{Purse, Worth, missed_deposit};
 use picket_channel::Source;
-use picket_history::{Action, Answer, Block, Books, Entry, Failed, History, Loss, clock};
+use picket_history::{Action, Answer, Block, Books, Entry, Failed, History, WriteOff, clock};
 use picket_onchain::Holdings;
 use picket_router::Record;
 use tokio::sync::broadcast;
@@ -44,25 +44,26 @@ impl Accounts for Ties {
         Ok(Statement { worth, in_transit_msat: in_transit_msat(&holdings, &books), books })
     }
 
-    fn write_off(&self) -> Result<Vec<Loss>, Failure> {
+    fn write_off(&self) -> Result<WriteOff, Failure> {
         let _turn = TURN.lock();
         self.0.hosts.ensure_up().map_err(refused)?;
         let (worth, holdings, history) = self.count()?;
         let owned_msat = |books: &Books| worth.total_msat() + in_transit_msat(&holdings, books);
-        let losses = self.0.history.archive.write_off(&history, clock::unix_ms(), owned_msat);
-        let losses = losses.map_err(refused)?;
-        if losses.is_empty() {
+        let write_off = self.0.history.archive.write_off(&history, clock::unix_ms(), owned_msat);
+        let write_off = write_off.map_err(refused)?;
+        if write_off.losses.is_empty() {
             return Err(refused("no segment of the history is lost on all three hosts"));
         }
         let level = self.active().journal.log.level().get();
-        let entries = losses.iter().flat_map(|loss| loss.entries(level)).collect();
+        let entries = write_off.losses.iter().flat_map(|loss| loss.entries(level)).collect();
         self.active().journal.append_with(Record::default(), entries);
-        self.committed(async { losses })
+        write_off.of_runs().into_iter().for_each(|it| self.active().journal.change_history(it));
+        self.committed(async { write_off })
     }
 
     fn book_deposit(&self, amount_msat: u64) -> Result<(), Failure> {
         let _turn = TURN.lock();
-        let Statement { books, worth, in_transit_msat } = self.statement(0..u64::MAX)?;
+        let Statement { books, worth, in_transit_msat } = self.statement(Books::NO_LINES)?;
         let short_msat = worth.total_msat() + in_transit_msat - books.total_msat();
         let booking = missed_deposit(amount_msat, short_msat).map_err(refused)?;
         self.remember(Entry::Booking(booking));
