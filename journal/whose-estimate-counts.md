@@ -26,7 +26,8 @@ On the simulated chain, for a commitment and the timeout of an HTLC of 1,500,000
 
 **A source that falls silent** leaves a faulty one alone, at each restart and for a moment after each takeover. So the last rates cap the
 lone source for 6 blocks. After that it is believed up to 200 sat/vB, as is a node's only source. The logged rates are not capped at 200,
-because the limits on exposure and the reserve must follow a real spike, and refusing a forward costs no fee.
+because the limits on exposure and the reserve must follow a real spike, and refusing a forward costs no fee. They are
+[limited by what blocks have paid](bugs/one-estimate-raises-the-reserve.md).
 
 **A wrong guess.** The first version took each reading as it came. When fees fell from 100 to 5 sat/vB, one source said so up to a
 second before the other. In that second small HTLCs were worth claiming at 5, and their commitment was bid for at 100, which

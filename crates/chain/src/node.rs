@@ -76,6 +76,8 @@ pub struct Needs {
     pub overdue_claims: u32,
     /// Force closes that [wait](ToChain::Withhold) for someone to vouch for their channels.
     pub withheld_closes: u32,
+    /// An absurd estimate that one source gives.
+    pub unfounded_estimate: Option<FeeRate>,
 }
 
 pub(crate) type Audit = Box<dyn FnOnce(Worth, &Holdings) + Send>;

@@ -58,6 +58,21 @@ impl Market {
         Market { rates, is_corroborated: false, highest: rates.urgent }
     }
 
+    /// Limits one source's word, where that is past all likelihood, to what blocks have `borne_out`.
+    pub fn limited(mut self, borne_out: FeeRate) -> Market {
+        if !self.is_corroborated {
+            let most = ON_ONE_WORD.max(borne_out);
+            self.rates = self.rates.at_most(Feerates { floor: most, normal: most, urgent: most });
+        }
+        self
+    }
+
+    /// A figure past all likelihood that one source gives, and neither the others nor blocks bear out.
+    pub fn unfounded(&self, borne_out: FeeRate) -> Option<FeeRate> {
+        let believed = ON_ONE_WORD.max(borne_out).max(self.rates.urgent);
+        (self.highest.checked_div(2) > Some(believed)).then_some(self.highest)
+    }
+
     /// The rates for whatever has no deadline near, and for judging what a claim is worth.
     pub fn within_reason(&self) -> Feerates {
         self.rates.within_reason(self.is_corroborated)

@@ -115,7 +115,8 @@ impl Ledger {
     pub fn extend(&mut self, txs: Vec<(Transaction, Amount)>) {
         let parent = self.tip();
         let height = parent.height + 1;
-        let mut txdata = vec![coinbase(height, self.blocks.len())];
+        let fees = txs.iter().map(|(_, fee)| *fee).sum();
+        let mut txdata = vec![coinbase(height, self.blocks.len(), fees)];
         for (tx, fee) in txs {
             let txid = tx.compute_txid();
             self.places.insert(txid, Place { height, index: txdata.len(), fee });
@@ -156,12 +157,13 @@ impl Ledger {
 }
 
 /// Burns the reward. `serial` makes rival blocks at one height differ.
-fn coinbase(height: u32, serial: usize) -> Transaction {
+fn coinbase(height: u32, serial: usize, fees: Amount) -> Transaction {
+    let subsidy = Amount::from_sat(Amount::from_int_btc(50).to_sat().unbounded_shr(height / 150));
     let script_sig = Builder::new().push_int(height.into()).push_int(serial as i64).into_script();
     Transaction {
         version: transaction::Version::TWO,
         lock_time: absolute::LockTime::ZERO,
         input: vec![TxIn { script_sig, ..TxIn::default() }],
-        output: vec![TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return([]) }],
+        output: vec![TxOut { value: subsidy + fees, script_pubkey: ScriptBuf::new_op_return([]) }],
     }
 }

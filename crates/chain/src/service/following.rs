@@ -68,6 +68,7 @@ impl Running {
     }
 
     fn connect(&mut self, block: &Block, height: Height) {
+        self.evidence.note(block, height);
         self.restore_mined_versions(block);
         let mut digest =
             self.scanner.scan(block, height, &self.journal.state(), &self.fundings, &self.wallet);

@@ -2,6 +2,7 @@
 
 mod batches;
 mod bookkeeping;
+mod evidence;
 mod following;
 mod quotes;
 mod stranded;
@@ -71,6 +72,7 @@ struct Running {
     wallet: Wallet,
     market: Market,
     awaited: quotes::Awaited,
+    evidence: evidence::Evidence,
     /// What could pay for claims at the last review.
     funds: Amount,
     stuck: stranded::Stuck,
@@ -163,6 +165,7 @@ impl Service {
             wallet,
             market,
             awaited: Default::default(),
+            evidence: evidence::Evidence::new(network, market.rates.urgent),
             funds: Amount::ZERO,
             stuck: Default::default(),
             shown: None,

@@ -34,7 +34,8 @@ impl Running {
         let quotes =
             current.map(|it| Quote { rates: it.feerates, has_estimates: it.has_estimates });
         let quotes = Vec::from_iter(quotes);
-        let Some(mut market) = Market::of(&quotes) else { return };
+        let Some(market) = Market::of(&quotes) else { return };
+        let mut market = market.limited(self.evidence.rate());
         if market.is_corroborated || quotes.len() == readings.len() || self.tip().is_none() {
             self.awaited.rise = None;
         } else {
@@ -53,6 +54,7 @@ impl Running {
             return;
         }
 
+        self.needs.lock().unfounded_estimate = market.unfounded(self.evidence.rate());
         let before = std::mem::replace(&mut self.market, market);
         if before != market {
             self.reviewed = None;

@@ -1,6 +1,6 @@
 //! Sources that disagree about the fee market.
 
-use bitcoin::{FeeRate, OutPoint};
+use bitcoin::{Amount, FeeRate, OutPoint};
 use picket_onchain::deadlines::{CONFIRM, GRACE};
 use picket_simchain::{Failure, Method, Quote, Service};
 
@@ -106,6 +106,33 @@ fn nor_on_a_node_that_has_no_other_source() {
         world.quote(0, 1, ABSURD);
     });
     assert!(blocks == 2 && sat < 200_000, "{blocks} blocks and {sat} sat");
+}
+
+#[test]
+fn a_lone_estimate_raises_the_reserve_only_as_far_as_blocks_bear_it_out() {
+    let mut world = World::open(false);
+    world.hosts[US].options.endpoints.truncate(1);
+    let reserve_sat = |world: &mut World| {
+        world.hosts[US].take_over();
+        world.mine(1);
+        world.settle();
+        let service = world.hosts[US].service();
+        (service.reserve().unwrap().to_sat(), service.needs().unfounded_estimate.is_some())
+    };
+    assert_eq!(reserve_sat(&mut world), (156_100, false));
+    world.quote(0, 1, ABSURD);
+    assert_eq!(reserve_sat(&mut world), (312_200, true));
+    assert_eq!(world.hosts[US].view().unwrap().feerates.urgent.to_sat_per_vb_floor(), 200);
+
+    world.quote(0, 1, 700);
+    let peer = world.hosts[PEER].service();
+    let (to, rate) = (peer.new_address().unwrap(), FeeRate::from_sat_per_vb(700));
+    let txid = peer.withdraw(&to, Amount::from_sat(10_000), rate).unwrap();
+    world.until("a dear payment", |world| world.chain.transaction(txid).unwrap().is_some());
+    world.block();
+    world.until("the spike", |world| world.hosts[US].view().map(|it| it.feerates.urgent) >= rate);
+    let (sat, is_alerted) = reserve_sat(&mut world);
+    assert!(sat >= 7 * 156_100 && !is_alerted, "{sat}");
 }
 
 #[test]

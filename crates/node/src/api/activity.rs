@@ -75,6 +75,12 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
             1,
             "hosts are short of disk space under `data_dir`; with two, new forwards fail",
         ),
+        (
+            needs.unfounded_estimate.map_or(0, |rate| rate.to_sat_per_vb_floor() as usize),
+            1,
+            "sat/vB is one chain source's estimate, and nothing bears it out; compare \
+             `estimatesmartfee` on each `[[chain]]`",
+        ),
         (overdue, 1, "on-chain claims are past their deadline; the log has bitcoind's refusals"),
         (
             needs.refused as usize,
