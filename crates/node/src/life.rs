@@ -119,6 +119,8 @@ fn live(args: Args) -> Result<()> {
 
     let keeper = channel_list.clone();
     instance.spawn("backup", move |instance| duties::backup::keep(instance, &keeper));
+    let keeper = channel_list.clone();
+    instance.spawn("backup-pruning", move |instance| duties::backup::prune(instance, &keeper));
     let targets = crate::reach::Targets::default();
     let mut replica = Replica::new(
         instance.history.clone(),

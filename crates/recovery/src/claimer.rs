@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use bitcoin::{Amount, Block, OutPoint, Script, Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, Script, Transaction, TxOut};
 use picket_chain::{Breaches, Retired};
 use picket_channel::commitment::ANCHOR;
 use picket_channel::{Channel, ChannelKey, Effects, Height, Keys, Outcome, Preimage, Source};
@@ -30,6 +30,8 @@ pub struct Claimer<'a> {
     /// A stranger's channel may name another's output.
     open: HashMap<OutPoint, Vec<&'a Channel>>,
     cases: BTreeMap<ChannelKey, Case>,
+    /// Those of cases from before a reorganisation.
+    displaced: HashMap<ChannelKey, Enforcer>,
     /// The unspent outputs of the closes, and of the HTLC transactions that spend those.
     watched: HashMap<OutPoint, ChannelKey>,
     /// The incoming HTLCs whose forwards the old data or a block shows to be paid.
@@ -50,40 +52,63 @@ struct Case {
 
 impl<'a> Claimer<'a> {
     pub fn new(old: &'a Arc<OldData>, keys: &'a Keys, to: &'a Script) -> Self {
-        let (mut open, mut paid) = (HashMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let mut paid = BTreeMap::new();
         for channel in old.channels().into_values() {
-            open.entry(channel.terms().funding).or_default().push(channel);
             for outcome in channel.outcomes() {
                 if let Outcome::Fulfilled(preimage) = outcome {
                     paid.extend(paid_by(*preimage, channel));
                 }
             }
         }
-        let (cases, watched, bids, lookup, claimed) = Default::default();
+        let (open, cases, displaced, watched, bids, lookup, claimed) = Default::default();
         let last_change = Height(0);
-        Claimer { old, keys, to, open, cases, watched, paid, bids, lookup, claimed, last_change }
+        let mut claimer = Claimer {
+            old,
+            keys,
+            to,
+            open,
+            cases,
+            displaced,
+            watched,
+            paid,
+            bids,
+            lookup,
+            claimed,
+            last_change,
+        };
+        claimer.forget_chain();
+        claimer
     }
 
-    pub fn connect(&mut self, height: Height, block: &Block) {
-        for tx in &block.txdata {
-            let received = tx.output.iter().find(|output| *output.script_pubkey == *self.to);
-            let mut is_claim = false;
-            for (index, spent) in tx.input.iter().map(|it| it.previous_output).enumerate() {
-                let script = tx.input[index].witness.witness_script().map(Script::to_p2wsh);
-                let is_real =
-                    |it: &&Channel| Some(it.terms().funding_output().script_pubkey) == script;
-                if let Some(channel) = self.open.remove(&spent).into_iter().flatten().find(is_real)
-                {
-                    self.open_case(channel.clone(), Trail::new(tx.clone(), height));
-                } else if let Some(key) = self.watched.remove(&spent) {
-                    let spend =
-                        Spend::new(tx, tx.compute_txid(), index, height, received.is_some());
-                    self.note_spend(key, spent, spend);
-                    is_claim = true;
-                }
-            }
-            self.claimed += received.filter(|_| is_claim).map_or(Amount::ZERO, |it| it.value);
+    /// Forgets the transactions that it was shown, but not the preimages, bids and history that it has.
+    pub fn forget_chain(&mut self) {
+        (self.open, self.watched, self.claimed) = Default::default();
+        self.last_change = Height(0);
+        for channel in self.old.channels().into_values() {
+            self.open.entry(channel.terms().funding).or_default().push(channel);
         }
+        let cases = std::mem::take(&mut self.cases).into_iter();
+        self.displaced.extend(cases.map(|(key, case)| (key, case.enforcer)));
+    }
+
+    /// Takes in a confirmed transaction. Returns whether it concerns one of the channels.
+    pub fn connect(&mut self, height: Height, tx: &Transaction) -> bool {
+        let is_close = tx.input.iter().any(|input| self.open.contains_key(&input.previous_output));
+        let received = tx.output.iter().find(|output| *output.script_pubkey == *self.to);
+        let mut is_claim = false;
+        for (index, spent) in tx.input.iter().map(|it| it.previous_output).enumerate() {
+            let script = tx.input[index].witness.witness_script().map(Script::to_p2wsh);
+            let is_real = |it: &&Channel| Some(it.terms().funding_output().script_pubkey) == script;
+            if let Some(channel) = self.open.remove(&spent).into_iter().flatten().find(is_real) {
+                self.open_case(channel.clone(), Trail::new(tx.clone(), height));
+            } else if let Some(key) = self.watched.remove(&spent) {
+                let spend = Spend::new(tx, tx.compute_txid(), index, height, received.is_some());
+                self.note_spend(key, spent, spend);
+                is_claim = true;
+            }
+        }
+        self.claimed += received.filter(|_| is_claim).map_or(Amount::ZERO, |it| it.value);
+        is_close || is_claim
     }
 
     fn open_case(&mut self, mut channel: Channel, trail: Trail) {
@@ -96,7 +121,11 @@ impl<'a> Claimer<'a> {
         let balance = balance.or(Input::delayed(terms, &secrets, tx, tx).pop());
         let balance = balance.map(|input| input.outpoint);
         channel.closed_on_chain(&mut Effects::default());
-        let case = Case { enforcer: Enforcer::new(channel, self.keys.clone()), trail, balance };
+        let enforcer = self
+            .displaced
+            .remove(&key)
+            .unwrap_or_else(|| Enforcer::new(channel, self.keys.clone()));
+        let case = Case { enforcer, trail, balance };
         self.watched.extend(case.contested().map(|(outpoint, _)| (outpoint, key)));
         self.cases.insert(key, case);
     }
@@ -122,8 +151,9 @@ impl<'a> Claimer<'a> {
         };
         let mut retired = lookup.join().expect("a panic ends the process");
         for (key, number) in breaches {
-            let case = self.cases.get_mut(&key).expect("it asked");
-            case.enforcer.learn_history(number, retired.remove(&key).unwrap_or_default(), false);
+            let enforcer = self.cases.get_mut(&key).map(|case| &mut case.enforcer);
+            let enforcer = enforcer.or(self.displaced.get_mut(&key)).expect("it asked");
+            enforcer.learn_history(number, retired.remove(&key).unwrap_or_default(), false);
         }
         true
     }

@@ -16,8 +16,8 @@ use crate::{ChannelList, FILE_NAME, Listed};
 /// The least time between two writes, so that many openings share one.
 const PAUSE: Duration = Duration::from_secs(2);
 
-/// Is shown the log's items, and adds what is new to the file. It never removes a channel, so a
-/// store that has lost its data cannot empty the list.
+/// Is shown the log's items, and adds what is new to the file. It removes a channel only on proof that
+/// its close is final, so a store that has lost its data cannot empty the list.
 #[derive(Clone)]
 pub struct Keeper {
     /// Every checkpoint shows every channel again.
@@ -32,6 +32,7 @@ type Fault = Arc<Mutex<Option<String>>>;
 enum News {
     Channel(ChannelKey, Box<Listed>),
     Addresses(NodeId, Vec<PeerAddress>),
+    Closed(Vec<ChannelKey>),
 }
 
 impl Keeper {
@@ -59,6 +60,13 @@ impl Keeper {
     pub fn survey(&self, state: &State, tip: Height) {
         state.links().for_each(|link| self.note_channel(&link.channel, || Some(tip)));
         state.peers().iter().for_each(|(id, peer)| self.note_peer(*id, peer));
+    }
+
+    /// Drops any of these channels, whose closes the history has as final.
+    pub fn drop_closed(&self, keys: Vec<ChannelKey>) {
+        // Workers take this lock, so it is not held for long.
+        keys.iter().for_each(|key| _ = lock(&self.sent).remove(key));
+        self.send(News::Closed(keys));
     }
 
     /// Why the file is out of date, if a write has failed.
@@ -111,6 +119,7 @@ fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
             unsaved |= match news {
                 News::Channel(key, listed) => list.add(key, *listed),
                 News::Addresses(id, now) => list.addresses.insert(id, now.clone()) != Some(now),
+                News::Closed(keys) => list.remove(&keys),
             };
         }
         if unsaved {

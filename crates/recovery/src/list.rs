@@ -26,7 +26,7 @@ const FORMAT: u32 = 1;
 /// an old copy only lacks the newer channels.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChannelList {
-    /// The channels, closed ones too.
+    /// The channels, closed ones too until that is final.
     pub channels: BTreeMap<ChannelKey, Listed>,
     /// What other copies say of a channel, where they differ. Any version may be the sound one, so
     /// a recovery tries them all. They name the same output, and are not saved.
@@ -226,6 +226,16 @@ impl ChannelList {
         let heights = self.channels.get(&key).into_iter().chain([&listed]).map(|it| it.since);
         listed.since = heights.filter(|since| since.0 > 0).min().unwrap_or(Height(0));
         self.channels.insert(key, listed.clone()) != Some(listed)
+    }
+
+    /// Removes any of these channels, and the addresses of peers that have no other. Returns whether it
+    /// had one.
+    pub(crate) fn remove(&mut self, keys: &[ChannelKey]) -> bool {
+        let removed = keys.iter().filter_map(|key| self.channels.remove(key));
+        let peers = BTreeSet::from_iter(removed.map(|listed| listed.peer));
+        let present = BTreeSet::from_iter(self.channels.values().map(|listed| listed.peer));
+        peers.difference(&present).for_each(|former| _ = self.addresses.remove(former));
+        !peers.is_empty()
     }
 
     /// The file's contents.

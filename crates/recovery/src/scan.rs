@@ -19,6 +19,8 @@ use crate::claimer::{Claimer, Claims};
 use crate::old_data::OldData;
 use crate::sweeper::Sweeper;
 
+const HASHES_AT_ONCE: usize = 100;
+
 /// Where a recovery stands at a new tip.
 pub struct Standing {
     /// The channels whose funding is in a mempool, and in no block yet.
@@ -34,7 +36,6 @@ pub struct Standing {
 
 pub struct Scan<'a> {
     list: &'a ChannelList,
-    old: &'a Arc<OldData>,
     keys: &'a Keys,
     to: &'a Script,
     network: Network,
@@ -43,8 +44,10 @@ pub struct Scan<'a> {
     sources: Vec<(ChainEndpoint, Rpc)>,
     pub sweeper: Sweeper<'a>,
     claimer: Claimer<'a>,
-    /// The last block that they were shown.
-    last: Option<(Height, BlockHash)>,
+    /// The blocks that they were shown.
+    read: Vec<(Height, BlockHash)>,
+    /// What concerned them in those, so that a reorganisation costs no second reading.
+    found: Vec<(Height, Transaction)>,
     swept_at: Option<BlockHash>,
     /// The last block that a source failed to give, and its tip then.
     stuck_at: Option<(Height, Height)>,
@@ -61,11 +64,10 @@ impl<'a> Scan<'a> {
         let source = |at: &ChainEndpoint| (at.clone(), Rpc::gated(at.clone(), gate.clone()));
         let (sources, sweeper) =
             (endpoints.iter().map(source).collect(), Sweeper::new(list, keys, to));
-        let (claimer, (last, swept_at, stuck_at)) =
+        let (claimer, (read, found, swept_at, stuck_at)) =
             (Claimer::new(old, keys, to), Default::default());
         let scan = Scan {
             list,
-            old,
             keys,
             to,
             network,
@@ -73,7 +75,8 @@ impl<'a> Scan<'a> {
             sources,
             sweeper,
             claimer,
-            last,
+            read,
+            found,
             swept_at,
             stuck_at,
         };
@@ -133,7 +136,7 @@ impl<'a> Scan<'a> {
             }
             tracing::warn!("no listed channel was funded on the chain of {}", rpc.url());
             self.sources.retain(|(_, other)| other.url() != rpc.url());
-            self.start_again();
+            self.rewind(0);
         }
         if self.sources.is_empty() {
             bail!(
@@ -144,10 +147,31 @@ impl<'a> Scan<'a> {
         Ok(None)
     }
 
-    fn start_again(&mut self) {
-        self.sweeper = Sweeper::new(self.list, self.keys, self.to);
-        self.claimer = Claimer::new(self.old, self.keys, self.to);
-        (self.last, self.swept_at) = (None, None);
+    /// Goes back to where it stood after its first so many `blocks`.
+    fn rewind(&mut self, blocks: usize) {
+        self.read.truncate(blocks);
+        (self.sweeper, self.swept_at) = (Sweeper::new(self.list, self.keys, self.to), None);
+        self.claimer.forget_chain();
+        let fork = self.read.last().map(|(height, _)| *height);
+        let found = std::mem::take(&mut self.found).into_iter();
+        found.filter(|it| Some(it.0) <= fork).for_each(|(height, tx)| self.connect(height, tx));
+    }
+
+    fn connect(&mut self, height: Height, tx: Transaction) {
+        if self.sweeper.connect(height, &tx) | self.claimer.connect(height, &tx) {
+            self.found.push((height, tx));
+        }
+    }
+
+    /// How many of the blocks that were read are on that source's chain.
+    fn shared_blocks(&self, rpc: &Rpc) -> Result<usize> {
+        for (number, read) in self.read.chunks(HASHES_AT_ONCE).enumerate().rev() {
+            let theirs = rpc.hashes(read.iter().map(|(height, _)| height.0))?;
+            if let Some(last) = read.iter().zip(theirs).rposition(|(ours, hash)| ours.1 == hash) {
+                return Ok(number * HASHES_AT_ONCE + last + 1);
+            }
+        }
+        Ok(0)
     }
 
     fn follow(
@@ -156,7 +180,8 @@ impl<'a> Scan<'a> {
         tip: Height,
         all: &[(Rpc, Height)],
     ) -> Result<Option<Standing>> {
-        let next = self.last.map_or(self.sweeper.first_height(tip).0, |(height, _)| height.0 + 1);
+        let next =
+            self.read.last().map_or(self.sweeper.first_height(tip).0, |(height, _)| height.0 + 1);
         for height in (next..=tip.0).map(Height) {
             let blocks = rpc.blocks(height.0..=height.0);
             // A block that cannot be had does not hold up what was found before it.
@@ -165,20 +190,19 @@ impl<'a> Scan<'a> {
                 self.collect(tip, all);
             }
             let block = blocks?.remove(0);
-            if self.last.is_some_and(|(_, last)| last != block.header.prev_blockhash) {
-                tracing::warn!("the chain has reorganised; reading it again");
-                self.start_again();
+            if self.read.last().is_some_and(|(_, last)| *last != block.header.prev_blockhash) {
+                tracing::warn!("the chain has reorganised");
+                self.rewind(self.shared_blocks(rpc)?);
                 return Ok(None);
             }
-            self.sweeper.connect(height, &block);
-            self.claimer.connect(height, &block);
-            self.last = Some((height, block.block_hash()));
+            self.read.push((height, block.block_hash()));
+            block.txdata.into_iter().for_each(|tx| self.connect(height, tx));
         }
         if self.claimer.learn_history() {
             self.swept_at = None;
         }
         let is_new = |last: &(Height, BlockHash)| last.0 == tip && self.swept_at != Some(last.1);
-        let Some((_, hash)) = self.last.filter(is_new) else { return Ok(None) };
+        let Some((_, hash)) = self.read.last().copied().filter(is_new) else { return Ok(None) };
 
         let rate = self.collect(tip, all).normal;
         let claims = self.claimer.progress(tip);

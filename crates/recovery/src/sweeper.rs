@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bitcoin::transaction::predict_weight;
-use bitcoin::{Amount, Block, FeeRate, OutPoint, Script, Transaction, TxOut, Txid, Weight};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxOut, Txid, Weight};
 use picket_channel::{ChannelKey, Height, Keys, Side};
 use picket_onchain::deadlines::FINAL;
 use picket_onchain::{Claim, Input};
@@ -81,43 +81,48 @@ impl<'a> Sweeper<'a> {
         Height(oldest.saturating_sub(FINAL).max(1))
     }
 
-    pub fn connect(&mut self, height: Height, block: &Block) {
-        for tx in &block.txdata {
-            let txid = tx.compute_txid();
-            for (vout, output) in (0..).zip(&tx.output) {
-                self.note_output(OutPoint::new(txid, vout), output);
+    /// Takes in a confirmed transaction. Returns whether it concerns a listed channel.
+    pub fn connect(&mut self, height: Height, tx: &Transaction) -> bool {
+        let txid = tx.compute_txid();
+        let mut matters = tx.input.iter().map(|input| &input.previous_output).any(|spent| {
+            self.balances.contains_key(spent)
+                || self.unspent.contains_key(spent)
+                || self.closes.contains_key(&spent.txid)
+        });
+        for (vout, output) in (0..).zip(&tx.output) {
+            matters |= self.unspent.contains_key(&OutPoint::new(txid, vout));
+            self.note_output(OutPoint::new(txid, vout), output);
+        }
+        let (mut taken, mut found) = (Amount::ZERO, Vec::new());
+        for spent in tx.input.iter().map(|input| input.previous_output) {
+            if let Some((input, _)) = self.balances.remove(&spent) {
+                match input.is_rivalled_by(tx) {
+                    true => self.forfeited += input.value,
+                    false => taken += input.value,
+                }
+                self.last_change = height;
             }
-            let (mut taken, mut found) = (Amount::ZERO, Vec::new());
-            for spent in tx.input.iter().map(|input| input.previous_output) {
-                if let Some((input, _)) = self.balances.remove(&spent) {
-                    match input.is_rivalled_by(tx) {
-                        true => self.forfeited += input.value,
-                        false => taken += input.value,
-                    }
+            // An HTLC transaction of ours pays to the script of our balance on its commitment.
+            for (key, close) in self.closes.get(&spent.txid).into_iter().flatten() {
+                found.extend(self.delayed(*key, close, tx));
+            }
+            for key in self.unspent.remove(&spent).into_iter().flatten() {
+                let (terms, secrets) = (&self.list.channels[&key].terms, self.keys.channel(key));
+                found.extend(Input::remote_balance(terms, &secrets, tx));
+                found.extend(self.delayed(key, tx, tx));
+                self.mismatched.remove(&key);
+                self.closes.entry(txid).or_default().push((key, tx.clone()));
+                if self.funded.contains(&key) {
                     self.last_change = height;
                 }
-                // An HTLC transaction of ours pays to the script of our balance on its commitment.
-                for (key, close) in self.closes.get(&spent.txid).into_iter().flatten() {
-                    found.extend(self.delayed(*key, close, tx));
-                }
-                for key in self.unspent.remove(&spent).into_iter().flatten() {
-                    let (terms, secrets) =
-                        (&self.list.channels[&key].terms, self.keys.channel(key));
-                    found.extend(Input::remote_balance(terms, &secrets, tx));
-                    found.extend(self.delayed(key, tx, tx));
-                    self.mismatched.remove(&key);
-                    self.closes.entry(txid).or_default().push((key, tx.clone()));
-                    if self.funded.contains(&key) {
-                        self.last_change = height;
-                    }
-                }
-            }
-            self.balances.extend(found.into_iter().map(|input| (input.outpoint, (input, height))));
-            match tx.output.iter().find(|output| *output.script_pubkey == *self.to) {
-                Some(output) => self.swept += output.value.min(taken),
-                None => self.elsewhere += taken,
             }
         }
+        self.balances.extend(found.into_iter().map(|input| (input.outpoint, (input, height))));
+        match tx.output.iter().find(|output| *output.script_pubkey == *self.to) {
+            Some(output) => self.swept += output.value.min(taken),
+            None => self.elsewhere += taken,
+        }
+        matters
     }
 
     /// Takes in a confirmed output, which may fund a channel or show that a listed one is false.

@@ -1,9 +1,10 @@
+mod closed;
+mod reorganisations;
+
 use bitcoin::absolute::LockTime;
-use bitcoin::constants::genesis_block;
 use bitcoin::transaction::Version;
 use bitcoin::{
-    Amount, Block, FeeRate, Network, OutPoint, Script, ScriptBuf, Sequence, Transaction, TxIn,
-    TxOut,
+    Amount, FeeRate, Network, OutPoint, Script, ScriptBuf, Sequence, Transaction, TxIn, TxOut,
 };
 use picket_channel::commitment::{CommitmentKeys, Keyring, to_local_script, to_remote_script};
 use picket_channel::{ChannelKey, Height, Keys, Msat, Party, Side, Terms, curve};
@@ -82,7 +83,7 @@ fn peers_commitment(list: &ChannelList, our_sat: u64) -> Transaction {
 }
 
 fn mine(sweeper: &mut Sweeper, height: u32, txdata: Vec<Transaction>) {
-    sweeper.connect(Height(height), &Block { txdata, ..genesis_block(Network::Regtest) });
+    txdata.iter().for_each(|tx| _ = sweeper.connect(Height(height), tx));
 }
 
 #[test]
@@ -182,6 +183,15 @@ fn chain(blocks: u32) -> Server {
 }
 
 fn scan(list: &ChannelList, servers: &[&Server]) -> anyhow::Result<Standing> {
+    scanning(list, servers, |scan| scan.advance())??
+        .ok_or(anyhow::anyhow!("no source was read to its tip"))
+}
+
+fn scanning<T>(
+    list: &ChannelList,
+    servers: &[&Server],
+    work: impl FnOnce(&mut Scan) -> T,
+) -> anyhow::Result<T> {
     let credentials = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&credentials, picket_simchain::CREDENTIALS).unwrap();
     let endpoint = |server: &&Server| ChainEndpoint {
@@ -192,7 +202,7 @@ fn scan(list: &ChannelList, servers: &[&Server]) -> anyhow::Result<Standing> {
     let ((gate, _keeper), keys, to) = (Gate::detached(), keys(), to());
     let old = Default::default();
     let mut scan = Scan::new((list, &old, &keys, &to), &endpoints, Network::Regtest, gate)?;
-    scan.advance()?.ok_or(anyhow::anyhow!("no source was read to its tip"))
+    Ok(work(&mut scan))
 }
 
 /// A list of one channel, which the block after the tenth of `good` funds.

@@ -1,14 +1,35 @@
-//! Keeps the active's list of channels current. A standby's replica does that for its own.
+//! Keeps this host's list of channels current.
 
 use std::thread::sleep;
 use std::time::Duration;
 
+use picket_channel::ChannelKey;
 use picket_recovery::Keeper;
 
+use crate::background;
 use crate::instance::Instance;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const FIRST_PRUNING_AFTER: Duration = Duration::from_secs(60);
+/// Each time, all final closes are read.
+const PRUNE_EVERY: Duration = Duration::from_secs(60 * 60);
 
+/// Drops the channels whose closes are final. A host that was down has seen no record of them.
+pub fn prune(instance: &Instance, keeper: &Keeper) {
+    sleep(FIRST_PRUNING_AFTER);
+    loop {
+        let (history, mut keys) = (instance.history.state.lock().clone(), Vec::new());
+        if let Some(history) = history.filter(|history| history.is_folding()) {
+            let note = |channel, _: &[u8]| keys.push(ChannelKey(channel));
+            // Those before a gap are as final, and other duties report the gap.
+            background::report(|| instance.history.archive.closes(&history, note)).ok();
+        }
+        keeper.drop_closed(keys);
+        sleep(PRUNE_EVERY);
+    }
+}
+
+/// Adds the active's channels. A standby's replica does that for its own list.
 pub fn keep(instance: &Instance, keeper: &Keeper) {
     let active = instance.active.wait();
     loop {

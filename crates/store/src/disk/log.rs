@@ -87,9 +87,22 @@ impl Log {
 
     /// The hard state, and the entries that follow the image.
     pub fn load(&self, image: Image) -> Result<Stored, Trouble> {
+        self.load_span(image, self.span()?)
+    }
+
+    /// The same, but only up to the first entry that is damaged. It also says how.
+    pub fn load_sound_part(&self, image: Image) -> Result<(Stored, Option<Trouble>), Trouble> {
+        let (span, next) = (self.span()?, image.at().index + 1);
+        let mut indexes = span.into_iter().flat_map(|(first, last)| first.max(next)..=last);
+        let (bad, damage) = indexes.find_map(|at| Some((at, self.fetch(at..=at).err()?))).unzip();
+        let span = span.map(|(first, last)| (first, bad.map_or(last, |bad| bad - 1)));
+        Ok((self.load_span(image, span.filter(|(first, last)| first <= last))?, damage))
+    }
+
+    fn load_span(&self, image: Image, span: Option<(u64, u64)>) -> Result<Stored, Trouble> {
         let (hard, at) = (state(&*self.engine()?)?.hard, image.at());
         let mut stored = Stored { hard, image, ..Stored::default() };
-        let Some((first, last)) = self.span()? else { return Ok(stored) };
+        let Some((first, last)) = span else { return Ok(stored) };
         if first > at.index + 1 {
             return Err(Damage::Entry(at.index + 1).into());
         }

@@ -10,6 +10,7 @@ use picket_config::Config;
 use picket_consensus::Image;
 
 use super::log::Log;
+use super::scan::files_in;
 use super::view::View;
 use super::watch::Watch;
 use super::{Folder, Trouble, image};
@@ -61,8 +62,73 @@ fn replay(folder: &Folder, image: Image) -> Result<(Image, Option<String>), Trou
         let mut copy = File::create(scratch.path().join(entry.file_name()))?;
         io::copy(&mut File::open(entry.path())?, &mut copy)?;
     }
-    let log = Log::open(scratch.path(), View::default(), 0)?;
+    let (log, damage) = open_sound_part(scratch.path())?;
     let lost = Watch::count(folder)?.saturating_sub(log.appends());
-    let damage = (lost > 0).then(|| format!("store/raft/log lacks its last {lost} writes"));
-    Ok((log.load(image)?.replayed()?, damage))
+    let lacks = (lost > 0).then(|| format!("store/raft/log lacks its last {lost} writes"));
+    let (stored, bad_entry) = log.load_sound_part(image)?;
+    Ok((stored.replayed()?, bad_entry.or(damage).map(cause).or(lacks)))
+}
+
+/// Cuts the log in `scratch` off before its first damage, and says what that is.
+fn open_sound_part(scratch: &Path) -> Result<(Log, Option<Trouble>), Trouble> {
+    let mut damage = None;
+    loop {
+        let view = View::default();
+        let findings = view.findings.clone();
+        let trouble = match Log::open(scratch, view, 0) {
+            Err(trouble @ Trouble::Damaged(_)) => trouble,
+            log => return Ok((log?, damage)),
+        };
+        // raft-engine says where the damage is only in its newest file.
+        let Some(newest) = files_in(scratch, "raftlog")?.into_iter().max() else {
+            return Err(trouble);
+        };
+        let bytes = newest.metadata()?.len();
+        match findings.end_of(&newest).filter(|end| *end < bytes) {
+            Some(end) => File::options().write(true).open(newest)?.set_len(end)?,
+            None => fs::remove_file(newest)?,
+        }
+        damage.get_or_insert(trouble);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use picket_consensus::{Entry, LogId, Write};
+
+    use super::*;
+    use crate::disk::log::STATE;
+
+    #[test]
+    fn a_flipped_bit_costs_only_the_writes_from_there_on() {
+        // raft-engine checks the first when it reads the entry, and the second when it opens the file.
+        for (spoilt, text) in [(3, &b"entry 03"[..]), (14, STATE)] {
+            let root = tempfile::tempdir().unwrap();
+            let log = Log::open(root.path(), View::default(), 0).unwrap();
+            for index in 1..=20 {
+                let (id, (number, hard)) = (LogId { term: 1, index }, Default::default());
+                let entries = vec![Entry { id, data: format!("entry {index:02}").into() }];
+                log.append(&[Write { number, image: None, entries, hard }]).unwrap();
+            }
+            drop(log);
+            for path in files_in(root.path(), "raftlog").unwrap() {
+                let mut bytes = fs::read(&path).unwrap();
+                let find = |from: usize, text: &[u8]| {
+                    Some(from + bytes[from..].windows(text.len()).position(|it| it == text)?)
+                };
+                if let Some(at) = find(0, format!("entry {spoilt:02}").as_bytes())
+                    .and_then(|entry| find(entry, text))
+                {
+                    bytes[at] ^= 1;
+                    fs::write(path, bytes).unwrap();
+                }
+            }
+            let whole = Log::open(root.path(), View::default(), 0)
+                .and_then(|log| log.load(Image::default()));
+            assert!(whole.is_err());
+            let (log, damage) = open_sound_part(root.path()).unwrap();
+            let (stored, bad_entry) = log.load_sound_part(Image::default()).unwrap();
+            assert_eq!((stored.entries.len(), damage.or(bad_entry).is_some()), (spoilt - 1, true));
+        }
+    }
 }
