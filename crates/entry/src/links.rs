@@ -260,7 +260,7 @@ impl Links {
     }
 
     /// The host through which the packets of `path` pass both ways.
-    fn carrier(&self, now: Time, path: usize) -> Option<usize> {
+    pub fn carrier(&self, now: Time, path: usize) -> Option<usize> {
         let serves =
             |&host: &usize| !self.is_silent(host) && self.links[host].says(|it| it.is_served);
         if self.options.layout == Layout::Fixed {

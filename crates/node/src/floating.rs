@@ -11,9 +11,16 @@ use picket_transport::floating::{FloatingAddress, RouteLog};
 
 use crate::journal::Journal;
 
-/// Where this host meets peers once it is active, and the floating address if that is it.
+/// Where this host meets peers once it is active, and the addresses that would come with the epoch.
 pub fn prepare(config: &Config) -> Result<(SocketAddr, Option<FloatingAddress>)> {
     let own = config.listen(Service::Peers);
+    if config.entry.is_some() {
+        let inner = crate::entry::inner_addresses(config);
+        return Ok((
+            own,
+            Some(FloatingAddress::behind_tunnel(&inner, config.node.resume_sessions)?),
+        ));
+    }
     match config.cluster.floating_address.map(|floating| floating.ip) {
         None => Ok((own, None)),
         Some(IpAddr::V4(ip)) => {

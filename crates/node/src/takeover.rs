@@ -11,7 +11,7 @@ use picket_graph::Network;
 use picket_log::Log;
 use picket_router::{Backlog, Directory, Profile, Settings};
 use picket_transport::Prepared;
-use picket_transport::floating::{FloatingAddress, Succession};
+use picket_transport::floating::{Carrier, FloatingAddress, Succession};
 
 use crate::active::Active;
 use crate::api::Cashier;
@@ -85,13 +85,15 @@ impl Standing {
             // It must be the epoch's first record: successors take any record as proof of this one.
             log.append(replica.router.doubt().bytes());
         }
-        instance.entry.open(&log)?;
+        let (dial_ports, lease) = (instance.config.ports.dials(), instance.config.timings().lease);
+        let carrier =
+            instance.entry.open(&log)?.map(|tunnel| Carrier { tunnel, dial_ports, lease });
         let journal = Journal::new(log, instance.history.clone());
         let claim = |address: FloatingAddress| {
             let (epoch, is_in_doubt) = (journal.log.epoch(), !journal.log.memory_survived());
             let follows_stall = journal.log.follows_stall();
             let succession =
-                Succession { epoch, routes: replica.routes, is_in_doubt, follows_stall };
+                Succession { epoch, routes: replica.routes, is_in_doubt, follows_stall, carrier };
             address.claim(journal.log.gate(), succession, journal.clone())
         };
         let floating = floating.map(claim).transpose()?;

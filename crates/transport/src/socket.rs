@@ -2,7 +2,8 @@
 
 use std::cell::Cell;
 use std::io::{self, Read, Write};
-use std::net::{IpAddr, Shutdown, SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, SocketAddrV4};
+use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 
@@ -19,7 +20,42 @@ const BACKLOG: i32 = 65_535;
 const KERNEL_UNSENT_BYTES: u32 = 64 << 10;
 
 /// A peer's socket. Writing to it takes a [`Pass`].
-pub struct GatedSocket(Registration<TcpStream>, Cell<Offsets>);
+pub struct GatedSocket(Stream, Cell<Offsets>);
+
+enum Stream {
+    /// What the kernel holds would leave by itself, so parking resets it.
+    Direct(Registration<TcpStream>),
+    /// At this inner address. Each of its packets passes the gate, so it outlasts parking.
+    Tunnelled(TcpStream, Ipv4Addr),
+}
+
+impl Stream {
+    fn new(stream: TcpStream, inner: Option<Ipv4Addr>, gate: &Gate) -> io::Result<Self> {
+        let Some(inner) = inner else { return gate.register(stream).map(Self::Direct) };
+        gate.enlist(&stream)?;
+        Ok(Self::Tunnelled(stream, inner))
+    }
+}
+
+impl Deref for Stream {
+    type Target = TcpStream;
+
+    fn deref(&self) -> &TcpStream {
+        match self {
+            Self::Direct(stream) => stream,
+            Self::Tunnelled(stream, _) => stream,
+        }
+    }
+}
+
+impl DerefMut for Stream {
+    fn deref_mut(&mut self) -> &mut TcpStream {
+        match self {
+            Self::Direct(stream) => stream,
+            Self::Tunnelled(stream, _) => stream,
+        }
+    }
+}
 
 /// TCP's sequence numbers of the next byte to write and of the next to read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +73,15 @@ pub fn make_room(socket: &impl AsFd) -> io::Result<()> {
     // In a user namespace only the lesser request is allowed.
     setsockopt(socket, sockopt::RcvBufForce, &RECEIVE_BUFFER_BYTES)
         .or_else(|_| SockRef::from(socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES))
+}
+
+/// What the kernel has received on a TCP socket, and the program has not read.
+pub fn unread_bytes(socket: BorrowedFd) -> io::Result<u32> {
+    nix::ioctl_read_bad!(ask, libc::FIONREAD, libc::c_int);
+    let mut unread = 0;
+    // SAFETY: the descriptor is open, and the kernel writes one `int`.
+    unsafe { ask(socket.as_raw_fd(), &mut unread) }?;
+    Ok(unread as u32)
 }
 
 /// Every worker listens on the same address, and the kernel spreads callers over them.
@@ -85,13 +130,26 @@ fn outgoing(from: Option<IpAddr>, to: SocketAddr) -> io::Result<Socket> {
 }
 
 impl GatedSocket {
-    pub fn accept(listener: &TcpListener, gate: &Gate) -> io::Result<(Self, SocketAddr)> {
+    /// `inner` is the listener's address, if that is behind the tunnel.
+    pub fn accept(
+        listener: &TcpListener,
+        inner: Option<Ipv4Addr>,
+        gate: &Gate,
+    ) -> io::Result<(Self, SocketAddr)> {
         let (stream, address) = listener.accept()?;
-        Ok((Self(gate.register(stream)?, Cell::default()), address))
+        Ok((Self(Stream::new(stream, inner, gate)?, Cell::default()), address))
     }
 
     pub fn dial(from: Option<IpAddr>, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
-        Self::connect(outgoing(from, to)?, to, gate)
+        Self::connect(outgoing(from, to)?, None, to, gate)
+    }
+
+    /// Dials to different peers share the few ports of an inner address.
+    pub fn dial_in_tunnel(from: SocketAddrV4, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
+        let socket = configured(to)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&from.into())?;
+        Self::connect(socket, Some(*from.ip()), to, gate)
     }
 
     /// Holds back the handshake's last ACK. Dropped at once, it resets a connection that the
@@ -99,11 +157,16 @@ impl GatedSocket {
     pub fn knock(from: Option<IpAddr>, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
         let socket = outgoing(from, to)?;
         socket.set_tcp_quickack(false)?;
-        Self::connect(socket, to, gate)
+        Self::connect(socket, None, to, gate)
     }
 
-    fn connect(socket: Socket, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
-        let stream = gate.register(TcpStream::from_std(socket.into()))?;
+    fn connect(
+        socket: Socket,
+        inner: Option<Ipv4Addr>,
+        to: SocketAddr,
+        gate: &Gate,
+    ) -> io::Result<Self> {
+        let stream = Stream::new(TcpStream::from_std(socket.into()), inner, gate)?;
         let pass = gate.enter().ok_or_else(|| io::Error::other("the gate is shut"))?;
         let started = SockRef::from(&*stream).connect(&to.into());
         drop(pass);
@@ -115,12 +178,12 @@ impl GatedSocket {
 
     /// A socket that `repair` connects to `to` without sending anything.
     pub fn restore(
-        to: SocketAddrV4,
+        (inner, to): (Option<Ipv4Addr>, SocketAddrV4),
         offsets: Offsets,
         gate: &Gate,
         repair: impl FnOnce(&Socket) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let stream = gate.register(TcpStream::from_std(configured(to.into())?.into()))?;
+        let stream = Stream::new(TcpStream::from_std(configured(to.into())?.into()), inner, gate)?;
         repair(&SockRef::from(&*stream))?;
         Ok(Self(stream, offsets.into()))
     }
@@ -130,6 +193,11 @@ impl GatedSocket {
         if let Err(error) = SockRef::from(&*self.0).set_ip_transparent_v4(outlasts) {
             tracing::debug!(%error, "a connection may not be reset when this instance ends");
         }
+    }
+
+    /// Its address, if it is behind the tunnel.
+    pub fn inner(&self) -> Option<Ipv4Addr> {
+        if let Stream::Tunnelled(_, inner) = self.0 { Some(inner) } else { None }
     }
 
     pub fn descriptor(&self) -> BorrowedFd<'_> {

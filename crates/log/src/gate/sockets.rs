@@ -25,10 +25,16 @@ impl Gate {
     /// peer. Parking resets the socket if it is connecting or holds unacknowledged bytes; its
     /// owner then sees `ECONNRESET`.
     pub fn register<S: AsFd>(&self, socket: S) -> io::Result<Registration<S>> {
-        SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
-        self.0.kernel.enlist(socket.as_fd())?;
+        self.enlist(&socket)?;
         let slot = self.0.sockets.lock().insert(socket.as_fd().as_raw_fd());
         Ok(Registration { socket, gate: self.clone(), slot })
+    }
+
+    /// As [`register`](Self::register), but parking leaves the socket alone. Only for one whose
+    /// every packet is sent under a [`Pass`](super::Pass).
+    pub fn enlist(&self, socket: &impl AsFd) -> io::Result<()> {
+        SockRef::from(socket).set_linger(Some(Duration::ZERO))?;
+        self.0.kernel.enlist(socket.as_fd())
     }
 
     pub(super) fn reset_unsettled_sockets(&self) {

@@ -101,8 +101,9 @@ fn peers(instance: &Instance, targets: &Targets) -> Option<Vec<(SocketAddr, f32)
 }
 
 /// The active's address among peers, if that floats. It comes a moment after the gate has opened.
+/// Behind the tunnel, where packets enter says nothing of this host.
 fn floating_address(instance: &Instance) -> Option<IpAddr> {
-    let floating = instance.active.get()?.floating.as_ref()?;
+    let floating = instance.active.get()?.floating.as_ref().filter(|it| !it.is_tunnelled())?;
     let began = Instant::now();
     while !floating.is_claimed() && began.elapsed() < HEAD_START {
         thread::sleep(Duration::from_millis(5));

@@ -54,7 +54,6 @@ pub fn check_level(level: &ClusterLevel) -> Result<(), BelowLevel> {
 }
 
 /// The addresses of the active's sockets: none without an `[entry]`.
-#[expect(dead_code, reason = "no session is behind the tunnel yet")]
 pub fn inner_addresses(config: &Config) -> Vec<Ipv4Addr> {
     layout(config).map(tunnel::inner_addresses).unwrap_or_default()
 }

@@ -128,6 +128,8 @@ pub enum Ended {
     Crowded,
     #[error("the peer is not where the log left its session")]
     Unresumed,
+    #[error("the host at which it entered is silent")]
+    EntryLost,
     #[error("the node closed it")]
     ByUs,
 }

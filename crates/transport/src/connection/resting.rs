@@ -2,17 +2,22 @@
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use lightning::types::features::InitFeatures;
+use picket_log::Gate;
 use picket_sabotage::sabotaged;
 
 use super::{Cipher, Connection, Output, Phase};
 use crate::floating::{Heirloom, Restored, Saved};
 use crate::noise::{KeyUses, Session};
 use crate::sender::Sender;
+use crate::socket::unread_bytes;
 
 /// A session with more unread input than this at a handover is reset.
 const MOST_UNREAD_BYTES: usize = 32 << 10;
+/// A trial shows which peers need hurrying, and from here on its round trip is too long to wait for.
+const FAR: Duration = Duration::from_millis(200);
 
 impl Connection {
     pub fn resumed(restored: Restored, address: SocketAddr, heirloom: &Heirloom) -> Self {
@@ -38,6 +43,18 @@ impl Connection {
         self.cipher.sender().map(Sender::pass_trial);
         if self.output == Output::Blocked {
             self.output = Output::Idle;
+        }
+    }
+
+    /// Packets pass again after so long. Has the peer send at once what it sent in vain, if anything.
+    pub fn hurry_peer(&self, dark_for: Duration, gate: &Gate) {
+        let is_on_trial = matches!(&self.cipher, Cipher::Session(it, _) if it.is_on_trial());
+        if let Some(route) = &self.route
+            && (!is_on_trial || route.tcp().round_trip() >= FAR)
+            && let Ok(unread) = unread_bytes(self.socket.descriptor())
+            && let Some(pass) = gate.enter()
+        {
+            route.hurry(pass, self.socket.offsets().received.wrapping_add(unread), dark_for);
         }
     }
 

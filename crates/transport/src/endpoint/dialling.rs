@@ -79,10 +79,18 @@ impl Endpoint {
         }
         let is_proxied = socks::reaches(&target);
         let from = (!is_proxied).then_some(self.shared.options.listen.ip());
-        if let Some(floating) = self.floating.as_ref().filter(|_| !is_proxied) {
+        let mut in_tunnel = None;
+        if let (Some(floating), SocketAddr::V4(address), false) =
+            (&self.floating, address, is_proxied)
+        {
             floating.free_peer_at(address, &self.gate);
+            in_tunnel = floating.source_for(address);
         }
-        match GatedSocket::dial(from, address, &self.gate) {
+        let socket = match in_tunnel {
+            Some(from) => GatedSocket::dial_in_tunnel(from, address, &self.gate),
+            None => GatedSocket::dial(from, address, &self.gate),
+        };
+        match socket {
             Ok(socket) => {
                 let mut connection = Connection::new(socket, address, Some(peer));
                 connection.dialled = Some(target);

@@ -1,6 +1,7 @@
 //! One worker's connections, and the loop that drives them.
 
 mod dialling;
+mod entries;
 mod lifecycle;
 mod opening;
 mod reading;
@@ -12,6 +13,7 @@ mod writing;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::io;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -27,7 +29,7 @@ use slotmap::{Key, KeyData, SlotMap};
 use crate::connection::{Connection, Ended, Input, Output, Phase};
 use crate::crowd::Crowd;
 use crate::dial_plan::DialPlan;
-use crate::floating::Floating;
+use crate::floating::{Floating, Passages};
 use crate::names::Lookup;
 use crate::prepared::Shared;
 use crate::turns::Turns;
@@ -52,10 +54,13 @@ pub struct Endpoint {
     floating: Option<Floating>,
     resuming: Option<resuming::Resuming>,
     state: GateState,
+    passages: Passages,
+    passages_seen: u64,
 
     poll: Poll,
     readiness: Option<Events>,
-    listener: Option<TcpListener>,
+    /// Each with its inner address, if it is behind the tunnel. There are none while offline.
+    listeners: Vec<(TcpListener, Option<Ipv4Addr>)>,
     /// When to try `accept` next, if callers may be waiting.
     accept_at: Option<Instant>,
     arrivals: Receiver<Connection>,
@@ -101,9 +106,11 @@ impl Endpoint {
             resuming: floating.as_ref().and_then(resuming::Resuming::of),
             floating,
             state: GateState::Parked,
+            passages: Passages::default(),
+            passages_seen: 0,
             poll,
             readiness: None,
-            listener: None,
+            listeners: Vec::new(),
             accept_at: None,
             arrivals,
             connections: SlotMap::with_key(),
@@ -140,6 +147,7 @@ impl Endpoint {
         self.flush();
         self.wait(timeout.min(self.idle_time(read)));
         self.follow_gate();
+        self.follow_entries();
         self.heed_verdicts();
         self.flush();
         if read {

@@ -1,6 +1,7 @@
 //! New connections: accepting, and passing a caller to the worker that owns it.
 
 use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use picket_log::GateState;
 use super::{Endpoint, LISTENER, token_of};
 use crate::ConnId;
 use crate::connection::{Connection, Ended, Input, Output, Phase};
+use crate::floating::Floating;
 use crate::socket::{self, GatedSocket};
 
 const ACCEPTS_PER_POLL: usize = 16;
@@ -21,9 +23,16 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(5);
 
 impl Endpoint {
     pub(super) fn listen(&mut self) -> io::Result<()> {
-        let mut listener = socket::listen(self.shared.options.listen)?;
-        self.poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        self.listener = Some(listener);
+        let own = self.shared.options.listen;
+        let listen = |inner: Option<Ipv4Addr>| {
+            let mut listener = socket::listen(inner.map_or(own, |ip| (ip, own.port()).into()))?;
+            self.poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+            io::Result::Ok((listener, inner))
+        };
+        self.listeners = match self.floating.as_ref().map_or(&[][..], Floating::inner_addresses) {
+            [] => vec![listen(None)?],
+            inner => inner.iter().map(|ip| listen(Some(*ip))).collect::<Result<_, _>>()?,
+        };
         Ok(())
     }
 
@@ -58,13 +67,25 @@ impl Endpoint {
         } else if !self.shared.has_spare_socket() {
             return Ok(false);
         }
-        let listener = self.listener.as_ref().ok_or(io::ErrorKind::WouldBlock)?;
-        let (socket, address) = GatedSocket::accept(listener, &self.gate)?;
+        let (socket, address) = self.next_caller()?;
         if let Some(displaced) = displaced {
             self.end(displaced.conn, Ended::Crowded);
         }
         self.insert(Connection::new(socket, address, None));
         Ok(true)
+    }
+
+    /// The listeners take turns.
+    fn next_caller(&mut self) -> io::Result<(GatedSocket, SocketAddr)> {
+        for _ in 0..self.listeners.len() {
+            self.listeners.rotate_left(1);
+            let (listener, inner) = &self.listeners[0];
+            match GatedSocket::accept(listener, *inner, &self.gate) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                outcome => return outcome,
+            }
+        }
+        Err(io::ErrorKind::WouldBlock.into())
     }
 
     pub(super) fn count_sockets(&self) {
@@ -117,10 +138,26 @@ impl Endpoint {
         let connection = &mut self.connections[conn];
         let peer = connection.peer.expect("the caller is authenticated");
         connection.kept = self.plan.keeps(&peer);
+        if self.has_twin(conn, &peer) {
+            return self.end(conn, Ended::Replaced);
+        }
         self.note_greeted(conn);
         self.withdraw_dial(&peer);
         self.plan_flush(conn);
         self.queue_turn(conn);
+    }
+
+    /// Whether the peer called at another entry at the same time, and has been sent our `init` there.
+    /// It may keep the first connection that gets one where we would keep the last, and lose both.
+    fn has_twin(&self, conn: ConnId, peer: &PublicKey) -> bool {
+        let call = &self.connections[conn];
+        let others = self.greeted.get(peer).into_iter().flatten().chain(self.live.get(peer));
+        others.map(|other| &self.connections[*other]).any(|other| {
+            other.inbound
+                && other.socket.inner() != call.socket.inner()
+                && self.passages.of(other.socket.inner()).is_open()
+                && (other.phase == Phase::Opening || other.since > call.since)
+        })
     }
 
     /// The peer has called us. If our own dial went on to act three, a peer that keeps the newer

@@ -52,14 +52,14 @@ impl Endpoint {
         self.state = state;
         if state == GateState::Offline {
             self.go_offline();
-        } else if state == GateState::Open && self.listener.is_none() {
+        } else if state == GateState::Open && self.listeners.is_empty() {
             self.plan.start_afresh(Instant::now());
             self.listen_again();
         }
     }
 
     fn go_offline(&mut self) {
-        (self.listener, self.accept_at) = (None, None);
+        (self.listeners, self.accept_at) = (Vec::new(), None);
         for conn in self.connections.keys().collect::<Vec<_>>() {
             self.end(conn, Ended::ByUs);
         }
@@ -104,7 +104,7 @@ impl Endpoint {
     }
 
     fn begin_sweep(&mut self) {
-        if self.listener.is_none() {
+        if self.listeners.is_empty() {
             self.listen_again();
         }
         while self.strangers.len() > self.stranger_room()
@@ -119,6 +119,9 @@ impl Endpoint {
 
     fn check_vitals(&mut self, conn: ConnId, elapsed: Duration) -> Result<(), Ended> {
         let Some(connection) = self.connections.get_mut(conn) else { return Ok(()) };
+        if !self.passages.of(connection.socket.inner()).is_open() && !connection.is_connecting() {
+            return Ok(());
+        }
         let limits = &self.shared.options.limits;
         let is_proxied = connection.is_proxied();
         let vitals = &mut connection.vitals;

@@ -19,6 +19,9 @@ impl Endpoint {
         let silence = self.shared.options.limits.silence;
         for conn in self.connections.keys().collect::<Vec<_>>() {
             let connection = &mut self.connections[conn];
+            if !self.passages.of(connection.socket.inner()).is_open() {
+                continue;
+            }
             let timers = connection.socket.timers().ok();
             match timers.filter(|(_, backoff)| *backoff < DEEP_BACKOFF) {
                 // The peer's backoff cannot be seen from here, but it holds up the pong.

@@ -12,7 +12,7 @@ use nix::ifaddrs::getifaddrs;
 use nix::sys::socket::{SockaddrIn, SockaddrLike};
 use socket2::{Domain, Socket, Type};
 
-use crate::netlink::{Netlink, attribute};
+use crate::netlink::Netlink;
 use crate::tun::{Name, Tun, name};
 
 nix::ioctl_write_ptr_bad!(set_interface_address, libc::SIOCSIFADDR, libc::ifreq);
@@ -26,16 +26,17 @@ pub struct Device {
     routing: Netlink,
     name: Name,
     index: u32,
-    address: Ipv4Addr,
+    addresses: Vec<Ipv4Addr>,
     outranks_sockets: bool,
 }
 
 impl Device {
-    pub fn create(address: Ipv4Addr) -> io::Result<Self> {
+    pub fn create(addresses: &[Ipv4Addr]) -> io::Result<Self> {
         let Tun { file, name, index } = Tun::create(&name_prefix(std::process::id()))?;
         let control = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
         let (routing, descriptor) = (Netlink::open(libc::NETLINK_ROUTE)?, file.into());
-        Ok(Self { descriptor, control, routing, name, index, address, outranks_sockets: false })
+        let addresses = addresses.to_vec();
+        Ok(Self { descriptor, control, routing, name, index, addresses, outranks_sockets: false })
     }
 
     /// Has the address go before the sockets when the process dies, so that their resets never
@@ -50,7 +51,7 @@ impl Device {
     pub fn add_address(&mut self) -> io::Result<()> {
         match self.ask_for_address() {
             Err(error) if error.raw_os_error() == Some(libc::ENODEV) => {
-                let mut device = Self::create(self.address)?;
+                let mut device = Self::create(&self.addresses)?;
                 if self.outranks_sockets {
                     device.outrank_sockets()?;
                 }
@@ -63,17 +64,13 @@ impl Device {
     }
 
     fn ask_for_address(&self) -> io::Result<()> {
-        // A `struct ifaddrmsg` and a `struct ifa_cacheinfo`.
-        let head = [[libc::AF_INET as u8, 32, 0, 0], self.index.to_ne_bytes()].concat();
-        let lifetimes = [LIFETIME_S, LIFETIME_S, 0, 0].map(u32::to_ne_bytes).concat();
-        let local = attribute(libc::IFA_LOCAL, &self.address.octets());
-        let request = [head, local, attribute(libc::IFA_CACHEINFO, &lifetimes)].concat();
-        let flags = libc::NLM_F_CREATE | libc::NLM_F_REPLACE | libc::NLM_F_ACK;
-        self.routing.ask(libc::RTM_NEWADDR, flags, &request).map(drop)
+        let add = |&address| self.routing.add_address(self.index, address, LIFETIME_S);
+        self.addresses.iter().try_for_each(add)
     }
 
     pub fn remove_address(&self) -> io::Result<()> {
-        clear_address(&self.control, self.name)
+        // Each call removes the first that is left.
+        self.addresses.iter().try_for_each(|_| clear_address(&self.control, self.name))
     }
 }
 
@@ -119,7 +116,7 @@ mod tests {
     /// How long the host keeps the address once nothing renews it.
     fn time_to_lapse() -> Duration {
         let address = Ipv4Addr::new(192, 0, 2, 100);
-        let (mut device, began) = (Device::create(address).unwrap(), Instant::now());
+        let (mut device, began) = (Device::create(&[address]).unwrap(), Instant::now());
         device.add_address().unwrap();
         while UdpSocket::bind((address, 0)).is_ok() {
             assert!(began.elapsed() < Duration::from_secs(9), "the address stays");
@@ -137,7 +134,7 @@ mod tests {
     fn the_address_is_found_by_its_holders_id() {
         picket_testbed::isolated(|| {
             let address = Ipv4Addr::new(192, 0, 2, 100);
-            let mut device = Device::create(address).unwrap();
+            let mut device = Device::create(&[address]).unwrap();
             device.add_address().unwrap();
             strip(std::process::id(), address).unwrap();
             assert!(UdpSocket::bind((address, 0)).is_err());

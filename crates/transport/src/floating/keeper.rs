@@ -10,6 +10,7 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use picket_log::{Callback, Gate, GateState, Subscription};
 
 use super::Shared;
+use super::arp::Arp;
 use super::device::Device;
 use super::routes::{Record, RouteId};
 use super::trials::Court;
@@ -26,9 +27,11 @@ const RENEW_EVERY: Duration = Duration::from_millis(200);
 /// Removing an address takes a lock that other programs can hold for long. Parking runs against
 /// the kernel timer, so it asks this thread and waits no longer than this.
 const PARKING_WAITS: Duration = Duration::from_millis(5);
+/// How often an entry that is dark is looked at, since it may have become overdue.
+const LOOK_AT_DARK_EVERY: Duration = Duration::from_millis(20);
 
 pub enum Notice {
-    /// The gate has changed, or a worker has restored its sessions.
+    /// The gate or a path of the tunnel has changed, or a worker has restored its sessions.
     Changed,
     /// Parking waits until this sender is dropped.
     Parking(Sender<()>),
@@ -54,6 +57,8 @@ pub struct Keeper {
     shared: Arc<Shared>,
     /// When each packet is due, and how often it has been sent.
     schedule: BinaryHeap<Reverse<(Instant, Packet, usize)>>,
+    /// Connections that are to be reset once their entry passes packets.
+    in_the_dark: Vec<RouteId>,
     forgotten: Vec<RouteId>,
     has_left: bool,
     renew_at: Instant,
@@ -76,7 +81,9 @@ impl Keeper {
             _ = wait.recv_timeout(PARKING_WAITS);
         });
         gate.on_park(&_on_park);
-        let _subscription = gate.subscribe(Arc::new(move || drop(notices.send(Notice::Changed))));
+        let changed: Callback = Arc::new(move || drop(notices.send(Notice::Changed)));
+        shared.tunnelled.iter().for_each(|it| it.carrier.tunnel.on_change(changed.clone()));
+        let _subscription = gate.subscribe(changed);
         let (forgotten, has_left) = (Vec::new(), false);
         Self {
             device,
@@ -85,6 +92,7 @@ impl Keeper {
             _on_park,
             shared,
             schedule,
+            in_the_dark: Vec::new(),
             forgotten,
             has_left,
             renew_at: now,
@@ -92,16 +100,22 @@ impl Keeper {
     }
 
     pub fn run(mut self, inbox: &Receiver<Notice>) {
-        if let Err(error) = super::tracking::forget(self.shared.packets.address()) {
+        let mut addresses = self.shared.packets.addresses().iter().copied();
+        if let Err(error) = addresses.try_for_each(super::tracking::forget) {
             tracing::warn!(%error, "this host's firewall may keep peers from being resumed or reset");
         }
         loop {
             let mut wake_at = Instant::now() + RENEW_EVERY;
+            if self.follow_tunnel() {
+                wake_at = Instant::now() + LOOK_AT_DARK_EVERY;
+            }
             if self.follow_gate() {
-                self.send_due();
-                wake_at = self.renew();
-                wake_at =
-                    self.schedule.peek().map_or(wake_at, |Reverse((due, ..))| wake_at.min(*due));
+                wake_at = wake_at.min(self.renew());
+                if self.gate.state() == GateState::Open {
+                    self.send_due();
+                    let next = self.schedule.peek();
+                    wake_at = next.map_or(wake_at, |Reverse((due, ..))| wake_at.min(*due));
+                }
             }
             if !self.forgotten.is_empty() {
                 let record = Record::Forgotten(std::mem::take(&mut self.forgotten));
@@ -115,7 +129,9 @@ impl Keeper {
                         self.follow_gate();
                     }
                     Notice::Parking(_done) => _ = self.follow_gate(),
-                    Notice::Abandoned(id) if self.schedule.len() < MOST_ABANDONED => {
+                    Notice::Abandoned(id)
+                        if self.schedule.len() + self.in_the_dark.len() < MOST_ABANDONED =>
+                    {
                         self.schedule.push(Reverse((Instant::now(), Packet::Ack(id), 0)));
                     }
                     Notice::Abandoned(id) | Notice::Closed(id) => self.forgotten.push(id),
@@ -125,17 +141,29 @@ impl Keeper {
         }
     }
 
-    /// Returns whether the address is on this host.
+    /// Returns whether an entry may become overdue.
+    fn follow_tunnel(&mut self) -> bool {
+        let Some(tunnelled) = &self.shared.tunnelled else { return false };
+        if tunnelled.follow() {
+            let afresh = |id| Reverse((Instant::now(), Packet::Ack(id), 0));
+            self.schedule.extend(self.in_the_dark.drain(..).map(afresh));
+            self.shared.wake_workers();
+        }
+        tunnelled.passages.lock().has_dark()
+    }
+
+    /// Returns whether the address is on this host. An inner address stays while the gate is shut,
+    /// since the tunnel then carries nothing.
     fn follow_gate(&mut self) -> bool {
         let is_ready = self.shared.unrestored.load(Ordering::SeqCst) == 0 && !self.has_left;
-        let wanted = is_ready && self.gate.state() == GateState::Open;
+        let may_stay = self.shared.tunnelled.is_some() || self.gate.state() == GateState::Open;
+        let wanted = is_ready && may_stay;
         let was_claimed = self.shared.claimed.fetch_and(wanted, Ordering::AcqRel);
         if wanted == was_claimed {
             return wanted;
         }
-        let has_trials = wanted && !self.shared.trials.lock().is_empty();
-        let court = has_trials.then(|| Court::open(self.shared.clone(), self.gate.clone()));
-        let court = court.transpose().expect("a raw socket could be opened at the start");
+        let courts = wanted.then(|| Court::open_all(&self.shared, &self.gate));
+        let courts = courts.transpose().expect("a raw socket could be opened at the start");
         let changed = if wanted { self.add_address() } else { self.device.remove_address() };
         if let Err(error) = &changed {
             tracing::error!(%error, wanted, "cannot change the floating address");
@@ -149,7 +177,7 @@ impl Keeper {
             self.shared.wake_workers();
             tracing::debug!("claimed the floating address");
         }
-        if let Some(court) = court {
+        for court in courts.into_iter().flatten() {
             let thread = std::thread::Builder::new().name("trials".into());
             thread.spawn(move || court.run()).expect("the system can start a thread");
         }
@@ -157,7 +185,7 @@ impl Keeper {
     }
 
     fn add_address(&mut self) -> std::io::Result<()> {
-        self.shared.packets.hush_kernel();
+        self.shared.arp.iter().for_each(Arp::hush_kernel);
         self.device.add_address()
     }
 
@@ -190,6 +218,11 @@ impl Keeper {
             Packet::Announcement => None,
             Packet::Ack(id) => self.shared.target(id),
         };
+        if let (Packet::Ack(id), Some((route, _))) = (packet, route)
+            && !self.shared.passage(route.inner).is_open()
+        {
+            return self.in_the_dark.push(id);
+        }
         let Some(pass) = self.gate.enter() else {
             let soon = Instant::now() + Duration::from_millis(1);
             return self.schedule.push(Reverse((soon, packet, sent)));
@@ -199,7 +232,7 @@ impl Keeper {
         }
         let outcome = match route {
             Some((route, offsets)) => self.shared.packets.provoke(pass, route, offsets, None),
-            None => self.shared.packets.announce(pass),
+            None => self.shared.arp.as_ref().map_or(Ok(()), |arp| arp.announce(pass)),
         };
         if let Err(error) = outcome {
             tracing::debug!(%error, ?route, "a floating-address packet was not sent");

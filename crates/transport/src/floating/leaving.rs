@@ -44,6 +44,7 @@ impl Floating {
         _ = removed.recv_timeout(PATIENCE);
         self.enter(Stage::Gone);
         wait_until(|| self.have_all_settled(Stage::Gone));
+        shared.tunnelled.iter().for_each(|it| it.carrier.tunnel.flush());
     }
 
     pub(crate) fn stage(&self) -> Stage {

@@ -1,9 +1,12 @@
 //! One connection's entry in the log, for as long as the connection lasts.
 
-use picket_log::Position;
+use std::time::Duration;
+
+use picket_log::{Pass, Position};
 
 use super::Floating;
 use super::keeper::Notice;
+use super::packets::doublings;
 use super::repair::{Negotiated, Timestamps};
 use super::routes::{Record, Rest, Route, RouteId, Saved};
 use crate::noise::KeyUses;
@@ -40,7 +43,7 @@ impl LoggedRoute {
         let shared = &floating.0.shared;
         let mut routes = shared.routes.lock();
         let id = routes.unused_id();
-        let position = shared.record(&mut routes, Record::Opened(id, route, offsets));
+        let position = shared.record(&mut routes, Record::opened(id, route, offsets));
         drop(routes);
         shared.log.hurry();
         let (floating, saved, closed_by_peer) = (floating.clone(), None, false);
@@ -74,6 +77,12 @@ impl LoggedRoute {
 
     pub fn tcp(&self) -> Negotiated {
         self.tcp
+    }
+
+    /// Has the peer send again at once what starts at `received`, if that was lost in the dark.
+    pub fn hurry(&self, pass: Pass<'_>, received: u32, dark_for: Duration) {
+        let doublings = doublings(dark_for, self.tcp.round_trip());
+        _ = self.floating.0.shared.packets.hurry(pass, self.route, received, doublings);
     }
 
     /// Says how far the streams have got.

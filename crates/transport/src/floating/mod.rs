@@ -1,5 +1,8 @@
 //! An address that moves with the epoch, and takes the peers' connections along.
 //!
+//! On one Ethernet segment it is announced by ARP. Elsewhere it is an inner address of the
+//! [tunnel](crate::tunnel), or one for each entry, and the network never sees it.
+//!
 //! The active logs each connection's [`Routes`], and its successor takes over the address. A
 //! session that the log shows at rest is resumed, and its peer sees only a pause.
 //!
@@ -15,14 +18,16 @@ mod keeper;
 mod leaving;
 mod logged;
 mod packets;
+mod paths;
 mod repair;
 mod routes;
 pub(crate) mod tracking;
 mod trials;
+mod tunnelled;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -32,6 +37,7 @@ use mio::Waker;
 use parking_lot::{Mutex, RwLock};
 use picket_log::{Epoch, Gate, Position};
 
+use self::arp::Arp;
 use self::device::Device;
 pub(crate) use self::device::strip;
 pub(crate) use self::inheritance::{Heirloom, Restored};
@@ -39,10 +45,13 @@ use self::keeper::{Keeper, Notice};
 pub(crate) use self::leaving::Stage;
 pub(crate) use self::logged::{LoggedRoute, Resting};
 use self::packets::Packets;
+pub(crate) use self::paths::{Passage, Passages};
 pub(crate) use self::routes::Saved;
 pub use self::routes::{BadRecord, Routes};
 use self::routes::{Record, Route, RouteId};
 pub(crate) use self::trials::{Ruling, Trial, Verdict};
+pub use self::tunnelled::Carrier;
+use self::tunnelled::Tunnelled;
 use crate::socket::{GatedSocket, Offsets};
 
 /// A checkpoint logs this many connections at a time, about 16 KB, and this often.
@@ -64,6 +73,7 @@ pub trait RouteLog: Send + Sync {
 pub struct FloatingAddress {
     device: Device,
     packets: Packets,
+    arp: Option<Arp>,
     resumes: bool,
 }
 
@@ -77,6 +87,8 @@ pub struct Succession {
     pub is_in_doubt: bool,
     /// Whether the predecessor stalled while its kernel went on acknowledging input.
     pub follows_stall: bool,
+    /// For addresses that were prepared [behind the tunnel](FloatingAddress::behind_tunnel).
+    pub carrier: Option<Carrier>,
 }
 
 /// What became of the predecessor's connections. Those still on trial count as neither.
@@ -103,6 +115,8 @@ struct Shared {
     /// The predecessor's connections that are to be reset, and have had no ACK yet.
     inherited: Mutex<BTreeMap<(SocketAddrV4, u16), RouteId>>,
     packets: Packets,
+    arp: Option<Arp>,
+    tunnelled: Option<Tunnelled>,
     log: Box<dyn RouteLog>,
     claimed: AtomicBool,
     wakers: Mutex<Vec<Arc<Waker>>>,
@@ -129,22 +143,22 @@ impl FloatingAddress {
     ///
     /// Unless it `resumes`, no session's keys are logged, and a takeover resets every connection.
     pub fn prepare(address: Ipv4Addr, resumes: bool) -> io::Result<Self> {
-        let explain = |error: io::Error| {
-            let advice = match error.kind() {
-                io::ErrorKind::PermissionDenied => {
-                    "; the node needs CAP_NET_ADMIN, CAP_NET_RAW and access to /dev/net/tun"
-                }
-                _ => "",
-            };
-            let message = format!("cannot use the floating address {address}: {error}{advice}");
-            io::Error::new(error.kind(), message)
-        };
-        let packets = Packets::open(address).map_err(explain)?;
-        let mut device = Device::create(address).map_err(explain)?;
+        let open =
+            || Ok(Self { arp: Some(Arp::open(address)?), ..Self::open(&[address], resumes)? });
+        open().map_err(|error| explain(&format!("the floating address {address}"), error))
+    }
+
+    /// The same for the tunnel's `inner` addresses, of which there is at least one.
+    pub fn behind_tunnel(inner: &[Ipv4Addr], resumes: bool) -> io::Result<Self> {
+        Self::open(inner, resumes).map_err(|error| explain("the tunnel", error))
+    }
+
+    fn open(addresses: &[Ipv4Addr], resumes: bool) -> io::Result<Self> {
+        let (packets, mut device) = (Packets::open(addresses)?, Device::create(addresses)?);
         if resumes {
             device.outrank_sockets()?;
         }
-        Ok(Self { device, packets, resumes })
+        Ok(Self { device, packets, arp: None, resumes })
     }
 
     /// Holds the address whenever `gate` is open, and resumes or resets the predecessor's
@@ -152,7 +166,7 @@ impl FloatingAddress {
     pub fn claim(
         self,
         gate: Gate,
-        Succession { epoch, mut routes, is_in_doubt, follows_stall }: Succession,
+        Succession { epoch, mut routes, is_in_doubt, follows_stall, carrier }: Succession,
         log: impl RouteLog + 'static,
     ) -> io::Result<Floating> {
         let were_open = routes.iter().filter(|(_, entry)| entry.is_open).count();
@@ -163,8 +177,12 @@ impl FloatingAddress {
 
         let (mut heirlooms, mut inherited, mut forgotten) =
             (Vec::new(), BTreeMap::new(), Vec::new());
+        let tunnelled = carrier.map(|carrier| Tunnelled::new(carrier, self.packets.addresses()));
         for (id, entry) in routes.iter() {
+            let is_ours = |inner| self.packets.addresses().contains(&inner);
             match Heirloom::of(id, entry) {
+                // It was made in another layout, at an address that we cannot send from.
+                _ if !entry.route.inner.map_or(tunnelled.is_none(), is_ours) => forgotten.push(id),
                 Some(heirloom) => heirlooms.push(heirloom),
                 // Of two connections between the same ports, the peer can hold only the later.
                 None => forgotten
@@ -173,16 +191,18 @@ impl FloatingAddress {
         }
         tracing::info!(were_open, at_rest = heirlooms.len(), "inherited the peers' connections");
         let (notices, inbox) = unbounded();
-        forgotten.into_iter().for_each(|id| drop(notices.send(Notice::Closed(id))));
         let shared = Arc::new(Shared {
             routes: Mutex::new(routes),
             inherited: Mutex::new(inherited),
             packets: self.packets,
+            arp: self.arp,
+            // Behind the tunnel, a stalled instance's kernel gets nothing to acknowledge.
+            follows_stall: follows_stall && tunnelled.is_none(),
+            tunnelled,
             log: Box::new(log),
             claimed: AtomicBool::new(false),
             wakers: Mutex::default(),
             resumes: self.resumes,
-            follows_stall,
             unrestored: heirlooms.len().into(),
             trials: Mutex::default(),
             resumed: AtomicU64::new(0),
@@ -193,14 +213,29 @@ impl FloatingAddress {
             stage: RwLock::default(),
             settled: Mutex::default(),
         });
-        let (weak, for_arp) = (Arc::downgrade(&shared), gate.clone());
-        std::thread::Builder::new()
-            .name("arp".into())
-            .spawn(move || arp::keep_told(&weak, &for_arp))?;
+        if !forgotten.is_empty() {
+            // Ahead of any change to a channel, since some of them may be at rest.
+            shared.record(&mut shared.routes.lock(), Record::Forgotten(forgotten));
+        }
+        if shared.arp.is_some() {
+            let (weak, gate) = (Arc::downgrade(&shared), gate.clone());
+            let thread = std::thread::Builder::new().name("arp".into());
+            thread.spawn(move || arp::keep_told(&weak, &gate))?;
+        }
         let keeper = Keeper::new(self.device, gate, shared.clone(), notices.clone());
         std::thread::Builder::new().name("floating".into()).spawn(move || keeper.run(&inbox))?;
         Ok(Floating(Arc::new(Owner { shared, notices })))
     }
+}
+
+fn explain(what: &str, error: io::Error) -> io::Error {
+    let advice = match error.kind() {
+        io::ErrorKind::PermissionDenied => {
+            "; the node needs CAP_NET_ADMIN, CAP_NET_RAW and access to /dev/net/tun"
+        }
+        _ => "",
+    };
+    io::Error::new(error.kind(), format!("cannot use {what}: {error}{advice}"))
 }
 
 impl Floating {
@@ -209,9 +244,9 @@ impl Floating {
         self.0.shared.claimed.load(Ordering::Acquire)
     }
 
-    /// The address itself.
+    /// The address itself, or the first of the inner ones.
     pub fn address(&self) -> Ipv4Addr {
-        self.0.shared.packets.address()
+        self.0.shared.packets.addresses()[0]
     }
 
     /// Says whether a standby is set up with another address, or none. Such a successor can neither
@@ -225,7 +260,8 @@ impl Floating {
     }
 
     pub(crate) fn may_end_with_us(&self) -> bool {
-        self.0.shared.standbys_elsewhere.load(Ordering::SeqCst) != 0
+        // The tunnel ends with the process, and carries no reset then.
+        !self.is_tunnelled() && self.0.shared.standbys_elsewhere.load(Ordering::SeqCst) != 0
     }
 
     /// What has become of the predecessor's connections so far.
@@ -267,8 +303,7 @@ impl Floating {
 
     /// Resets the predecessor's connections with `address` ahead of their turn, so that a dial that
     /// follows finds the peer free. A peer that called has the same IP address and another port.
-    pub(crate) fn free_peer_at(&self, address: SocketAddr, gate: &Gate) {
-        let SocketAddr::V4(address) = address else { return };
+    pub(crate) fn free_peer_at(&self, address: SocketAddrV4, gate: &Gate) {
         let on_port = |port| SocketAddrV4::new(*address.ip(), port);
         let mut inherited = self.0.shared.inherited.lock();
         let mut due = Vec::new();
@@ -294,7 +329,7 @@ impl Floating {
     ) -> io::Result<LoggedRoute> {
         let captured = repair::capture(socket.descriptor())?;
         socket.set_offsets(captured.0);
-        Ok(LoggedRoute::open(self, Route { local_port, remote }, captured))
+        Ok(LoggedRoute::open(self, Route { inner: socket.inner(), local_port, remote }, captured))
     }
 
     fn record(&self, record: Record) -> Position {
@@ -306,6 +341,13 @@ impl Shared {
     /// What it takes to reset a connection.
     fn target(&self, id: RouteId) -> Option<(Route, Option<Offsets>)> {
         self.routes.lock().get(id).map(|entry| (entry.route, entry.offsets))
+    }
+
+    fn passage(&self, inner: Option<Ipv4Addr>) -> Passage {
+        match &self.tunnelled {
+            Some(tunnelled) => tunnelled.passages.lock().of(inner),
+            None => Passages::default().of(inner),
+        }
     }
 
     fn wake_workers(&self) {

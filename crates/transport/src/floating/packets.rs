@@ -1,135 +1,57 @@
-//! The packets that no ordinary socket can send: ARP, bare TCP segments, and ICMP.
+//! The packets that no ordinary socket can send: bare TCP segments, and ICMP.
 
-use std::io::{self, Read};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use etherparse::icmpv4::DestUnreachableHeader;
-use etherparse::{
-    ArpEthIpv4Packet, ArpOperation, ArpPacket, Ethernet2Header, Icmpv4Type, PacketBuilder,
-    PacketBuilderStep, TcpHeader, TcpOptionElement,
-};
-use nix::ifaddrs::{InterfaceAddress, getifaddrs};
-use nix::net::if_::InterfaceFlags;
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use nix::sys::socket::{LinkAddr, MsgFlags, bind, sendto};
-use parking_lot::Mutex;
+use etherparse::{Icmpv4Type, PacketBuilder, PacketBuilderStep, TcpHeader, TcpOptionElement};
 use picket_log::Pass;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::routes::Route;
 use crate::socket::Offsets;
 
-const EVERYONE: [u8; 6] = [0xff; 6];
 const TIME_TO_LIVE: u8 = 64;
 /// Room for a burst of ACKs while the next hop's hardware address is being resolved.
 const SEND_BUFFER_BYTES: usize = 8 << 20;
 /// How far back a bare ACK starts: behind what the peer has received, so that it must answer, and
 /// within the window that a stateful firewall on the way allows.
 const BEHIND_BYTES: u32 = 4 << 10;
-/// Enough for an outage of about three seconds.
-const DOUBLINGS_UNDONE: usize = 3;
+/// What Linux adds to a round trip before it first retransmits, at least.
+const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
+/// Linux's wait stops growing at two minutes.
+const MOST_DOUBLINGS: u32 = 9;
 /// A firewall takes this, scaled, as our window.
 const WINDOW: u16 = 512;
 
 pub struct Packets {
-    address: Ipv4Addr,
-    link: Mutex<LinkAddr>,
-    loopback: Option<LinkAddr>,
-    ethernet: Socket,
+    addresses: Vec<Ipv4Addr>,
     ip: Socket,
 }
 
+/// How often a peer that is `round_trip` away may have doubled its wait to retransmit.
+pub fn doublings(dark_for: Duration, round_trip: Duration) -> u32 {
+    let timeouts = dark_for.div_duration_f64(LEAST_TIMEOUT + round_trip) as u32;
+    timeouts.saturating_add(1).ilog2().min(MOST_DOUBLINGS)
+}
+
 impl Packets {
-    pub fn open(address: Ipv4Addr) -> io::Result<Self> {
-        let link = link_towards(address)?;
-        let raw = Type::RAW.nonblocking();
-        let arp = Protocol::from(libc::c_int::from((libc::ETH_P_ARP as u16).to_be()));
-        let ethernet = Socket::new(Domain::PACKET, raw, Some(arp))?;
-        bind(ethernet.as_raw_fd(), &link)?;
-        // With this protocol, the socket receives nothing.
-        let ip = Socket::new(Domain::IPV4, raw, Some(Protocol::from(libc::IPPROTO_RAW)))?;
+    pub fn open(addresses: &[Ipv4Addr]) -> io::Result<Self> {
+        // With this protocol, the socket receives nothing. Routing rules see the address that it has,
+        // and not the one in the packet, and all inner addresses lead to the one tunnel.
+        let ip = raw_socket(addresses[0], libc::IPPROTO_RAW.into())?;
         ip.set_send_buffer_size(SEND_BUFFER_BYTES)?;
-        let on_loopback =
-            getifaddrs()?.filter(|it| it.flags.contains(InterfaceFlags::IFF_LOOPBACK));
-        let loopback = on_loopback.filter_map(|it| it.address?.as_link_addr().copied()).next();
-        Ok(Self { address, link: link.into(), loopback, ethernet, ip })
+        Ok(Self { addresses: addresses.to_vec(), ip })
     }
 
-    /// Looks the interface up again, and says whether it has changed. A bond's failover gives it
-    /// another hardware address, and a VLAN or a bridge that is brought up again is a new device.
-    pub fn follow_link(&self) -> io::Result<bool> {
-        let link = link_towards(self.address)?;
-        // A new device can have the old one's number.
-        bind(self.ethernet.as_raw_fd(), &link)?;
-        let old = std::mem::replace(&mut *self.link.lock(), link);
-        Ok((old.ifindex(), old.addr()) != (link.ifindex(), link.addr()))
+    pub fn addresses(&self) -> &[Ipv4Addr] {
+        &self.addresses
     }
 
-    pub fn address(&self) -> Ipv4Addr {
-        self.address
-    }
-
-    /// A socket that gets a copy of every TCP segment for the address.
-    pub fn sniffer(&self) -> io::Result<Socket> {
-        let sniffer = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(Protocol::TCP))?;
-        sniffer.set_freebind_v4(true)?;
-        sniffer.bind(&SocketAddrV4::new(self.address, 0).into())?;
-        crate::socket::make_room(&sniffer)?;
-        Ok(sniffer)
-    }
-
-    /// Tells the local network that the address is at this host's interface (RFC 5227).
-    pub fn announce(&self, _pass: Pass<'_>) -> io::Result<()> {
-        let link = *self.link.lock();
-        self.send_arp(link, EVERYONE, ArpOperation::REQUEST, ([0; 6], self.address.octets()))
-    }
-
-    /// Has the [packet filter](picket_log::Filter), if there is one, drop the kernel's own ARP replies
-    /// for the address in the next seconds. Nothing leaves the host.
-    pub fn hush_kernel(&self) {
-        if let Some(loopback) = self.loopback {
-            _ = self.send_arp(loopback, [0; 6], ArpOperation::REPLY, ([0; 6], [0; 4]));
-        }
-    }
-
-    /// Waits up to `timeout` for one ARP packet, and returns it if it asks for the address.
-    pub fn next_request(&self, timeout: Duration) -> Option<ArpEthIpv4Packet> {
-        let readable = PollFd::new(self.ethernet.as_fd(), PollFlags::POLLIN);
-        poll(&mut [readable], PollTimeout::try_from(timeout).ok()?).ok()?;
-        let mut frame = [0; Ethernet2Header::LEN + ArpEthIpv4Packet::LEN];
-        let length = (&self.ethernet).read(&mut frame).ok()?;
-        let (_, body) = Ethernet2Header::from_slice(&frame[..length]).ok()?;
-        let packet = ArpPacket::from_slice(body).ok()?.try_eth_ipv4().ok()?;
-        let address = self.address.octets();
-        // An announcement asks for its sender's own address, and is our successor's.
-        let asks = packet.target_ipv4 == address && packet.sender_ipv4 != address;
-        (asks && packet.operation == ArpOperation::REQUEST).then_some(packet)
-    }
-
-    pub fn reply(&self, _pass: Pass<'_>, request: &ArpEthIpv4Packet) -> io::Result<()> {
-        let asker = (request.sender_mac, request.sender_ipv4);
-        let link = *self.link.lock();
-        self.send_arp(link, request.sender_mac, ArpOperation::REPLY, asker)
-    }
-
-    fn send_arp(
-        &self,
-        link: LinkAddr,
-        to: [u8; 6],
-        operation: ArpOperation,
-        (target_mac, target_ipv4): ([u8; 6], [u8; 4]),
-    ) -> io::Result<()> {
-        let sender_mac = link.addr().ok_or(io::ErrorKind::Unsupported)?;
-        let sender_ipv4 = self.address.octets();
-        let packet =
-            ArpEthIpv4Packet { operation, sender_mac, sender_ipv4, target_mac, target_ipv4 };
-        let mut frame = Vec::new();
-        let builder = PacketBuilder::ethernet2(sender_mac, to).arp(packet.into());
-        builder.write(&mut frame).map_err(io::Error::other)?;
-        sendto(self.ethernet.as_raw_fd(), &frame, &link, MsgFlags::empty())?;
-        Ok(())
+    /// Our address on a connection.
+    pub fn local(&self, route: Route) -> Ipv4Addr {
+        route.inner.unwrap_or(self.addresses[0])
     }
 
     /// Sends an ACK from before the peer's window, which obliges the peer to state its sequence
@@ -138,14 +60,14 @@ impl Packets {
     /// Without `offsets` its numbers are arbitrary, and a stateful firewall will probably drop it.
     pub fn provoke(
         &self,
-        _pass: Pass<'_>,
+        pass: Pass<'_>,
         route: Route,
         offsets: Option<Offsets>,
         timestamp: Option<u32>,
     ) -> io::Result<()> {
         let Offsets { sent, received } =
             offsets.unwrap_or_else(|| Offsets { sent: rand::random(), received: rand::random() });
-        self.acknowledge(route, (sent.wrapping_sub(BEHIND_BYTES), received), timestamp)
+        self.acknowledge(pass, route, (sent.wrapping_sub(BEHIND_BYTES), received), timestamp)
     }
 
     /// Resets the peer's end, if `sequence` is the next byte that it expects.
@@ -160,12 +82,10 @@ impl Packets {
         &self,
         _pass: Pass<'_>,
         route: Route,
-        Offsets { sent, received }: Offsets,
-        timestamp: Option<u32>,
+        received: u32,
+        doublings: u32,
     ) -> io::Result<()> {
-        // The predecessor's last acknowledgement may never have left.
-        self.acknowledge(route, (sent, received), timestamp)?;
-        let (ours, theirs) = (self.address.octets(), route.remote.ip().octets());
+        let (ours, theirs) = (self.local(route).octets(), route.remote.ip().octets());
         let (mut undelivered, mut report) = (Vec::new(), Vec::new());
         PacketBuilder::ipv4(theirs, ours, TIME_TO_LIVE)
             .tcp(route.remote.port(), route.local_port, received, WINDOW)
@@ -175,11 +95,12 @@ impl Packets {
             .icmpv4(Icmpv4Type::DestinationUnreachable(DestUnreachableHeader::Host))
             .write(&mut report, &undelivered)
             .map_err(io::Error::other)?;
-        (0..DOUBLINGS_UNDONE).try_for_each(|_| self.send_to(route, &report))
+        (0..doublings).try_for_each(|_| self.send_to(route, &report))
     }
 
-    fn acknowledge(
+    pub fn acknowledge(
         &self,
+        _pass: Pass<'_>,
         route: Route,
         (sequence, received): (u32, u32),
         timestamp: Option<u32>,
@@ -190,8 +111,11 @@ impl Packets {
     }
 
     fn segment(&self, route: Route, sequence: u32) -> PacketBuilderStep<TcpHeader> {
-        let ip =
-            PacketBuilder::ipv4(self.address.octets(), route.remote.ip().octets(), TIME_TO_LIVE);
+        let ip = PacketBuilder::ipv4(
+            self.local(route).octets(),
+            route.remote.ip().octets(),
+            TIME_TO_LIVE,
+        );
         ip.tcp(route.local_port, route.remote.port(), sequence, WINDOW)
     }
 
@@ -207,17 +131,29 @@ impl Packets {
     }
 }
 
-/// The interface whose subnet contains `address`.
-fn link_towards(address: Ipv4Addr) -> io::Result<LinkAddr> {
-    let interfaces: Vec<InterfaceAddress> = getifaddrs()?.collect();
-    let is_on_subnet = |interface: &&InterfaceAddress| {
-        let ipv4 = [interface.address, interface.netmask]
-            .map(|address| Some(address?.as_sockaddr_in()?.ip()));
-        matches!(ipv4, [Some(own), Some(mask)] if own != address && own & mask == address & mask)
-    };
-    let link = interfaces.iter().filter(is_on_subnet).find_map(|on_subnet| {
-        let mut same = interfaces.iter().filter(|i| i.interface_name == on_subnet.interface_name);
-        same.find_map(|interface| interface.address?.as_link_addr().copied())
-    });
-    link.ok_or_else(|| io::Error::other("no network interface of this host is on its subnet"))
+/// A socket that gets a copy of every TCP segment for `address`.
+pub fn sniffer(address: Ipv4Addr) -> io::Result<Socket> {
+    let sniffer = raw_socket(address, Protocol::TCP)?;
+    crate::socket::make_room(&sniffer)?;
+    Ok(sniffer)
+}
+
+fn raw_socket(address: Ipv4Addr, protocol: Protocol) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(protocol))?;
+    socket.set_freebind_v4(true)?;
+    socket.bind(&SocketAddrV4::new(address, 0).into())?;
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_near_peer_has_backed_off_more_often_than_a_far_one() {
+        let ms = Duration::from_millis;
+        let by_distance = |dark| [30, 120, 450].map(|away| doublings(ms(dark), ms(away)));
+        let expected = [[0, 0, 0], [2, 2, 1], [5, 4, 3], [9, 9, 9]];
+        assert_eq!([200, 1_250, 8_250, u64::MAX].map(by_distance), expected);
+    }
 }

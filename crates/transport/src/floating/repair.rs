@@ -2,14 +2,14 @@
 
 use std::io;
 use std::net::SocketAddrV4;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
 use libc::c_int;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, Socket};
 
-use crate::socket::Offsets;
+use crate::socket::{Offsets, unread_bytes};
 use crate::tcp_options::{get, set};
 
 // From <linux/tcp.h>.
@@ -112,17 +112,14 @@ pub(crate) fn capture(socket: BorrowedFd) -> io::Result<(Offsets, Negotiated, Ti
 }
 
 fn read_offsets(socket: BorrowedFd) -> io::Result<Offsets> {
-    nix::ioctl_read_bad!(unread_bytes, libc::FIONREAD, c_int);
     set(socket, libc::TCP_REPAIR_QUEUE, &SEND_QUEUE)?;
     let sent = get(socket, libc::TCP_QUEUE_SEQ)?;
     set(socket, libc::TCP_REPAIR_QUEUE, &RECEIVE_QUEUE)?;
     loop {
-        let (next, mut unread): (u32, _) = (get(socket, libc::TCP_QUEUE_SEQ)?, 0);
-        // SAFETY: the descriptor is open, and the kernel writes one `int`.
-        unsafe { unread_bytes(socket.as_raw_fd(), &mut unread) }?;
+        let (next, unread): (u32, _) = (get(socket, libc::TCP_QUEUE_SEQ)?, unread_bytes(socket)?);
         // More may arrive while we look.
         if next == get::<u32>(socket, libc::TCP_QUEUE_SEQ)? {
-            return Ok(Offsets { sent, received: next.wrapping_sub(unread as u32) });
+            return Ok(Offsets { sent, received: next.wrapping_sub(unread) });
         }
     }
 }

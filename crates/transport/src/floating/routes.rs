@@ -1,8 +1,8 @@
 //! The durable list of connections that a peer may still believe in, and what it takes to carry
 //! each of them on.
 
-use std::collections::BTreeMap;
-use std::net::SocketAddrV4;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use bitcoin::secp256k1::PublicKey;
 use picket_log::Epoch;
@@ -18,9 +18,13 @@ const FORMAT_VERSION: u8 = 1;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct RouteId(u64);
 
-/// With the floating address, the four numbers that name a TCP connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The four numbers that name a TCP connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Route {
+    /// Our address behind the tunnel, which names the entry, or `None` for the floating address.
+    /// The records of level 2 store it beside the route.
+    #[serde(skip)]
+    pub inner: Option<Ipv4Addr>,
     pub local_port: u16,
     pub remote: SocketAddrV4,
 }
@@ -60,6 +64,9 @@ pub(super) struct Entry {
     pub is_open: bool,
     pub saved: Option<Box<Saved>>,
     pub rest: Option<Rest>,
+    /// How often this process has seen it come to rest, since the last checkpoint.
+    #[serde(skip)]
+    pub rests: u32,
 }
 
 /// Stored by variant position: add new variants only at the end.
@@ -84,12 +91,18 @@ pub(super) enum Record {
     },
     /// A part of a checkpoint.
     Image(Epoch, Vec<(RouteId, Entry)>),
+    /// Of level 2, as the tunnel is.
+    OpenedInTunnel(RouteId, Ipv4Addr, Route, Offsets),
+    /// A part of a checkpoint in which some connection has an inner address.
+    ImageInTunnel(Epoch, Vec<(RouteId, Option<Ipv4Addr>, Entry)>),
 }
 
 /// The connections made from the floating address, as the log has them.
 #[derive(Clone, Debug, Default)]
 pub struct Routes {
     entries: BTreeMap<RouteId, Entry>,
+    /// Those of them that are behind the tunnel.
+    tunnelled: BTreeSet<(Route, RouteId)>,
     unused: RouteId,
     /// The epoch that last kept this list.
     epoch: Option<Epoch>,
@@ -107,6 +120,13 @@ pub enum BadRecord {
 }
 
 impl Record {
+    pub fn opened(id: RouteId, route: Route, offsets: Offsets) -> Self {
+        match route.inner {
+            Some(inner) => Self::OpenedInTunnel(id, inner, route, offsets),
+            None => Self::Opened(id, route, offsets),
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(&(FORMAT_VERSION, self)).expect("a record has no unsized part")
     }
@@ -114,7 +134,7 @@ impl Record {
 
 impl Entry {
     fn new(route: Route, offsets: Option<Offsets>) -> Self {
-        Self { route, offsets, is_open: true, saved: None, rest: None }
+        Self { route, offsets, is_open: true, saved: None, rest: None, rests: 0 }
     }
 
     fn end(&mut self) {
@@ -142,13 +162,18 @@ impl Routes {
         self.entries.is_empty()
     }
 
-    /// Each session that a successor would resume: our port, the peer's address, and the TCP
-    /// sequence number of the first byte that the successor would send.
-    pub fn resting(&self) -> impl Iterator<Item = (u16, SocketAddrV4, u32)> {
+    /// Each session that a successor would resume: our inner address if it has one, our port, the
+    /// peer's address, and the TCP sequence number of the first byte that the successor would send.
+    pub fn resting(&self) -> impl Iterator<Item = (Option<Ipv4Addr>, u16, SocketAddrV4, u32)> {
         let resting = self.entries.values().filter(|entry| entry.rest.is_some());
-        resting.filter_map(|entry| {
-            Some((entry.route.local_port, entry.route.remote, entry.offsets?.sent))
+        resting.filter_map(|Entry { route, offsets, .. }| {
+            Some((route.inner, route.local_port, route.remote, (*offsets)?.sent))
         })
+    }
+
+    /// Whether a connection behind the tunnel is listed.
+    pub(super) fn lists(&self, route: Route) -> bool {
+        self.tunnelled.range((route, RouteId(0))..=(route, RouteId(u64::MAX))).next().is_some()
     }
 
     /// A change to a connection that is not listed is ignored, because a trimmed log starts at some
@@ -157,13 +182,26 @@ impl Routes {
         match record {
             Record::OpenedWithoutOffsets(id, route) => self.insert(id, Entry::new(route, None)),
             Record::Opened(id, route, offsets) => self.insert(id, Entry::new(route, Some(offsets))),
-            Record::Forgotten(ids) => ids.iter().for_each(|id| _ = self.entries.remove(id)),
+            Record::OpenedInTunnel(id, inner, route, offsets) => {
+                self.change(Record::Opened(id, Route { inner: Some(inner), ..route }, offsets));
+            }
+            Record::Forgotten(ids) => {
+                for (id, entry) in ids.iter().filter_map(|id| self.entries.remove_entry(id)) {
+                    self.tunnelled.remove(&(entry.route, id));
+                }
+            }
             Record::ImageWithoutOffsets(routes) => {
                 routes.into_iter().for_each(|(id, route)| self.insert(id, Entry::new(route, None)));
             }
             Record::Image(epoch, entries) => {
                 self.epoch = Some(epoch);
                 entries.into_iter().for_each(|(id, entry)| self.insert(id, entry));
+            }
+            Record::ImageInTunnel(epoch, entries) => {
+                let whole = |(id, inner, entry): (_, _, Entry)| {
+                    (id, Entry { route: Route { inner, ..entry.route }, ..entry })
+                };
+                self.change(Record::Image(epoch, entries.into_iter().map(whole).collect()));
             }
             Record::Moved(id, offsets) => {
                 self.edit(id, |entry| (entry.offsets, entry.rest) = (Some(offsets), None));
@@ -172,7 +210,10 @@ impl Routes {
                 self.edit(id, |entry| (entry.saved, entry.rest) = (Some(saved), None));
             }
             Record::Rested(id, offsets, rest) => {
-                self.edit(id, |entry| (entry.offsets, entry.rest) = (Some(offsets), Some(rest)));
+                self.edit(id, |entry| {
+                    (entry.offsets, entry.rest) = (Some(offsets), Some(rest));
+                    entry.rests = entry.rests.saturating_add(1);
+                });
             }
             Record::Stirred(id) => self.edit(id, |entry| entry.rest = None),
             Record::Ended(id) => self.edit(id, Entry::end),
@@ -189,6 +230,7 @@ impl Routes {
     }
 
     fn insert(&mut self, id: RouteId, entry: Entry) {
+        self.tunnelled.extend(entry.route.inner.map(|_| (entry.route, id)));
         self.entries.insert(id, entry);
         self.unused = self.unused.max(RouteId(id.0.saturating_add(1)));
     }
@@ -205,9 +247,14 @@ impl Routes {
     /// An image of up to `count` connections from `first` on, and where the next one starts.
     pub(super) fn image(&self, first: RouteId, count: usize) -> (Record, Option<RouteId>) {
         let mut entries = self.entries.range(first..).map(|(id, entry)| (*id, entry.clone()));
-        let part = entries.by_ref().take(count).collect();
+        let part: Vec<_> = entries.by_ref().take(count).collect();
         let epoch = self.epoch.expect("only the holder of an epoch makes images");
-        (Record::Image(epoch, part), entries.next().map(|(id, _)| id))
+        let with_inner = |(id, entry): (_, Entry)| (id, entry.route.inner, entry);
+        let image = match part.iter().any(|(_, entry)| entry.route.inner.is_some()) {
+            true => Record::ImageInTunnel(epoch, part.into_iter().map(with_inner).collect()),
+            false => Record::Image(epoch, part),
+        };
+        (image, entries.next().map(|(id, _)| id))
     }
 
     pub(super) fn unused_id(&self) -> RouteId {
@@ -225,6 +272,25 @@ impl Routes {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn an_inner_address_outlasts_the_log_and_a_checkpoint_and_others_stay_at_level_one() {
+        let (remote, inner) = ("192.0.2.1:9735".parse().unwrap(), [169, 254, 97, 2].into());
+        let routes = [None, Some(inner)].map(|inner| Route { inner, local_port: 9750, remote });
+        let (mut logged, mut loaded) = (Routes::default(), Routes::default());
+        logged.change(Record::TakenOver { epoch: Epoch(1), resumes: true });
+        for route in routes {
+            let opened = Record::opened(logged.unused_id(), route, Offsets::default());
+            logged.apply(&opened.encode()).unwrap();
+        }
+        assert!(matches!(logged.image(RouteId(0), 1).0, Record::Image(..)));
+        loaded.apply(&logged.image(RouteId(0), 2).0.encode()).unwrap();
+        assert!(loaded.iter().map(|(_, entry)| entry.route).eq(routes) && loaded.lists(routes[1]));
+        loaded.change(Record::Forgotten(vec![RouteId(1)]));
+        assert!(!loaded.lists(routes[1]));
+    }
+
     #[test]
     fn routes_have_their_golden_bytes() {
         picket_golden::check::<super::Record>(include_str!("../../golden/routes.txt"));

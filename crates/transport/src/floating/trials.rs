@@ -4,12 +4,14 @@
 //! ends. Nothing is sent before that, so even a log that is wrongly trusted reuses no nonce.
 //!
 //! *The peer's stream* is whole if it ends where the log says, or once the peer sends the missing
-//! bytes again. It never will if the predecessor's kernel acknowledged them, and no segment tells
-//! that apart from a slow retransmission. After a stall it is the likelier, so nobody waits to see.
+//! bytes again. It never will if the predecessor's kernel acknowledged them. That shows when the peer
+//! retransmits from further on. If it has nothing more to send, nothing tells that apart from a slow
+//! retransmission. After a stall it is the likelier, so nobody waits to see.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io::{self, Read};
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,12 +20,13 @@ use crossbeam_channel::Sender;
 use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
 use mio::Waker;
 use nix::poll::{PollFd, PollFlags, poll};
-use picket_log::Gate;
+use picket_log::{Gate, GateState};
 use socket2::Socket;
 
-use super::Shared;
+use super::packets::{doublings, sniffer};
 use super::repair::{Negotiated, Timestamps};
 use super::routes::Route;
+use super::{Passage, Shared};
 use crate::ConnId;
 use crate::socket::Offsets;
 
@@ -38,8 +41,13 @@ const LOST_AFTER: Duration = Duration::from_secs(6);
 /// A segment that acknowledges something further off than this is not of this connection.
 const PLAUSIBLE_BYTES: u32 = 1 << 24;
 const REVIEW_EVERY_MS: u8 = 10;
-/// Probes sent before answers are looked at again.
+/// Probes go in turns, with pauses behind the tunnel, where the busy peers would queue behind them.
 const PROBES_PER_TURN: usize = 64;
+const TURNS_APART: Duration = Duration::from_millis(1);
+/// So many of the busiest peers are probed first, and then the farthest.
+const BUSIEST: usize = 128;
+/// A successor does not know how long the outage was. This is enough for about three seconds.
+const LEAST_DOUBLINGS: u32 = 3;
 /// Room for the longest IP and TCP headers.
 const HEADER_BYTES: usize = 120;
 
@@ -50,6 +58,8 @@ pub(crate) struct Subject {
     pub offsets: Offsets,
     pub tcp: Negotiated,
     pub timestamps: Timestamps,
+    /// How busy it has been.
+    pub rests: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +85,8 @@ pub(crate) struct Trial {
     worker: (Sender<Ruling>, Arc<Waker>),
     /// The first probe and the latest.
     probed: Option<(Instant, Instant)>,
+    /// How far beyond the log the peer is known to have sent.
+    peers_lead: i32,
     may_send: bool,
     is_input_whole: bool,
     is_hurried: bool,
@@ -98,7 +110,17 @@ impl Subject {
 impl Trial {
     pub fn new(subject: Subject, conn: ConnId, worker: (Sender<Ruling>, Arc<Waker>)) -> Self {
         let [may_send, is_input_whole, is_hurried, is_slow] = [false; 4];
-        Self { subject, conn, worker, probed: None, may_send, is_input_whole, is_hurried, is_slow }
+        Self {
+            subject,
+            conn,
+            worker,
+            probed: None,
+            peers_lead: 0,
+            may_send,
+            is_input_whole,
+            is_hurried,
+            is_slow,
+        }
     }
 
     /// Returns the last verdict, if this settles it.
@@ -121,7 +143,15 @@ impl Trial {
                 _ => return Some(Verdict::Broken),
             }
         }
-        (self.may_send && self.is_input_whole).then_some(Verdict::Whole)
+        // The last segment may come again as a probe for loss (RFC 8985). Any other is the first
+        // that the peer still has.
+        let lead = segment.data_bytes.wrapping_sub(before) as i32;
+        let skips_input = segment.data_bytes > 0 && (1..self.peers_lead).contains(&lead);
+        self.peers_lead = self.peers_lead.max(lead);
+        match self.is_input_whole {
+            true => self.may_send.then_some(Verdict::Whole),
+            false => (self.is_hurried && skips_input).then_some(Verdict::Lost),
+        }
     }
 
     /// Returns the last verdict, if time has run out.
@@ -153,8 +183,9 @@ impl Trial {
     }
 }
 
-/// The trials of one takeover.
+/// The trials of one takeover, at one of our addresses.
 pub(super) struct Court {
+    inner: Option<Ipv4Addr>,
     trials: HashMap<Route, Trial>,
     /// Gets a copy of each segment for the address, and so is open only while trials last.
     sniffer: Socket,
@@ -164,20 +195,39 @@ pub(super) struct Court {
 
 impl Court {
     /// Call it before the address is claimed, so that no segment is missed.
-    pub fn open(shared: Arc<Shared>, gate: Gate) -> io::Result<Self> {
-        let sniffer = shared.packets.sniffer()?;
-        let trials = std::mem::take(&mut *shared.trials.lock());
-        let trials = trials.into_iter().map(|trial| (trial.subject.route, trial)).collect();
-        Ok(Self { trials, sniffer, shared, gate })
+    pub fn open_all(shared: &Arc<Shared>, gate: &Gate) -> io::Result<Vec<Self>> {
+        let (mut left, mut courts) = (std::mem::take(&mut *shared.trials.lock()), Vec::new());
+        while let Some(first) = left.first().map(|trial| trial.subject.route) {
+            let trials = left.extract_if(.., |trial| trial.subject.route.inner == first.inner);
+            courts.push(Self {
+                inner: first.inner,
+                trials: trials.map(|trial| (trial.subject.route, trial)).collect(),
+                sniffer: sniffer(shared.packets.local(first))?,
+                shared: shared.clone(),
+                gate: gate.clone(),
+            });
+        }
+        Ok(courts)
     }
 
     pub fn run(mut self) {
         while !self.trials.is_empty() {
-            let now = Instant::now();
-            let due = self.trials.values().filter(|trial| trial.needs_probe(now));
-            let due: Vec<_> = due.map(|trial| trial.subject.route).collect();
-            for routes in due.chunks(PROBES_PER_TURN) {
-                routes.iter().for_each(|route| self.probe(route));
+            let (now, passage) = (Instant::now(), self.shared.passage(self.inner));
+            if passage == Passage::Lost || self.gate.state() == GateState::Offline {
+                return self.trials.values().for_each(|trial| trial.tell(Verdict::Lost));
+            }
+            if !passage.is_open() {
+                // No peer's time runs while it cannot be heard.
+                self.trials.values_mut().for_each(|it| (it.probed, it.is_hurried) = (None, false));
+            }
+            let due = self.trials.values().filter(|it| passage.is_open() && it.needs_probe(now));
+            let mut due: Vec<_> = due.map(|trial| trial.subject).collect();
+            due.sort_by_key(|subject| Reverse(subject.rests));
+            let others = due.get_mut(BUSIEST..).unwrap_or_default();
+            others.sort_by_key(|subject| Reverse(subject.tcp.round_trip()));
+            for subjects in due.chunks(PROBES_PER_TURN) {
+                subjects.iter().for_each(|subject| self.probe(&subject.route));
+                std::thread::sleep(TURNS_APART * u32::from(self.inner.is_some()));
                 self.hear_all();
             }
             let review_at = now + Duration::from_millis(REVIEW_EVERY_MS.into());
@@ -205,26 +255,30 @@ impl Court {
         trial.probed = Some((trial.probed.map_or(now, |(first, _)| first), now));
     }
 
+    fn hurry(&self, subject: Subject) -> Option<()> {
+        let Subject { route, offsets: Offsets { sent, received }, tcp, .. } = subject;
+        let Passage::Open { dark_for, .. } = self.shared.passage(self.inner) else { return None };
+        let packets = &self.shared.packets;
+        // The predecessor's last acknowledgement may never have left.
+        packets
+            .acknowledge(self.gate.enter()?, route, (sent, received), subject.timestamp())
+            .ok()?;
+        let doublings = doublings(dark_for, tcp.round_trip()).max(LEAST_DOUBLINGS);
+        packets.hurry(self.gate.enter()?, route, received, doublings).ok()
+    }
+
     fn hear_all(&mut self) {
         let mut packet = [0; HEADER_BYTES];
         while let Ok(length) = self.sniffer.read(&mut packet) {
-            let Some((route, segment)) = parse(&packet[..length]) else { continue };
+            let Some((route, segment)) = parse(&packet[..length], self.inner) else { continue };
             let Some(trial) = self.trials.get_mut(&route) else { continue };
             let Some(last) = trial.hear(segment, Instant::now()) else {
                 if trial.may_send && self.shared.follows_stall {
                     trial.find_slow();
                 }
-                if trial.may_send
-                    && !std::mem::replace(&mut trial.is_hurried, true)
-                    && let Some(pass) = self.gate.enter()
-                {
+                if trial.may_send && !std::mem::replace(&mut trial.is_hurried, true) {
                     let subject = trial.subject;
-                    _ = self.shared.packets.hurry(
-                        pass,
-                        route,
-                        subject.offsets,
-                        subject.timestamp(),
-                    );
+                    self.hurry(subject);
                 }
                 continue;
             };
@@ -238,7 +292,7 @@ impl Court {
     }
 }
 
-fn parse(packet: &[u8]) -> Option<(Route, Segment)> {
+fn parse(packet: &[u8], inner: Option<Ipv4Addr>) -> Option<(Route, Segment)> {
     let ip = Ipv4HeaderSlice::from_slice(packet).ok()?;
     let tcp = TcpHeaderSlice::from_slice(&packet[ip.slice().len()..]).ok()?;
     let remote = SocketAddrV4::new(ip.source_addr(), tcp.source_port());
@@ -248,5 +302,36 @@ fn parse(packet: &[u8]) -> Option<(Route, Segment)> {
         acknowledged: tcp.acknowledgment_number(),
     };
     let is_ordinary = tcp.ack() && !tcp.syn() && !tcp.rst();
-    is_ordinary.then_some((Route { local_port: tcp.destination_port(), remote }, segment))
+    is_ordinary.then_some((Route { inner, local_port: tcp.destination_port(), remote }, segment))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The verdict after each of a hurried peer's segments: where it starts, and its length.
+    fn verdicts<const N: usize>(segments: [(u32, u32); N]) -> [Option<Verdict>; N] {
+        let subject = Subject {
+            route: picket_golden::value(&[]),
+            offsets: Offsets::default(),
+            tcp: picket_golden::value(&[]),
+            timestamps: Timestamps::starting_at(picket_golden::value(&[])),
+            rests: 0,
+        };
+        let waker = Waker::new(mio::Poll::new().unwrap().registry(), mio::Token(0)).unwrap();
+        let worker = (crossbeam_channel::unbounded().0, Arc::new(waker));
+        let mut trial =
+            Trial { is_hurried: true, ..Trial::new(subject, ConnId::default(), worker) };
+        segments.map(|(sequence, data_bytes)| {
+            trial.hear(Segment { sequence, data_bytes, acknowledged: 0 }, Instant::now())
+        })
+    }
+
+    #[test]
+    fn only_a_retransmission_from_beyond_the_log_that_is_no_loss_probe_ends_the_wait() {
+        let (answer, new, last_again) = ((3_000, 0), (3_000, 100), (3_000, 100));
+        let until = |first| verdicts([answer, new, last_again, (first, 1_000)]);
+        assert_eq!(until(0), [None, None, None, Some(Verdict::Whole)]);
+        assert_eq!(until(200), [None, None, None, Some(Verdict::Lost)]);
+    }
 }

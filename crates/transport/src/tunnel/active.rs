@@ -1,5 +1,7 @@
 //! An instance's end. Once active, it carries packets between its own kernel and the relays.
 
+use std::collections::VecDeque;
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
@@ -7,10 +9,11 @@ use std::sync::{Arc, OnceLock};
 
 use picket_entry::{Defect, HOSTS, Layout, Links, Options, PathState, View};
 use picket_log::priority::Mutex;
-use picket_log::{Callback, Epoch, Gate, Time};
+use picket_log::{Callback, Epoch, Gate, GateState, Time};
 
 use super::packets::{self, Way};
 use super::seal::{Key, Message};
+use super::waiting::{MOST_PACKETS, Waiting};
 use super::{MTU, PACKETS_PER_TURN, Pump, open_udp, routing, wait_for_any};
 use crate::tun::Tun;
 
@@ -58,6 +61,11 @@ struct State {
     links: Links,
     access: [Option<Access>; HOSTS],
     paths: Vec<Path>,
+    /// For each path.
+    outbound: [Waiting; HOSTS],
+    /// Input waits while the gate is shut, so that its sessions stay at rest for a successor.
+    inbound: VecDeque<Vec<u8>>,
+    gate: Option<Gate>,
     listeners: Vec<Callback>,
 }
 
@@ -66,8 +74,9 @@ impl Tunnel {
     pub fn start(own: IpAddr, options: Options) -> io::Result<Self> {
         let dark = |inner| Path { inner, state: PathState::Dark, since: Time::now() };
         let paths = inner_addresses(options.layout).into_iter().map(dark).collect();
-        let (access, listeners) = Default::default();
-        let state = Mutex::new(State { links: Links::new(options), access, paths, listeners });
+        let (access, outbound, inbound, gate, listeners) = Default::default();
+        let links = Links::new(options);
+        let state = Mutex::new(State { links, access, paths, outbound, inbound, gate, listeners });
         let udp = open_udp((own, 0).into())?;
         let shared = Arc::new(Shared { udp, device: OnceLock::new(), state });
         let pumped = shared.clone();
@@ -88,6 +97,7 @@ impl Tunnel {
         self.restore_routes()?;
         let mut state = self.shared.state.lock();
         state.paths.iter_mut().for_each(|path| path.since = Time::now());
+        state.gate = Some(gate.clone());
         state.links.open(epoch, gate);
         self.shared.greet(&mut state);
         Ok(())
@@ -97,6 +107,11 @@ impl Tunnel {
     pub fn restore_routes(&self) -> io::Result<()> {
         let inner = self.paths().into_iter().map(|path| path.inner);
         self.shared.device.get().map_or(Ok(()), |device| routing::add_routes(device.index, inner))
+    }
+
+    /// Sends what the kernel has ready, without waiting for the tunnel's thread.
+    pub fn flush(&self) {
+        _ = (0..MOST_PACKETS / PACKETS_PER_TURN).all(|_| self.shared.carry());
     }
 
     /// Each path, in the order of [`inner_addresses`].
@@ -127,23 +142,27 @@ impl Tunnel {
 
 impl Shared {
     fn turn(&self) {
-        let device = self.device.get().map(|device| &device.file);
-        wait_for_any(device.map(AsFd::as_fd).into_iter().chain([self.udp.as_fd()]));
+        if !self.carry() {
+            let device = self.device.get().map(|device| device.file.as_fd());
+            wait_for_any(device.into_iter().chain([self.udp.as_fd()]));
+        }
+    }
+
+    /// Passes a few packets each way, and says whether more are ready.
+    fn carry(&self) -> bool {
         let (mut state, mut buffer) = (self.state.lock(), [0; 2 * MTU]);
         for _ in 0..PACKETS_PER_TURN {
             let Ok((length, from)) = self.udp.recv_from(&mut buffer) else { break };
             self.hear(&mut state, &buffer[..length], from);
         }
-        for _ in 0..PACKETS_PER_TURN {
-            let Some(Ok(length)) = device.map(|mut it| it.read(&mut buffer)) else { break };
-            self.send(&state, &mut buffer[..length]);
-        }
         self.greet(&mut state);
-        if state.update_paths() {
-            let listeners = state.listeners.clone();
-            drop(state);
-            listeners.iter().for_each(|listener| listener());
-        }
+        let listeners = if state.update_paths() { state.listeners.clone() } else { Vec::new() };
+        let has_more = self.device.get().is_some_and(|Tun { file, .. }| {
+            state.deliver(file) | self.send_waiting(&mut state, file)
+        });
+        drop(state);
+        listeners.iter().for_each(|listener| listener());
+        has_more
     }
 
     fn greet(&self, state: &mut State) {
@@ -162,34 +181,67 @@ impl Shared {
             |access: &Option<Access>| access.as_ref().is_some_and(|it| it.relay == from);
         let host = state.access.iter().position(is_sender)?;
         match state.access[host].as_ref()?.key.open(datagram)? {
-            Message::Answer(answer) => state.links.handle_answer(Time::now(), host, answer),
+            Message::Answer(answer) => {
+                state.links.handle_answer(Time::now(), host, answer);
+                state.outbound.iter_mut().for_each(|waiting| waiting.confirm(host, Time::now()));
+            }
             Message::Inbound { proof, packet } => {
                 let path = state.links.handle_arrival(Time::now(), host, proof)?;
                 let mut packet = packet.to_vec();
                 packets::translate(&mut packet, Way::Inbound, state.paths[path].inner)?;
-                _ = (&self.device.get()?.file).write(&packet);
+                if state.inbound.len() < MOST_PACKETS {
+                    state.inbound.push_back(packet);
+                }
             }
             Message::Greeting(_) | Message::Outbound { .. } => {}
         }
         Some(())
     }
 
-    fn send(&self, state: &State, packet: &mut [u8]) -> Option<()> {
-        let inner = *packets::our_end(packet, Way::Outbound)?.ip();
-        let path = state.paths.iter().position(|path| path.inner == inner)?;
-        let (host, permit) = state.links.permit(Time::now(), path)?;
-        let access = state.access[host].as_ref()?;
-        packets::translate(packet, Way::Outbound, access.outer)?;
-        self.tell(access, &Message::Outbound { permit, packet });
-        Some(())
+    /// Says whether more is ready.
+    fn send_waiting(&self, state: &mut State, mut device: &File) -> bool {
+        let (State { links, access, paths, outbound, .. }, now) = (state, Time::now());
+        let send = |path, packet: &mut [u8]| {
+            let (host, permit) = links.permit(now, path)?;
+            let access = access[host].as_ref()?;
+            if packets::translate(packet, Way::Outbound, access.outer).is_some() {
+                self.tell(access, &Message::Outbound { permit, packet });
+            }
+            Some(())
+        };
+        let mut buffer = [0; 2 * MTU];
+        let mut has_more = (0..PACKETS_PER_TURN).all(|_| {
+            let Ok(length) = device.read(&mut buffer) else { return false };
+            let inner = packets::our_end(&buffer[..length], Way::Outbound).map(|end| *end.ip());
+            if let Some(path) = paths.iter().position(|path| Some(path.inner) == inner) {
+                outbound[path].push(&buffer[..length]);
+                if paths[path].state != PathState::Carrying {
+                    // An answer would show that the address has moved.
+                    send(path, &mut buffer[..length]);
+                }
+            }
+            true
+        });
+        for path in (0..paths.len()).filter(|&path| paths[path].state == PathState::Carrying) {
+            has_more |= outbound[path].send(PACKETS_PER_TURN, now, |it| send(path, it).is_some());
+        }
+        has_more
     }
 }
 
 impl State {
+    /// Gives input to the kernel, and says whether more is ready.
+    fn deliver(&mut self, mut device: &File) -> bool {
+        self.gate.as_ref().is_some_and(|gate| gate.state() == GateState::Open)
+            && (0..PACKETS_PER_TURN)
+                .all(|_| self.inbound.pop_front().map(|it| device.write(&it)).is_some())
+    }
+
     /// Says whether any has changed.
     fn update_paths(&mut self) -> bool {
         let (now, mut has_changed) = (Time::now(), false);
         for (index, path) in self.paths.iter_mut().enumerate() {
+            self.outbound[index].follow(self.links.carrier(now, index));
             let state = self.links.state(now, index);
             if state != path.state {
                 let after_ms = now.since(path.since).as_millis() as u64;

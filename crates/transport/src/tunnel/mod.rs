@@ -14,6 +14,7 @@ mod packets;
 mod relay;
 mod routing;
 mod seal;
+mod waiting;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};

@@ -147,6 +147,7 @@ impl Start {
                 routes: log.replay(),
                 is_in_doubt,
                 follows_stall,
+                carrier: None,
             };
             let floating = FloatingAddress::prepare(ADDRESS, resumes).unwrap();
             let floating = floating.claim(gate, succession, log.clone()).unwrap();

@@ -1,0 +1,80 @@
+//! Connections behind the [tunnel](crate::tunnel), whose inner addresses move with the epoch.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use picket_log::Time;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use super::routes::Route;
+use super::{Floating, Passages};
+use crate::tunnel::Tunnel;
+
+/// The tunnel of an epoch, and what its connections must know of it.
+pub struct Carrier {
+    /// Its paths are those of the inner addresses, in their order.
+    pub tunnel: Arc<Tunnel>,
+    /// The ports that relays keep for our dials.
+    pub dial_ports: RangeInclusive<u16>,
+    /// The length of the lease.
+    pub lease: Duration,
+}
+
+pub(super) struct Tunnelled {
+    pub carrier: Carrier,
+    pub passages: Mutex<Passages>,
+    changes: AtomicU64,
+}
+
+impl Tunnelled {
+    pub fn new(carrier: Carrier, inner: &[Ipv4Addr]) -> Self {
+        Self { carrier, passages: Passages::dark(inner, Time::now()).into(), changes: 1.into() }
+    }
+
+    /// Returns whether a passage has changed.
+    pub fn follow(&self) -> bool {
+        let (paths, mut passages) = (self.carrier.tunnel.paths(), self.passages.lock());
+        let before = passages.clone();
+        passages.follow(&paths, self.carrier.lease, Time::now());
+        self.changes.fetch_add((*passages != before).into(), SeqCst);
+        *passages != before
+    }
+}
+
+impl Floating {
+    /// Whether its connections are behind the tunnel.
+    pub fn is_tunnelled(&self) -> bool {
+        self.0.shared.tunnelled.is_some()
+    }
+
+    /// The addresses of our sockets behind the tunnel. There are none on a segment.
+    pub(crate) fn inner_addresses(&self) -> &[Ipv4Addr] {
+        if self.is_tunnelled() { self.0.shared.packets.addresses() } else { &[] }
+    }
+
+    /// The passages, if they have changed since this was last called with `seen`.
+    pub(crate) fn changed_passages(&self, seen: &mut u64) -> Option<Passages> {
+        let tunnelled = self.0.shared.tunnelled.as_ref()?;
+        let changes = tunnelled.changes.load(SeqCst);
+        (std::mem::replace(seen, changes) != changes).then(|| tunnelled.passages.lock().clone())
+    }
+
+    /// Where a dial to `remote` comes from, behind the tunnel.
+    ///
+    /// Dials are spread over the entries, so that a lost host ends only its share. They avoid the
+    /// ports of a connection that the peer may still hold: its kernel would ignore the first SYN.
+    pub(crate) fn source_for(&self, remote: SocketAddrV4) -> Option<SocketAddrV4> {
+        let (shared, rng) = (&self.0.shared, &mut rand::rng());
+        let Tunnelled { carrier, passages, .. } = shared.tunnelled.as_ref()?;
+        let open = passages.lock().open().choose(rng);
+        let inner = open.or_else(|| shared.packets.addresses().choose(rng).copied());
+        let routes = shared.routes.lock();
+        let is_free = |&local_port: &u16| !routes.lists(Route { inner, local_port, remote });
+        let free = carrier.dial_ports.clone().filter(is_free).choose(rng);
+        Some(SocketAddrV4::new(inner?, free.or_else(|| carrier.dial_ports.clone().choose(rng))?))
+    }
+}
