@@ -25,6 +25,8 @@ pub struct Record {
     pub samples: Vec<Sample>,
     /// By peer, in order.
     pub connections: Vec<Vec<Connection>>,
+    /// For the `at_s` of each fault, by peer, the host at which its connection entered.
+    pub entries: Vec<(Seconds, Vec<Option<Host>>)>,
     pub cheats: Vec<Cheat>,
     /// When no store majority and instance could reach each other and the peers, in order.
     pub unavailable: Vec<(Span, Lack)>,
@@ -56,6 +58,7 @@ impl Record {
             skipped: 0,
             faults: Vec::new(),
             samples: Vec::new(),
+            entries: Vec::new(),
             cheats: Vec::new(),
             unavailable: Vec::new(),
             takeovers: Vec::new(),

@@ -40,3 +40,9 @@ pub fn host_address(machine: impl Into<MemberId>) -> Ipv4Addr {
 pub(crate) fn host_mac(machine: impl Into<MemberId>) -> [u8; 6] {
     [2, 0, 0, 0, 0, machine.into().into()]
 }
+
+/// The time to live that a host's kernel gives its packets. A relay passes them on unchanged, so
+/// this tells on which host each was made.
+pub(crate) fn host_ttl(host: impl Into<MemberId>) -> u8 {
+    100 + u8::from(host.into())
+}

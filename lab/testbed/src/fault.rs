@@ -16,6 +16,10 @@ pub enum Target {
     ActiveHost,
     /// One of the other instances.
     Standby,
+    /// Everything on one of the other hosts.
+    StandbyHost,
+    /// Everything on the host by which data last left for a peer.
+    EntryHost,
     /// The store member that leads.
     StoreLeader,
     /// One of the other members.
@@ -43,6 +47,8 @@ enum Written {
     Active,
     ActiveHost,
     Standby,
+    StandbyHost,
+    EntryHost,
     StoreLeader,
     StoreFollower,
     StoreMajority,
@@ -57,6 +63,8 @@ impl From<Written> for Target {
             Written::Active => Self::Active,
             Written::ActiveHost => Self::ActiveHost,
             Written::Standby => Self::Standby,
+            Written::StandbyHost => Self::StandbyHost,
+            Written::EntryHost => Self::EntryHost,
             Written::StoreLeader => Self::StoreLeader,
             Written::StoreFollower => Self::StoreFollower,
             Written::StoreMajority => Self::StoreMajority,
@@ -249,6 +257,7 @@ impl Fault {
             _ if self.action == Action::Reboot => &Service::ALL,
             Target::Active | Target::Standby | Target::Instance(_) => &[Service::Node],
             Target::ActiveHost | Target::Host(_) | Target::Arbiter(_) => &Service::ALL,
+            Target::StandbyHost | Target::EntryHost => &Service::ALL,
             _ => &[Service::Store],
         }
     }

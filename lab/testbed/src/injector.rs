@@ -60,6 +60,7 @@ impl Injector {
         let roles = Roles {
             active: holder.host,
             store_leader: store_leader.unwrap_or(holder.host.into()),
+            entry: self.view.ways_out().pop().map_or(holder.host, |(host, _)| host),
             members: self.hosts.members(),
         };
         let mut in_force = record.in_force();

@@ -30,6 +30,8 @@ pub struct Layout {
     pub entry: Option<Entry>,
     /// How long a routed address takes to move, or the proxy to give a host up.
     pub move_time: Duration,
+    /// Whether the network rewrites a routed address to its holder's own.
+    pub translated: bool,
     /// Of hosts 1 and 2, 1 and 3, and 2 and 3. An arbiter has the longest to everyone.
     pub round_trips: [Duration; 3],
     /// From any host to any other.
@@ -70,6 +72,8 @@ impl Layout {
 struct Table {
     entry: Option<Entry>,
     move_s: Option<f64>,
+    #[serde(default)]
+    translated: bool,
     rtt_ms: Option<RoundTrips>,
     mbit_s: Option<f64>,
     sync_ms: Option<f64>,
@@ -88,7 +92,7 @@ impl TryFrom<Table> for Layout {
     type Error = String;
 
     fn try_from(table: Table) -> Result<Self, String> {
-        let Table { entry, move_s, rtt_ms, mbit_s, sync_ms, cores, arbiters } = table;
+        let Table { entry, move_s, translated, rtt_ms, mbit_s, sync_ms, cores, arbiters } = table;
         let has_arbiters = match arbiters.unwrap_or(0) {
             0 => false,
             2 => true,
@@ -96,6 +100,9 @@ impl TryFrom<Table> for Layout {
         };
         if move_s.is_some() && !matches!(entry, Some(Entry::Routed | Entry::Proxy)) {
             return Err("move_s needs an entry that is `routed` or `proxy`".into());
+        }
+        if translated && entry != Some(Entry::Routed) {
+            return Err("translated needs an entry that is `routed`".into());
         }
         let [a, b, c] = match rtt_ms.unwrap_or(RoundTrips::Same(0.0)) {
             RoundTrips::Same(all) => [all; 3],
@@ -113,6 +120,7 @@ impl TryFrom<Table> for Layout {
         Ok(Self {
             entry,
             move_time: Duration::from_secs_f64(move_s),
+            translated,
             round_trips: [a?, b?, c?],
             bits_per_s: mbit_s.map(|it| it * 1e6),
             sync_time: sync_ms.map(|ms| milliseconds("sync_ms", ms)).transpose()?,

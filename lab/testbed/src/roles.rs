@@ -12,6 +12,7 @@ pub(crate) struct Roles {
     pub(crate) active: Host,
     pub(crate) store_leader: MemberId,
     pub(crate) members: Members,
+    pub(crate) entry: Host,
 }
 
 impl Roles {
@@ -34,7 +35,10 @@ impl Roles {
         let Self { store_leader: leader, members, .. } = self;
         match target {
             Target::Active | Target::ActiveHost => vec![active],
-            Target::Standby => some_of(1, Members::THREE, active, Service::Node),
+            Target::EntryHost => vec![self.entry.into()],
+            Target::Standby | Target::StandbyHost => {
+                some_of(1, Members::THREE, active, Service::Node)
+            }
             Target::StoreLeader => vec![leader],
             Target::StoreFollower => some_of(1, members, leader, Service::Store),
             Target::StoreMajority => {
@@ -48,7 +52,10 @@ impl Roles {
 
 /// Whether a target leaves a choice. Those are resolved last, to avoid the others.
 pub(crate) fn has_choice(target: Target) -> bool {
-    matches!(target, Target::Standby | Target::StoreFollower | Target::StoreMajority)
+    matches!(
+        target,
+        Target::Standby | Target::StandbyHost | Target::StoreFollower | Target::StoreMajority
+    )
 }
 
 #[cfg(test)]
@@ -62,7 +69,7 @@ mod tests {
     #[test]
     fn prefers_no_fault_then_off_the_actives_host_then_the_seed() {
         let (active, [a, b, c]) = (Host::ALL[0], Host::ALL.map(MemberId::from));
-        let roles = Roles { active, store_leader: b, members: Members::THREE };
+        let roles = Roles { active, entry: active, store_leader: b, members: Members::THREE };
         let frozen = [Struck::new(
             0,
             Fault::new(Target::whole_machine(c), Action::Freeze, 1.0),

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::fmt::Write;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -125,6 +125,12 @@ impl Testbed {
             Some(one) => vec![SocketAddr::new(one, port)],
             None => Host::ALL.map(|host| (self.config.ip(host), port).into()).into(),
         }
+    }
+
+    /// By each peer's address, the host at which its latest connection enters, as its packets show.
+    pub fn entries(&self) -> HashMap<IpAddr, Host> {
+        let peer = |host, to: SocketAddr| self.net().map_or(to.ip(), |it| it.peer_behind(host, to));
+        self.view.ways_out().into_iter().map(|(host, to)| (peer(host, to.into()), host)).collect()
     }
 
     /// One for each machine.

@@ -24,11 +24,20 @@ const TARGETS: [&str; 8] = [
 /// Their targets are for hosts of [`BACKLOG_CORES`].
 const BACKLOGS: [&str; 3] = ["freeze-16000", "freeze-even", "backlog"];
 const BACKLOG_CORES: u16 = 4;
-const OTHERS: [&str; 6] = ["crash", "handover", "refusing-peers", "fleet", "soak", "aged"];
+const ZONES: [&str; 7] = [
+    "zones",
+    "zones-slow-move",
+    "zones-no-move",
+    "zones-entry-loss",
+    "zones-proxy",
+    "zones-proxy-loss",
+    "zones-own-loss",
+];
+const OTHERS: [&str; 5] = ["crash", "handover", "refusing-peers", "fleet", "soak"];
 
 /// The workloads that have a target for speed or size.
 pub fn speed_workloads() -> Vec<&'static str> {
-    [&TARGETS[..], &BACKLOGS, &OTHERS].concat()
+    [&TARGETS[..], &ZONES, &BACKLOGS, &OTHERS].concat()
 }
 
 #[derive(Clone, Copy, ValueEnum, strum::Display)]
@@ -36,6 +45,8 @@ pub fn speed_workloads() -> Vec<&'static str> {
 enum Part {
     /// The workloads of the main targets: 12 minutes
     Targets,
+    /// Three routed zones, in each layout: 10 minutes
+    Zones,
     /// Twenty takeovers of each kind, with and without a floating address: 11 minutes
     Takeovers,
     /// The backlogs on four cores, and the other workloads with a target: 9 minutes
@@ -54,6 +65,7 @@ impl Part {
     fn run(self, trials: &Trials) -> Result<String> {
         match self {
             Self::Targets => workloads(trials, &TARGETS),
+            Self::Zones => workloads(trials, &ZONES),
             Self::Takeovers => parsed::<Series>("").run(trials),
             Self::Others => {
                 let backlogs = workloads(&trials.with("--node-cores", BACKLOG_CORES), &BACKLOGS)?;

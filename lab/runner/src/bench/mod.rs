@@ -42,7 +42,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Benchmark {
-    /// Every figure of docs/performance.md, or some parts of them. Takes about 35 minutes on 32 cores
+    /// Every figure of docs/performance.md, or some parts of them. Takes about 45 minutes on 32 cores
     All(all::All),
     /// Run workloads as they are [default: those with a target for speed or size]
     Workloads {
@@ -89,11 +89,13 @@ pub fn bench(args: Args) -> Result<()> {
 }
 
 fn workloads(trials: &Trials, files: &[impl AsRef<str>]) -> Result<String> {
-    const COLUMNS: [Measure; 12] = [
+    const COLUMNS: [Measure; 14] = [
         Measure::FirstForwardS,
         Measure::ResumeP99S,
         Measure::OutageP50S,
         Measure::OutageP99S,
+        Measure::OutageElsewhereP50S,
+        Measure::ConnectionsEndedShare,
         Measure::FailedByNode,
         Measure::Takeovers,
         Measure::ThroughP50Ms,

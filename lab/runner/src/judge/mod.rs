@@ -131,6 +131,7 @@ fn check(record: &Record, measure: Measure) -> Finding {
         Measure::ResumeP99S => clock::worst(record, resume::p99),
         Measure::OutageP50S => clock::worst(record, outage::p50),
         Measure::OutageP99S => clock::worst(record, outage::p99),
+        Measure::OutageElsewhereP50S => clock::worst(record, outage::elsewhere_p50),
         Measure::ConnectionsEndedShare => connections::ended_share(record),
         Measure::ProtectedAfterS => clock::worst(record, protection::after),
         Measure::UnvouchedS => service::unvouched(record),

@@ -2,6 +2,7 @@
 
 use super::clock::{Timing, allowance, clock_start};
 use crate::Seconds;
+use crate::load::ledger::Route;
 use crate::record::{Fault, Record, Sample};
 use crate::units::Span;
 
@@ -20,13 +21,19 @@ pub fn p99(record: &Record, fault: &Fault) -> Timing {
 }
 
 /// The channels sampled at `fault` whose peers stayed healthy, each with the moment at which it
-/// forwarded, or infinity.
-pub fn forwarded(record: &Record, fault: &Fault) -> impl Iterator<Item = (Sample, Seconds)> {
-    let mut forwarded = vec![f64::INFINITY; record.samples.len()];
-    for (sample, at) in record.payments.iter().filter_map(|p| p.sample.zip(p.settled_at())) {
-        forwarded[sample] = forwarded[sample].min(at);
+/// forwarded, or infinity, and the route by which it did or last tried to.
+pub fn forwarded(
+    record: &Record,
+    fault: &Fault,
+) -> impl Iterator<Item = (Sample, (Seconds, Option<Route>))> {
+    let mut forwarded = vec![(f64::INFINITY, None); record.samples.len()];
+    for (sample, payment) in record.payments.iter().filter_map(|it| it.sample.zip(Some(it))) {
+        let at = payment.settled_at().unwrap_or(f64::INFINITY);
+        if at <= forwarded[sample].0 {
+            forwarded[sample] = (at, Some(payment.route));
+        }
     }
-    record.samples.iter().copied().zip(forwarded).filter(|(sample, at)| {
+    record.samples.iter().copied().zip(forwarded).filter(|(sample, (at, _))| {
         let peer = record.population.channels[sample.channel].peer;
         sample.at_s == fault.asked.at_s
             && record.healthy(peer, Span::new(fault.at, at.min(record.end)))
@@ -37,7 +44,7 @@ pub fn sample(record: &Record, fault: &Fault) -> Vec<Resumed> {
     let start = clock_start(record, fault);
     let planned_end = record.workload.duration_s + record.workload.drain_s;
     forwarded(record, fault)
-        .filter_map(|(sample, at)| {
+        .filter_map(|(sample, (at, _))| {
             let peer = record.population.channels[sample.channel].peer;
             let own = allowance(record, fault, peer);
             let stays = start + own <= planned_end;

@@ -8,9 +8,10 @@ use serde::Serialize;
 
 use super::totals::Spread;
 use crate::Seconds;
+use crate::judge::outage::Wait;
 use crate::judge::resume::{self, Resumed};
 use crate::judge::{DISTURBED_FOR, Timing, clock_start, first_forward, gap, in_flight, outage};
-use crate::record::{Fault, Record};
+use crate::record::{Fault, Record, Sample};
 use crate::units::Span;
 
 const SLOWEST_NAMED: usize = 10;
@@ -31,6 +32,11 @@ pub struct FaultReport {
     pub outage_s: Option<Seconds>,
     /// What it added to the sampled payments. `outage_p50_s` and `outage_p99_s` are of these.
     pub added_wait_s: Spread,
+    /// The same where an end's connection entered at one of `hosts`, and where neither did.
+    pub added_wait_there_s: Part,
+    pub added_wait_elsewhere_s: Part,
+    /// The sampled payments to which it added most, the worst first.
+    pub longest_added_waits: Vec<LongWait>,
     /// Connections that peers saw end in its wake, other than by leaving themselves.
     pub connections_ended: usize,
     /// From the fault to each epoch that began in its wake.
@@ -43,6 +49,23 @@ pub struct FaultReport {
     pub abandoned: usize,
     pub slowest_wait_less_hold_s: Option<Seconds>,
     pub notes: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Part {
+    pub sampled: usize,
+    #[serde(flatten)]
+    pub spread: Spread,
+}
+
+#[derive(Debug, Serialize)]
+pub struct LongWait {
+    pub channel: usize,
+    pub class: String,
+    pub pays: bool,
+    pub added_s: Option<Seconds>,
+    /// When the payer's connection next ended, and the receiver's, counted from the fault.
+    pub connections_ended_s: Option<[Option<Seconds>; 2]>,
 }
 
 #[derive(Debug, Serialize)]
@@ -75,6 +98,15 @@ impl FaultReport {
             let of_class = sample.iter().filter(|resumed| resumed.class == index).collect();
             (class.class.clone(), Resume::of(record, fault, of_class))
         });
+        let mut waits = outage::waits(record, fault);
+        waits.sort_by(|a, b| (b.until - b.usual).total_cmp(&(a.until - a.usual)));
+        let [added_wait_there_s, added_wait_elsewhere_s] = [true, false].map(|there| {
+            let counts = |wait: &Wait| wait.entered_there == there;
+            let spread = Spread::by(|share| outage::among(record, fault, share, counts).seconds());
+            Part { sampled: waits.iter().filter(|wait| counts(wait)).count(), spread }
+        });
+        let longest =
+            waits.iter().take(SLOWEST_NAMED).map(|wait| LongWait::of(record, fault, wait));
         Self {
             asked: fault.asked,
             description: fault.describe(),
@@ -87,6 +119,9 @@ impl FaultReport {
             resume_p99_s: resume::p99(record, fault).seconds(),
             outage_s: gap::longest_within(record, under_load).map(Span::length),
             added_wait_s: Spread::by(|share| outage::at_share(record, fault, share).seconds()),
+            added_wait_there_s,
+            added_wait_elsewhere_s,
+            longest_added_waits: longest.collect(),
             connections_ended: connections.filter(|it| wake.contains(it.used.until)).count(),
             takeovers_after_s: takeovers.map(|(at, _)| at - fault.at).collect(),
             resume_s: Resume::of(record, fault, sample.iter().collect()),
@@ -100,6 +135,23 @@ impl FaultReport {
                 .filter_map(|p| p.wait_less_hold())
                 .reduce(f64::max),
             notes: fault.notes.clone(),
+        }
+    }
+}
+
+impl LongWait {
+    fn of(record: &Record, fault: &Fault, wait: &Wait) -> Self {
+        let (Sample { channel, pays, .. }, end) = (wait.sample, [(wait.until, wait.usual)]);
+        let ended = |peer: usize| {
+            let mut ends = record.connections[peer].iter().map(|it| it.used.until);
+            ends.find(|at| (fault.at..wait.until).contains(at)).map(|at| at - fault.at)
+        };
+        Self {
+            channel,
+            class: record.workload.peers[record.population.peer_of(channel).class].class.clone(),
+            pays,
+            added_s: Timing::of_share(record, fault, end.into_iter(), 1.0).seconds(),
+            connections_ended_s: wait.route.map(|route| record.peers_of(route).map(ended)),
         }
     }
 }

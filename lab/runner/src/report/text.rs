@@ -52,6 +52,15 @@ impl fmt::Display for Report {
                 let [p50, p99] = [fault.added_wait_s.p50, fault.added_wait_s.p99].map(figure);
                 writeln!(f, "    it added {p50} s to the median channel, and {p99} s at p99")?;
             }
+            let parts = [("an", &fault.added_wait_there_s), ("no", &fault.added_wait_elsewhere_s)];
+            for (ends, part) in parts.iter().filter(|_| parts.iter().all(|it| it.1.sampled > 0)) {
+                let (count, [p50, p99]) =
+                    (part.sampled, [part.spread.p50, part.spread.p99].map(figure));
+                writeln!(
+                    f,
+                    "    {p50} s and {p99} s to the {count} with {ends} end that entered there"
+                )?;
+            }
         }
         for [measure, value, limit, holds] in self.rows() {
             writeln!(f, "{}", format!("  {measure:<24}{value:>9}  {limit:<9}{holds}").trim_end())?;

@@ -39,6 +39,7 @@ pub fn complete(
 ) -> Result<()> {
     add_timeline(record, cluster, clock);
     add_logs(record, cluster);
+    record.entries = readings.entries;
 
     let peak =
         if record.cutoff().is_some() { readings.usage_at_end } else { cluster.testbed.usage() };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::mpsc::Sender;
 
-use picket_testbed::{Audit, Struck, Usage};
+use picket_testbed::{Audit, Host, Struck, Usage, peer_address};
 
 use super::{Clock, Input, audit};
 use crate::record::{Balances, Fault};
@@ -19,6 +19,8 @@ pub struct Readings {
     /// At the end of the load, or before data was destroyed.
     pub usage_at_end: Usage,
     pub before_data_loss: Option<(anyhow::Result<Balances>, Audit)>,
+    /// As [`crate::record::Record::entries`].
+    pub entries: Vec<(Seconds, Vec<Option<Host>>)>,
 }
 
 /// Strikes each fault at its time, and ends them all with the load.
@@ -33,7 +35,7 @@ pub fn strike(
     clock.sleep_until(0.0);
     let usage_at_start = testbed.usage();
     let (mut before_data_loss, mut usage_at_end) = (None, None);
-    let mut first_strikes = HashMap::new();
+    let (mut first_strikes, mut entries) = (HashMap::new(), Vec::new());
     for strikes in schedule(workload).chunk_by(|a, b| a.0 == b.0) {
         let at_s = strikes[0].0;
         let (again, new): (Vec<_>, Vec<_>) =
@@ -53,6 +55,10 @@ pub fn strike(
         first_strikes.extend(new.into_iter().zip(struck.iter().map(|struck| struck.id)));
         if !struck.is_empty() {
             inputs.send(Input::Struck(struck)).ok();
+            let (hosts, peers) =
+                (testbed.entries(), workload.peers.iter().map(|it| it.count).sum());
+            let entry = |peer| hosts.get(&peer_address(peer).ip()).copied();
+            entries.push((at_s, (0..peers).map(entry).collect()));
         }
     }
     // On attached hosts, faults come from outside.
@@ -67,7 +73,7 @@ pub fn strike(
     clock.sleep_until(workload.duration_s);
     let usage_at_end = usage_at_end.unwrap_or_else(|| testbed.usage());
     testbed.end_faults();
-    Readings { usage_at_start, usage_at_end, before_data_loss }
+    Readings { usage_at_start, usage_at_end, before_data_loss, entries }
 }
 
 /// Waits for the faults' hosts to come back, for as long as the drain might have lasted.

@@ -39,6 +39,9 @@ pub enum Measure {
     /// The same at the 99th percentile.
     #[strum(serialize = "outage_p99_s")]
     OutageP99S,
+    /// The median over the payments of which neither end entered at a host that the fault struck.
+    #[strum(serialize = "outage_elsewhere_p50_s")]
+    OutageElsewhereP50S,
     /// Fraction of the peers' connections that a fault ended.
     ConnectionsEndedShare,
     /// Seconds from a fault's end until its hosts vote and can take over.
@@ -71,6 +74,11 @@ impl Measure {
     /// Whether the expected value is a minimum. All others are maxima.
     pub fn is_minimum(self) -> bool {
         matches!(self, Self::CompleteShare | Self::CompletedPerS)
+    }
+
+    /// Whether it is a fraction.
+    pub fn is_share(self) -> bool {
+        matches!(self, Self::CompleteShare | Self::ConnectionsEndedShare)
     }
 
     /// Whether this is a stale-state or money check, which no overloaded harness can excuse.

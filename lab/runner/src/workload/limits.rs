@@ -48,8 +48,10 @@ pub fn check(workload: &Workload) -> Checked {
         let peers = class(workload, &cheats.class)?.count as f64;
         within("the number of a class's peers that cheat", cheaters, 0.0..=peers)?;
     }
-    let mut expected = workload.expect.iter();
-    expected.try_for_each(|(field, limit)| within(&field.to_string(), *limit, 0.0..=f64::INFINITY))
+    workload.expect.iter().try_for_each(|(field, limit)| {
+        let range = if field.is_share() { SHARE } else { 0.0..=f64::INFINITY };
+        within(&field.to_string(), *limit, range)
+    })
 }
 
 fn check_peers(workload: &Workload) -> Checked {
@@ -167,6 +169,8 @@ mod tests {
     #[test]
     fn each_mistake_about_the_hosts_is_named() {
         for (wrong, named) in [
+            ("expect = { connections_ended_share = 2 }", "must be from 0 to 1"),
+            ("hosts = { entry = 'own', translated = true }", "translated needs"),
             ("hosts.entry = 'bgp'", "`routed`"),
             ("hosts.entry = 'own'\nfloating_address = false", "cannot stand beside"),
             ("hosts = { entry = 'own', move_s = 1 }", "move_s needs"),

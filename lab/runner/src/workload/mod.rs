@@ -242,7 +242,9 @@ impl Workload {
 
     /// Whether it expects `outage_p50_s` or `outage_p99_s`. Its packets are then delayed.
     pub(crate) fn measures_outage(&self) -> bool {
-        [Measure::OutageP50S, Measure::OutageP99S].iter().any(|it| self.expect.contains_key(it))
+        [Measure::OutageP50S, Measure::OutageP99S, Measure::OutageElsewhereP50S]
+            .iter()
+            .any(|it| self.expect.contains_key(it))
     }
 
     pub(crate) fn class_index(&self, name: &str) -> usize {

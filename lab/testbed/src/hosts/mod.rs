@@ -23,7 +23,9 @@ use picket_config::{Config, MemberConfig, Members};
 use self::meter::Meter;
 pub(crate) use self::network::Stack;
 use self::unit::{Launch, Unit};
-use crate::address::{FLOATING_ADDRESS, SUBNET_PREFIX, host_address};
+use crate::address::{
+    BALANCER_ADDRESS, FLOATING_ADDRESS, ROUTED_ADDRESS, SUBNET_PREFIX, host_address,
+};
 use crate::disk::Disk;
 use crate::{Entry, Host, Layout, MemberId, Options, Relay, Service, Usage, relay, tool};
 
@@ -56,12 +58,7 @@ impl Hosts {
         let mut init = Command::new(&picket);
         init.arg("init").arg("--out").arg(&folder);
         init.args(["--hosts", &addresses, "--network", "regtest", "--data-dir", "data"]);
-        init.args(["--chain", &options.chain_url]).arg(match layout.entry {
-            Some(Entry::Segment) => {
-                format!("--floating-address={FLOATING_ADDRESS}/{SUBNET_PREFIX}")
-            }
-            _ => "--no-floating-address".to_owned(),
-        });
+        init.args(["--chain", &options.chain_url]).args(entry_flags(&layout).split(' '));
         if layout.has_arbiters {
             init.args([
                 "--arbiters",
@@ -239,6 +236,20 @@ pub(crate) const TEND_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) fn config_path(cluster: &Path, host: impl Into<MemberId>) -> PathBuf {
     cluster.join(host.into().to_string()).join("picket.toml")
+}
+
+/// What `picket init` is told of how peers' packets arrive.
+fn entry_flags(layout: &Layout) -> String {
+    let translated = if layout.translated { " --translated" } else { "" };
+    match layout.entry {
+        None => "--no-floating-address".into(),
+        Some(Entry::Segment) => format!("--floating-address={FLOATING_ADDRESS}/{SUBNET_PREFIX}"),
+        Some(Entry::Routed) => {
+            format!("--entry=routed --entry-address={ROUTED_ADDRESS}{translated}")
+        }
+        Some(Entry::Proxy) => format!("--entry=proxy --entry-address={BALANCER_ADDRESS}"),
+        Some(Entry::Own) => "--entry=own".into(),
+    }
 }
 
 /// Writes a configuration beside `original` in which the store's port is the relay's.

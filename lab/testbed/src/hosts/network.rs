@@ -9,10 +9,10 @@ use nix::sched::{CloneFlags, setns, unshare};
 use picket_config::{MemberConfig, Service as Listener};
 
 use crate::address::{
-    BRIDGE, LAB_ADDRESS, LAB_MAC, ROUTED_ADDRESS, SUBNET_PREFIX, host_address, host_mac,
+    BRIDGE, LAB_ADDRESS, LAB_MAC, SUBNET_PREFIX, host_address, host_mac, host_ttl,
 };
 use crate::tool::nft;
-use crate::{Direction, Entry, Host, Layout, MemberId, Service, Side, Struck, tool};
+use crate::{Direction, Layout, MemberId, Service, Side, Struck, tool};
 
 /// A host's network stack, plugged into the switch at the port that bears the host's name.
 pub(crate) struct Stack(File);
@@ -41,9 +41,7 @@ impl Stack {
         let namespace = on_own_thread(|| {
             unshare(CloneFlags::CLONE_NEWNET)?;
             tool::ip(&commands)?;
-            if layout.entry == Some(Entry::Routed) && Host::of(host).is_some() {
-                take_routed_address(host)?;
-            }
+            crate::net::set("ip_default_ttl", host_ttl(host))?;
             anyhow::Ok(File::open("/proc/thread-self/ns/net")?)
         })?;
         tool::ip(&format!(
@@ -65,13 +63,6 @@ impl Stack {
             work()
         })
     }
-}
-
-/// The node listens only at its host's own address, so an operator would add this rule.
-fn take_routed_address(host: MemberId) -> Result<()> {
-    let rule = format!("ip daddr {ROUTED_ADDRESS} dnat to {}", host_address(host));
-    let chain = format!("type nat hook prerouting priority dstnat; {rule};");
-    nft(&format!("table ip operator {{ chain arriving {{ {chain} }}; }}\n")).map(drop)
 }
 
 fn mac(host: MemberId) -> String {
@@ -157,7 +148,8 @@ fn rules(way: &Way, host: MemberId, struck: &Struck, side: Side, config: &Member
     let services = struck.fault.services();
     let owners = match services {
         [Service::Node] => {
-            vec![format!("{local_port} != {store_serves} {remote_port} != {store_calls}")]
+            let tunnel = "ip protocol udp".to_owned();
+            vec![format!("{local_port} != {store_serves} {remote_port} != {store_calls}"), tunnel]
         }
         [Service::Store] => {
             vec![format!("{local_port} {store_serves}"), format!("{remote_port} {store_calls}")]

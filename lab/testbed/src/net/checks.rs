@@ -15,7 +15,7 @@ use crate::Host;
 use crate::address::{BALANCER_ADDRESS, host_address};
 
 /// A host asks for the peers' packets by passing this.
-const REQUEST: &[u8] = b"GET /health/active HTTP/1.0\r\n\r\n";
+const REQUEST: &[u8] = b"GET /health/entry HTTP/1.0\r\n\r\n";
 pub(super) const CHECK_EVERY: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_millis(500);
 
@@ -55,7 +55,7 @@ impl Checks {
 }
 
 async fn check(host: Host) -> io::Result<bool> {
-    let mut stream = connect(host, Service::Health).await?;
+    let mut stream = connect(host, Service::Entry).await?;
     stream.write_all(REQUEST).await?;
     let mut status = *b"HTTP/1.0 000";
     stream.read_exact(&mut status).await?;

@@ -49,10 +49,19 @@ impl Device {
 
     /// A thread that writes packets back in order, each when it is due, until its senders are gone.
     pub(super) fn lane(&self) -> Sender<Delayed> {
+        self.lane_through(|_| ())
+    }
+
+    /// The same, with a `change` to each packet as it is written.
+    pub(super) fn lane_through(
+        &self,
+        change: impl Fn(&mut [u8]) + Send + 'static,
+    ) -> Sender<Delayed> {
         let (file, (sender, packets)) = (self.file.clone(), mpsc::channel::<Delayed>());
         thread::spawn(move || {
-            for (due, packet) in packets {
+            for (due, mut packet) in packets {
                 thread::sleep(due.saturating_duration_since(Instant::now()));
+                change(&mut packet);
                 (&*file).write_all(&packet).ok();
             }
         });

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::delay::Device;
-use crate::address::{BALANCER_ADDRESS, BRIDGE, PEER_RANGE, peer_address};
+use super::translation::Translation;
+use crate::address::{BALANCER_ADDRESS, BRIDGE, PEER_RANGE, ROUTED_ADDRESS, peer_address};
 use crate::patience::Ticker;
 use crate::tool;
 
@@ -28,34 +29,44 @@ pub(crate) fn raise_firewall() -> Result<()> {
 }
 
 /// Delays packets until the ticker is dropped. `round_trips` is by peer.
-pub(crate) fn delay_packets(round_trips: &[Duration]) -> Result<Ticker> {
-    let device = divert_packets()?;
+pub(super) fn delay_packets(
+    round_trips: &[Duration],
+    translation: Option<Translation>,
+) -> Result<Ticker> {
+    let device = divert_packets(translation.is_some())?;
+    let translation = translation.unwrap_or_default();
+    let lane = || {
+        let translation = translation.clone();
+        device.lane_through(move |packet| translation.arriving(packet))
+    };
     // With one delay and one direction in each lane, packets are due in the order that they came.
     let mut lanes = HashMap::new();
     let mut paths = HashMap::new();
     for (peer, round_trip) in round_trips.iter().enumerate() {
-        let both = lanes.entry(round_trip).or_insert_with(|| [device.lane(), device.lane()]);
+        let both = lanes.entry(round_trip).or_insert_with(|| [lane(), lane()]);
         paths.insert(peer_address(peer).ip(), (*round_trip / 2, both.clone()));
     }
+    let undelayed = lane();
     device.read(move |ends, packet| {
-        for (direction, end) in ends.into_iter().enumerate() {
-            if let Some((delay, lanes)) = paths.get(&IpAddr::V4(end)) {
-                lanes[direction].send((Instant::now() + *delay, packet.into())).ok();
-            }
-        }
+        let path = |way: usize| paths.get(&IpAddr::V4(ends[way])).map(|it| (it.0, &it.1[way]));
+        let (delay, lane) = path(0).or_else(|| path(1)).unwrap_or((Duration::ZERO, &undelayed));
+        let mut packet = packet.to_vec();
+        translation.leaving(&mut packet);
+        lane.send((Instant::now() + delay, packet)).ok();
     })
 }
 
 /// The peers' addresses are the lab's own, so this takes some persuasion.
-fn divert_packets() -> Result<Device> {
+fn divert_packets(translates: bool) -> Result<Device> {
     // A packet that has been matched to its socket is not forwarded.
     super::set("ip_early_demux", 0)?;
     super::set("conf/all/accept_local", 1)?;
-    let selectors = [
+    let mut selectors = vec![
         format!("iif {BRIDGE} to {PEER_RANGE}"),
         format!("iif lo from {PEER_RANGE}"),
         format!("iif lo from {BALANCER_ADDRESS} to {PEER_RANGE}"),
     ];
+    selectors.extend(translates.then(|| format!("iif {BRIDGE} to {ROUTED_ADDRESS}")));
     let device = Device::divert(DEVICE, 100, &selectors)?;
     tool::ip("rule add pref 20 lookup local\nrule delete pref 0\n")?;
     // The firewall sees each packet once, on the peers' side of the delay.

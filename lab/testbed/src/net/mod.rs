@@ -8,9 +8,10 @@ mod proxy;
 mod router;
 #[cfg(test)]
 mod tests;
+mod translation;
 
 use std::fs;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -19,7 +20,7 @@ use tokio::sync::watch;
 
 use crate::address::{BALANCER_ADDRESS, BRIDGE, ROUTED_ADDRESS};
 use crate::patience::Ticker;
-use crate::{Entry, Layout, tool};
+use crate::{Entry, Host, Layout, tool};
 
 /// It carries packets until it is dropped.
 pub(crate) struct Net {
@@ -31,6 +32,7 @@ pub(crate) struct Net {
 struct Balancer {
     address: Ipv4Addr,
     has_a_host: watch::Receiver<bool>,
+    callers: proxy::Callers,
     _runtime: Runtime,
 }
 
@@ -42,8 +44,9 @@ impl Net {
             internet::raise_firewall()?;
         }
         let mut _delays = Vec::new();
-        if !round_trips.is_empty() {
-            _delays.push(internet::delay_packets(round_trips)?);
+        let translation = layout.translated.then(translation::Translation::default);
+        if !round_trips.is_empty() || layout.translated {
+            _delays.push(internet::delay_packets(round_trips, translation.clone())?);
         }
         if layout.has_zones() {
             router::join_zones()?;
@@ -61,18 +64,30 @@ impl Net {
         let _runtime = builder.worker_threads(2).thread_name("balancer").enable_all().build()?;
         let (ready, has_a_host) = watch::channel(false);
         let (_inside, move_time) = (_runtime.enter(), layout.move_time);
-        let checks = checks::Checks::start();
+        let (checks, callers) = (checks::Checks::start(), proxy::Callers::default());
         match address {
-            ROUTED_ADDRESS => tokio::spawn(router::follow(checks, move_time, ready)),
-            _ => tokio::spawn(proxy::serve(proxy::listen()?, checks, move_time, ready)),
+            ROUTED_ADDRESS => tokio::spawn(router::follow(checks, move_time, translation, ready)),
+            _ => tokio::spawn(proxy::serve(
+                proxy::listen()?,
+                checks,
+                move_time,
+                callers.clone(),
+                ready,
+            )),
         };
         drop(_inside);
-        Ok(Self { _delays, balancer: Some(Balancer { address, has_a_host, _runtime }) })
+        Ok(Self { _delays, balancer: Some(Balancer { address, has_a_host, callers, _runtime }) })
     }
 
     /// The one address that peers know, if it is the network's and not a host's.
     pub(crate) fn address(&self) -> Option<Ipv4Addr> {
         self.balancer.as_ref().map(|balancer| balancer.address)
+    }
+
+    /// The peer at the far end of a host's connection with `remote`, which may be the proxy.
+    pub(crate) fn peer_behind(&self, host: Host, remote: SocketAddr) -> IpAddr {
+        let caller = |it: &Balancer| it.callers.lock().get(&(host, remote)).copied();
+        self.balancer.as_ref().and_then(caller).unwrap_or(remote.ip())
     }
 
     /// False until that address has first led to a host.
@@ -81,8 +96,8 @@ impl Net {
     }
 }
 
-/// Sets one of the settings under `net.ipv4`, which holds only in the lab's network namespace.
-fn set(setting: &str, value: u8) -> Result<()> {
+/// Sets one of the settings under `net.ipv4`, which holds only in this thread's network namespace.
+pub(crate) fn set(setting: &str, value: u8) -> Result<()> {
     fs::write(format!("/proc/sys/net/ipv4/{setting}"), value.to_string())
         .with_context(|| format!("cannot set {setting} in the lab's network"))
 }

@@ -9,6 +9,7 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use super::checks::Checks;
+use super::translation::Translation;
 use crate::address::{BRIDGE, ROUTED_ADDRESS, host_address};
 use crate::{Host, tool};
 
@@ -38,7 +39,12 @@ fn allow_sources(holder: Option<Host>) -> Result<()> {
 
 /// Routes the address to the host that last began to pass its check, `move_time` after it began.
 /// Until then packets go where they went. The first host has it at once.
-pub(super) async fn follow(checks: Checks, move_time: Duration, ready: watch::Sender<bool>) {
+pub(super) async fn follow(
+    checks: Checks,
+    move_time: Duration,
+    translation: Option<Translation>,
+    ready: watch::Sender<bool>,
+) {
     let (mut holder, mut request) = (None, None::<(Instant, Host)>);
     loop {
         sleep(LOOK_EVERY).await;
@@ -51,7 +57,10 @@ pub(super) async fn follow(checks: Checks, move_time: Duration, ready: watch::Se
         if let Some((since, host)) = request
             && holder.is_none_or(|holder| holder != host && since.elapsed() >= move_time)
         {
-            block_in_place(|| route_to(host)).expect("the lab's router moves the address");
+            match &translation {
+                Some(translation) => translation.lead_to(host_address(host)),
+                None => block_in_place(|| route_to(host)).expect("the router moves the address"),
+            }
             holder = Some(host);
             ready.send_replace(true);
         }

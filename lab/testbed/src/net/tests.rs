@@ -30,16 +30,20 @@ fn serve(listener: TcpListener, answer: impl Fn(&mut TcpStream) + Send + 'static
 
 /// Each host greets a peer with its number, and keeps the connection.
 fn stage(layout: &str) -> Stage {
-    let (layout, active) = (toml::from_str(layout).unwrap(), Arc::new(AtomicUsize::new(1)));
+    let (layout, active) =
+        (toml::from_str::<Layout>(layout).unwrap(), Arc::new(AtomicUsize::new(1)));
     let net = Net::start(&layout, &[PEERS_ROUND_TRIP]).unwrap();
     let stacks = Host::ALL.map(|host| {
         let (stack, active) = (Stack::plug_in(host, &layout).unwrap(), active.clone());
-        let listen = |port| stack.enter(|| Ok(TcpListener::bind((host_address(host), port))?));
+        let listen = |port| stack.enter(|| Ok(TcpListener::bind((Ipv4Addr::UNSPECIFIED, port))?));
+        if !layout.translated {
+            stack.enter(|| tool::ip(&format!("address add {ROUTED_ADDRESS} dev lo\n"))).unwrap();
+        }
         serve(listen(PEER_PORT).unwrap(), move |peer| {
             _ = peer.write_all(&[host.into()]);
             std::mem::forget(peer.try_clone());
         });
-        serve(listen(9736).unwrap(), move |check| {
+        serve(listen(9741).unwrap(), move |check| {
             let status = if active.load(SeqCst) == host.index() + 1 { 200 } else { 503 };
             _ = check.read(&mut [0; 100]).and(write!(check, "HTTP/1.0 {status}"));
         });
@@ -96,10 +100,7 @@ fn a_routed_address_moves_late_and_only_its_holder_can_send_from_it() {
         let SocketAddr::V4(peer) = peer_address(0) else { unreachable!() };
         serve(TcpListener::bind(peer).unwrap(), |host| _ = host.write_all(&[0]));
         let dials_out = |from: usize, patience| {
-            stage.stacks[from].enter(|| {
-                tool::ip(&format!("address add {ROUTED_ADDRESS} dev lo\n"))?;
-                dial((ROUTED_ADDRESS, 0).into(), *peer.ip(), patience)
-            })
+            stage.stacks[from].enter(|| dial((ROUTED_ADDRESS, 0).into(), *peer.ip(), patience))
         };
         dials_out(1, PATIENCE).unwrap();
         let chain =
@@ -107,6 +108,23 @@ fn a_routed_address_moves_late_and_only_its_holder_can_send_from_it() {
         tool::nft(&format!("table ip t {{ chain c {{ {chain} counter; }}; }}")).unwrap();
         assert!(dials_out(0, second).is_err());
         assert!(tool::nft("list table ip t").unwrap().contains("packets 0"));
+    });
+}
+
+#[test]
+fn a_translated_address_is_its_holders_own_in_both_directions() {
+    isolated(|| {
+        let stage = stage("entry = 'routed'\ntranslated = true");
+        assert_eq!(stage.call(PATIENCE).unwrap().0, 1);
+        stage.active.store(2, SeqCst);
+        let second = Duration::from_secs(1);
+        assert!(wait_until(PATIENCE, || stage.call(second).is_ok_and(|(host, _)| host == 2)));
+
+        let peer = TcpListener::bind(peer_address(0)).unwrap();
+        for (from, seen) in [(0, host_address(Host::ALL[0])), (1, ROUTED_ADDRESS)] {
+            let _call = stage.stacks[from].enter(|| Ok(TcpStream::connect(peer_address(0))?));
+            assert_eq!(peer.accept().unwrap().1.ip(), seen);
+        }
     });
 }
 

@@ -122,11 +122,13 @@ impl Auditor {
         };
         while let Some(sent) = self.packets.pop_front_if(|sent| sent.at <= until) {
             self.audit.packets_checked += 1;
-            if let Some((port, end)) = sent.stream_end {
-                self.ends.note((port, sent.to), end);
+            if let Some((ports, end)) = sent.stream_end {
+                self.ends.note(ports, end);
             }
             if let Some(why) = superseded::judge(&sent, epochs, starts(sent.host)) {
-                let Emission { kind, host, to, .. } = sent;
+                let Emission { kind, host, by, to, .. } = sent;
+                let host =
+                    if by == host { host.to_string() } else { format!("{host} through {by}") };
                 self.audit.superseded.add(|| format!("{kind:?} from {host} to {to}, {why}"));
             }
         }

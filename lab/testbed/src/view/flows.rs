@@ -6,22 +6,25 @@ use std::time::Instant;
 
 use picket_config::{Config, Service};
 
-use super::streams::Streams;
+use super::streams::{Ports, Streams};
 use super::tap::Captured;
 use crate::Host;
-use crate::address::{host_address, host_mac};
+use crate::address::{host_address, host_mac, host_ttl};
 
 /// Something new that reached the peers or the chain from a host.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Emission {
     pub(super) at: Instant,
+    /// Where it was made.
     pub(super) host: Host,
+    /// The host that it left by, which is another if a relay passed it on.
+    pub(super) by: Host,
     pub(super) to: SocketAddrV4,
     /// When the host sent its connection's first packet.
     pub(super) connected: Instant,
     pub(super) kind: Kind,
-    /// From the floating address: the host's port, and the sequence number after the packet's.
-    pub(super) stream_end: Option<(u16, u32)>,
+    /// On a connection that can be resumed: its name, and the sequence number after the packet's.
+    pub(super) stream_end: Option<(Ports, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +46,7 @@ pub(super) struct Flows {
     config: Config,
     chain_ports: Vec<u16>,
     /// A resumed connection has a flow for each socket that has carried it.
-    flows: HashMap<(Host, u16, SocketAddrV4, usize), Flow>,
+    flows: HashMap<(Host, SocketAddrV4, SocketAddrV4, usize), Flow>,
     pub(super) streams: Streams,
 }
 
@@ -58,12 +61,12 @@ impl Flows {
     /// hosts' answers to the lab and to operators.
     pub(super) fn follow(&mut self, packet: Captured) -> Option<Emission> {
         let Captured { at, source, destination: to, ref tcp, .. } = packet;
-        let host = Host::ALL.into_iter().find(|&host| {
+        let by = Host::ALL.into_iter().find(|&host| {
             self.config.ip(host) == IpAddr::V4(*source.ip()) || host_mac(host) == packet.source_mac
         })?;
         // In zones, what hosts send each other passes through the lab's router.
         if picket_kv::Members::FIVE
-            .without(host.into())
+            .without(by.into())
             .iter()
             .any(|other| host_address(other) == *to.ip())
         {
@@ -75,16 +78,18 @@ impl Flows {
             Service::Health,
             Service::NodeMesh,
             Service::StoreMesh,
+            Service::Entry,
+            Service::Tunnel,
         ];
         if answers.iter().any(|&service| self.config.ports.of(service) == source.port()) {
             return None;
         }
-        let floating = self.config.cluster.floating_address.map(|floating| floating.ip);
-        let floats = floating == Some(IpAddr::V4(*source.ip()));
-        let socket = if floats { self.streams.follow(host, &packet) } else { 0 };
+        let maker = Host::ALL.into_iter().find(|&host| host_ttl(host) == packet.time_to_live);
+        let (host, stream) = (maker.unwrap_or(by), self.stream(by, source, to));
+        let socket = stream.map_or(0, |ports| self.streams.follow(host, ports, &packet));
         let sequence = tcp.sequence_number();
         let fresh = || Flow { connected: at, first_sequence: sequence, next_sequence: sequence };
-        let flow = self.flows.entry((host, source.port(), to, socket)).or_insert_with(fresh);
+        let flow = self.flows.entry((host, source, to, socket)).or_insert_with(fresh);
         let kind = if tcp.syn() {
             if flow.first_sequence != sequence {
                 *flow = fresh();
@@ -102,8 +107,20 @@ impl Flows {
                 false => Kind::PeerData,
             }
         };
-        let stream_end = floats.then_some((source.port(), flow.next_sequence));
-        Some(Emission { at, host, to, connected: flow.connected, kind, stream_end })
+        let stream_end = stream.zip(Some(flow.next_sequence));
+        Some(Emission { at, host, by, to, connected: flow.connected, kind, stream_end })
+    }
+
+    /// Names a connection as the log does, if it is one that a successor may resume.
+    fn stream(&self, by: Host, source: SocketAddrV4, to: SocketAddrV4) -> Option<Ports> {
+        let (config, port) = (&self.config, source.port());
+        if config.cluster.floating_address.is_some_and(|floating| floating.ip == *source.ip()) {
+            return Some((None, port, to));
+        }
+        let is_relayed = config.arrival_address(by) == Some(*source.ip())
+            && (port == config.ports.of(Service::Peers) || config.ports.dials().contains(&port));
+        let entry = if config.routed_address().is_some() { 100 } else { by.into() };
+        is_relayed.then_some((Some([169, 254, 97, entry].into()), port, to))
     }
 }
 

@@ -12,6 +12,7 @@ mod timeline;
 mod uncommitted;
 
 use std::collections::HashMap;
+use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
@@ -52,6 +53,8 @@ struct Capture {
     evidence: Sender<Evidence>,
     /// When each host last sent data to a peer.
     last_heard: [Option<Instant>; 3],
+    /// When data last left by each host for each address.
+    last_left: HashMap<(Host, SocketAddrV4), Instant>,
 }
 
 impl Capture {
@@ -60,6 +63,7 @@ impl Capture {
         let dropped = self.tap.drain(|packet| packets.extend(self.flows.follow(packet)));
         for sent in packets.iter().filter(|sent| sent.kind == flows::Kind::PeerData) {
             self.last_heard[sent.host.index()] = Some(sent.at);
+            self.last_left.insert((sent.by, sent.to), sent.at);
         }
         let missed = match dropped {
             Ok(0) => None,
@@ -115,7 +119,13 @@ impl View {
 
         let (evidence, collected) = mpsc::channel();
         let (tap, flows) = (Tap::open()?, Flows::new(config));
-        let capture = Capture { tap, flows, evidence: evidence.clone(), last_heard: [None; 3] };
+        let capture = Capture {
+            tap,
+            flows,
+            evidence: evidence.clone(),
+            last_heard: [None; 3],
+            last_left: HashMap::new(),
+        };
         let capture = Arc::new(Mutex::new(capture));
         let replica = Replica::new(records, is_picket);
         let auditor =
@@ -149,6 +159,13 @@ impl View {
 
     pub(crate) fn last_heard(&self, host: Host) -> Option<Instant> {
         self.capture.lock().last_heard[host.index()]
+    }
+
+    /// Each host by which data has left, and where that went, with the latest last.
+    pub(crate) fn ways_out(&self) -> Vec<(Host, SocketAddrV4)> {
+        let mut ways = Vec::from_iter(self.capture.lock().last_left.clone());
+        ways.sort_by_key(|(_, at)| *at);
+        ways.into_iter().map(|(way, _)| way).collect()
     }
 
     pub(crate) fn witness(&self, message: SentMessage) {

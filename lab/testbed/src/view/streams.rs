@@ -6,7 +6,7 @@
 //! bytes that left beyond the point from which the committed log would have a successor go on.
 
 use std::collections::HashMap;
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Instant;
 
 use etherparse::TcpOptionElement;
@@ -21,8 +21,8 @@ const SAME_CLOCK_MS: u32 = 5 * 60_000;
 /// Sequence numbers further apart are of two connections that had the same ports.
 const SAME_STREAM_BYTES: i32 = 1 << 24;
 
-/// The node's port, and the peer's address.
-pub(super) type Ports = (u16, SocketAddrV4);
+/// The node's inner address if it has one, its port, and the peer's address.
+pub(super) type Ports = (Option<Ipv4Addr>, u16, SocketAddrV4);
 
 /// What one instance's socket has sent on a connection.
 struct Socket {
@@ -49,16 +49,15 @@ impl Streams {
         Self { started: Instant::now(), packets: 0, sockets: HashMap::new(), overlaps: Vec::new() }
     }
 
-    /// Takes a packet from the floating address, and names the socket that sent it. A socket that
+    /// Takes a packet of a resumable stream, and names the socket that sent it. A socket that
     /// began its connection itself is 0.
-    pub(super) fn follow(&mut self, host: Host, packet: &Captured) -> usize {
+    pub(super) fn follow(&mut self, host: Host, ports: Ports, packet: &Captured) -> usize {
         let timestamp = packet.tcp.options_iterator().find_map(|option| match option {
             Ok(TcpOptionElement::Timestamp(value, _)) => Some(value),
             _ => None,
         });
         let since_ms = packet.at.saturating_duration_since(self.started).as_millis() as u32;
         let clock = timestamp.map(|value| value.wrapping_sub(since_ms));
-        let ports = (packet.source.port(), packet.destination);
         if packet.tcp.syn() {
             self.sockets.remove(&ports);
             return 0;
@@ -87,7 +86,7 @@ impl Streams {
         let earlier = sockets[..index].last().filter(|it| beyond(it.end, sent.first) > 0);
         let later = sockets.get(index + 1).filter(|it| beyond(sent.end, it.first) > 0);
         if let Some(other) = earlier.or(later) {
-            let (to, hosts) = (ports.1, (other.host, sent.host));
+            let (to, hosts) = (ports.2, (other.host, sent.host));
             self.overlaps.push(format!(
                 "{} and {} both sent at one place in the stream to {to}, so a nonce was used twice",
                 hosts.0, hosts.1
@@ -113,10 +112,10 @@ impl Ends {
 
     /// `routes` must be no older than that moment.
     pub(super) fn judge(&mut self, routes: &Routes, uncommitted: &mut Tally) {
-        for (port, peer, logged) in routes.resting() {
-            let excess = self.0.get(&(port, peer)).map(|end| beyond(*end, logged));
+        for (inner, port, peer, logged) in routes.resting() {
+            let excess = self.0.get(&(inner, port, peer)).map(|end| beyond(*end, logged));
             if let Some(bytes @ 1..SAME_STREAM_BYTES) = excess {
-                self.0.remove(&(port, peer));
+                self.0.remove(&(inner, port, peer));
                 uncommitted.add(|| {
                     format!("{bytes} bytes left for {peer} under nonces that the log calls unused")
                 });
@@ -139,7 +138,7 @@ mod tests {
 
     /// Each packet's socket, and the overlaps. The stream wraps round at its 150th byte.
     fn follow(packets: &[(Host, u32, u32, u32)]) -> (Vec<usize>, usize) {
-        let (mut streams, ports) = (Streams::new(), (9735, "10.10.0.1:1".parse().unwrap()));
+        let (mut streams, ports) = (Streams::new(), (None, 9735, "10.10.0.1:1".parse().unwrap()));
         let take = |&(host, clock, first, end): &(Host, u32, u32, u32)| {
             let [first, end] = [first, end].map(|at| at.wrapping_sub(150));
             streams.take(ports, (host, Some(clock)), first, end)

@@ -49,6 +49,7 @@ const FILTER: [libc::sock_filter; 14] = [
 pub(super) struct Captured<'a> {
     pub(super) at: Instant,
     pub(super) source_mac: [u8; 6],
+    pub(super) time_to_live: u8,
     pub(super) source: SocketAddrV4,
     pub(super) destination: SocketAddrV4,
     pub(super) tcp: TcpHeaderSlice<'a>,
@@ -176,6 +177,7 @@ fn parse<'a>(
             .duration_since(stamp)
             .map_or_else(|ahead| now + ahead.duration(), |ago| now - ago),
         source_mac: *link.sll_addr.first_chunk()?,
+        time_to_live: ip.ttl(),
         source: SocketAddrV4::new(ip.source_addr(), tcp.source_port()),
         destination: SocketAddrV4::new(ip.destination_addr(), tcp.destination_port()),
         tcp,

@@ -1,5 +1,7 @@
 //! Peers that never notice a takeover, and the checks that would catch a resumption gone wrong.
 
+mod zones;
+
 use std::time::Duration;
 
 use picket_lab::{
@@ -12,44 +14,63 @@ const KILLS: &str = "floating_address = true
     faults = [{ at_s = 2, target = 'active', action = 'kill', for_s = 0.5 },
         { at_s = 5, target = 'active', action = 'kill', for_s = 0.5 }]";
 
+fn takeovers() -> [Fault; 4] {
+    [
+        Fault::new(Target::Active, Action::Handover, 0.0),
+        Fault::new(Target::Active, Action::Kill, 1.0),
+        Fault::new(Target::Active, Action::Freeze, 1.0),
+        Fault::new(Target::ActiveHost, Action::PowerLoss, 1.0),
+    ]
+}
+
+/// The peer of each connection that has ended.
+fn disconnected(scenario: &Scenario) -> Vec<usize> {
+    let ends = scenario.history().into_iter();
+    ends.filter(|it| matches!(it.event, Event::Disconnected { .. })).map(|it| it.peer.0).collect()
+}
+
+fn assert_resumed(scenario: &Scenario, faults: &[Fault], peers: usize) {
+    for &fault in faults {
+        let held = scenario.hold(0, 1, 10_000);
+        // Time for the last revocations to be logged, and for a new standby to load.
+        std::thread::sleep(Duration::from_secs(3));
+        scenario.take_over_by(fault);
+        scenario.swarm.release(held);
+        assert_eq!(scenario.outcome(held), Outcome::Settled);
+        scenario.pay(2, 3, 10_000);
+        let names = ["resumed", "reset"].map(|fate| format!("picket_sessions_{fate}_total"));
+        scenario.eventually("the sessions to be counted", || {
+            scenario.metrics(&names).filter(|counts| *counts == [peers as f64, 0.0])
+        });
+    }
+    assert!(disconnected(scenario).is_empty());
+    scenario.assert_safe();
+}
+
 #[test]
 fn peers_that_cannot_be_dialled_keep_their_connections_through_every_kind_of_takeover() {
     isolated(|| {
         const PEERS: usize = 4;
-        let faults = [
-            Fault::new(Target::Active, Action::Handover, 0.0),
-            Fault::new(Target::Active, Action::Kill, 1.0),
-            Fault::new(Target::Active, Action::Freeze, 1.0),
-            Fault::new(Target::ActiveHost, Action::PowerLoss, 1.0),
-        ];
+        let faults = takeovers();
         let mut setup = Setup::with_peers(PEERS);
         (setup.floating_address, setup.faults) = (true, faults.to_vec());
         setup.peers.iter_mut().for_each(|peer| peer.dialable = false);
-        let scenario = Scenario::start(setup);
-        for fault in faults {
-            let held = scenario.hold(0, 1, 10_000);
-            // Time for the last revocations to be logged, and for a new standby to load.
-            std::thread::sleep(Duration::from_secs(3));
-            scenario.take_over_by(fault);
-            scenario.swarm.release(held);
-            assert_eq!(scenario.outcome(held), Outcome::Settled);
-            scenario.pay(2, 3, 10_000);
-            let names = ["resumed", "reset"].map(|fate| format!("picket_sessions_{fate}_total"));
-            scenario.eventually("the sessions to be counted", || {
-                scenario.metrics(&names).filter(|counts| *counts == [PEERS as f64, 0.0])
-            });
-        }
-        let history = scenario.history();
-        assert!(!history.iter().any(|seen| matches!(seen.event, Event::Disconnected { .. })));
-        scenario.assert_safe();
+        assert_resumed(&Scenario::start(setup), &faults, PEERS);
     });
 }
 
-fn run_with(switches: &str, overrides: &str) -> Report {
+fn with(switches: &str) -> Options {
     let picket = Some(executable("picket-sabotaged").unwrap());
     let node = Node { picket, sabotage: Some(switches.into()), ..Node::default() };
-    let workload = Workload::with_overrides(include_str!("small.toml"), overrides).unwrap();
-    let report = run(&workload, &Options { node, ..Options::default() });
+    Options { node, ..Options::default() }
+}
+
+fn small(overrides: &str) -> Workload {
+    Workload::with_overrides(include_str!("../small.toml"), overrides).unwrap()
+}
+
+fn run_with(switches: &str, overrides: &str) -> Report {
+    let report = run(&small(overrides), &with(switches));
     println!("{report}");
     report
 }
@@ -107,7 +128,7 @@ fn takeovers_in_a_row_under_load_close_no_channel() {
         let seed = std::env::var("SEED").unwrap_or("1".into());
         let overrides = format!("seed = {seed}\nfaults = [{}]", String::from_iter(faults));
         let workload =
-            Workload::with_overrides(include_str!("takeovers.toml"), &overrides).unwrap();
+            Workload::with_overrides(include_str!("../takeovers.toml"), &overrides).unwrap();
         let mut logs = String::new();
         let report = run_beside(&workload, &Options::default(), |cluster, _| {
             std::thread::sleep(Duration::from_secs(535));
