@@ -33,6 +33,7 @@ The random comparison of folded with unfolded books found one fault: the opening
 | The chain's state. 500,000 closes of the largest size made each checkpoint 92.5 MB | A close moves to the history once its channel is forgotten. The checkpoint is then as large as before any close |
 | `PendingChannels`, which copied that map | It asks for its own channels |
 | `channels.json`, which each host held in memory and rewrote at each opening | A channel leaves it once the history has its close |
+| The wallet, which used a new address at each block that paid it | [500 take turns](bugs/addresses-slow-a-takeover.md) |
 
 The shards already dropped a channel, its gossip and its last peer.
 

@@ -21,6 +21,9 @@ const KEYCHAINS: [KeychainKind; 2] = [KeychainKind::External, KeychainKind::Inte
 /// How many addresses past the last used one are watched. The address for change moves on by one a
 /// block at most, and back with a reorganisation, after which its payments confirm in any order.
 const LOOKAHEAD: u32 = REORG + 25;
+/// Every address that was ever used is derived again at each takeover, before the first forward, at
+/// 80 µs each. A busy node would use one for change at every block.
+const CHANGE_ADDRESSES: u32 = 500;
 
 /// The wallet's private descriptors, for deposits and for change, as bitcoind imports them.
 pub fn descriptors(seed: &[u8; 32], network: Network) -> [String; 2] {
@@ -159,9 +162,15 @@ impl Wallet {
     }
 
     /// Where change, sweeps and cooperative closes go. It moves on once a block has paid it, so it
-    /// stays within the gap that a successor scans without having to be logged.
+    /// stays within the gap that a successor scans without having to be logged. Once all
+    /// [`CHANGE_ADDRESSES`] are used, they take turns.
     pub fn payout_script(&mut self) -> ScriptBuf {
-        self.bdk.next_unused_address(KeychainKind::Internal).script_pubkey()
+        let unused = self.bdk.next_unused_address(KeychainKind::Internal);
+        if unused.index < CHANGE_ADDRESSES {
+            return unused.script_pubkey();
+        }
+        let turn = self.bdk.latest_checkpoint().height() % CHANGE_ADDRESSES;
+        self.bdk.peek_address(KeychainKind::Internal, turn).script_pubkey()
     }
 }
 
@@ -181,5 +190,20 @@ mod tests {
         for keychain in KEYCHAINS {
             assert_eq!(imported.peek_address(keychain, 3), own.peek_address(keychain, 3));
         }
+    }
+
+    #[test]
+    fn a_wallet_that_every_block_pays_stops_deriving_addresses() {
+        let mut wallet = Wallet::load(&[7; 32], Network::Regtest, &State::default());
+        let mut block = bitcoin::constants::genesis_block(Network::Regtest);
+        for height in 1..=CHANGE_ADDRESSES + 20 {
+            let (payout, tx) = (wallet.payout_script(), &mut block.txdata[0]);
+            assert_ne!(payout, tx.output[0].script_pubkey);
+            (tx.output[0].script_pubkey, tx.input[0].previous_output.vout) = (payout, height);
+            block.header.prev_blockhash = block.block_hash();
+            wallet.connect([(Height(height), &block)]);
+            assert_eq!(wallet.coins().len(), height as usize);
+        }
+        assert_eq!(wallet.last_used(), [None, Some(CHANGE_ADDRESSES - 1)]);
     }
 }
