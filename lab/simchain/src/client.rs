@@ -116,6 +116,7 @@ impl Client {
     /// Mines again the next block of an earlier chain, which had no reorganisation.
     pub fn replay(&self, block: Block) -> Result<()> {
         self.call::<Option<u32>>(Call::SetNextTime(block.header.time))?;
+        self.call::<Option<Transaction>>(Call::SetNextCoinbase(block.txdata[0].clone()))?;
         self.mine_with(block.txdata[1..].to_vec())?;
         ensure!(self.tip()?.hash == block.block_hash(), "the block came out differently");
         Ok(())

@@ -28,6 +28,8 @@ pub(crate) struct Ledger {
     spenders: HashMap<OutPoint, Txid>,
     /// The time of the next block, in place of the clock's.
     pub next_time: Option<u32>,
+    /// Its coinbase, in place of a new one.
+    pub next_coinbase: Option<Transaction>,
 }
 
 impl Ledger {
@@ -39,6 +41,7 @@ impl Ledger {
             places: HashMap::new(),
             spenders: HashMap::new(),
             next_time: None,
+            next_coinbase: None,
         }
     }
 
@@ -116,7 +119,8 @@ impl Ledger {
         let parent = self.tip();
         let height = parent.height + 1;
         let fees = txs.iter().map(|(_, fee)| *fee).sum();
-        let mut txdata = vec![coinbase(height, self.blocks.len(), fees)];
+        let mut txdata =
+            vec![self.next_coinbase.take().unwrap_or(coinbase(height, self.blocks.len(), fees))];
         for (tx, fee) in txs {
             let txid = tx.compute_txid();
             self.places.insert(txid, Place { height, index: txdata.len(), fee });

@@ -32,6 +32,7 @@ pub(crate) enum Call {
     SetNextTime(u32),
     SetRoom(Room),
     Traffic,
+    SetNextCoinbase(Transaction),
 }
 
 /// The newest block.

@@ -214,6 +214,7 @@ fn answer_lab(chain: &mut Chain, call: Call, at: Uptime) -> Response {
         }
         Call::SetMining(mining) => reply(std::mem::replace(&mut chain.mining, mining)),
         Call::SetService(endpoint, service) => reply(chain.set_service(endpoint, service)),
+        Call::SetNextCoinbase(tx) => reply(chain.ledger.next_coinbase.replace(tx)),
         Call::SetNextTime(time) => reply(chain.ledger.next_time.replace(time)),
         Call::Requests => reply(&chain.requests),
         Call::Broadcasts => reply(&chain.broadcasts),
