@@ -16,4 +16,4 @@ A copy's log is used up to its first damage. The first attempt handled only what
 an entry's own bytes, which are most of the file, only when that entry is read.
 
 **Test.** `a_reorganisation_undoes_what_it_must_and_costs_only_its_own_blocks` in `crates/recovery`, seen to fail, and
-`a_flipped_bit_costs_only_the_writes_from_there_on` in `crates/store`. No test reorganises a close that has penalties.
+`a_flipped_bit_costs_only_the_writes_from_there_on` in `crates/store`. `a_cheat_is_punished_again_after_a_reorganisation_undoes_it_with_its_penalties` runs the real command.

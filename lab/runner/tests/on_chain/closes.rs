@@ -226,3 +226,18 @@ fn a_force_close_that_races_payments_and_a_takeover_is_never_revoked() {
         );
     });
 }
+
+#[test]
+fn a_close_is_listed_as_before_once_it_has_moved_to_the_history() {
+    with_peers(2, |stage| {
+        stage.peer_closes(1);
+        stage.audit(&[(1, SHARE)]);
+        let listed = stage.rows("channels --closed");
+        assert_eq!(listed.len(), 1);
+        for _ in 0..2 {
+            stage.mine(300);
+            stage.take_over();
+            assert_eq!(stage.rows("channels --closed"), listed);
+        }
+    });
+}

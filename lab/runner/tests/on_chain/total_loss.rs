@@ -221,3 +221,30 @@ fn a_copy_that_is_damaged_partial_or_another_nodes_is_named_before_any_channel_c
         assert!(stage.is_open(0));
     });
 }
+
+#[test]
+fn a_cheat_is_punished_again_after_a_reorganisation_undoes_it_with_its_penalties() {
+    with_peers(2, |stage| {
+        (0..3).for_each(|_| stage.pay(0, 1, 50_000));
+        let backup = back_up(stage);
+        lose_all(stage);
+        let channel = ChannelIndex(1);
+        let cheat = Cheat { channel, states_back: 1_000, with_htlcs: true, second_stage: false };
+        let txid = stage.swarm.cheat(cheat).unwrap().txid;
+        let cheat = stage.chain.transaction(txid).unwrap().unwrap().tx;
+        let values = cheat.output.iter().map(|it| it.value.to_sat()).filter(|sat| *sat != ANCHOR);
+        let outputs = Vec::from_iter(values.map(|sat| output(&cheat, sat)));
+        stage.mine(1);
+
+        recover(stage, &[backup.path()], || {
+            outputs.iter().for_each(|output| _ = stage.await_spend(*output));
+            stage.mine(1);
+            // Time for the recovery to read that block.
+            sleep(Duration::from_secs(1));
+            stage.chain.reorg(2, vec![cheat.clone()]).unwrap();
+            stage.chain.clear_mempool().unwrap();
+        });
+        assert_eq!(outputs.len(), 3);
+        received(stage, outputs);
+    });
+}
