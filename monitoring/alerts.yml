@@ -145,6 +145,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The history is not being folded, so starts and queries get slower. See `picket status`.
+      - alert: PicketHistoryNotDeposited
+        expr: max(picket_history_undeposited) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: An arbiter does not keep the history that a host lacks. `picket status` says why.
       - alert: PicketDiskFilling
         expr: picket_disk_full_seconds < 14 * 86400
         for: 1h

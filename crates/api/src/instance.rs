@@ -93,10 +93,12 @@ impl Instance {
         let verdict = self.verdict();
         let (reason, (activity, remark)) = (verdict.reason(), self.activity(&verdict).await);
         let stopped = Stopped::of(&verdict);
+        let protects = Some(verdict.is_ready() && verdict.disk_shortfall().is_none());
         let Verdict { status, health, .. } = verdict;
         let remarks = health.history.remarks().chain(health.disk.clone()).chain(health.unfenced);
         let failing = |fault| format!("a chain source keeps failing: {fault}");
-        let remarks = remarks.chain(health.source_faults.iter().map(failing));
+        let remarks =
+            remarks.chain(health.source_faults.iter().map(failing)).chain(health.undeposited);
         Host {
             role: role_name(status.role).to_owned(),
             epoch: status.head.as_ref().map_or(0, |head| head.epoch.0),
@@ -110,6 +112,8 @@ impl Instance {
             reads_level: self.member.reads_level().number().into(),
             activity,
             stopped,
+            protects,
+            disk_full_in_s: health.disk_full_in.map(|time| time.as_secs()),
             ..self.unreachable(self.config.host, String::new())
         }
     }
@@ -187,11 +191,20 @@ impl Instance {
         let machine = instance.unwrap_or_else(|| {
             let version = store.as_ref().and_then(|it| Some(it.status.as_ref()?.version.clone()));
             let (name, address, role) = (id.to_string(), address.to_string(), ARBITER.to_owned());
-            Host { name, address, role, version: version.unwrap_or_default(), ..Host::default() }
+            Host {
+                name,
+                address,
+                role,
+                version: version.unwrap_or_default(),
+                protects: Some(true),
+                ..Host::default()
+            }
         });
         let store_reads_level = store.as_ref().map_or(0, |it| it.reads_level.number().into());
+        let votes = store.as_ref().is_some_and(picket_store::Report::is_healthy);
+        let protects = machine.protects.map(|own_word| own_word && votes);
         let store = store.map_or_else(|| "unreachable".to_owned(), |store| store.to_string());
-        Host { store, store_reads_level, zone: zone.unwrap_or_default(), ..machine }
+        Host { store, store_reads_level, protects, zone: zone.unwrap_or_default(), ..machine }
     }
 
     pub async fn ask(&self, host: HostId) -> Host {

@@ -52,6 +52,8 @@ pub struct Health {
     pub disk_full_in: Option<std::time::Duration>,
     /// How much of the history its disk holds. It may take over without.
     pub history: picket_history::Holding,
+    /// Why each arbiter that lacks history of which a host has no copy does.
+    pub undeposited: Vec<String>,
     /// Lines that never reached its standard error.
     pub lost_log_lines: u64,
     /// What a standby's own chain source last said.

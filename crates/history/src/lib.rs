@@ -16,6 +16,7 @@ mod booking;
 mod books;
 mod caller;
 pub mod clock;
+pub mod deposit;
 mod disk;
 mod entry;
 mod failures;

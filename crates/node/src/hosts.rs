@@ -9,12 +9,16 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use picket_config::{Config, Service};
+use picket_history::deposit::Key;
 use picket_history::{Reply, Source, Tip};
 use picket_log::Report;
 use picket_mesh::{Bytes, Client, Error, StatusCode};
+use picket_store::Deposits;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
+
+use crate::arbiters::Arbiter;
 
 const SMALL_ANSWER: Duration = Duration::from_secs(1);
 const LARGE_ANSWER: Duration = Duration::from_secs(5);
@@ -27,6 +31,8 @@ pub struct Hosts {
     patient: [Host; 2],
     /// Likewise, so that the lease's thread shares no lock with other callers, and carries no call of theirs.
     for_log: [Host; 2],
+    config: Arc<Config>,
+    deposit_key: Key,
     runtime: Handle,
 }
 
@@ -44,7 +50,18 @@ impl Hosts {
         };
         let tls = config.tls()?;
         let [patient, for_log] = [(); 2].map(|()| hosts(&Client::new(&tls)));
-        Ok(Self { others: hosts(client), patient, for_log, runtime })
+        let (others, deposit_key) = (hosts(client), Key::new(&config.seed()?.derive("deposits")));
+        Ok(Self { others, patient, for_log, config: config.clone().into(), deposit_key, runtime })
+    }
+
+    /// None, or two.
+    pub fn arbiters(&self) -> Vec<Arbiter> {
+        let arbiter = |id: &_| Arbiter {
+            files: Deposits::new(&self.config, self.patient[0].client.clone(), *id),
+            key: self.deposit_key.clone(),
+            runtime: self.runtime.clone(),
+        };
+        self.config.cluster.arbiter_ids().iter().map(arbiter).collect()
     }
 
     pub fn for_log(&self) -> Vec<Arc<dyn picket_log::OtherHost>> {
@@ -122,10 +139,14 @@ impl Hosts {
         // Asking both at once keeps a silent host from costing time.
         let mut answers = tokio::task::JoinSet::new();
         for host in self.others.clone() {
-            answers.spawn_on(get(host, path.clone()), &self.runtime);
+            let file = get(host, path.clone());
+            answers.spawn_on(async { file.await.map(Vec::from).map_err(io_error) }, &self.runtime);
+        }
+        for arbiter in self.arbiters() {
+            answers.spawn_on(arbiter.segment(number), &self.runtime);
         }
         let answers = std::iter::from_fn(move || self.runtime.block_on(answers.join_next()));
-        Box::new(answers.map(|answer| answer?.map(Vec::from).map_err(io_error)))
+        Box::new(answers.map(|answer| answer?))
     }
 
     /// What each of them answers, if it does.
@@ -181,7 +202,9 @@ impl picket_history::OtherHosts for Hosts {
     }
 
     fn sources(&self) -> Vec<Box<dyn Source>> {
-        self.patient.clone().map(|host| Box::new(Shelf(host, self.runtime.clone())) as _).into()
+        let hosts =
+            self.patient.clone().map(|host| Box::new(Shelf(host, self.runtime.clone())) as _);
+        hosts.into_iter().chain(self.arbiters().into_iter().map(|it| Box::new(it) as _)).collect()
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod active;
 mod api;
+mod arbiters;
 mod background;
 mod chain;
 mod duties;

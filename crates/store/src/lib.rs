@@ -4,6 +4,7 @@
 //! that outlives it, a `disk`, and its connections.
 
 mod command;
+mod deposits;
 mod descent;
 mod disk;
 mod log_access;
@@ -18,6 +19,7 @@ mod segments;
 mod space;
 
 pub use command::{Args, run};
+pub use deposits::Deposits;
 pub use disk::{Salvage, check_cluster, found, init, is_founded, salvage};
 pub use log_access::store_options;
 pub use mesh::{clock_of, hand_over_segment, report_of, reports, space_of};

@@ -56,6 +56,7 @@ pub fn router(
         .route(ORDER_PATH, post(obey))
         .route(missing::REACH_PATH, post(reach))
         .with_state(Shared { config: config.clone().into(), client: client.into(), report, events })
+        .merge(crate::deposits::router(config))
 }
 
 async fn measure(State(shared): State<Shared>) -> Result<Json<DiskSpace>, StatusCode> {

@@ -83,6 +83,7 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
     ensure!(reason.is_empty(), "{name} is active, but {}", printable(reason));
     if is_table {
         describe_layout(&cluster);
+        super::outlook::lines(&cluster).for_each(|line| eprintln!("{}", printable(&line)));
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ mod channels;
 mod cluster;
 mod limits;
 mod money;
+mod outlook;
 mod output;
 mod paying;
 mod payments;

@@ -102,6 +102,8 @@ fn add_health(m: &mut Metrics, verdict: &Verdict) {
         "Time until the history leaves its disk short of space",
         left,
     );
+    let short = health.undeposited.len() as u64;
+    m.gauge("history_undeposited", "Arbiters that do not keep all that a host lacks", short);
     m.gauge("history_unwritable", "Whether its disk keeps no history", history.fault.is_some());
     m.counter("log_lines_lost", "Lines that never reached standard error", health.lost_log_lines);
 }

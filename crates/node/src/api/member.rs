@@ -52,6 +52,7 @@ impl picket_api::Member for Member {
             source_faults: self.health.source_faults.lock().clone(),
             disk: self.health.disks.own_remark(),
             disk_full_in: *self.health.disk_full_in.lock(),
+            undeposited: self.health.undeposited.lock().clone(),
             history: self.history.holding(),
             lost_log_lines: crate::logging::lost_lines(),
             source_height: *self.health.source_height.lock(),

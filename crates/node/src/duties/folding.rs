@@ -13,7 +13,7 @@ use picket_format::Level;
 use picket_history::{Change, FoldReport, Grace, Progress};
 use tokio::task::block_in_place;
 
-use super::shelving;
+use super::{deposits, shelving};
 use crate::background;
 use crate::history::Historian;
 use crate::instance::Instance;
@@ -161,7 +161,9 @@ fn adopt(instance: &Instance) {
         let is_patient = first_done.is_none_or(|since| since.elapsed() < PATIENCE);
         let is_willing = |report: &FoldReport| report.progress == Progress::Willing;
         match history.agreed_step(&reports, is_patient) {
-            Some((step, 2..)) => {
+            Some((step, hosts))
+                if hosts == 3 || hosts + deposits::secure(instance, &history, &step) >= 2 =>
+            {
                 journal.change_history(Change::Adopted(step));
                 first_done = None;
             }

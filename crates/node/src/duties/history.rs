@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use super::{saving, shelving};
+use super::{deposits, saving, shelving};
 use crate::instance::Instance;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -21,6 +21,7 @@ pub fn keep(instance: &Arc<Instance>) {
     instance.spawn("history-copy", shelving::copy);
     instance.spawn("history-scrub", shelving::scrub);
     instance.spawn("history-growth", shelving::forecast);
+    instance.spawn("deposits", |instance| deposits::keep(instance));
     saving::keep(instance);
 }
 

@@ -6,6 +6,7 @@ pub mod backup;
 pub mod checkpoints;
 pub mod clocks;
 pub mod conditions;
+mod deposits;
 pub mod disks;
 pub mod entry;
 pub mod feed;

@@ -1,14 +1,16 @@
 //! On the active, lets the log forget the segments of history that the hosts' disks hold.
 //!
 //! It waits for all three for as long as it can afford to. Then it has a store member stand in for
-//! an instance that is away, and failing that, takes the word of two hosts.
+//! an instance that is away, and failing that, takes the word of two hosts. Arbiters stand in at once.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use picket_history::deposit::Deposit;
 use picket_history::{History, Saving, Tip};
 use picket_log::Log;
 
+use super::deposits;
 use crate::instance::Instance;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -30,9 +32,12 @@ pub fn keep(instance: &Instance) {
     let mut hosts = Cluster { instance, log, refusals: [None, None], first: 0 };
     loop {
         let most = most_unsaved(quota_mb, log.wants_checkpoint(), log.is_short_of_room());
-        let saving = saving(&mut hosts, most);
+        let saving = match instance.hosts.arbiters().is_empty() {
+            true => saving(&mut hosts, most),
+            false => saving_with_arbiters(&mut hosts, most),
+        };
         if let Some(Saving::OnMajority(number)) = saving {
-            tracing::error!(number, "history is on two hosts only; bring back the third");
+            tracing::error!(number, "history is on two machines only; bring back a third");
         }
         if let Some(Saving::Everywhere(number) | Saving::OnMajority(number)) = saving {
             journal.history_saved(number);
@@ -90,6 +95,31 @@ trait Hosts {
     fn hand_over(&mut self, other: usize, parcel: Vec<u8>) -> bool;
     /// The one whose member is tried first.
     fn first(&mut self) -> &mut usize;
+    /// How many of these segments, from the first on, each arbiter has once it has been offered them.
+    fn deposit(&mut self, tips: &[Tip]) -> Vec<usize>;
+}
+
+/// Any three machines are as good as the three hosts. Two are enough only past `most`.
+fn saving_with_arbiters(hosts: &mut impl Hosts, most: usize) -> Option<Saving> {
+    let mut numbers = match saving(hosts, 0) {
+        Some(Saving::OnMajority(number)) => vec![number; 2],
+        None if hosts.history().unsaved_segments() > 0 => {
+            let (held, history) = (hosts.held().into_iter().flatten(), hosts.history());
+            vec![held.filter(|tip| history.carries(tip)).map(|tip| tip.number).max()?]
+        }
+        settled => return settled,
+    };
+    let history = hosts.history();
+    let tips = Vec::from_iter(history.unsaved_tips().filter(|tip| tip.number <= numbers[0]));
+    let last = |count| tips[..count].last().map(|tip: &Tip| tip.number);
+    numbers.extend(hosts.deposit(&tips).into_iter().filter_map(last));
+    numbers.sort_unstable_by(|a, b| b.cmp(a));
+    let can_wait = |saved| history.tip().number - saved <= most as u64;
+    match numbers[..] {
+        [_, two, three, ..] if three == two || can_wait(three) => Some(Saving::Everywhere(three)),
+        [_, two, ..] if !can_wait(history.saved_segments()) => Some(Saving::OnMajority(two)),
+        _ => None,
+    }
 }
 
 fn saving(hosts: &mut impl Hosts, most: usize) -> Option<Saving> {
@@ -159,10 +189,7 @@ impl Hosts for Cluster<'_> {
     }
 
     fn is_member_ready(&mut self, other: usize) -> bool {
-        // A successor may seal another segment in place of one that never committed.
-        let (gate, tail) = (self.log.gate(), self.log.tail());
-        self.instance.hosts.is_member_up(&self.instance.config, other)
-            && within(COMMIT_WITHIN, || gate.committed() >= tail)
+        self.instance.hosts.is_member_up(&self.instance.config, other) && self.has_committed()
     }
 
     fn hand_over(&mut self, other: usize, parcel: Vec<u8>) -> bool {
@@ -183,6 +210,28 @@ impl Hosts for Cluster<'_> {
 
     fn first(&mut self) -> &mut usize {
         &mut self.first
+    }
+
+    fn deposit(&mut self, tips: &[Tip]) -> Vec<usize> {
+        // An arbiter is asked for a segment by its number, so it must get none that never commits.
+        let files = tips.iter().copied().map(Deposit::Segment);
+        let files = if self.has_committed() { files.collect() } else { Vec::new() };
+        let taken = |arbiter| {
+            let began = Instant::now();
+            let mut outcomes = deposits::supply(self.instance, arbiter, &files);
+            let next = || (began.elapsed() < HAND_OVER_WITHIN).then(|| outcomes.next()?.ok())?;
+            std::iter::from_fn(next).count()
+        };
+        self.instance.hosts.arbiters().iter().map(taken).collect()
+    }
+}
+
+impl Cluster<'_> {
+    /// Waits for all that is sealed by now. A successor may seal another segment in place of one that
+    /// never committed.
+    fn has_committed(&self) -> bool {
+        let (gate, tail) = (self.log.gate(), self.log.tail());
+        within(COMMIT_WITHIN, || gate.committed() >= tail)
     }
 }
 
@@ -211,6 +260,8 @@ mod tests {
         handed: [usize; 2],
         seals_while_asked: usize,
         own: Host,
+        /// How many segments each takes.
+        arbiters: [usize; 2],
         first: usize,
     }
 
@@ -218,7 +269,15 @@ mod tests {
         fn new(segments: usize, others: [Host; 2]) -> Self {
             let history = Some(History::default());
             let (own, handed) = (Host::Running, [0; 2]);
-            let mut mock = Self { history, others, handed, seals_while_asked: 0, own, first: 0 };
+            let mut mock = Self {
+                history,
+                others,
+                handed,
+                seals_while_asked: 0,
+                own,
+                arbiters: [0; 2],
+                first: 0,
+            };
             mock.seal(segments);
             mock
         }
@@ -267,6 +326,29 @@ mod tests {
 
         fn first(&mut self) -> &mut usize {
             &mut self.first
+        }
+
+        fn deposit(&mut self, tips: &[Tip]) -> Vec<usize> {
+            self.arbiters.map(|taken| taken.min(tips.len())).into()
+        }
+    }
+
+    #[test]
+    fn with_arbiters_a_segment_leaves_the_log_for_three_machines_or_if_it_must_for_two() {
+        let (three, two) = (|it| Some(Saving::Everywhere(it)), |it| Some(Saving::OnMajority(it)));
+        for (second, arbiters, can_wait, cannot) in [
+            (Host::Running, [0, 9], three(5), three(5)),
+            (Host::Running, [1, 2], three(2), two(5)),
+            (Host::Running, [0, 0], None, two(5)),
+            (Host::Off, [9, 9], three(5), three(5)),
+            (Host::Off, [9, 0], None, two(5)),
+            (Host::Off, [0, 0], None, None),
+        ] {
+            let mut hosts = Mock { arbiters, ..Mock::new(5, [second, Host::Off]) };
+            assert_eq!(
+                [5, 2].map(|most| saving_with_arbiters(&mut hosts, most)),
+                [can_wait, cannot]
+            );
         }
     }
 

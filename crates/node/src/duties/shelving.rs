@@ -13,7 +13,7 @@ use crate::background;
 use crate::health::Growth;
 use crate::instance::Instance;
 
-const CHECK_EVERY: Duration = Duration::from_millis(200);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 /// A start has better uses for the disk.
@@ -29,7 +29,13 @@ pub fn copy(instance: &Arc<Instance>) {
         let (history, began) = (historian.snapshot(), Instant::now());
         match background::report(|| historian.archive.copy_runs(&history, &has_room)) {
             Ok(true) => {}
-            Ok(false) => sleep(CHECK_EVERY + (50 * began.elapsed()).min(5 * RETRY_AFTER)),
+            Ok(false) => {
+                let until = Instant::now() + RETRY_AFTER + 10 * began.elapsed();
+                let is_same = || historian.look(|now| now.manifest() == history.manifest());
+                while Instant::now() < until && is_same() {
+                    sleep(LOOK_EVERY);
+                }
+            }
             Err(error) => {
                 tracing::error!(%error, "this host's history is incomplete");
                 sleep(RETRY_AFTER + began.elapsed());

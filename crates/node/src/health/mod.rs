@@ -42,6 +42,8 @@ pub struct Health {
     pub unwatched: Arc<Mutex<picket_api::Unwatched>>,
     /// When the history will have left its disk short of space.
     pub disk_full_in: Mutex<Option<Duration>>,
+    /// Why each arbiter that lacks some of its deposits does. Only the active knows.
+    pub undeposited: Mutex<Vec<String>>,
     pub threads: Threads,
     pub disks: Arc<Disks>,
 }

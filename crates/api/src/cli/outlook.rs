@@ -1,0 +1,64 @@
+//! What `picket status` concludes: whether a machine may be taken away, and when a disk will fill.
+
+use crate::proto::picket::{Cluster, Host};
+
+const HOUR_S: u64 = 60 * 60;
+const DAY_S: u64 = 24 * HOUR_S;
+
+pub fn lines(cluster: &Cluster) -> impl Iterator<Item = String> {
+    disk(&cluster.hosts).into_iter().chain([next_machine(cluster)])
+}
+
+fn next_machine(cluster: &Cluster) -> String {
+    let names = |is_such: fn(&&Host) -> bool| {
+        let such = cluster.hosts.iter().chain(&cluster.arbiters).filter(is_such);
+        Some(Vec::from_iter(such.map(|it| it.name.as_str())).join(", ")).filter(|it| !it.is_empty())
+    };
+    let lacking = names(|it| it.protects == Some(false) || it.role == "unreachable");
+    match (lacking, names(|it| it.protects.is_none())) {
+        (Some(names), _) => format!("Touch no other machine yet: wait for {names}."),
+        (None, Some(names)) => {
+            format!("An older release runs on {names}: ask its /health/standby.")
+        }
+        (None, None) => "It is safe to restart or replace one machine.".into(),
+    }
+}
+
+fn disk(hosts: &[Host]) -> Option<String> {
+    let (left_s, name) =
+        hosts.iter().filter_map(|it| Some((it.disk_full_in_s?, &it.name))).min()?;
+    let time = match left_s / DAY_S {
+        0..2 => format!("about {} h", left_s / HOUR_S),
+        days @ 2..3_650 => format!("about {days} days"),
+        _ => "over ten years".into(),
+    };
+    Some(format!("At the recent pace, history fills the first disk, on {name}, in {time}."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_is_safe_only_on_the_word_of_every_machine_and_the_fullest_disk_is_named() {
+        let said = |change: fn(&mut Cluster)| {
+            let machine =
+                |name: &str| Host { name: name.into(), protects: Some(true), ..Host::default() };
+            let (hosts, arbiters) = (["a", "b", "c"].map(machine).into(), vec![machine("d")]);
+            let mut cluster = Cluster { hosts, arbiters, ..Cluster::default() };
+            change(&mut cluster);
+            Vec::from_iter(lines(&cluster)).join(" ")
+        };
+        assert!(said(|_| {}).starts_with("It is safe"));
+        assert!(said(|it| it.arbiters[0].protects = Some(false)).ends_with("wait for d."));
+        assert!(said(|it| it.hosts[1].protects = None).starts_with("An older release runs on b"));
+        let silent =
+            said(|it| (it.hosts[1].protects, it.hosts[1].role) = (None, "unreachable".into()));
+        assert!(silent.ends_with("wait for b."));
+        let filling = said(|it| {
+            (it.hosts[0].disk_full_in_s, it.hosts[2].disk_full_in_s) =
+                (Some(9 * DAY_S), Some(3 * DAY_S));
+        });
+        assert!(filling.contains("on c, in about 3 days."), "{filling}");
+    }
+}
