@@ -186,6 +186,34 @@ impl Archive {
     /// Does the step that is due, if any, and syncs its files. Nothing reads them until the log has
     /// adopted it.
     pub fn fold(&self, history: &History) -> Result<Option<Adopted>, Error> {
+        self.fold_by(history, |step| TABLES.iter().try_for_each(|fold| fold(step)))
+    }
+
+    /// The same with all tables at once, for a machine that has the cores and the memory to spare.
+    pub fn fold_in_parallel(&self, history: &History) -> Result<Option<Adopted>, Error> {
+        self.fold_by(history, |step| {
+            let Step { archive, history, read, .. } = *step;
+            let alone = |fold: &FoldTables| {
+                let before = &archive.folded(history)?;
+                let mut step = Step { archive, history, before, read, manifest: before.manifest() };
+                fold(&mut step).map(|()| step.manifest.runs)
+            };
+            let (before, runs) = (step.manifest.runs.clone(), &mut step.manifest.runs);
+            std::thread::scope(|threads| {
+                for thread in Vec::from_iter(TABLES.iter().map(|it| threads.spawn(|| alone(it)))) {
+                    let after = thread.join().expect("folding does not panic")?;
+                    let is_gone = |(label, run): &(&_, &_)| after.get(*label) != Some(*run);
+                    before.iter().filter(is_gone).for_each(|(label, _)| _ = runs.remove(label));
+                    runs.extend(
+                        after.into_iter().filter(|(label, run)| before.get(label) != Some(run)),
+                    );
+                }
+                Ok(())
+            })
+        })
+    }
+
+    fn fold_by(&self, history: &History, tables: FoldTables) -> Result<Option<Adopted>, Error> {
         if !history.is_fold_due() {
             return Ok(None);
         }
@@ -199,7 +227,7 @@ impl Archive {
             manifest.losses.extend(&summary.losses);
         }
         let mut step = Step { archive: self, history, before, read: &read, manifest };
-        TABLES.iter().try_for_each(|fold| fold(&mut step))?;
+        tables(&mut step)?;
         let manifest =
             self.keep(self.draft::<ManifestTable>(1, last, step.manifest.into_rows())?)?;
         Ok(Some(Adopted { previous: history.manifest_root(), manifest }))

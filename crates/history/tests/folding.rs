@@ -241,3 +241,13 @@ fn a_lost_run_fails_its_merge_and_is_passed_over_once_it_is_written_off() {
         assert_eq!(standing, Standing::WrittenOff);
     }
 }
+
+#[test]
+fn tables_that_are_folded_in_parallel_give_the_same_manifest() {
+    let host = Host::new();
+    let (mut history, archive) = (host.grow(at_level_2(), 64, 1), host.start());
+    while let Some(step) = archive.fold(&history).unwrap() {
+        assert_eq!(archive.fold_in_parallel(&history).unwrap().as_ref(), Some(&step));
+        history = history.after(&step);
+    }
+}

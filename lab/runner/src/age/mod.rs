@@ -103,7 +103,7 @@ impl Past {
         while !is_over || self.history.is_fold_due() {
             let before = self.history.clone();
             let step = thread::scope(|threads| {
-                let folding = threads.spawn(|| archive.fold(&before));
+                let folding = threads.spawn(|| archive.fold_in_parallel(&before));
                 archive.sweep(&before, Grace::NONE)?;
                 while !is_over && (self.history.unsaved_segments() as u64) < FOLD_SEGMENTS {
                     let entry = next(&self.history);
