@@ -3,6 +3,7 @@
 mod books;
 mod channels;
 mod cluster;
+mod forwards;
 mod limits;
 mod money;
 mod outlook;
@@ -65,7 +66,7 @@ pub enum Command {
     /// Show balances, get an address, withdraw, or raise a fee
     Wallet(With<money::Wallet>),
     /// List settled forwards
-    Forwards(With<money::Forwards>),
+    Forwards(With<forwards::Forwards>),
     /// Pay an invoice
     Pay(With<paying::Pay>),
     /// Move balance from one channel to another, by paying ourselves round a loop
@@ -139,7 +140,10 @@ pub fn run(command: Command) -> Result<()> {
 
 /// Runs a command, printing to `out`.
 pub fn run_to(command: Command, out: &mut dyn Write) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(forwards::PAGES_AT_ONCE)
+        .enable_all()
+        .build()?;
     let outcome = runtime.block_on(execute(command, out));
     out.flush()?;
     outcome.map_err(|error| match error.downcast::<tonic::Status>() {

@@ -1,20 +1,18 @@
-//! `fees`, `wallet` and `forwards`.
+//! `fees` and `wallet`.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bitcoin::FeeRate;
 use picket_onchain::{Feerates, reserve};
 
-use super::output::{Printer, row, timestamp};
+use super::output::{Printer, row};
 use super::session::Session;
 use crate::access::Access;
 use crate::proto::lnrpc::*;
 use crate::proto::picket::{BumpRequest, CoinQuery, Empty, FeesRequest, WithdrawRequest};
 use crate::proto::walletrpc::EstimateFeeRequest;
 use crate::short_id;
-
-const FORWARDS_PER_CALL: u32 = 50_000;
 
 #[derive(clap::Args)]
 pub struct Fees {
@@ -93,16 +91,6 @@ enum WalletAction {
         #[arg(long, value_name = "SAT_PER_VB")]
         fee_rate: f64,
     },
-}
-
-#[derive(clap::Args)]
-pub struct Forwards {
-    /// From this UTC date or time (2026-01-31, 2026-01-31T12:00:00), or this long ago (7d)
-    #[arg(long, value_name = "WHEN", value_parser = unix_time, default_value = "1d")]
-    since: Duration,
-    /// Up to, and not including, this moment
-    #[arg(long, value_name = "WHEN", value_parser = unix_time)]
-    until: Option<Duration>,
 }
 
 impl Fees {
@@ -241,44 +229,6 @@ async fn plan_peak(mut session: Session, printer: Printer<'_>, forwards: u32) ->
     let reserve = at_peak.max(reserve::least(channels as usize, reserve::rate(&market)));
     let row = row![forwards, needed.to_sat(), reserve.to_sat()];
     printer.print(["forwards", "needed_sat", "reserve_sat"], [row])
-}
-
-impl Forwards {
-    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
-        ensure!(self.until.is_none_or(|until| until > self.since), "--until must be after --since");
-        let mut request = ForwardingHistoryRequest {
-            // LND's call takes whole seconds, so it is asked for more and the rest is left out here.
-            start_time: self.since.as_secs(),
-            end_time: self.until.map_or(0, |until| until.as_secs() + 1),
-            index_offset: 0,
-            num_max_events: FORWARDS_PER_CALL,
-            peer_alias_lookup: true,
-            ..Default::default()
-        };
-        let columns = ["time", "from", "to", "amount_msat", "fee_msat", "from_alias", "to_alias"];
-        let span = self.since..self.until.unwrap_or(Duration::MAX);
-        let is_within =
-            |event: &&ForwardingEvent| span.contains(&Duration::from_nanos(event.timestamp_ns));
-        let mut rows = printer.begin(columns)?;
-        loop {
-            let page = session.lnd.forwarding_history(request.clone()).await?.into_inner();
-            for event in page.forwarding_events.iter().filter(is_within) {
-                rows.push(row![
-                    timestamp(event.timestamp_ns / 1_000_000),
-                    short_id::format(event.chan_id_in),
-                    short_id::format(event.chan_id_out),
-                    event.amt_out_msat,
-                    event.fee_msat,
-                    event.peer_alias_in,
-                    event.peer_alias_out,
-                ])?;
-            }
-            if page.forwarding_events.len() < FORWARDS_PER_CALL as usize {
-                return Ok(rows.finish()?);
-            }
-            request.index_offset = page.last_offset_index;
-        }
-    }
 }
 
 pub(super) fn unix_time(text: &str) -> Result<Duration, &'static str> {

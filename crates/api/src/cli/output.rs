@@ -31,10 +31,24 @@ pub struct Printer<'a> {
 
 /// Rows under way. JSON and CSV leave as they come, so an export takes little memory.
 pub struct Rows<'a, const N: usize> {
-    printer: Printer<'a>,
-    columns: [&'static str; N],
+    out: &'a mut dyn Write,
+    pub layout: Layout<N>,
     table: Table,
-    count: usize,
+    has_begun: bool,
+}
+
+/// Prepares rows for [`Rows::append`], on any thread.
+#[derive(Clone, Copy)]
+pub struct Layout<const N: usize> {
+    format: Format,
+    columns: [&'static str; N],
+}
+
+/// Prepared rows: text for JSON and CSV, or else the rows of a table.
+#[derive(Default)]
+pub struct Batch<const N: usize> {
+    text: Vec<u8>,
+    rows: Vec<[Value; N]>,
 }
 
 impl<'a> Printer<'a> {
@@ -58,43 +72,64 @@ impl<'a> Printer<'a> {
     }
 
     pub fn begin<const N: usize>(self, columns: [&'static str; N]) -> io::Result<Rows<'a, N>> {
+        let layout = Layout { format: self.format, columns };
         if self.format.csv {
-            self.out.write_all(&csv_line(columns.map(str::to_owned)))?;
+            self.out.write_all(&layout.prepare([columns.map(Value::from)]).text)?;
         } else if self.format.json {
             write!(self.out, "[")?;
         }
         let mut table = Table::new();
         table.load_preset(presets::NOTHING).set_header(columns.map(str::to_uppercase));
         table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
-        Ok(Rows { printer: self, columns, table, count: 0 })
+        Ok(Rows { out: self.out, layout, table, has_begun: false })
+    }
+}
+
+impl<const N: usize> Layout<N> {
+    pub fn prepare(self, rows: impl IntoIterator<Item = [Value; N]>) -> Batch<N> {
+        let mut batch = Batch::default();
+        if self.format.csv {
+            let mut writer = csv::Writer::from_writer(&mut batch.text);
+            for row in rows {
+                writer.write_record(row.map(csv_field)).expect("memory has room");
+            }
+        } else if self.format.json {
+            for row in rows {
+                let object = json_object(self.columns.iter().zip(row));
+                write!(batch.text, ",\n  {object}").expect("memory has room");
+            }
+        } else {
+            batch.rows.extend(rows);
+        }
+        batch
     }
 }
 
 impl<const N: usize> Rows<'_, N> {
     pub fn push(&mut self, row: [Value; N]) -> io::Result<()> {
-        let Printer { format, out } = &mut self.printer;
-        self.count += 1;
-        if format.csv {
-            out.write_all(&csv_line(row.map(csv_field)))
-        } else if format.json {
-            let separator = if self.count == 1 { "" } else { "," };
-            write!(out, "{separator}\n  {}", json_object(self.columns.iter().zip(row)))
-        } else {
+        self.append(self.layout.prepare([row]))
+    }
+
+    pub fn append(&mut self, Batch { text, rows }: Batch<N>) -> io::Result<()> {
+        let is_first_object = self.layout.format.json && !self.has_begun && !text.is_empty();
+        self.out.write_all(&text[usize::from(is_first_object)..])?;
+        self.has_begun |= !text.is_empty();
+        for row in rows {
             for (column, value) in self.table.column_iter_mut().zip(&row) {
                 if value.is_number() {
                     column.set_cell_alignment(CellAlignment::Right);
                 }
             }
             self.table.add_row(row.map(table_cell));
-            Ok(())
         }
+        Ok(())
     }
 
     pub fn finish(self) -> io::Result<()> {
-        match self.printer.format {
+        match self.layout.format {
             Format { csv: true, .. } => Ok(()),
-            Format { json: true, .. } => writeln!(self.printer.out, "\n]"),
-            Format { .. } => writeln!(self.printer.out, "{}", self.table.trim_fmt()),
+            Format { json: true, .. } => writeln!(self.out, "\n]"),
+            Format { .. } => writeln!(self.out, "{}", self.table.trim_fmt()),
         }
     }
 }
@@ -105,10 +140,17 @@ pub fn timestamp(unix_ms: u64) -> String {
 
 /// Spells out control, direction and other invisible characters.
 pub fn printable(text: &str) -> String {
-    escape_hidden(text, |hidden| hidden.escape_debug().to_string())
+    escape_hidden(text.into(), spell_out)
 }
 
-fn escape_hidden(text: &str, escape: fn(char) -> String) -> String {
+fn spell_out(hidden: char) -> String {
+    hidden.escape_debug().to_string()
+}
+
+fn escape_hidden(text: String, escape: fn(char) -> String) -> String {
+    if text.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
+        return text;
+    }
     let is_visible = |c: char| {
         // After a letter, the standard library escapes only what cannot be printed.
         c.is_ascii_graphic() || format!("a{c}").escape_debug().count() == 2
@@ -138,22 +180,16 @@ fn csv_field(value: Value) -> String {
         Value::String(text) if text.trim_start().starts_with(['=', '+', '-', '@']) => {
             format!("'{}", printable(&text))
         }
-        Value::String(text) => printable(&text),
+        Value::String(text) => escape_hidden(text, spell_out),
         other => other.to_string(),
     }
-}
-
-fn csv_line<const N: usize>(fields: [String; N]) -> Vec<u8> {
-    let mut writer = csv::WriterBuilder::new().buffer_capacity(256).from_writer(Vec::new());
-    writer.write_record(fields).expect("memory has room");
-    writer.into_inner().expect("memory has room")
 }
 
 /// Keeps the columns' order, and parses back to exactly the same text.
 fn json_object<'a>(fields: impl Iterator<Item = (&'a &'a str, Value)>) -> String {
     let mut bytes = Vec::new();
     serde_json::Serializer::new(&mut bytes).collect_map(fields).expect("the keys are strings");
-    escape_hidden(&String::from_utf8_lossy(&bytes), |hidden| {
+    escape_hidden(String::from_utf8(bytes).expect("JSON is text"), |hidden| {
         hidden.encode_utf16(&mut [0; 2]).iter().map(|unit| format!("\\u{unit:04x}")).collect()
     })
 }
