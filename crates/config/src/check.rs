@@ -76,6 +76,10 @@ fn node(config: &Config) -> Result<()> {
     ensure!(names <= 1, "`node.announce` has {names} DNS names, but Lightning allows one");
     within("node.workers", node.workers as u64, 0..=256)?;
     within("node.reconnect_wait_s", node.reconnect_wait_s, 0..=3600)?;
+    if let Some(days) = node.archive_forwards_after_days {
+        // `FeeReport` needs the last 30.
+        within("node.archive_forwards_after_days", days, 31..=36_500)?;
+    }
     Ok(())
 }
 

@@ -210,6 +210,9 @@ pub struct Node {
     pub(crate) announce: Option<Vec<picket_channel::PeerAddress>>,
     /// A SOCKS5 proxy through which onion addresses are dialled.
     pub tor_proxy: Option<std::net::SocketAddr>,
+    /// The age from which forwards leave the history for files in `node/archive`. It is off because no
+    /// query finds them there: see `journal/history-tables.md`.
+    pub archive_forwards_after_days: Option<u64>,
 }
 
 impl Default for Node {
@@ -222,6 +225,7 @@ impl Default for Node {
             allow_unfenced: false,
             announce: None,
             tor_proxy: None,
+            archive_forwards_after_days: None,
         }
     }
 }

@@ -56,9 +56,9 @@ pub enum Error {
     PaidWrittenOff,
     /// A query needs forwards that have left for the operator's files.
     #[error(
-        "some of these forwards are archived, in `node/archive/forwards-{:010}-{:010}.parquet`; \
+        "some of these forwards are archived, in `node/archive/{}`; \
          read that file, or ask for a later period",
-        .0.first, .0.last
+        .0.archive_name()
     )]
     Archived(crate::run::Label),
     /// The query's [`Caller`](crate::Caller) has gone.

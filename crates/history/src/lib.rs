@@ -12,6 +12,7 @@
 mod action;
 mod adoption;
 mod archive;
+mod archiving;
 mod booking;
 mod books;
 mod caller;

@@ -1,6 +1,7 @@
 //! This host's copy of the history: in memory, and in segments on its disk.
 
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use picket_history::{Adopted, Archive, FoldReport, History, Holding, Progress};
@@ -11,6 +12,8 @@ pub struct Historian {
     /// As of the last record applied or appended. `None` until the log has shown an image.
     pub state: Mutex<Option<History>>,
     pub archive: Archive,
+    /// The last segment of the era whose forwards this process has last written to a file.
+    pub archived: AtomicU64,
     /// The last step of folding that this process has done, or why it has failed.
     pub last_step: Mutex<Result<Option<Adopted>, String>>,
 }
@@ -18,7 +21,12 @@ pub struct Historian {
 impl Historian {
     pub fn new(folder: PathBuf, hosts: Hosts) -> Self {
         let archive = Archive::new(folder, Box::new(hosts));
-        Self { state: Mutex::default(), archive, last_step: Mutex::new(Ok(None)) }
+        Self {
+            state: Mutex::default(),
+            archived: 0.into(),
+            archive,
+            last_step: Mutex::new(Ok(None)),
+        }
     }
 
     /// Answers a quick question, under the lock.

@@ -112,6 +112,7 @@ fn live(args: Args) -> Result<()> {
         .spawn("entry", |it| duties::entry::keep(it).unwrap_or_else(|error| fail(error.into())));
     duties::clocks::start(&instance, &mesh);
     duties::folding::start(&instance);
+    duties::archiving::start(&instance);
     duties::conditions::start(&instance);
     duties::disks::start(&instance, &mesh);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));

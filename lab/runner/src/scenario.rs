@@ -101,7 +101,7 @@ impl Scenario {
     }
 
     /// How long a small payment takes to settle.
-    pub(crate) fn time_payment(&self, from: usize, to: usize) -> Duration {
+    pub fn time_payment(&self, from: usize, to: usize) -> Duration {
         let (seen, began) = (self.history.0.lock().len(), Instant::now());
         let payment = self.send(self.payment(from, to, 1_000));
         let end = Event::Payment(payment, Step::Ended(Outcome::Settled));

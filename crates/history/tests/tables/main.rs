@@ -1,5 +1,6 @@
 //! Questions to folded history get the answers that a scan of all entries gives.
 
+mod archiving;
 mod books;
 #[path = "../common/mod.rs"]
 mod common;

@@ -72,6 +72,7 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
                 Json(tokio::task::block_in_place(|| node.history.archive.recorded_hash(number)))
             }),
         )
+        .merge(super::archiving::routes())
         .merge(super::folding::routes())
         .with_state(instance.clone())
         .merge(verifiers::routes(instance.config.keys()?))

@@ -73,15 +73,16 @@ fn shortages(needed_bytes: u64, rooms: impl Iterator<Item = (HostId, Option<u64>
 
 fn fold(instance: &Instance) {
     let historian = &instance.history;
-    let mut swept = (None, Instant::now());
+    let mut swept = ((None, 0), Instant::now());
     let (mut folded_at, mut refolded_at) = (Instant::now(), Instant::now());
     loop {
         let (root, is_due) = historian.look(|it| (it.manifest_root(), it.is_fold_due()));
-        if root != swept.0 || root.is_some() && swept.1.elapsed() >= SWEEP_EVERY {
+        let kept = (root, historian.look(|it| it.archived()));
+        if kept != swept.0 || root.is_some() && swept.1.elapsed() >= SWEEP_EVERY {
             if let Err(error) = sweep(instance) {
                 tracing::warn!(%error, "this host cannot delete history's replaced files");
             }
-            swept = (root, Instant::now());
+            swept = (kept, Instant::now());
         }
         if refolded_at.elapsed() >= RETRY_AFTER {
             while refold(historian) {}

@@ -2,6 +2,7 @@
 //! parts know nothing of them.
 
 pub mod answers;
+pub mod archiving;
 pub mod backup;
 pub mod checkpoints;
 pub mod clocks;

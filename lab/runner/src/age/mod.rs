@@ -75,6 +75,11 @@ impl Age {
         })
     }
 
+    /// A past of just these entries.
+    pub fn of(mut entries: impl Iterator<Item = Entry>, folder: &Path) -> Result<Past> {
+        Self::default().begin(folder, Level::NEWEST)?.live(|_| entries.next())
+    }
+
     fn begin(self, folder: &Path, level: Level) -> Result<Past> {
         ensure!(!folder.exists(), "{} is in the way of [age]; remove it", folder.display());
         std::fs::create_dir_all(folder)?;

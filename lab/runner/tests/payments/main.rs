@@ -1,6 +1,7 @@
 //! The node's own payments on a running cluster. Each goes round a loop through a stock LDK peer
 //! with two channels, so the node is both its payer and its payee.
 
+mod archiving;
 mod books;
 mod client;
 

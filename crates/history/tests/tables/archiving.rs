@@ -1,0 +1,52 @@
+use parquet::file::reader::SerializedFileReader;
+use parquet::record::RowAccessor;
+use picket_history::Forward;
+
+use crate::*;
+
+fn forward(n: u64) -> Forward {
+    let (incoming_scid, outgoing_scid) = (u64::MAX - n % 7, n % 5);
+    Forward { unix_ms: n, incoming_scid, outgoing_scid, amount_msat: 1000 * n, fee_msat: 2 }
+}
+
+#[test]
+fn an_old_era_leaves_for_a_file_once_all_hosts_have_one_and_its_sums_stay() {
+    let (mut host, folder, old) = (Host::new(), TempDir::new().unwrap(), 140_000);
+    let archive =
+        |host: &Host, before| host.archive.archive_era(&host.history, before, folder.path());
+    (0..old).for_each(|n| host.add(Entry::Forward(forward(n))));
+    host.fold(504);
+    assert_eq!(archive(&host, old).unwrap(), None, "the era is not whole");
+    host.fold(512);
+    host.add(Entry::Forward(forward(old)));
+    assert_eq!(archive(&host, old - 1).unwrap(), None, "one forward is too new");
+    let done = archive(&host, old).unwrap();
+
+    let file = fs::File::open(folder.path().join("forwards-000001.parquet")).unwrap();
+    let rows = SerializedFileReader::new(file).unwrap().into_iter().map(|row| {
+        let row = row.unwrap();
+        let [incoming_scid, outgoing_scid, amount_msat, fee_msat] =
+            [1, 2, 3, 4].map(|n| row.get_ulong(n).unwrap());
+        let unix_ms = row.get_timestamp_millis(0).unwrap() as u64;
+        Forward { unix_ms, incoming_scid, outgoing_scid, amount_msat, fee_msat }
+    });
+    assert!(rows.eq((0..old).map(forward)));
+
+    for third in [None, Some(0)] {
+        assert!(host.history.next_archived([done, done, third]).is_none());
+    }
+    host.apply(host.history.next_archived([done; 3]).unwrap());
+    host.fold(520);
+    assert_eq!(archive(&host, u64::MAX).unwrap(), None);
+    let Host { archive, history, .. } = &host;
+    for table in [TableId::Forwards, TableId::ByChannel] {
+        assert!(!archive.shelf().holds(&host.runs(table)[0]));
+    }
+    let error = archive.forwards(history, 0..u64::MAX, old - 1, 9).unwrap_err();
+    assert!(error.to_string().contains("node/archive/forwards-000001.parquet"), "{error}");
+    for (since, skip) in [(0, old), (old, 0)] {
+        assert_eq!(archive.forwards(history, since..u64::MAX, skip, 9).unwrap(), [forward(old)]);
+    }
+    assert_eq!(archive.earned_msat(history, 0).unwrap(), 280_002);
+    assert_eq!(archive.books(history, 0..u64::MAX).unwrap().total_msat(), 280_002);
+}

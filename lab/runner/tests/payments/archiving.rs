@@ -1,0 +1,45 @@
+//! Old forwards leave a running cluster for files.
+
+use std::fs;
+
+use picket_config::Config;
+use picket_history::{ERA_SEGMENTS, Entry, Forward};
+use picket_lab::{Age, Scenario, Setup};
+use picket_testbed::{Host, Service, isolated};
+
+use crate::picket;
+
+#[test]
+fn old_forwards_leave_once_all_three_hosts_have_archived_them() {
+    isolated(|| {
+        let scratch = tempfile::tempdir().unwrap();
+        let [unix_ms, incoming_scid, outgoing_scid, amount_msat, fee_msat] = [1_000; 5];
+        let forward = Forward { unix_ms, incoming_scid, outgoing_scid, amount_msat, fee_msat };
+        let filler = Entry::RetiredHtlc { channel: 0, htlc: vec![0; 1 << 20] };
+        let fillers = std::iter::repeat_n(filler, ERA_SEGMENTS as usize);
+        let entries = [Entry::Forward(forward)].into_iter().chain(fillers);
+        let heritage = Some(Age::of(entries, &scratch.path().join("past")).unwrap().heritage);
+        let scenario = &Scenario::start(Setup { heritage, ..Setup::with_peers(2) });
+
+        let folder = |host| Config::load(&scenario.testbed.config_path(host)).unwrap().node_dir();
+        let has_run = |host| {
+            let mut runs = fs::read_dir(folder(host).join("history/runs")).unwrap();
+            runs.any(|run| run.unwrap().file_name().to_string_lossy().starts_with("forwards-"))
+        };
+        for host in Host::ALL {
+            assert_eq!(picket(scenario, "forwards --since 1970-01-01").len(), 1);
+            let path = scenario.testbed.config_path(host);
+            let config = fs::read_to_string(&path).unwrap();
+            fs::write(path, config.replace("[node]", "[node]\narchive_forwards_after_days = 400"))
+                .unwrap();
+            scenario.testbed.restart(host, Service::Node, None).unwrap();
+            let file = folder(host).join("archive/forwards-000001.parquet");
+            scenario.eventually("the file", || file.exists().then_some(()));
+        }
+        scenario
+            .eventually("the runs to go", || (!Host::ALL.into_iter().any(has_run)).then_some(()));
+        scenario.time_payment(0, 1);
+        assert_eq!(picket(scenario, "forwards").len(), 1);
+        picket(scenario, "balance");
+    });
+}
