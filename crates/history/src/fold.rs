@@ -38,7 +38,7 @@ const TABLES: &[FoldTables] = &[
     crate::tables::books::fold,
     crate::tables::closes::fold,
     |step| step.add::<Segments>(Vec::from_iter(step.read.iter().map(Segment::tip))),
-    crate::tables::penalty::fold,
+    crate::tables::pruning::fold,
     crate::tables::own::fold,
     crate::tables::ledger::fold,
 ];

@@ -228,7 +228,7 @@ pub(crate) fn earned_msat(folded: &Folded, unix_ms: u64) -> Result<u64, Error> {
 }
 
 /// The forwards of one segment.
-pub fn of_segment(folded: &Folded, number: u64) -> Result<Vec<Forward>, Error> {
+pub(crate) fn of_segment(folded: &Folded, number: u64) -> Result<Vec<Forward>, Error> {
     let is_wanted = |it: &Span<Forwards>| (it.first.segment..=it.last.segment).contains(&number);
     let rows = folded.parts(Forwards::ID).iter().flat_map(|it| folded.scan(it, false, is_wanted));
     rows.filter_map_ok(|(place, forward)| (place.segment == number).then_some(forward)).collect()

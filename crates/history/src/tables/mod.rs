@@ -3,9 +3,10 @@
 pub(crate) mod actions;
 pub(crate) mod books;
 pub(crate) mod closes;
-pub mod ledger;
+pub(crate) mod ledger;
 pub(crate) mod own;
 pub(crate) mod penalty;
+pub(crate) mod pruning;
 
 use itertools::Either;
 

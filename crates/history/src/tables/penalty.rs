@@ -5,14 +5,9 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::fold::{ERA_SEGMENTS, Step};
+use crate::fold::ERA_SEGMENTS;
 use crate::run::{self, Place, Span, Sums, Table, TableId};
 use crate::{Entry, Error, Folded, Standing};
-
-pub(crate) fn fold(step: &mut Step) -> Result<(), Error> {
-    step.add::<Penalty>(step.rows::<Penalty>())?;
-    step.add::<Spans>(step.rows::<Spans>())
-}
 
 /// The channel's encoding of a retired HTLC. A test of the chain's keeps the two alike.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -12,6 +12,10 @@ impl Host {
         self.add(Entry::RetiredHtlc { channel, htlc: postcard::to_stdvec(&htlc).unwrap() });
     }
 
+    fn close(&mut self, channel: u64) {
+        self.add(Entry::Closed { channel, close: vec![0; 300] });
+    }
+
     /// The HTLCs of a commitment, and whether that is all of them.
     fn htlcs(&self, channel: u64, number: u64) -> (BTreeSet<Htlc>, bool) {
         let mut found = BTreeSet::new();
@@ -29,7 +33,7 @@ fn htlc(first: u64, last: u64) -> Htlc {
 }
 
 #[test]
-fn a_commitments_htlcs_are_those_of_a_scan_across_eras() {
+fn a_commitments_htlcs_are_those_of_a_scan_across_eras_until_its_channel_has_closed() {
     let (mut host, random) = (Host::new(), &mut StdRng::seed_from_u64(1));
     let (mut all, mut commitments) = (Vec::new(), [0_u64; 10]);
     for number in 0..=530 {
@@ -45,7 +49,7 @@ fn a_commitments_htlcs_are_those_of_a_scan_across_eras() {
             host.retire(channel, htlc);
         }
     }
-    let mut check = |host: &Host| {
+    let mut check = |host: &Host, all: &[(u64, Htlc)]| {
         for channel in (1..10).cycle().take(60) {
             let number = random.random_range(0..=commitments[channel as usize] + 1);
             let scan = all
@@ -54,9 +58,34 @@ fn a_commitments_htlcs_are_those_of_a_scan_across_eras() {
             assert_eq!(host.htlcs(channel, number), (scan.map(|it| it.1).collect(), true));
         }
     };
-    check(&host);
+    check(&host, &all);
+
+    host.close(1);
+    host.fold(1024);
+    all.retain(|(channel, _)| *channel != 1);
+    let rows = host.runs(TableId::Penalty).iter().map(|run| run.rows).sum::<u64>();
+    assert_eq!(rows, all.len() as u64, "the first era is rewritten");
+    check(&host, &all);
     host.lose(TableId::Spans, 0);
-    check(&host);
+    check(&host, &all);
+}
+
+#[test]
+fn a_merge_drops_the_htlcs_of_closed_channels_and_no_others() {
+    let (mut host, random) = (Host::new(), &mut StdRng::seed_from_u64(2));
+    let mut open = Vec::from_iter((0..900).map(|_| random.random::<u64>()));
+    open.iter()
+        .for_each(|channel| [5, 6].into_iter().for_each(|it| host.retire(*channel, htlc(3, it))));
+    for segments in [8, 16, 64] {
+        open.drain(..200).for_each(|channel| host.close(channel));
+        (0..2000).for_each(|_| host.close(random.random()));
+        host.fold(segments);
+    }
+    assert_eq!(
+        [TableId::Penalty, TableId::Spans].map(|table| host.runs(table)[0].rows),
+        [600, 300]
+    );
+    assert!(open.iter().all(|it| host.htlcs(*it, 4) == ([htlc(3, 5), htlc(3, 6)].into(), true)));
 }
 
 #[test]
