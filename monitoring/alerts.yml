@@ -44,6 +44,23 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The active fails at its work, and no standby is better. `picket status` says why.
+      - alert: PicketEntryDark
+        expr: picket_entry_dark == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: Peers' packets enter at no host, so nothing is forwarded. Read `picket entry`.
+      - alert: PicketEntryMoveSlow
+        expr: picket_entry_moving_seconds > 10 or increase(picket_entry_slow_moves_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The routed address has taken over 10 s to move. Read the log of the host that asked for it.
+      - alert: PicketEntryHostUnfit
+        expr: max(picket_entry_unfit_hosts) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Peers cannot enter at some host. `picket status` says why.
       - alert: PicketUnfenced
         expr: picket_unfenced == 1
         labels: { severity: critical }

@@ -43,7 +43,8 @@ pub const PRICING: [&str; 3] = [
 ];
 
 /// Changes that do not wait for the store to have room.
-pub const URGENT: [&str; 4] = [
+pub const URGENT: [&str; 5] = [
+    "/picket.Operator/MoveEntry",
     "/picket.Operator/Handover",
     "/picket.Operator/Stop",
     "/picket.Operator/CloseChannel",
@@ -87,7 +88,7 @@ impl Call {
             ("lnrpc.Lightning", "DisconnectPeer")
             | ("routerrpc.Router", "UpdateChanStatus")
             | ("walletrpc.WalletKit", "BumpFee")
-            | ("picket.Operator", "Bump") => Self::Set,
+            | ("picket.Operator", "Bump" | "MoveEntry") => Self::Set,
             // A dial may take long, and must not hold up the settings that wait their turn.
             ("lnrpc.Lightning", "ConnectPeer" | "SendCoins" | "BatchOpenChannel")
             | ("picket.Operator", "OpenChannels") => Self::Spend,

@@ -99,6 +99,7 @@ impl Instance {
         let failing = |fault| format!("a chain source keeps failing: {fault}");
         let remarks =
             remarks.chain(health.source_faults.iter().map(failing)).chain(health.undeposited);
+        let remarks = remarks.chain(health.entry.iter().flat_map(|entry| entry.remarks()));
         Host {
             role: role_name(status.role).to_owned(),
             epoch: status.head.as_ref().map_or(0, |head| head.epoch.0),
@@ -114,6 +115,7 @@ impl Instance {
             stopped,
             protects,
             disk_full_in_s: health.disk_full_in.map(|time| time.as_secs()),
+            entry: health.entry,
             ..self.unreachable(self.config.host, String::new())
         }
     }

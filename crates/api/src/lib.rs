@@ -10,6 +10,7 @@ mod budget;
 mod callers;
 pub mod cli;
 mod dispatch;
+mod entry;
 mod input;
 mod instance;
 mod lane;

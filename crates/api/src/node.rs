@@ -44,6 +44,8 @@ pub struct Health {
     pub warnings: Vec<String>,
     /// That it runs without its packet filter, or is allowed to.
     pub unfenced: Option<String>,
+    /// Where peers' packets enter, in a routed network.
+    pub entry: Option<crate::proto::picket::Entry>,
     /// The calls that keep failing at its chain sources.
     pub source_faults: Vec<String>,
     /// Why its disk may not be one of the two that the node needs.
@@ -164,6 +166,8 @@ pub trait Node: Send + Sync {
     fn hand_over(&self, to: Option<HostId>);
     /// The same, for a planned stop.
     fn stop(&self, id: StopId);
+    /// Asks for a move of the routed address, and returns at once.
+    fn move_entry(&self, to: HostId) -> anyhow::Result<()>;
 }
 
 /// Why the node gave no answer.

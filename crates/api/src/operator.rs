@@ -83,6 +83,12 @@ impl Operator for Operations {
         self.leave(move |node| node.hand_over(to))
     }
 
+    async fn move_entry(&self, request: Request<MoveEntryRequest>) -> Answer<Empty> {
+        let to = request.into_inner().to.parse().map_err(Status::invalid_argument)?;
+        let moved = self.0.active()?.change(move |node| Ok(node.move_entry(to))).await?;
+        moved.map(|()| Empty {}.into()).map_err(|why| Status::failed_precondition(why.to_string()))
+    }
+
     async fn stop(&self, request: Request<StopRequest>) -> Answer<Empty> {
         let StopRequest { holder, stop } = request.into_inner();
         let id = planned_stop::parse(&stop)?;

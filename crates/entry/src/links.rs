@@ -68,6 +68,8 @@ pub struct View {
     pub moving_for: Option<Duration>,
     /// Whether a knock has arrived in this epoch.
     pub hears_knocks: bool,
+    /// The moves in this epoch that took over ten seconds.
+    pub slow_moves: u64,
 }
 
 /// One instance's links to the relays.
@@ -294,6 +296,7 @@ impl Links {
             asking: self.placement().unwrap_or_default().asking,
             carrying: from_fn(carries),
             moving_for: self.routed().and_then(|it| it.moving_since).map(|since| now.since(since)),
+            slow_moves: self.routed().map_or(0, |it| it.slow_moves),
             hears_knocks: self.routed().is_some_and(|it| it.hears_knocks),
         }
     }

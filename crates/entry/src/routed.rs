@@ -14,6 +14,8 @@ use crate::{HOSTS, Proof};
 /// last, so that a network of any slowness gets there.
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(320);
+/// A move that takes longer breaks the promise that forwarding resumes.
+const SLOW: Duration = Duration::from_secs(10);
 /// With no packet for this long, the other hosts knock,
 const QUIET: Duration = Duration::from_secs(1);
 /// and after this long the address is gone, in a network that lets knocks through.
@@ -30,6 +32,7 @@ pub(crate) struct Routed {
     pub moving_since: Option<Time>,
     /// Whether a knock has ever arrived.
     pub hears_knocks: bool,
+    pub slow_moves: u64,
     asked: Time,
     patience: Duration,
     /// When a packet last arrived, or last could not be expected.
@@ -43,6 +46,7 @@ impl Routed {
             carrier: placement.carrier.filter(|&host| host < HOSTS),
             moving_since: placement.is_moving.then_some(now),
             hears_knocks: false,
+            slow_moves: 0,
             asked: now,
             patience: FIRST_PATIENCE,
             proven: now,
@@ -77,6 +81,7 @@ impl Routed {
             Some(_) => {}
         }
         if present == self.wanted {
+            self.slow_moves += u64::from(self.moving_since.is_some_and(|since| now > since + SLOW));
             (self.moving_since, self.patience) = (None, FIRST_PATIENCE);
         } else {
             self.moving_since.get_or_insert(now);

@@ -85,6 +85,7 @@ fn live(args: Args) -> Result<()> {
         history: history.clone(),
         channel_list: channel_list.clone(),
         fencing: fencing.clone(),
+        entry: entry.clone(),
     };
     let api = picket_api::Api::start(&config, shown, mesh.clone())?;
     let instance = Arc::new(Instance {

@@ -29,6 +29,7 @@ mod tcp_options;
 mod tun;
 pub mod tunnel;
 mod turns;
+mod visitor;
 
 pub use deathwatch::Deathwatch;
 pub use endpoint::Endpoint;
@@ -37,3 +38,4 @@ pub use mio::Waker;
 pub use options::{Limits, Options, ShardOf};
 pub use prepared::{Prepared, endpoints};
 pub use socket::try_port;
+pub use visitor::Visitor;

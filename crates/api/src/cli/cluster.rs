@@ -91,7 +91,10 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
 fn describe_layout(cluster: &Cluster) {
     let placed = cluster.hosts.iter().chain(&cluster.arbiters).filter(|it| !it.zone.is_empty());
     let zones = Vec::from_iter(placed.map(|it| format!("{} in {}", it.name, it.zone))).join(", ");
+    let entry = active_of(cluster).ok().and_then(|active| active.entry.as_ref());
+    let entries = entry.map(|entry| entry.names(|host| host.carries)).unwrap_or_default();
     let lines = [
+        ("Peers enter at ", &entries, "."),
         ("Zones: ", &zones, "."),
         ("", &cluster.survives, ""),
         ("Warning: ", &cluster.zone_warning, "."),

@@ -3,6 +3,7 @@
 mod books;
 mod channels;
 mod cluster;
+mod entry;
 mod forwards;
 mod limits;
 mod money;
@@ -33,6 +34,8 @@ pub enum Command {
     History(Common),
     /// Make the active instance hand over to a standby, and wait until it has
     Handover(With<cluster::Handover>),
+    /// In a routed network: show where peers' packets enter, move that, or test the network
+    Entry(With<entry::Entry>),
     /// `picket upgrade finish`
     #[command(skip)]
     FinishUpgrade(Common),
@@ -192,6 +195,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Invoices(With { common, .. }) | Command::Payments(With { common, .. }) => {
             (common, Access::Read)
         }
+        Command::Entry(With { common, own }) => (common, own.access()),
         Command::Fees(With { common, own }) => (common, own.access()),
         Command::Limits(With { common, own }) => (common, own.access()),
         Command::Wallet(With { common, own }) => (common, own.access()),
@@ -204,6 +208,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Status(_) => cluster::status(session, printer).await,
         Command::History(_) => cluster::history(session, printer).await,
         Command::Handover(with) => with.own.run(session, printer).await,
+        Command::Entry(with) => with.own.run(session, printer).await,
         Command::FinishUpgrade(_) => cluster::finish_upgrade(session, printer).await,
         Command::Stop(with) => with.own.run(session, printer).await,
         Command::Start(with) => with.own.run(session, printer).await,

@@ -8,7 +8,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
-use crate::proto::picket::{Activity, Stopped};
+use crate::proto::picket::{Activity, Entry, Stopped};
 use crate::verdict::Verdict;
 
 struct Metrics(Registry);
@@ -37,6 +37,7 @@ pub fn render(
     let mut metrics = Metrics(Registry::with_prefix("picket"));
     add_member(&mut metrics, verdict);
     add_health(&mut metrics, verdict);
+    add_entry(&mut metrics, &verdict.health.entry.clone().unwrap_or_default());
     add_store(&mut metrics, store);
     add_arbiters(&mut metrics, arbiters);
     if let Some(outage_ms) = takeover.and_then(|takeover| takeover.outage_ms) {
@@ -106,6 +107,19 @@ fn add_health(m: &mut Metrics, verdict: &Verdict) {
     m.gauge("history_undeposited", "Arbiters that do not keep all that a host lacks", short);
     m.gauge("history_unwritable", "Whether its disk keeps no history", history.fault.is_some());
     m.counter("log_lines_lost", "Lines that never reached standard error", health.lost_log_lines);
+}
+
+fn add_entry(m: &mut Metrics, entry: &Entry) {
+    m.gauge(
+        "entry_dark",
+        "Whether it is active, and peers' packets enter at no host",
+        entry.is_dark(),
+    );
+    let unfit = entry.hosts.iter().filter(|host| !host.defect.is_empty()).count() as u64;
+    m.gauge("entry_unfit_hosts", "Hosts through which peers could not reach it", unfit);
+    m.counter("entry_slow_moves", "Moves that took over 10 s", entry.slow_moves);
+    let moving_s = entry.moving_ms.unwrap_or_default().div_ceil(1_000);
+    m.gauge("entry_moving_seconds", "How long the routed address has been on its way", moving_s);
 }
 
 fn add_store(m: &mut Metrics, store: Option<&Report>) {

@@ -607,6 +607,10 @@ impl Node for Scripted {
         world.offline = Some(Offline::Stopped);
     }
 
+    fn move_entry(&self, _: HostId) -> anyhow::Result<()> {
+        anyhow::bail!("the cluster has no routed address")
+    }
+
     fn hand_over(&self, to: Option<HostId>) {
         let mut world = self.1.lock();
         world.take_over(to.unwrap_or(self.0.others()[0]), Cause::Handover);

@@ -69,6 +69,7 @@ fn a_host_whose_mover_hangs_gives_way_to_the_next_and_the_wait_shows() {
     assert_eq!(zones.view().moving_for.unwrap().as_secs(), 20);
     zones.run(1_000);
     assert_eq!((zones.exit(), zones.view().moving_for), (Some(2), None));
+    assert_eq!(zones.view().slow_moves, 1);
 }
 
 #[test]
@@ -181,4 +182,20 @@ fn behind_a_proxy_a_restart_loses_no_path_and_a_lost_host_only_its_own() {
         zones.run(100);
         assert_eq!((zones.state(0), zones.requests()), (Carrying, [Keep; 3]));
     }
+}
+
+#[test]
+fn a_loan_ends_only_when_its_own_relay_has_confirmed_the_recall() {
+    let mut zones = Zones::settled(ROUTED, 1);
+    let mut keeper = zones.hosts[1].keeper.take().unwrap();
+    assert_eq!(zones.exit(), Some(0));
+    zones.run(100);
+    zones.lose(2);
+    zones.is_cut[1][0] = true;
+    keeper.park();
+    keeper.recall_loans();
+    zones.run(100);
+    assert!(keeper.gate().lent_until().is_some());
+    zones.is_cut[1][0] = false;
+    assert!(zones.ms_until(|_| keeper.gate().lent_until().is_none()) <= 25);
 }

@@ -32,7 +32,7 @@ impl Gate {
     }
 
     /// When the last loan runs out, if any is out.
-    pub(crate) fn lent_until(&self) -> Option<Time> {
+    pub fn lent_until(&self) -> Option<Time> {
         let ns = self.0.loans.lock().iter().map(|until_ns| until_ns.load(SeqCst)).max()?;
         (ns != 0 && !sabotaged("no_recall")).then_some(Time { ns })
     }

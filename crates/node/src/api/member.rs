@@ -17,6 +17,7 @@ pub struct Member {
     pub history: Arc<Historian>,
     pub channel_list: picket_recovery::Keeper,
     pub fencing: Fencing,
+    pub entry: crate::entry::Entry,
 }
 
 impl picket_api::Member for Member {
@@ -49,6 +50,7 @@ impl picket_api::Member for Member {
             trouble: stalled.or_else(|| self.health.trouble()),
             warnings: unsaved.chain(self.shared.warnings()).collect(),
             unfenced: self.fencing.alert(),
+            entry: self.entry.show(self.log.status().role == picket_log::Role::Active),
             source_faults: self.health.source_faults.lock().clone(),
             disk: self.health.disks.own_remark(),
             disk_full_in: *self.health.disk_full_in.lock(),

@@ -265,6 +265,10 @@ impl Node for Ties {
         self.insist()
     }
 
+    fn move_entry(&self, to: HostId) -> anyhow::Result<()> {
+        self.0.entry.move_to(&self.0.config, to)
+    }
+
     fn hand_over(&self, to: Option<HostId>) {
         let to = to.map(|host| host.to_string());
         self.active().hand_over(Cause::Handover, to);

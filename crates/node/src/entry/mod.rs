@@ -7,9 +7,10 @@ mod service;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
+use picket_api::proto::picket as api;
 use picket_config::{Config, HostId};
-use picket_entry::{Layout, Options};
+use picket_entry::{Defect, Layout, Options};
 use picket_format::{BelowLevel, ClusterLevel, Level};
 use picket_log::Log;
 use picket_transport::tunnel::{self, Tunnel};
@@ -45,6 +46,48 @@ impl Entry {
         check_level(log.level())?;
         tunnel.open(log.epoch(), log.gate()).context("cannot open the tunnel to the relays")?;
         Ok(Some(tunnel.clone()))
+    }
+
+    /// Asks for a move of the routed address.
+    pub fn move_to(&self, config: &Config, host: HostId) -> Result<()> {
+        let tunnel = config.routed_address().and(self.tunnel.as_ref());
+        let moved = tunnel.context("the cluster has no routed address")?.move_to(host.index());
+        moved.map_err(|defect| {
+            anyhow!("peers cannot enter at {host}: {}", self.explain(host, defect))
+        })
+    }
+
+    /// What the API shows.
+    pub fn show(&self, is_active: bool) -> Option<api::Entry> {
+        let view = self.tunnel.as_ref()?.view();
+        let hosts = HostId::ALL.map(|host| api::EntryHost {
+            name: host.to_string(),
+            asks: view.asking[host.index()],
+            carries: view.carrying[host.index()],
+            defect: view.defects[host.index()].map(|it| self.explain(host, it)).unwrap_or_default(),
+        });
+        let moving_ms = view.moving_for.map(|span| span.as_millis() as u64);
+        Some(api::Entry {
+            hosts: hosts.into(),
+            is_active,
+            moving_ms,
+            slow_moves: view.slow_moves,
+            hears_knocks: view.hears_knocks,
+        })
+    }
+
+    fn explain(&self, host: HostId, defect: Defect) -> String {
+        match (defect, &self.refusals.lock()[host.index()]) {
+            (Defect::Silent, Some(refusal)) => format!("its relay grants no key: {refusal}"),
+            (Defect::Silent, None) => {
+                "its relay does not answer at the UDP port `ports.tunnel`".into()
+            }
+            (Defect::Narrow, _) => {
+                "the network drops packets of 1,380 bytes to or from its relay".into()
+            }
+            (Defect::NoUplink, _) => "it reaches no peer".into(),
+            (Defect::Stopping, _) => "its service is stopping".into(),
+        }
     }
 }
 

@@ -6,8 +6,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use axum::Router;
 use axum::routing::get;
+use axum::{Json, Router};
 use picket_config::{Config, HostId, Service};
 use picket_entry::Request;
 use picket_log::{Filter, HolderId};
@@ -15,12 +15,15 @@ use picket_mesh::listener::{self, Port};
 use picket_mesh::{Client, StatusCode};
 use picket_sabotage::sabotaged;
 use picket_transport::tunnel::{self, Relay, RelayOptions};
+use serde_json::json;
 use tokio::runtime::{self, Runtime};
 
 use super::{keys, mover};
 
 /// How long a parent that stops waits for the routed address to leave.
 const LEAVE_WITHIN: Duration = Duration::from_secs(30);
+/// How long after a relay's end its host resets no connection.
+const LONGEST_HUSH: Duration = Duration::from_secs(60);
 
 pub struct RelayService {
     config: Config,
@@ -41,7 +44,12 @@ impl RelayService {
         let (context, tls) = (runtime.enter(), config.tls()?);
         let routes = keys::routes(config, relay.clone());
         tokio::spawn(picket_mesh::serve(config.listen(Service::Tunnel), &tls, routes)?);
-        tokio::spawn(listener::serve(config.listen(Service::Entry), health(relay.clone()))?);
+        // A pass-through balancer may send its checks to its own address.
+        let own = config.listen(Service::Entry);
+        let routed = config.arrival_address(config.host).filter(|&it| it != own.ip());
+        for address in routed.map(|it| (it, own.port()).into()).into_iter().chain([own]) {
+            tokio::spawn(listener::serve(address, health(relay.clone()))?);
+        }
         mover::start(config, &relay)?;
         drop(context);
         Ok(Some(Self { config: config.clone(), mesh: Client::new(&tls), relay, runtime }))
@@ -74,7 +82,10 @@ fn start_relay(config: &Config) -> Result<Relay> {
     };
     let peers = config.ports.of(Service::Peers);
     let ports: Vec<_> = [peers].into_iter().chain(config.ports.dials()).collect();
-    let filter = Filter::install_for_relay(listen.port(), outer, &ports);
+    // Connections that cannot follow an address elsewhere are soon given up, and a reset frees their peers.
+    let cut_off_after = config.timings().offline_after;
+    let hush = config.routed_address().map_or(cut_off_after.min(LONGEST_HUSH), |_| LONGEST_HUSH);
+    let filter = Filter::install_for_relay(listen.port(), outer, &ports, hush);
     if let Some(fault) = filter.as_ref().map_or_else(|error| Some(error.to_string()), Filter::fault)
     {
         ensure!(config.node.allow_unfenced, "cannot set up its packet filter: {fault}");
@@ -93,15 +104,16 @@ fn start_relay(config: &Config) -> Result<Relay> {
         outer,
         ports,
         routed: config.routed_address().map(|address| SocketAddrV4::new(address, peers)),
-        cut_off_after: config.timings().offline_after,
+        cut_off_after,
         filter: filter.ok(),
     })?)
 }
 
 fn health(relay: Arc<Relay>) -> Port {
-    let check = async move || match relay.request() {
-        Request::Withdraw => (StatusCode::SERVICE_UNAVAILABLE, "send peers elsewhere\n"),
-        Request::Keep | Request::Move => (StatusCode::OK, "send peers here\n"),
+    let check = async move || {
+        let asks = relay.request() != Request::Withdraw;
+        let status = if asks { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+        (status, Json(json!({ "asks": asks })))
     };
     let router = Router::new().route("/health/entry", get(check));
     Port { tls: None, router, welcomes: Arc::new(|_| Some(0)), door: Default::default() }

@@ -39,7 +39,7 @@ fn start_relay(host: u8) -> Relay {
         outer: ADDRESS,
         routed: Some(SocketAddrV4::new(ADDRESS, PORT)),
         cut_off_after: PATIENCE,
-        filter: Some(Filter::install_for_relay(listen.port(), ADDRESS, &ports).unwrap()),
+        filter: Some(Filter::install_for_relay(listen.port(), ADDRESS, &ports, PATIENCE).unwrap()),
         ports,
     };
     Relay::start(options).unwrap()

@@ -91,6 +91,24 @@ fn under_load(scenario: &Scenario, steps: impl FnOnce()) -> Vec<PaymentId> {
 
 #[test]
 #[ignore = "needs picket-0.6.0"]
+fn an_entry_is_refused_until_the_upgrade_is_finished() {
+    isolated(|| {
+        let mut setup = Setup::with_peers(2);
+        setup.node.picket = Some(executable(LAST).unwrap());
+        let scenario = Scenario::start(setup);
+        let (testbed, host) = (&scenario.testbed, scenario.testbed.active().others()[0]);
+        let text = fs::read_to_string(testbed.config_path(host)).unwrap();
+        fs::write(testbed.config_path(host), text + "[entry]\nlayout = \"own\"\n").unwrap();
+        testbed.restart(host, Service::Node, Some(&executable(TODAY).unwrap())).unwrap();
+        let is_refused =
+            || testbed.log(host, Service::Node).contains("`[entry]` needs format level 2");
+        scenario.eventually("a refusal", || is_refused().then_some(()));
+        scenario.pay(0, 1, 1_000);
+    });
+}
+
+#[test]
+#[ignore = "needs picket-0.6.0"]
 fn a_standby_of_the_last_release_takes_over_with_all_that_todays_active_has_logged() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();

@@ -62,9 +62,14 @@ impl Filter {
     }
 
     /// The same for a relay, which answers instances from the UDP port `tunnel`. Its table also keeps
-    /// the kernel from resetting the connections at these `ports` of `outer` while the relay restarts.
-    pub fn install_for_relay(tunnel: u16, outer: Ipv4Addr, ports: &[u16]) -> io::Result<Self> {
-        Self::open(None, Tables::for_relay(tunnel, outer, ports))?.keep_loaded()
+    /// the kernel from resetting the connections at these `ports` of `outer` `for_up_to` so long after its end.
+    pub fn install_for_relay(
+        tunnel: u16,
+        outer: Ipv4Addr,
+        ports: &[u16],
+        for_up_to: Duration,
+    ) -> io::Result<Self> {
+        Self::open(None, Tables::for_relay(tunnel, outer, ports, for_up_to))?.keep_loaded()
     }
 
     fn keep_loaded(self) -> io::Result<Self> {

@@ -29,9 +29,9 @@ impl Tables {
         Self(tables)
     }
 
-    pub(super) fn for_relay(tunnel: u16, outer: Ipv4Addr, ports: &[u16]) -> Self {
+    pub(super) fn for_relay(tunnel: u16, outer: Ipv4Addr, ports: &[u16], hush: Duration) -> Self {
         let mut tables = Self::new(false);
-        tables.0.push(("table ip picket_relay", relay_rules(tunnel, outer, ports)));
+        tables.0.push(("table ip picket_relay", relay_rules(tunnel, outer, ports, hush)));
         tables
     }
 
@@ -119,16 +119,17 @@ add rule ip picket deaf ip daddr @floating ip daddr != @held drop
     )
 }
 
-/// The set is a flag, which each of the relay's answers raises for ten seconds. A reset that refuses a
+/// The set is a flag, which each of the relay's answers raises for the time `hush`. A reset that refuses a
 /// new connection has the ACK flag, and passes.
-fn relay_rules(tunnel: u16, outer: Ipv4Addr, ports: &[u16]) -> String {
+fn relay_rules(tunnel: u16, outer: Ipv4Addr, ports: &[u16], hush: Duration) -> String {
+    let running = renew("running", "meta protocol", hush.as_millis());
     let ports = ports.iter().map(u16::to_string).collect::<Vec<_>>().join(", ");
     format!(
         "add table ip picket_relay
 add set ip picket_relay running {{ typeof meta protocol; size 4; flags dynamic, timeout; }}
 add chain ip picket_relay hush {{ type filter hook output priority raw; }}
 flush chain ip picket_relay hush
-add rule ip picket_relay hush udp sport {tunnel} update @running {{ meta protocol timeout 10s }}
+add rule ip picket_relay hush udp sport {tunnel} {running}
 add rule ip picket_relay hush {} accept
 add rule ip picket_relay hush ip saddr {outer} tcp sport {{ {ports} }} \
 tcp flags & (rst | ack) == rst meta protocol @running drop
