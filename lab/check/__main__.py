@@ -24,7 +24,9 @@ def run(options: argparse.Namespace) -> int:
     is_attached = "--attach" in options.lab_options
     workload = folder / "workload.toml"
     workload.write_text(
-        plan.workload(options.seed, options.seconds, not is_attached, options.floating)
+        plan.workload(
+            options.seed, options.seconds, not is_attached, options.floating, options.arbiters
+        )
     )
     picket, lab = (str(options.programs.resolve() / name) for name in ("picket", "picket-lab"))
     client = [sys.executable, str(Path(__file__).resolve().parent), "client", str(folder), picket]
@@ -113,7 +115,9 @@ def main() -> int:
         command.add_argument("--seed", type=int, required=True)
         command.add_argument("--seconds", type=int, required=True)
     running.add_argument("--programs", type=Path, required=True, help="holds picket, picket-lab")
-    running.add_argument("--upgrade-from", type=Path, help="the picket that the hosts start with")
+    start = running.add_mutually_exclusive_group()
+    start.add_argument("--arbiters", action="store_true", help="five members, and double faults")
+    start.add_argument("--upgrade-from", type=Path, help="the picket that the hosts start with")
     running.add_argument(
         "--lab", dest="lab_options", type=shlex.split, default=[], metavar="OPTIONS"
     )

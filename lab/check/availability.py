@@ -10,6 +10,7 @@ from math import inf
 from record import Json, Record
 
 HOSTS = {1, 2, 3}
+ARBITERS = {4, 5}
 FORGETS = {"wipe_disk", "old_disk", "damage"}
 RESTARTS = {"kill", "power_loss", "reboot", *FORGETS}
 STOPS = {"freeze", *RESTARTS}
@@ -80,7 +81,7 @@ class Stretch:
     start: float
     end: float
     faults: int
-    voters: int  # Members that may still be working together.
+    may_have_quorum: bool  # Whether enough members may still be working together.
     doubted: frozenset[int]
     service: Service
 
@@ -89,38 +90,48 @@ class Stretch:
 class Members:
     """Which members are down, and which of them are not recovered."""
 
-    whole_since: float = -inf
+    everyone: set[int]
+    calm_since: float = -inf
     down_since: dict[int, float] = field(default_factory=dict)
     unvouched: set[int] = field(default_factory=set)
     left_out: set[int] = field(default_factory=set)
-    partners: dict[int, int] = field(default_factory=dict)  # Each must stay up, to vouch.
+    partners: dict[int, set[int]] = field(default_factory=dict)  # Each must stay up, to vouch.
 
     @property
     def doubted(self) -> frozenset[int]:
         return frozenset(self.unvouched | self.left_out)
 
+    @property
+    def quorum(self) -> int:
+        return len(self.everyone) // 2 + 1
+
+    @property
+    def up(self) -> set[int]:
+        return self.everyone - self.down_since.keys()
+
     def stop(self, fault: Fault) -> None:
         parent_vouches = fault.action == "kill" and not fault.instances
         for member in fault.members if fault.action in RESTARTS and not parent_vouches else ():
-            up = HOSTS - self.down_since.keys()
-            is_pair = len(up) == 2 and member in up and not up & self.doubted
-            missing_s = fault.start - min(self.down_since.values(), default=fault.start)
-            if is_pair and (fault.action == "reboot" or missing_s >= PACT_DUE_S):
-                self.partners[member] = min(up - {member})
+            up = self.up
+            is_bare = len(up) == self.quorum and member in up and not up & self.doubted
+            missing_s = fault.start - max(self.down_since.values(), default=fault.start)
+            if is_bare and (fault.action == "reboot" or missing_s >= PACT_DUE_S):
+                self.partners[member] = up - {member}
             else:
                 self.unvouched.add(member)
 
     def enter(self, at: float, begun: list[Fault], down: set[int]) -> None:
-        if not self.down_since and self.whole_since + RECOVERY_S <= at:
-            self.unvouched, self.left_out = set(), set()
+        can_recover = not self.down_since or len(self.up - self.doubted) >= self.quorum
+        if can_recover and self.calm_since + RECOVERY_S <= at:
+            self.unvouched, self.left_out = self.unvouched - self.up, self.left_out - self.up
         for fault in begun:
             self.stop(fault)
-        self.unvouched |= {member for member, other in self.partners.items() if other in down}
-        self.partners = {m: other for m, other in self.partners.items() if m in down}
-        if self.down_since and not down:
-            self.whole_since = at
+        self.unvouched |= {member for member, others in self.partners.items() if others & down}
+        self.partners = {m: others for m, others in self.partners.items() if m in down}
+        if down != self.down_since.keys():
+            self.calm_since = at
         self.down_since = {member: self.down_since.get(member, at) for member in down}
-        if len(down) == 1 and min(self.down_since.values()) + PACT_POSSIBLE_S <= at:
+        if len(self.up) == self.quorum and max(self.down_since.values()) + PACT_POSSIBLE_S <= at:
             self.left_out |= down
 
 
@@ -133,31 +144,37 @@ def faults(record: Record) -> list[Fault]:
     return sorted([*map(Fault.of, record.end["faults"]), *steps], key=lambda fault: fault.start)
 
 
-def stretches(struck: list[Fault], first: float, last: float) -> list[Stretch]:
+def stretches(
+    struck: list[Fault], first: float, last: float, everyone: set[int] = HOSTS
+) -> list[Stretch]:
     moments = {
         at
         for f in struck
         for at in (f.start, f.in_force, f.start + PACT_POSSIBLE_S, f.end, f.end + RECOVERY_S)
     }
-    result, members = [], Members()
+    result, members = [], Members(everyone)
     for start, end in pairwise([first, *sorted(at for at in moments if first < at < last), last]):
         current = [fault for fault in struck if fault.start <= start < fault.end]
-        up = HOSTS.difference(*(fault.lost_members for fault in current))
-        voters = HOSTS.difference(*(f.lost_members for f in current if f.in_force <= start))
+        up = everyone.difference(*(fault.lost_members for fault in current))
+        voters = everyone.difference(*(f.lost_members for f in current if f.in_force <= start))
         instances = HOSTS.difference(*(fault.lost_instances for fault in current))
-        members.enter(start, [fault for fault in current if fault.start == start], HOSTS - up)
+        members.enter(start, [fault for fault in current if fault.start == start], everyone - up)
         service = Service.DUE
-        if len(up) < 2 or not instances:
+        if len(up) < members.quorum or not instances:
             service = Service.NO_MAJORITY
-        elif len(up) == 2 and up & members.doubted:
+        elif up != everyone and len(up - members.doubted) < members.quorum:
             service = Service.UNVOUCHED
-        result.append(Stretch(start, end, len(current), len(voters), members.doubted, service))
+        may_work = len(voters) >= members.quorum
+        result.append(Stretch(start, end, len(current), may_work, members.doubted, service))
     return result
 
 
 def spans(record: Record, holds: Callable[[Stretch], bool]) -> list[Span]:
     joined: list[Span] = []
-    for stretch in filter(holds, stretches(faults(record), *record.start["load"])):
+    first, last = record.start["load"]
+    has_arbiters = record.start["workload"].get("hosts", {}).get("arbiters")
+    everyone = HOSTS | ARBITERS if has_arbiters else HOSTS
+    for stretch in filter(holds, stretches(faults(record), first, last, everyone)):
         start = joined.pop()[0] if joined and joined[-1][1] == stretch.start else stretch.start
         joined.append((start, stretch.end))
     return joined

@@ -262,7 +262,7 @@ class Client:
     def roll(self) -> None:
         """Upgrades the active last, and raises the level. Midway an old host follows a new one."""
         time.sleep(5)
-        roles = dict(zip(HOSTS, self.rows("status"), strict=True))
+        roles = dict(zip(HOSTS, self.rows("status")[: len(HOSTS)], strict=True))
         first, second, last = sorted(HOSTS, key=lambda host: roles[host]["role"] == "active")
         self.upgrade_host(first)
         self.hand_over(first)

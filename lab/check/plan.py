@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from string import Template
 
-from availability import FORGETS
+from availability import ARBITERS, FORGETS, HOSTS
 
 Table = dict[str, float | str]
 
@@ -16,6 +16,8 @@ CHEAT_EVERY_S = 70
 CONTEST_DELAY_S = 72
 # Two disks that forget at once are outside the promises.
 FORGETTING_GAP_S = 60
+# With arbiters, this share of the faults strikes two machines at once.
+DOUBLED_SHARE = 0.5
 # The rolling upgrade has the start of a run to itself.
 UPGRADE_S = 65
 # Each class's round trip, in ms: on one site, and across the internet.
@@ -80,21 +82,37 @@ def faults(seconds: int, rng: random.Random, deck: list[str], gap_s: float) -> I
             return
 
 
+def doubled(fault: Table, rng: random.Random) -> list[Table]:
+    """The fault as it is, or on two of five machines at once."""
+    if fault["action"] == "handover" or rng.random() >= DOUBLED_SHARE:
+        return [fault]
+    what = {key: value for key, value in fault.items() if key != "target"}
+    return [what | {"target.host": host} for host in rng.sample(sorted(HOSTS | ARBITERS), 2)]
+
+
 def cheats(seconds: int, rng: random.Random) -> Iterator[Table]:
     for at in range(20, seconds - CONTEST_DELAY_S + 45, CHEAT_EVERY_S):
         back = rng.choice([1, 2, 10, 1000])
         yield {"at_s": at + rng.randrange(10), "class": "rogue", "peers": 2, "states_back": back}
 
 
-def workload(seed: int, seconds: int, with_faults: bool, is_floating: bool = False) -> str:
+def workload(
+    seed: int,
+    seconds: int,
+    with_faults: bool,
+    is_floating: bool = False,
+    has_arbiters: bool = False,
+) -> str:
     rng = random.Random(seed)
     tables = [("cheats", cheat) for cheat in cheats(seconds, rng)]
-    tables += [("faults", fault) for fault in faults(seconds, rng, DECK, MEAN_GAP_S) if with_faults]
+    for fault in faults(seconds, rng, DECK, MEAN_GAP_S) if with_faults else ():
+        tables += [("faults", one) for one in (doubled(fault, rng) if has_arbiters else [fault])]
     text = Template(Path(__file__).with_name("workload.toml").read_text())
     round_trips, floating = FAR if is_floating else NEAR, json.dumps(is_floating)
     lines = [text.substitute(round_trips, seed=seed, seconds=seconds, floating=floating)]
     # With this, the lab applies the round trips to packets.
     lines += ["outage_p99_s = 60"] * is_floating
+    lines += ["[hosts]", "arbiters = 2"] * has_arbiters
     for name, table in tables:
         lines += [f"[[{name}]]", *(f"{key} = {json.dumps(v)}" for key, v in table.items()), ""]
     return "\n".join(lines)

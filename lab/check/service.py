@@ -172,7 +172,7 @@ def refuses_without_quorum(record: Record) -> Result:
     promises = sorted(at for c in record.channels if c.facts["steady"] for at in c.promise_times)
     answers = [call for what in ("fees", "set fee", "address") for call in record.answered(what)]
     result = Result()
-    for lost, end in spans(record, lambda stretch: stretch.voters < 2):
+    for lost, end in spans(record, lambda stretch: not stretch.may_have_quorum):
         if (start := lost + ONSET_S) < end:
             sent = bisect_left(promises, end) - bisect_left(promises, start)
             answered = sum(start < call.start and call.end < end for call in answers)

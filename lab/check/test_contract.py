@@ -2,7 +2,7 @@
 
 import unittest
 
-from availability import Fault, Service, stretches
+from availability import ARBITERS, HOSTS, Fault, Service, stretches
 
 DUE, NONE, UNVOUCHED = Service.DUE, Service.NO_MAJORITY, Service.UNVOUCHED
 
@@ -56,3 +56,24 @@ class Contract(unittest.TestCase):
         second = fault("freeze", 2, 59, 90)
         self.assertEqual(at(80, fault("freeze", 1, 8, 70), second), UNVOUCHED)
         self.assertEqual(at(80, fault("freeze", 1, 10, 70), second), DUE)
+
+
+def of_five(moment: float, *faults: Fault) -> Service:
+    found = stretches([*faults], 0, 1000, HOSTS | ARBITERS)
+    return next(s.service for s in found if s.start <= moment < s.end)
+
+
+class WithArbiters(unittest.TestCase):
+    def test_two_machines_down_excuse_nothing_and_three_do(self) -> None:
+        more = fault("power_loss", 4, 10, 200), fault("power_loss", 2, 20, 30)
+        self.assertEqual([of_five(t, GONE, *more) for t in (15, 25, 35)], [DUE, NONE, UNVOUCHED])
+
+    def test_three_others_recover_a_member(self) -> None:
+        wiped = fault("wipe_disk", 2, 10, 20)
+        self.assertEqual(of_five(30, GONE, wiped, fault("kill", 5, 21, 40)), UNVOUCHED)
+        self.assertEqual(of_five(30, GONE, wiped, fault("kill", 5, 22, 40)), DUE)
+
+    def test_a_pact_is_due_a_minute_after_the_second_machine_went(self) -> None:
+        gone = GONE, fault("power_loss", 4, 20, 200)
+        self.assertEqual(of_five(90, *gone, fault("power_loss", 2, 79, 85)), UNVOUCHED)
+        self.assertEqual(of_five(90, *gone, fault("power_loss", 2, 80, 85)), DUE)

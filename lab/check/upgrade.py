@@ -7,23 +7,23 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from availability import HOSTS
+from availability import ARBITERS, HOSTS
 
 STEP_S = 30
 # The lab starts one program for all hosts, and names the host only in the configuration's path.
 DISPATCH = """#!/bin/sh
-case "$*" in *host-2/*) n=2 ;; *host-3/*) n=3 ;; *) n=1 ;; esac
+for n in 5 4 3 2 1; do case "$*" in *-$n/picket.toml*) break ;; esac; done
 exec "${0%/*}/picket-$n" "$@"
 """
 
 
 def prepare(folder: Path, program: Path) -> Path:
-    """Installs `program` on every host. Returns what the lab should run."""
+    """Installs `program` on every machine. Returns what the lab should run."""
     dispatch = folder / "programs" / "picket"
     dispatch.parent.mkdir()
     dispatch.write_text(DISPATCH)
     dispatch.chmod(0o755)
-    for host in HOSTS:
+    for host in HOSTS | ARBITERS:
         install(folder, host, program)
     return dispatch
 
