@@ -111,6 +111,7 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("outages", duties::outages::keep);
     instance
         .spawn("entry", |it| duties::entry::keep(it).unwrap_or_else(|error| fail(error.into())));
+    duties::catching_up::start(&instance, &mesh);
     duties::clocks::start(&instance, &mesh);
     duties::folding::start(&instance);
     duties::archiving::start(&instance);

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// A member whose disk takes this long to sync still follows, but helps to commit nothing.
 const STALLED_SYNC_MS: u64 = 5_000;
+/// From this on, the disk may be what holds up a member that is behind.
+const SLOW_SYNC_MS: u64 = 300;
 
 /// One machine's store member.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -43,6 +45,13 @@ impl Report {
     /// Whether the member is a full part of a working quorum.
     pub fn is_healthy(&self) -> bool {
         self.status.as_ref().is_some_and(|it| it.is_healthy() && it.sync_ms < STALLED_SYNC_MS)
+    }
+
+    /// Whether a leader is sending it what it has missed, and its own disk is not what it waits for.
+    pub fn is_fetching(&self) -> bool {
+        let status =
+            self.status.as_ref().filter(|it| !self.is_loading && it.sync_ms < SLOW_SYNC_MS);
+        status.is_some_and(|it| it.leader.is_some() && (it.phase != Phase::Whole || it.is_lagging))
     }
 
     /// Whether it leads.

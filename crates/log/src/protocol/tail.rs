@@ -24,6 +24,8 @@ const PAGE_BYTES: u64 = 4 << 20;
 const PAGE_BATCHES: std::ops::RangeInclusive<u64> = 16..=4096;
 /// Batches that a watch brings during a load are kept up to this, and otherwise read later.
 const EARLY_BYTES: usize = 16 << 20;
+/// The member on this host.
+const NEAREST: usize = 0;
 const RELOAD_DELAY: Duration = Duration::from_millis(500);
 
 /// What a follower of the log sees, in the log's order.
@@ -77,6 +79,8 @@ pub(crate) struct Tail {
     page_patience: Duration,
     /// Pages in a row that lacked the next batch.
     misses: u32,
+    /// Whether pages are asked only of the nearest member.
+    spares_link: bool,
 }
 
 impl Tail {
@@ -101,6 +105,7 @@ impl Tail {
             page_batches: *PAGE_BATCHES.start(),
             page_patience: PAGE_PATIENCE,
             misses: 0,
+            spares_link: false,
         }
     }
 
@@ -130,6 +135,16 @@ impl Tail {
         (self.next_member, self.describe_at) = (member, now);
     }
 
+    /// Says whether the nearest member is fetching the same batches. Reading them from another would
+    /// halve the link for both, and the quorum may be waiting for that member.
+    pub fn spare_link(&mut self, spares_link: bool) {
+        self.spares_link = spares_link;
+    }
+
+    fn may_read_from(&self, member: usize) -> bool {
+        !self.spares_link || member == NEAREST
+    }
+
     /// Forgets the log, because the store holds another.
     pub fn start_over(&mut self) {
         (self.reader, self.verified, self.watch, self.page) = (None, None, None, None);
@@ -155,6 +170,9 @@ impl Tail {
             (&self.reader, &self.description.head, self.watch, &self.page)
             && reader.next <= head.sequence
         {
+            if !self.may_read_from(watch.to) {
+                return self.leave(now, watch.to);
+            }
             let end = Sequence(reader.next.0 + self.page_batches);
             let read = Request::Read(keys::batch(reader.next)..keys::batch(end));
             self.page =
@@ -179,7 +197,7 @@ impl Tail {
             (Answer::Changed(pairs), _) if is_watch => self.handle_changes(now, pairs)?,
             (Answer::Read { pairs, .. }, Some(page)) => self.handle_page(now, page, pairs),
             (Answer::Read { revision, pairs }, _) if is_description => {
-                let follow_it = self.handle_description(now, pairs)?;
+                let follow_it = self.handle_description(now, call.to, pairs)?;
                 if follow_it {
                     let watch = Request::Watch { after_revision: revision };
                     self.watch = Some(outbox.send(call.to, watch));
@@ -200,7 +218,12 @@ impl Tail {
     }
 
     /// Returns whether to follow the member that answered from here on.
-    fn handle_description(&mut self, now: Time, pairs: Vec<Pair>) -> Result<bool, Error> {
+    fn handle_description(
+        &mut self,
+        now: Time,
+        member: usize,
+        pairs: Vec<Pair>,
+    ) -> Result<bool, Error> {
         let known = self.description.head.clone();
         let its_head = pairs.iter().find(|(key, _)| key == keys::HEAD);
         let its_last = its_head.and_then(|(_, head)| Head::parse(head)).map(|head| head.sequence);
@@ -216,7 +239,7 @@ impl Tail {
         // A member that has yet to get the next batch can neither send it nor show it to be lost.
         let last = self.description.head.as_ref().map(|head| head.sequence);
         let next = self.reader.as_ref().map(|reader| reader.next);
-        if its_last < next && next <= last {
+        if (its_last < next || !self.may_read_from(member)) && next <= last {
             return Ok(false);
         }
         self.describe_at = now + QUIET;

@@ -68,6 +68,7 @@ pub struct Handle(Arc<Shared>);
 struct Shared {
     view: priority::Mutex<View>,
     eligible: AtomicBool,
+    spares_link: AtomicBool,
     mark_file: Mutex<MarkFile>,
     /// Apart from the file, whose lock a hung disk may hold.
     mark_fault: Mutex<Option<String>>,
@@ -117,6 +118,7 @@ impl Member {
         let handle = Handle(Arc::new(Shared {
             view: priority::Mutex::new(View::of_standby(&standby)),
             eligible: AtomicBool::new(true),
+            spares_link: AtomicBool::new(false),
             mark_file: Mutex::new(mark_file),
             mark_fault: Mutex::default(),
         }));
@@ -184,6 +186,7 @@ async fn stand_by(
     let (mut batch, mut stopped_at) = (None, None);
     while !standby.has_won() {
         standby.set_eligible(handle.0.eligible.load(SeqCst));
+        standby.spare_link(handle.0.spares_link.load(SeqCst));
         standby.judge_proof(|evidence| replica.lacks(evidence));
         standby.advance(Time::now());
         while let Some(call) = standby.poll_call() {
@@ -312,6 +315,11 @@ impl Handle {
     /// an eligible one go first.
     pub fn set_eligible(&self, eligible: bool) {
         self.0.eligible.store(eligible, SeqCst);
+    }
+
+    /// Says whether this host's member is fetching the log, which a standby then reads only from that one.
+    pub fn spare_link(&self, spares_link: bool) {
+        self.0.spares_link.store(spares_link, SeqCst);
     }
 
     /// Why this host's mark is not on its disk, if the latest save failed.

@@ -4,6 +4,7 @@
 pub mod answers;
 pub mod archiving;
 pub mod backup;
+pub mod catching_up;
 pub mod checkpoints;
 pub mod clocks;
 pub mod conditions;

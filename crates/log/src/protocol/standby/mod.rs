@@ -117,6 +117,11 @@ impl Standby {
         self.eligible = eligible;
     }
 
+    /// Says whether this host's member is fetching the log, which is then read only from that one.
+    pub fn spare_link(&mut self, spares_link: bool) {
+        self.tail.spare_link(spares_link);
+    }
+
     /// Takes in the answer to a call.
     pub fn handle_answer(&mut self, now: Time, call: CallId, answer: Answer) -> Result<(), Error> {
         if self.has_won() {

@@ -162,13 +162,24 @@ fn a_gap_is_damage_although_one_member_is_behind() {
 
 /// The nearest member needs the same link to catch up, and the quorum may need that member.
 #[test]
-#[should_panic(expected = "known bug forge 1")]
 fn a_load_leaves_the_link_to_a_member_that_is_catching_up() {
     let mut rig = Rig::new(100, 8 << 10);
+    rig.tail.spare_link(true);
     for held in 1..=100 {
         rig.holds[0] = Some(held);
         rig.run(Duration::from_millis(20), |_| false);
     }
     assert!(rig.run(Duration::from_secs(1), |tail| tail.sequence() == Sequence(100)));
-    assert!(rig.link_bytes < 50 * (8 << 10), "known bug forge 1");
+    assert!(rig.link_bytes < 50 * (8 << 10));
+}
+
+#[test]
+fn a_load_turns_to_another_member_once_the_nearest_has_stopped_catching_up() {
+    let mut rig = Rig::new(100, 100);
+    rig.holds[0] = Some(40);
+    rig.tail.spare_link(true);
+    assert!(!rig.run(Duration::from_secs(5), |tail| tail.damage.is_some()));
+    assert_eq!(rig.tail.sequence(), Sequence(40));
+    rig.tail.spare_link(false);
+    assert!(rig.run(Duration::from_millis(300), |tail| tail.sequence() == Sequence(100)));
 }
