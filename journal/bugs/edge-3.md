@@ -27,5 +27,7 @@ commitment is one more disk that can be old. Broadcasting only when the HTLC is 
 **Narrowed again** by [the planned stop](../planned-stop.md). The operator is the party outside the hosts, for the one time in which nothing is revoked.
 A stop of all hosts without `picket stop` is as before. `a_planned_stop_of_all_hosts_keeps_the_htlc_of_an_absent_payer` shows it.
 
+**Narrowed to three failures** by [arbiters](../five-members.md). With them, two machines that lose power raise no doubt: the tester's script, on five members, loses nothing.
+
 **Test.** `an_expired_htlc_closes_a_channel_only_once_its_peer_or_the_operator_has_vouched` shows the choice that the node makes.
 `a_paid_htlc_of_an_absent_peer_is_claimed_after_a_power_loss` says `known bug edge 3`, and is expected to fail.
