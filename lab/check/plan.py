@@ -83,8 +83,9 @@ def faults(seconds: int, rng: random.Random, deck: list[str], gap_s: float) -> I
 
 
 def doubled(fault: Table, rng: random.Random) -> list[Table]:
-    """The fault as it is, or on two of five machines at once."""
-    if fault["action"] == "handover" or rng.random() >= DOUBLED_SHARE:
+    """The fault as it is, or on two of five machines at once. A majority stays three."""
+    is_kept = fault["action"] == "handover" or fault["target"] == "store_majority"
+    if is_kept or rng.random() >= DOUBLED_SHARE:
         return [fault]
     what = {key: value for key, value in fault.items() if key != "target"}
     return [what | {"target.host": host} for host in rng.sample(sorted(HOSTS | ARBITERS), 2)]
