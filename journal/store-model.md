@@ -88,7 +88,7 @@ at once; a false `confirm`, and `override`.
 | `last_reign_tells`, `no_reign_is_kept` | The same | A scripted case |
 | `any_author`, `reigns_uncompared`, `signatures_unread` | Two histories of one term are mixed | A scripted run |
 | `no_ignoring`, `no_letting_go`, `no_inherited_pact` | A lost write, 6, 7 and 10 steps after a pact | The model |
-| `pact_before_whole`, `unripe_pact`, `parent_forgets_pact` | A lost write, in 8, 8 and 10 steps | The model |
+| `pact_before_floor`, `unripe_pact`, `parent_forgets_pact` | A lost write, in 8, 8 and 10 steps | The model |
 | `no_raising_term`, `no_spending_vote`, `disk_keeps_vote`, `whole_before_term` | Two leaders in a term | The model |
 | `no_asking_again` | The store never resumes | The model |
 | `no_floor_for_votes`, `no_floor_for_standing`, `no_record_checksum` | A lost write or a damaged state, within 200 seeds in three tries each | The simulation, with up to 5,000 seeds |

@@ -18,7 +18,7 @@ use picket_kv::{Generation, MemberId, Members, PerMember, Phase, Size, Voters};
 use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
-use crate::recovery::Standing;
+use crate::recovery::{Recovery, Standing};
 use crate::{LogId, Memory};
 
 /// A promise to ignore all members but some.
@@ -194,11 +194,12 @@ impl Pacts {
         }
     }
 
-    /// What a member in this phase and with this standing tells `peer`.
-    pub fn pledge(&self, peer: MemberId, phase: Phase, standing: Standing) -> Pledge {
-        let may_promise = phase == Phase::Whole || sabotaged("pact_before_whole");
+    /// What a member with this standing tells `peer`. A promise must cover all that its maker ever helped
+    /// to commit. It rests on the witness's log, so the maker need not have read or synced its own.
+    pub fn pledge(&self, peer: MemberId, recovery: &Recovery, standing: Standing) -> Pledge {
+        let may_promise = recovery.admits(standing.last) || sabotaged("pact_before_floor");
         let promise = match self.own {
-            _ if phase == Phase::Asking => Promise::Unknown,
+            _ if recovery.phase() == Phase::Asking => Promise::Unknown,
             Some(pact) if pact.witnesses.contains(peer) && !self.is_releasing => {
                 match pact.witnesses.count() {
                     _ if !may_promise => Promise::Unknown,

@@ -160,7 +160,7 @@ impl Member {
                 is_leaving: self.leaving.is_some(),
                 sync_ticks: self.syncing.sync_ticks(),
                 missing: self.missing_among(rest),
-                pledge: self.pacts.pledge(peer, phase, standing),
+                pledge: self.pacts.pledge(peer, &self.recovery, standing),
                 sample: Sample::of(self.image()),
                 agrees_with_quorum: agreeing.count() >= self.members().minority(),
             };

@@ -170,7 +170,6 @@ fn a_member_that_has_read_its_disk_repeats_its_promise_to_a_new_witness() {
 }
 
 #[test]
-#[should_panic(expected = "known bug forge 3")]
 fn a_member_that_reads_its_disk_repeats_its_promise_to_a_new_witness() {
-    assert!(goes_on_after_three_power_losses(ms(1_000)), "known bug forge 3");
+    assert!(goes_on_after_three_power_losses(ms(1_000)));
 }

@@ -80,7 +80,7 @@ caught! {
     one_witness_of_two: "model::five::pacts::one_is_made_at_any_moment_with_or_without_the_leader", LOST;
     operator_makes_sure: "doubt::an_operators_word_is_reported", "the loss is hidden";
     override_ends_pact: "waits::an_override_ends_no_pact", "a quorum could";
-    pact_before_whole: "model::a_pact_at_any_moment", LOST;
+    pact_before_floor: "model::a_pact_at_any_moment", LOST;
     parent_forgets_pact: "model::a_pact_at_any_moment", LOST;
     parent_trusts_disk: "model::a_follower_that_has_not_synced", LOST;
     promise_passes_to_new_machine:

@@ -32,6 +32,9 @@ pub enum Action {
     Crash(MemberId, Option<Disk>),
     PowerLoss(MemberId, Option<Disk>),
     BackUp(MemberId),
+    /// Its processes work on the end of their log, and are not whole, until it finishes reading.
+    ReadSlowly(MemberId),
+    FinishReading(MemberId),
     /// A connection that the first member made before any restart is only now accepted by the second.
     GreetLate(MemberId, MemberId),
     /// A pact or a goodbye.
@@ -111,6 +114,8 @@ pub struct Cluster {
     /// What a dead process sent stays here until the next session.
     pub delayed: Vec<Message>,
     pub backup: Option<(MemberId, Disk)>,
+    /// Those that read slowly.
+    pub reading: Members,
     pub committed: Log,
     pub has_forked: bool,
     /// Whether a leader has committed over a lost write, with no notice of doubt after the loss.
@@ -153,7 +158,7 @@ impl Cluster {
         let mut hosts = Vec::from_iter(plan.0.iter().map(start));
         for host in &mut hosts {
             host.trust_disk();
-            host.check_disk();
+            host.check_disk(true);
             host.recovery.set_sure(minds_doubt);
             host.vector = first_vector(plan);
         }
@@ -168,6 +173,7 @@ impl Cluster {
             has_had_three_down: false,
             delayed: Vec::new(),
             backup: None,
+            reading: Members::default(),
             committed: disk.log,
             has_forked: false,
             hides_a_loss: false,
@@ -293,6 +299,11 @@ impl Cluster {
             Action::Crash(id, disk) => self.restart(id, disk, self.host(id).memory()),
             Action::PowerLoss(id, disk) => self.restart(id, disk, Memory::default()),
             Action::BackUp(id) => self.backup = Some((id, self.host(id).disk)),
+            Action::ReadSlowly(id) => self.reading = self.reading.with(id),
+            Action::FinishReading(id) => {
+                self.reading = self.reading.without(id);
+                self.change(id, |_| {});
+            }
             Action::GreetLate(from, to) => {
                 self.begin_session(to, from);
                 self.end_session(from, to);
@@ -333,7 +344,7 @@ impl Cluster {
         let covers = self.sessions[id.index()].without(id);
         let host = Arc::make_mut(&mut self.hosts[id.index()]);
         change(host);
-        host.check_disk();
+        host.check_disk(!self.reading.contains(id));
         if self.minds_doubt {
             host.tend_doubt(covers);
         } else {
@@ -423,7 +434,7 @@ impl Cluster {
         let body = match (request, host.role, host.recovery.question()) {
             (Request::Ask, _, Some(question)) => Body::Ask(question),
             (Request::Pledge, ..) => {
-                Body::Pledge(host.pacts.pledge(to, host.phase(), host.standing()))
+                Body::Pledge(host.pacts.pledge(to, &host.recovery, host.standing()))
             }
             _ if !host.works_with(to)
                 || !change::is_led(

@@ -38,7 +38,7 @@ fn written(followers: &[MemberId]) -> Vec<Action> {
     [vec![Write(A), Sync(A)], sends(A, Append(2), followers)].concat()
 }
 
-fn pact(id: MemberId, witnesses: [MemberId; 2]) -> Vec<Action> {
+pub fn pact(id: MemberId, witnesses: [MemberId; 2]) -> Vec<Action> {
     [vec![Promise(id, Pact::with(witnesses))], sends(id, Pledge, &witnesses)].concat()
 }
 

@@ -277,9 +277,11 @@ impl Host {
     }
 
     /// Follows every step. A whole member's answers and floor no longer matter, so they are dropped.
-    pub fn check_disk(&mut self) {
+    pub fn check_disk(&mut self, is_read: bool) {
         let (before, durable) = (self.phase(), self.durable());
-        self.recovery.handle_durable(durable);
+        if is_read {
+            self.recovery.handle_durable(durable);
+        }
         if before != Phase::Whole && self.phase() == Phase::Whole {
             let term = self.recovery.term_to_adopt().filter(|term| *term > durable.term);
             let is_sure = self.recovery.is_sure();

@@ -10,6 +10,7 @@ mod forks;
 mod host;
 mod plan;
 mod promises;
+mod reading;
 mod rosters;
 mod search;
 

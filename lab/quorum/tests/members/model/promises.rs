@@ -72,6 +72,7 @@ impl Cluster {
     /// With no more faults and no operator: do all that are `present` become whole, and commit another write?
     pub fn settles(&self, present: Members) -> bool {
         let mut cluster = self.clone();
+        self.reading.iter().for_each(|id| cluster.take(Action::FinishReading(id)));
         let pairs = self.pairs().filter(|(a, b)| present.contains(*a) && present.contains(*b));
         let everyone = |cluster: &mut Self, request| {
             pairs.clone().for_each(|(from, to)| cluster.send(from, to, request, Timing::Prompt));

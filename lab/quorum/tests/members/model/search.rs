@@ -83,8 +83,8 @@ impl Bounds {
         let mut cluster =
             Cluster::new(plan, plan != Members::THREE.into() || forgetting == Forgetting::AnyDisks);
         for action in opening {
-            let is_possible =
-                matches!(action, Action::Hurry(..)) || steps(&cluster, forgetting).contains(action);
+            let is_possible = matches!(action, Action::Hurry(..) | Action::ReadSlowly(_))
+                || steps(&cluster, forgetting).contains(action);
             assert!(is_possible, "{action:?} is not possible");
             cluster.take(*action);
         }
@@ -152,6 +152,7 @@ fn own_steps(cluster: &Cluster, id: MemberId, forgetting: Forgetting, actions: &
         ),
         (host.disk != host.now, Action::Sync(id)),
         (true, Action::BackUp(id)),
+        (cluster.reading.contains(id) && host.phase() == Phase::Behind, Action::FinishReading(id)),
         (host.pacts.own().is_some(), Action::Release(id)),
         (may_confirm, Action::DiskNotRestored(id)),
         (witnesses.iter().any(|it| cluster.is_off(it)), Action::WitnessIsOff(id)),
