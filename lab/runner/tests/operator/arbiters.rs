@@ -67,6 +67,9 @@ fn any_two_machines_fail_together_with_no_doubt_and_no_operator() {
             scenario.swarm.release(held);
             assert_eq!(scenario.outcome(held), Outcome::Settled);
             scenario.pay(1, 0, 10_000);
+            if pair == [second, third] {
+                scenario.take_over();
+            }
             if pair == [fourth, fifth] {
                 assert_eq!(picket(scenario, "status")[4]["store"], "unreachable");
                 let metrics = get(active, "/metrics");
@@ -115,6 +118,28 @@ fn a_planned_stop_of_five_raises_no_doubt_and_three_failures_stop_the_node_until
         scenario.testbed.end_faults();
         assert_eq!(scenario.outcome(held), Outcome::Settled);
         scenario.eventually("doubt", || has_doubt(scenario).then_some(()));
+        scenario.assert_safe();
+    });
+}
+
+#[test]
+fn a_third_failures_disk_is_confirmed_only_once_both_missing_machines_are_off() {
+    isolated(|| {
+        let (scenario, fifth) = (&five(), MemberId::ARBITERS[1]);
+        let [gone, restarted] = scenario.testbed.active().others().map(MemberId::from);
+        scenario.testbed.inject(&[Fault::new(Target::ArbiterMember(fifth), Action::Freeze, 600.0)]);
+        scenario.testbed.undo(strike(scenario, &[restarted, gone], Action::PowerLoss)[0]);
+        let confirm = || run(scenario, restarted, "store confirm disk-not-restored");
+        scenario.eventually("a refusal", || {
+            let (is_taken, said) = confirm();
+            assert!(!is_taken);
+            said.contains("arbiter-5 still runs").then_some(())
+        });
+        let said = run(scenario, restarted, "store status").1;
+        assert!(said.contains(&format!("while {gone} and arbiter-5 are missing")), "{said}");
+        strike(scenario, &[fifth], Action::PowerLoss);
+        scenario.eventually("the confirmation", || confirm().0.then_some(()));
+        scenario.pay(0, 1, 10_000);
         scenario.assert_safe();
     });
 }
