@@ -32,7 +32,7 @@ pub struct Layout {
     pub move_time: Duration,
     /// Whether the network rewrites a routed address to its holder's own.
     pub translated: bool,
-    /// Of hosts 1 and 2, 1 and 3, and 2 and 3. An arbiter has the longest to everyone.
+    /// Of hosts 1 and 2, 1 and 3, and 2 and 3.
     pub round_trips: [Duration; 3],
     /// From any host to any other.
     pub bits_per_s: Option<f64>,
@@ -42,6 +42,8 @@ pub struct Layout {
     pub cores: Option<usize>,
     /// Whether the store has two more members.
     pub has_arbiters: bool,
+    /// From an arbiter to any other machine, if not the longest between hosts.
+    pub arbiters_round_trip: Option<Duration>,
 }
 
 impl Layout {
@@ -51,14 +53,18 @@ impl Layout {
     }
 
     pub(crate) fn has_slow_links(&self) -> bool {
-        self.bits_per_s.is_some() || self.round_trips != [Duration::ZERO; 3]
+        self.bits_per_s.is_some() || !self.longest_round_trip().is_zero()
     }
 
     pub(crate) fn round_trip(&self, one: MemberId, other: MemberId) -> Duration {
         match Host::of(one.max(other)) {
             Some(_) => self.round_trips[one.index() + other.index() - 1],
-            None => self.round_trips.into_iter().max().unwrap_or_default(),
+            None => self.arbiters_round_trip.unwrap_or(self.longest_round_trip()),
         }
+    }
+
+    pub(crate) fn longest_round_trip(&self) -> Duration {
+        self.round_trips.into_iter().chain(self.arbiters_round_trip).max().unwrap_or_default()
     }
 
     /// One for each machine.
@@ -79,6 +85,7 @@ struct Table {
     sync_ms: Option<f64>,
     cores: Option<usize>,
     arbiters: Option<i64>,
+    arbiter_rtt_ms: Option<f64>,
 }
 
 #[derive(Deserialize)]
@@ -92,12 +99,25 @@ impl TryFrom<Table> for Layout {
     type Error = String;
 
     fn try_from(table: Table) -> Result<Self, String> {
-        let Table { entry, move_s, translated, rtt_ms, mbit_s, sync_ms, cores, arbiters } = table;
+        let Table {
+            entry,
+            move_s,
+            translated,
+            rtt_ms,
+            mbit_s,
+            sync_ms,
+            cores,
+            arbiters,
+            arbiter_rtt_ms,
+        } = table;
         let has_arbiters = match arbiters.unwrap_or(0) {
             0 => false,
             2 => true,
             other => return Err(format!("arbiters is {other}, and must be 0 or 2")),
         };
+        if arbiter_rtt_ms.is_some() && !has_arbiters {
+            return Err("arbiter_rtt_ms needs `arbiters = 2`".into());
+        }
         if move_s.is_some() && !matches!(entry, Some(Entry::Routed | Entry::Proxy)) {
             return Err("move_s needs an entry that is `routed` or `proxy`".into());
         }
@@ -126,6 +146,9 @@ impl TryFrom<Table> for Layout {
             sync_time: sync_ms.map(|ms| milliseconds("sync_ms", ms)).transpose()?,
             cores,
             has_arbiters,
+            arbiters_round_trip: arbiter_rtt_ms
+                .map(|ms| milliseconds("arbiter_rtt_ms", ms))
+                .transpose()?,
         })
     }
 }

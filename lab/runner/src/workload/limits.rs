@@ -183,6 +183,7 @@ mod tests {
             ("hosts.cores = 0", "cores is 0"),
             ("hosts.zone = 1", "unknown field `zone`"),
             ("hosts.arbiters = 1", "must be 0 or 2"),
+            ("hosts.arbiter_rtt_ms = 80", "needs `arbiters = 2`"),
             ("age.attempts = 200_000_000_000", "age.attempts is 2"),
             ("age.years = 1", "unknown field `years`"),
         ] {

@@ -271,9 +271,9 @@ fn fix_channel_terms(config: &Path) -> Result<()> {
     Ok(fs::write(config, text.replace("[channels]\n", &format!("[channels]\n{terms}")))?)
 }
 
-/// The manual has an operator keep `store.failover_ms` above three round trips between hosts.
+/// The manual has an operator keep `store.failover_ms` above three round trips between machines.
 fn allow_for_distance(config: &Path, layout: &Layout) -> Result<()> {
-    let least = layout.round_trips.into_iter().max().unwrap_or_default() * 3;
+    let least = layout.longest_round_trip() * 3;
     if least >= MemberConfig::load(config)?.store.failover() {
         let setting = format!("[store]\nfailover_ms = {}\n", least.as_millis() + 1);
         fs::write(config, fs::read_to_string(config)?.replace("[store]\n", &setting))?;
