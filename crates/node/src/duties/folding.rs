@@ -148,6 +148,9 @@ fn adopt(instance: &Instance) {
     while !journal.log.level().allows(Level::TWO) {
         sleep(IDLE_FOR);
     }
+    if !historian.look(|history| history.is_folding()) {
+        journal.change_history(Change::BeganFolding);
+    }
     let mut first_done: Option<Instant> = None;
     loop {
         if !historian.look(|it| it.is_fold_due() || it.base() < it.folded()) {
