@@ -1,6 +1,6 @@
 # History that does not slow with age
 
-This is a design. Only [Queries](#queries) is built. [history.md](history.md) has the design that it replaces.
+[history.md](history.md) has the design that this replaces at format level 2.
 
 ## The problem
 
@@ -95,139 +95,81 @@ Wrong guesses, and what the figures do not show:
 
 ## The design
 
-### Segments come in, and runs stay
+[The manual](../docs/concepts/history.md) says what was built. Segments stay as the way in, and every eight are folded into one run for each table. A row is written
+four times: in its segment, and in runs of 8, 64 and 512. The large tables stop there, so that no step needs a gigabyte of room. The others go on, so that
+a lookup reads a number of runs that grows with the logarithm of age.
 
-Entries, sealing and saving stay as they are. A segment is now only the way in. Every 8 segments are *folded* into one *run* for each table: a
-tree file, named by its root's hash, that never changes. Eight such runs are merged into one of 64 segments, and eight of those into one of 512, an *era*.
-An era is about 5.6 hours at full rate and is not merged again, so a row is written four times, and such a job needs under 1 GB of room.
+At level 2 the log holds the manifest's root, the hash of each unfolded segment, how far forwards are archived, and the roots of runs that are written off.
 
-| Table | Key | Each index entry also holds | Merged | Leaves |
+### What changed from the first design
+
+| First design | Built | Why |
+|---|---|---|
+| Convert eras newest first, since that is how the chain verifies | Fold oldest first, always. Conversion is a backlog, and has no code of its own | Newest first gives a query three kinds of source, and the books no balance until the end. Now there is one boundary, and level 1 is the case where it is at 0. The price is that a start during the conversion reads the remaining segments, as 0.6.0 did. Its queries needed that anyway |
+| Folds and merges are separate jobs | A step merges its new rows straight into the runs that are due | One record and one new file for each table, and no file that lives for a moment |
+| The manifest is read by block | It is read whole, once | Queries choose runs by the sums in it. It grows by three rows an era, under 1 MB a year at full rate. **So one thing that a first query reads does grow with age** |
+| Each row of the manifest says whether its run is archived or written off | The log says so | The manifest then follows from the segments alone, and a host can make it again |
+| Runs can be "unverified" | A lost segment holds folding up until it is put back or written off | It already stops payments and the books, so an operator is there. The write-off logs the hash below the gap |
+| Each run ends with a MAC, to rebuild a manifest | Penalties and `picket recover` read the manifests that they find | A row that is wrong matches no output, and does no harm |
+| Arbiters keep segments, and the log returns to the base | Arbiters keep the runs since the base | A host that comes back alone can read at once |
+| Before it reports a converted era, a host compares a digest of its rows with the segments' | It reads each block back against its hash, and all three hosts must have done the step | The digest would come from the same functions as the rows. Tests compare each table's answers with the old reader's |
+| Converted segments go at once, and other replaced files after a day | All stay for a day, up to 8 GiB | One rule. A small node can then still have its store put back on the day of the conversion |
+
+### Deleting
+
+"A committed record replaced it" was not enough as a rule, because a host that was away sees only a later image. Counting steps was not enough either:
+after a store is put back, another history reaches the same numbers. So a table keeps the hash of each folded segment, at 34 bytes a megabyte, and a manifest names its
+last segment. The log's manifest covers another exactly if it has that hash. The sweep needs no record of its own, and a crash at any point of it costs nothing.
+
+A crash between a step's runs and its manifest can leave runs that nothing lists. They stay for ever if the others have merged theirs away before this host is back.
+
+### The model
+
+`lab/sim/tests/folding_model.rs` tries every order of steps, copies, deletions, power losses, takeovers, and empty or old disks. No row is lost, no host
+deletes its last copy of one, and some machine has each file that the true log names.
+
+| Machines | Segments | Disks fail | The store is put back | States |
 |---|---|---|---|---|
-| Penalty | Channel, last commitment, entry's number | The least first commitment | To an era | Once the close is final |
-| Spans | Channel, last commitment in an era. It gives the era | The same | Always | The same |
-| Forwards | Number in the log's order | Count, fees, earliest and latest time | To an era | If the operator archives |
-| By channel | Short channel id, side, that number | The same | To an era | The same |
-| Own | Kind, index | Earliest and latest start | Always | Never |
-| Hashes | Kind, hash, index. It gives whether it was paid | | Always | Never |
-| Books, Actions | Number in the log's order | Sum, earliest and latest time | Always | Never |
-| Days | UTC day, first segment. It gives count and fees | Their sums | Always | Never |
-| Closes | Channel | | Always | Never |
+| 3 | 3 | One at a time | No | 43,893 |
+| 3 | 3 | No | Yes | 129,038 |
+| 3 | 2 | One at a time | Yes | 12,386 |
+| 5 | 2 | Two at a time | No | 323,560 |
+| 3, run once | 3 | One at a time | Yes | 540,955 |
 
-"Always" is eight of a tier into one, with no last tier, so a lookup reads a number of runs that grows with the logarithm of age. Spans keeps a penalty from
-opening 1,560 eras for each year. Sums in the index answer `FeeReport` and a page's offset from a few blocks. Times are bounds and never keys, because clocks have run backwards.
+Five machines with three segments and both faults had not ended after eight minutes. Each of seven rules fails the model when it is left out.
+Two were not in the first design: the active deletes nothing on a step that it has only appended, and it keeps no report, since that host may have been replaced.
+It asks afresh, each host looks at its disk to answer, and the answers are dropped if a host's address changed meanwhile.
 
-### What the log vouches for
+### A store that is put back by more than a day
 
-The *manifest* is one more run. Its key is a table and a first segment, and its row is a run's last segment, root, size, sums and standing: sound, unverified,
-archived or written off. It grows by under 1 MB a year, and is read by block like any other. At level 2 the history's image holds:
+Its manifest names files that are gone. Three answers were weighed.
 
-- the manifest's root, and the *base*: the root of the last manifest that every host held whole;
-- **the hash of each segment that is not folded yet**, and as today the unsaved segments and the open entries;
-- the hashes paid in those segments, the latest date of any paid invoice, and the books' balance at the end of each of them.
-
-So a start reads the image and nothing else. The first query reads the unfolded segments, about 8 to 16, and keeps their summaries.
-
-A fold or a merge is a pure function of committed inputs, and segment numbers alone say which is next. Each host does it at a low priority, syncs, reads the result back and reports
-the new manifest's root. The active logs `Adopted { previous, root }` once all hosts report the same, or two if the third is away. One whose `previous` is not the current root changes nothing.
-A host that got other bytes raises an alert and copies. With one instance running, nothing is folded.
-
-**A file is deleted only because a committed `Adopted` replaced it,** once this host holds the replacement, and no sooner than a day later, which costs about 7 GB at full rate. Being absent from
-the manifest is no reason: the log may be an old one. Each run ends with its table, its segments and its root, under a MAC from the seed. That lets an operator's command rebuild
-a manifest that all hosts have lost, and `picket recover` use runs with no log.
-
-Scrubbing reads a fixed number of bytes a second, and mends a block from another host. No health check waits for it.
-
-### "I do not have it" is never "there is none"
-
-For each table, the manifest's rows and the unfolded segments cover every segment from 1 to the tip exactly once. An empty run has a row too. A reader starts at the log's root, and never lists a
-folder. It gets blocks from one trait, `Blocks::get(run, offset, length, hash)`, which tries the disk and then the other hosts, and has no answer for "absent".
-"None" can then come only from verified blocks on both sides of the key. Anything else is an error that names the keys and segments in question.
-
-| Asker | On that error |
+| Answer | Why not |
 |---|---|
-| A penalty | Claims what it has found, tries unverified rows too, and asks again until the answer is whole |
-| Paying, or an invoice with a given preimage | Refuses |
-| A report | Fails only if its period touches the gap |
+| Roll the history forward to the newest manifest on the disks | The books would have lines that the state never had, and payments' indexes would be used twice |
+| Cut the newer runs back | Rows of penalty data do not name their segment, and pruned ones are gone |
+| **Treat them as lost, and keep the newer files** | Chosen. Penalties search those too, so no funds depend on it. Payments are refused and reports fail until the write-off |
 
-### A blank machine
+This is a loss against 0.6.0, where any older store found its segments. It takes old disks on all three hosts, and every channel is then stale too.
 
-It votes and can take over as soon as it has the log, since it reads the others' blocks. It copies the manifest, the unfolded segments, Spans and Penalty, Hashes, and then the rest.
-It keeps several ranges in flight from both hosts, syncs once a file, resumes a part file at its first bad block, and slows down when commits do.
+### One instance for days
 
-Readiness stops asking whether history is complete. `picket status` gets a separate verdict, with bytes left and an estimate: the next host may be touched once no run would be left on
-one disk. **The runbooks' wait before wiping a disk must move to that verdict in the same commit.** After a plain restart a file of the right name and size counts as held.
+With three machines it folds nothing, since a run would be on one disk. Starts and queries then slow as in 0.6.0, by the segments of those days alone, and an
+alert says so. The log keeps up to 1 MiB about them, which is two weeks of hashes, and the oldest then fall back on their chain. With an arbiter, it folds.
 
-### Pruning
+### Not built
 
-The chain service logs `Entry::Closed(channel, close)` in the record in which it forgets a channel: when all its outputs are settled and 288 blocks deep.
-`Record::Forgot` alone is not enough, since abandoned batches and strays get one too.
-That entry is the only licence to drop penalty rows, and a channel's key is never used again. Merges drop them. An era is rewritten once a quarter of it is dead, by the counts in Spans.
-
-By default forwards stay. With the setting, each host writes an old era's forwards to Parquet and reads them back, and an `Adopted` marks the era archived. Its sums and
-Days stay, so the books add up and offsets hold. A query for its detail gets an error that names the file.
-
-### Closed channels
-
-Today `chain::State::closes` keeps every one, in memory and in each checkpoint, and `ClosedChannels` and `PendingChannels` copy the map. At level 2 `Entry::Closed` moves it to the Closes table.
-The API looks at the state and then at the history, as it does for payments, and so misses none. Those that were forgotten earlier move a thousand to a record.
-
-### Conversion
-
-At level 1 nothing new is written, on disk either. At level 2, conversion is the same fold, applied to old segments:
-
-1. `picket upgrade finish` refuses unless each host has room for the growth and for two eras, and says how much is missing.
-2. The first manifest has one row: segments 1 to N are a chain with this tip. New segments are folded from then on.
-3. Eras are converted newest first, since that is how the chain verifies. Each `Adopted` shortens the chain's row, and gives it its new tip. A crash costs one era's work.
-4. Before it reports, each host compares counts, sums and an order-free digest of the rows in the segments with those read back from the runs.
-5. An era's segments go once **all three** hosts have reported, without the day's wait. Conversion pauses while a host is away.
-
-Until it ends, a question goes to the runs and to today's reader for the rest of the chain. The books need their order, so their rows are converted with the eras and their balance is carried from the end of the conversion on.
-
-### Arbiters
-
-An arbiter cannot fold. It keeps the segments since the base, encrypted, in files outside the store's quota, and drops them when the base moves. While a host is away
-its disk has the base, which it keeps until it holds a later manifest whole. If both other hosts are then lost, the active logs a return to the base, and folds the arbiters' segments again. They
-verify by their chain, which is why segments keep naming the one before. Three weeks are 48 GB. A full arbiter leaves two copies and an alert, and stops nothing.
-Reports name machines by their identity, so that a replaced one's word no longer counts.
-
-### Importing from LND
-
-An importer writes Penalty, Spans and Hashes runs with the same writer, outside the log. Rows of the manifest have an origin, which is the log or one import, and coverage is checked for each origin.
-The hosts copy those runs, and **one record adopts them together with the channels**, once all three hold them. So an import is all or nothing, and is in the base at once. An HTLC that is known only commitment by commitment is a row whose first
-and last are equal, or one row for neighbours. A paid hash needs no row in Own.
+- Rebuilding a manifest that all hosts have lost, with the files that it replaced. Each run says what it is, so a command could. Today the write-off gives up all that it listed.
+- Importing from LND. An importer would write runs with the same writer, and one record would adopt them together with the channels. The manifest's rows would need an origin.
 
 ## The four wrong answers
 
-| Bug | What ends it | What no design can mend |
+| Bug | What ends it at level 2 | What no design can mend |
 |---|---|---|
-| [crews 1](bugs/crews-1.md) | Every hash is in the log or the manifest, so a gap takes no proof away. `hashes.rs`, `recorded`, `agreed`, `Disputed` and `Loss::previous` then serve only the old chain | A segment below an old gap, whose hash nobody recorded. It is converted as unverified, and answers say so |
-| [desk 1](bugs/desk-1.md) | The chain's state keeps the lines of its last 288 blocks, and logs the reversal itself. The image carries the balance, so a write-off books exactly what the lost segments summed to | A block that was written off before level 2, for 288 blocks. The repeated write-off stays for that |
-| [packs 5](bugs/packs-5.md) | A paid hash stays in the log until a run has it, and Hashes can be rebuilt from Own. So a lost segment or ledger has no bearing on paying. If a block of Hashes is lost and cannot be rebuilt, its range of hashes is refused | Payments written off before level 2. Their rule of dates is kept, as one number |
+| [crews 1](bugs/crews-1.md) | Every hash is in the log or under the manifest, so a gap takes no proof away | A segment below a gap from level 1, whose hash nobody recorded |
+| [desk 1](bugs/desk-1.md) | The chain's state logs a block's reversal itself | A block that was booked before level 2 |
+| [packs 5](bugs/packs-5.md) | A paid hash stays in the log until a run has it | Payments written off before level 2 |
 | [books 5](bugs/books-5.md) | Summaries are the index, which the log vouches for. Sums in it also end [edge 19](bugs/edge-19.md) | |
-
-If whole runs of both Hashes and Own are lost everywhere, any hash may have been paid. An invoice that is dated after the latest paid one is safe, unless a payment without
-an invoice was lost too. All else needs the operator's word for that one payment.
-
-## The plan
-
-Paths are in `crates/history/src` unless they name a crate. Each piece owns its files, its own test file and its page of the manual. Nothing is reachable until H logs the first manifest, but for E's first half.
-
-| | Piece | Owns | Needs | Its test |
-|---|---|---|---|---|
-| A | The run: writer, reader, merge, sums, `Blocks`. **It first lands the types and the module list** | `run/`, `lib.rs`, `Cargo.toml` | | Each flipped byte and each missing block is an error, never fewer rows. Golden bytes |
-| B | Manifest, image, `Adopted`, the base, when to delete, and all new variants of `Entry` and `Change` | `manifest.rs`, `state.rs`, `entry.rs`, `stored.rs`, `golden/`, node's `journal.rs`, a model in `lab/sim` | A's types | The model, with crashes, wipes, old disks and five machines: no row is lost. Each rule, removed, fails |
-| C | Penalty, Spans and their pruning | `tables/penalty.rs`, chain's `retired.rs`, recovery's `old_data.rs` | A | Equal to today's scan on random histories, with an HTLC held across eras |
-| D | Own and Hashes | `tables/own.rs`, `own.rs`, node's `api/payments.rs` | A | packs 5, with each piece lost in turn |
-| E | Reversals in the chain's state; then Books, Actions, Closes and write-offs | `tables/{books,closes}.rs`, `books.rs`, `booking.rs`, `action.rs`, `loss.rs`, chain's `books/`, `state.rs`, `stored.rs`, `service/bookkeeping.rs`, node's `api/books.rs` | Nothing; then A | desk 1 and edge 19. 500,000 closes leave the image as it was |
-| F | Forwards, By channel, Days, the quick export, archiving | `tables/ledger.rs`, `query.rs`, `export.rs`, api's `node.rs`, `lnd/ledger.rs`, the `forwards` command, node's `api/mod.rs` | A | Equal to today's pages, with clocks that run back. books 5 |
-| G | Files, others' blocks, copying, scrubbing, status, arbiters' parcels | `disk.rs`, `keeping.rs`, `copy.rs`, `parcel.rs`, node's `hosts.rs`, `duties/{history,answers,saving}.rs`, api's `verdict.rs`, store's `segments.rs` | A, B's types | A blank host answers rightly at each point of its copy, and fails with the others away |
-| H | Folding, adoption and conversion | `fold.rs`, `convert.rs`, `archive.rs`, `summary.rs`, `hashes.rs`, node's `history.rs`, `duties/folding.rs`, `upgrade/` | B to G | The fixtures give the same answers after a kill at each step. crews 1 |
-| I | `[age]` in the lab, the figures at two sizes, and the independent check | `lab/runner`, `workloads/` | Nothing, to begin | A wiped host punishes a cheat from before the conversion, through power losses |
-
-A table gives H two pure functions, from entries to sorted rows and from rows to those that a merge keeps. So C to F need only A, and are tested on blocks in memory.
-
-Two questions are for B's model, before H begins. One is a store that is put back by more than the day for which replaced files stay: its manifest names files that are gone, and the
-newer runs hold entries that its log never had. Penalties and refusals may use them as they are, but the books may not. The other is the unfolded segments while only one instance runs for days, since queries slow with their number.
 
 ## Queries
 

@@ -1,6 +1,6 @@
 # crews 1: a write-off vouches for an unverified file
 
-Rank 1. Fixed, except where no host ever recorded the hash or all have lost it.
+Rank 1. Fixed, except for a segment from format level 1 whose hash no host has recorded.
 
 **Found** by an independent tester, a model.
 
@@ -29,5 +29,8 @@ A hash in the log would need a record that 0.5.0 cannot read, or would itself en
 `a_new_host_fetches_the_sound_copy_below_a_gap` fail without the fix. The two tests above now delete the record first. The tester's cases `neighbour`, `header`, `second` and `plain` are right.
 The record takes 64 bytes a segment.
 
-**Left.** If no host has a record, because the gap is older than the upgrade or all three lost that file too, only the vote among the copies remains. Nothing else then says what
+**At level 2** the log holds the hash of each segment until it is folded, and the manifest vouches for each run alone. `the_log_alone_shows_damage_below_a_gap`
+deletes the hosts' record first, and fails without that.
+
+**Left.** For a segment from level 1 that is not converted yet, if no host has a record, because the gap is older than the upgrade or all three lost that file too, only the vote among the copies remains. Nothing else then says what
 the bytes were, so no fix is possible. `damage_below_a_gap_that_is_older_than_the_record_of_hashes_is_seen` is expected to fail.

@@ -21,7 +21,7 @@ mod sharing;
 mod units;
 mod workload;
 
-pub use age::{Age, Past};
+pub use age::{Age, Past, archive as lone_archive};
 pub use cluster::{Cluster, Node, Setup, executable};
 pub use demo::demo;
 pub use judge::Verdict;

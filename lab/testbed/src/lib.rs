@@ -36,7 +36,7 @@ pub use fault::{Action, Direction, Fault, Repeat, Service, Side, Struck, Target}
 pub use findings::{
     Audit, CommittedChannel, Content, EpochSeen, Lack, Outage, SentMessage, Tally, Usage,
 };
-pub use hosts::heritage::Heritage;
+pub use hosts::heritage::{Heritage, hold_epoch};
 pub use layout::{Entry, Layout, within};
 pub use options::{Attach, Options};
 pub use picket_config::{HostId as Host, MemberId};

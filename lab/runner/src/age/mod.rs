@@ -48,7 +48,7 @@ impl OtherHosts for Alone {
 }
 
 /// Reads and writes `folder`, and asks nobody.
-pub(crate) fn archive(folder: &Path) -> Archive {
+pub fn archive(folder: &Path) -> Archive {
     Archive::new(folder.into(), Box::new(Alone))
 }
 

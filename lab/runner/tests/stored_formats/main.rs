@@ -7,6 +7,7 @@ mod age;
 #[allow(dead_code, reason = "the tests of payments use the rest")]
 #[path = "../payments/client.rs"]
 mod client;
+mod conversion;
 mod life;
 mod make;
 mod migration;

@@ -14,7 +14,7 @@ use picket_testbed::{CHAIN_ADDRESS, FLOATING_ADDRESS, Host, host_address, isolat
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::{BLOCKS, RECORDED, Recorded, Rows, ask, ask_text, fixture, run};
+use crate::{BLOCKS, RECORDED, Recorded, Rows, ask, ask_text, conversion, fixture, run};
 
 #[test]
 fn a_cluster_of_0_1_0() {
@@ -92,8 +92,8 @@ impl Unpacked {
         Config::load(&self.scratch.path().join(host.to_string()).join("picket.toml")).unwrap()
     }
 
-    /// Requires the recorded answers, the same after a raise of the level and a restart, and a valid
-    /// close of each channel.
+    /// Requires the recorded answers, the same after a raise of the level, a restart and the conversion
+    /// of the history, and a valid close of each channel.
     pub fn opens_whole(&self) {
         let folder = self.scratch.path();
         let server = Server::start(Args { listen: vec![CHAIN_ADDRESS], block_ms: 0 }).unwrap();
@@ -105,6 +105,7 @@ impl Unpacked {
         insist(folder, "the raise", || ask_text(folder, "upgrade finish").map(drop));
         kill_process(Pid::from_child(&local), Signal::TERM).unwrap();
         local.wait().unwrap();
+        conversion::lengthen(self);
         let mut local = self.start_and_compare(&chain, true);
 
         // The chain checks both signatures, so the keys and every term of the commitment are right.
@@ -139,6 +140,8 @@ impl Unpacked {
         let mut local = Command::new(executable("picket").unwrap());
         let local = local.args(["local", "--dir"]).arg(folder).spawn().unwrap();
 
+        let is_converted = || conversion::is_converted(self) == has_run;
+        insist(folder, "the conversion", || is_converted().then_some(()).ok_or(String::new()));
         for (line, then) in &self.recorded.answers {
             insist(folder, line, || {
                 let mut now = ask(folder, line)?;

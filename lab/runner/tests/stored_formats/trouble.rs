@@ -105,24 +105,30 @@ impl Trouble {
     }
 }
 
-fn read_log(cluster: &Unpacked) -> Vec<Vec<u8>> {
-    let configs = Host::ALL.map(|host| cluster.config(host));
-    let members = configs.each_ref().map(|config| {
+/// Runs `work` while the store's members run, and no instance.
+pub fn with_store<T>(cluster: &Unpacked, work: impl FnOnce() -> T) -> T {
+    let members = Host::ALL.map(|host| {
         let mut member = Command::new(executable("picket").unwrap());
-        member.args(["store", "--config"]).arg(&config.path).spawn().unwrap()
+        member.args(["store", "--config"]).arg(cluster.config(host).path).spawn().unwrap()
     });
-    let (store, (sender, log)) = (picket_store::store_options(&configs[0]), mpsc::channel());
-    let _observer = Observer::start(&store.unwrap(), move |_, it| _ = sender.send(it)).unwrap();
-    let mut records = Vec::new();
-    loop {
-        match log.recv_timeout(Scenario::PATIENCE).unwrap() {
-            Observed::Reset => records.clear(),
-            Observed::Record { bytes, .. } => records.push(bytes),
-            Observed::Head(_) => break,
-        }
-    }
+    let outcome = work();
     for mut member in members {
         member.kill().and_then(|()| member.wait()).unwrap();
     }
-    records
+    outcome
+}
+
+pub fn read_log(cluster: &Unpacked) -> Vec<Vec<u8>> {
+    with_store(cluster, || {
+        let store = picket_store::store_options(&cluster.config(Host::ALL[0])).unwrap();
+        let ((sender, log), mut records) = (mpsc::channel(), Vec::new());
+        let _observer = Observer::start(&store, move |_, it| _ = sender.send(it)).unwrap();
+        loop {
+            match log.recv_timeout(Scenario::PATIENCE).unwrap() {
+                Observed::Reset => records.clear(),
+                Observed::Record { bytes, .. } => records.push(bytes),
+                Observed::Head(_) => break records,
+            }
+        }
+    })
 }

@@ -46,7 +46,7 @@ impl Hosts {
         }
         self.members().iter().for_each(|member| self.tend_unit(member, Service::Store));
         let (own, config, (sender, outcome)) = (heritage.clone(), config.clone(), mpsc::channel());
-        std::thread::spawn(move || sender.send(begin_log(&own, &config)));
+        std::thread::spawn(move || sender.send(hold_epoch(&config, own.level, &mut Empty, &[own.record])));
         outcome.recv_timeout(PATIENCE).context("the store did not take the first record")??;
         Ok(fs::remove_dir_all(&heritage.folder)?)
     }
@@ -77,22 +77,25 @@ fn link_all(from: &Path, to: &Path) -> Result<()> {
     Ok(())
 }
 
-fn begin_log(heritage: &Heritage, config: &Config) -> Result<()> {
+/// Wins an epoch while no instance runs, appends `records`, and lets go. A new log gets that `level`.
+pub fn hold_epoch(config: &Config, level: Level, replica: &mut impl Replica, records: &[Vec<u8>]) -> Result<()> {
+    let scratch = tempfile::tempdir()?;
     let options = picket_log::Options {
         store: picket_store::store_options(config)?,
         // The lab's view passes over an epoch that is no host's.
         host: "lab".into(),
         holder: HolderId::random(),
-        mark_path: heritage.folder.join("mark"),
+        mark_path: scratch.path().join("mark"),
         // The kernel kills a holder that is held up for a lease.
         timings: Timings::with_lease(Duration::from_secs(5)),
         others: Vec::new(),
         unix_ms: picket_history::clock::own_unix_ms,
     };
-    let log = Member::start_founding_at(options, heritage.level)?.follow(&mut Empty)?;
-    let position = log.append(&heritage.record);
+    let log = Member::start_founding_at(options, level)?.follow(replica)?;
+    records.iter().for_each(|record| _ = log.append(record));
+    let position = log.tail();
     let is_committed = wait_until(PATIENCE, || log.gate().committed() >= position);
-    ensure!(is_committed, "the first record did not commit");
+    ensure!(is_committed, "the lab's records did not commit");
     log.hand_over(Cause::Shutdown, None);
     log.wait_ended();
     Ok(())
