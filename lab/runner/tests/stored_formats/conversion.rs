@@ -1,11 +1,11 @@
 //! A fixture's history gives the same answers once it is folded, and after a kill at any point of that.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use picket_channel::RetiredHtlc;
-use picket_history::{Archive, Change, Entry, Grace, History, OwnKind};
+use picket_history::{Archive, Change, Entry, Grace, History, OwnKind, OwnPage};
 use picket_log::{BoxError, Replica};
 use picket_router::{Item, Record};
 use picket_testbed::{Host, isolated};
@@ -55,18 +55,28 @@ fn answers(folder: &Path, history: &History, commitments: &[(u64, u64)]) -> Vec<
     let mut htlcs = BTreeSet::new();
     let visit = |channel, bytes: &[u8]| {
         let Ok(htlc) = postcard::from_bytes::<RetiredHtlc>(bytes) else { return };
-        let holds = |it: &(u64, u64)| it.0 == channel && (htlc.first.0..=htlc.last.0).contains(&it.1);
+        let holds =
+            |it: &(u64, u64)| it.0 == channel && (htlc.first.0..=htlc.last.0).contains(&it.1);
         htlcs.extend(commitments.iter().any(holds).then(|| (channel, bytes.to_vec())));
     };
     archive.visit_retired_htlcs(history, commitments, visit).unwrap();
     assert!(!htlcs.is_empty());
+    let own = |kind| {
+        let (indices, created_unix_s) = (0..=u64::MAX, 0..=u64::MAX);
+        let page =
+            OwnPage { kind, indices, created_unix_s, only_paid: false, limit: 99, from_end: false };
+        let all = archive.own_page(history, &page).unwrap().into_iter();
+        Vec::from_iter(
+            all.map(|own| (archive.find_own(history, kind, own.hash, None).unwrap(), own)),
+        )
+    };
     vec![
         format!("{htlcs:?}"),
         format!("{:?}", archive.forwards(history, 0..u64::MAX, 0, usize::MAX).unwrap()),
         format!("{:?}", archive.books(history, 0..u64::MAX).unwrap().lines),
         format!("{:?}", archive.blocks(history).unwrap()),
         format!("{:?}", archive.actions(history, 0..u64::MAX, 999, &|_: &_| true).unwrap()),
-        //OWN
+        format!("{:?}", [OwnKind::Payment, OwnKind::Invoice].map(own)),
     ]
 }
 
@@ -83,7 +93,8 @@ fn commitments(folder: &Path, history: &History) -> Vec<(u64, u64)> {
 fn converts_through_kills(name: &str) {
     let (cluster, mut history) = (Unpacked::new(name), None);
     let items = read_log(&cluster).into_iter().flat_map(|record| Record::decode(&record).unwrap());
-    let logged = items.filter_map(|item| if let Item::History(it) = item { Some(it) } else { None });
+    let logged =
+        items.filter_map(|item| if let Item::History(it) = item { Some(it) } else { None });
     logged.chain(filler()).for_each(|change| History::apply(&mut history, change));
     let folder = &cluster.config(Host::ALL[0]).node_dir().join("history");
     let start = || picket_lab::lone_archive(folder);
@@ -111,12 +122,14 @@ fn converts_through_kills(name: &str) {
         check(&history);
     }
 
-    let all = Vec::from_iter(files(folder).into_iter().map(|file| (fs::read(&file).unwrap(), file)));
+    let all =
+        Vec::from_iter(files(folder).into_iter().map(|file| (fs::read(&file).unwrap(), file)));
     start().sweep(&history, Grace::NONE).unwrap();
     let left = files(folder);
     assert!(!left.contains(&folder.join("0000000002.segment")));
     // A kill in the sweep leaves the older manifest, which goes last, and any of the other files.
-    let is_manifest = |file: &Path| file.file_name().unwrap().to_str().unwrap().starts_with("manifest");
+    let is_manifest =
+        |file: &Path| file.file_name().unwrap().to_str().unwrap().starts_with("manifest");
     for (_, undeleted) in all.iter().filter(|(_, file)| !left.contains(file)) {
         let back = all.iter().filter(|(_, file)| file == undeleted || is_manifest(file));
         back.for_each(|(bytes, file)| fs::write(file, bytes).unwrap());

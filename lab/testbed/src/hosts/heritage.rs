@@ -46,7 +46,9 @@ impl Hosts {
         }
         self.members().iter().for_each(|member| self.tend_unit(member, Service::Store));
         let (own, config, (sender, outcome)) = (heritage.clone(), config.clone(), mpsc::channel());
-        std::thread::spawn(move || sender.send(hold_epoch(&config, own.level, &mut Empty, &[own.record])));
+        std::thread::spawn(move || {
+            sender.send(hold_epoch(&config, own.level, &mut Empty, &[own.record]))
+        });
         outcome.recv_timeout(PATIENCE).context("the store did not take the first record")??;
         Ok(fs::remove_dir_all(&heritage.folder)?)
     }
@@ -78,7 +80,12 @@ fn link_all(from: &Path, to: &Path) -> Result<()> {
 }
 
 /// Wins an epoch while no instance runs, appends `records`, and lets go. A new log gets that `level`.
-pub fn hold_epoch(config: &Config, level: Level, replica: &mut impl Replica, records: &[Vec<u8>]) -> Result<()> {
+pub fn hold_epoch(
+    config: &Config,
+    level: Level,
+    replica: &mut impl Replica,
+    records: &[Vec<u8>],
+) -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let options = picket_log::Options {
         store: picket_store::store_options(config)?,
