@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use picket_channel::RetiredHtlc;
-use picket_history::{Archive, Change, Entry, Grace, History, OwnKind, OwnPage};
+use picket_history::{Change, Entry, Grace, History, OwnKind, OwnPage};
 use picket_log::{BoxError, Replica};
 use picket_router::{Item, Record};
 use picket_testbed::{Host, isolated};
@@ -75,7 +75,7 @@ fn answers(folder: &Path, history: &History, commitments: &[(u64, u64)]) -> Vec<
         format!("{:?}", archive.forwards(history, 0..u64::MAX, 0, usize::MAX).unwrap()),
         format!("{:?}", archive.books(history, 0..u64::MAX).unwrap().lines),
         format!("{:?}", archive.blocks(history).unwrap()),
-        format!("{:?}", archive.actions(history, 0..u64::MAX, 999, &|_: &_| true).unwrap()),
+        format!("{:?}", archive.actions(history, 0..u64::MAX, 999, |_| true).unwrap()),
         format!("{:?}", [OwnKind::Payment, OwnKind::Invoice].map(own)),
     ]
 }
