@@ -4,7 +4,7 @@
 //! or was never written says nothing. It is not synced, since each check writes what it lacks.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -31,10 +31,16 @@ pub(crate) fn read(folder: &Path, number: u64) -> io::Result<[u8; 32]> {
 /// Writes the slots that do not say this yet.
 pub(crate) fn record(folder: &Path, tips: &[Tip]) -> io::Result<()> {
     let path = folder.join(NAME);
-    let before = fs::read(&path).unwrap_or_default();
+    // The slots of folded segments are not read.
+    let start = tips.iter().map(|tip| offset(tip.number)).min().unwrap_or(u64::MAX);
+    let mut before = Vec::new();
+    _ = File::open(&path).and_then(|mut file| {
+        file.seek(SeekFrom::Start(start))?;
+        file.read_to_end(&mut before)
+    });
     for Tip { number, hash } in tips {
         let (slot, offset) = (slot(*hash), offset(*number));
-        if !before.get(offset as usize..).is_some_and(|rest| rest.starts_with(&slot)) {
+        if !before.get((offset - start) as usize..).is_some_and(|rest| rest.starts_with(&slot)) {
             fs::create_dir_all(folder)?;
             let file = File::options().write(true).create(true).truncate(false).open(&path)?;
             file.write_all_at(&slot, offset)?;

@@ -136,6 +136,7 @@ pub enum Standing {
 #[derive(Default)]
 pub(crate) struct Listing {
     file: Option<Run>,
+    is_written_off: bool,
     archived: u64,
     written_off: usize,
     tip: Tip,
@@ -147,7 +148,8 @@ pub(crate) struct Listing {
 impl Listing {
     fn read(file: &Run, folding: &Folding, blocks: &dyn Blocks) -> Result<Self, Error> {
         let Folding { archived, ref written_off, .. } = *folding;
-        let Manifest { tip, runs, losses } = match written_off.contains(&file.root.hash) {
+        let is_written_off = written_off.contains(&file.root.hash);
+        let Manifest { tip, runs, losses } = match is_written_off {
             true => Manifest::instead_of(file),
             false => Manifest::read(file, blocks)?,
         };
@@ -162,7 +164,15 @@ impl Listing {
             Part { run, made_at, standing }
         };
         let (file, parts) = (Some(file.clone()), runs.into_values().map(part).collect());
-        Ok(Self { file, archived, written_off: written_off.len(), tip, parts, losses })
+        Ok(Self {
+            file,
+            is_written_off,
+            archived,
+            written_off: written_off.len(),
+            tip,
+            parts,
+            losses,
+        })
     }
 
     fn is_for(&self, folding: &Folding) -> bool {
@@ -230,7 +240,8 @@ impl<'a> Folded<'a> {
     /// Every run that a host must hold, the manifest first, and then those that guard funds.
     pub fn runs(&self) -> impl Iterator<Item = &Run> {
         let sound = self.listing.parts.iter().filter(|part| part.standing == Standing::Sound);
-        self.listing.file.iter().chain(sound.map(|part| &part.run))
+        let file = self.listing.file.iter().filter(|_| !self.listing.is_written_off);
+        file.chain(sound.map(|part| &part.run))
     }
 
     /// Whether that very segment was folded into these runs, and so all before it.

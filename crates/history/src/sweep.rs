@@ -75,7 +75,7 @@ impl Archive {
     /// Deletes what the manifest of `history` has replaced. **`history` must be committed.**
     pub fn sweep(&self, history: &History, grace: Grace) -> Result<(), Error> {
         let logged = self.folded(history)?;
-        let Some(manifest) = history.manifest().filter(|_| self.holds_whole(&logged)) else {
+        let Some(manifest) = logged.runs().next().filter(|_| self.holds_whole(&logged)) else {
             return Ok(());
         };
         let mut line = self.replaced_manifests(history)?;

@@ -235,7 +235,13 @@ fn a_lost_run_fails_its_merge_and_is_passed_over_once_it_is_written_off() {
         (lost.root.hash, [(1, 8), (9, 64)]),
         (history.manifest_root().unwrap(), [(1, 56), (57, 64)]),
     ] {
-        let after = host.fold(&changed(history.clone(), [Change::RunsWrittenOff(vec![root])]));
+        let history = changed(history.clone(), [Change::RunsWrittenOff(vec![root])]);
+        if let Some(manifest) = history.manifest().filter(|it| it.root.hash == root) {
+            fs::remove_file(host.start().shelf().path(manifest)).unwrap();
+        }
+        assert!(host.start().fold_report(&history, Progress::Willing).holds.is_some());
+        host.start().sweep(&history, Grace::USUAL).unwrap();
+        let after = host.fold(&history);
         assert_eq!(spans(&host, &after, TableId::Segments), expected);
         let standing = host.start().folded(&after).unwrap().parts(TableId::Segments)[0].standing;
         assert_eq!(standing, Standing::WrittenOff);

@@ -274,3 +274,23 @@ fn a_host_is_complete_only_once_it_has_counted_the_runs_of_the_latest_manifest()
         assert!(hosts.blank.holds_whole(&maker.folded(history).unwrap()));
     }
 }
+
+#[test]
+fn a_blank_host_copies_what_remains_of_runs_that_are_written_off() {
+    let (hosts, mut history) = (Hosts::new(0), Some(History::default()));
+    for _ in 0..16 {
+        let entry = Entry::RetiredHtlc { channel: 0, htlc: vec![0; 1 << 20] };
+        History::apply(&mut history, Change::Add(entry));
+    }
+    let maker = &hosts.ways[0].to;
+    history = history.map(|history| common::fold_all(maker, history));
+    let folded = maker.folded(history.as_ref().unwrap()).unwrap();
+    let [gone, remains] = [0, 1].map(|place| &folded.parts(TableId::Penalty)[place].run);
+    maker.shelf().remove(gone).unwrap();
+    History::apply(&mut history, Change::RunsWrittenOff(vec![gone.root.hash, remains.root.hash]));
+
+    let history = history.unwrap();
+    (0..2).for_each(|_| _ = hosts.blank.copy_runs(&history, &|_| true));
+    assert!(hosts.shelf().holds(remains));
+    assert_eq!(hosts.blank.holding(&history).remarks().count(), 0);
+}

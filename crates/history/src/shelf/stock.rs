@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use super::Shelf;
 use super::copying::Download;
 use super::mending::is_loss;
+use crate::manifest::{Folded, Standing};
 use crate::run::{Run, TableId};
 use crate::{Archive, Error, FOLD_SEGMENTS, History};
 
@@ -43,6 +44,8 @@ enum Flaw {
 pub(super) struct Findings {
     /// By root.
     flaws: HashMap<[u8; 32], Flaw>,
+    /// The roots of the runs that are written off, and of which no machine has any more.
+    given_up: HashSet<[u8; 32]>,
     stock: Stock,
     /// `stock` speaks for the runs of the segments up to this one.
     counted: u64,
@@ -90,7 +93,9 @@ impl Archive {
     ) -> Result<bool, Error> {
         let (shelf, folded) = (self.shelf(), self.folded(history));
         let runs = match &folded {
-            Ok(folded) => Vec::from_iter(folded.runs().cloned()),
+            Ok(folded) => {
+                Vec::from_iter(folded.runs().chain(shelf.remains_to_copy(folded)).cloned())
+            }
             Err(_) => Vec::from_iter(history.manifest().cloned()),
         };
         if let (Err(error), Some(manifest)) = (&folded, history.manifest()) {
@@ -103,6 +108,18 @@ impl Archive {
 }
 
 impl Shelf {
+    /// The runs that are written off, and that this disk lacks. Most of their blocks may be sound.
+    fn remains_to_copy<'a>(&self, folded: &'a Folded) -> impl Iterator<Item = &'a Run> {
+        let parts = folded.all_parts().iter().filter(|part| part.standing == Standing::WrittenOff);
+        parts.map(|part| &part.run).filter(|run| {
+            if self.flaw(run) == Some(Flaw::Lost) {
+                self.findings.lock().given_up.insert(run.root.hash);
+            }
+            let is_given_up = self.findings.lock().given_up.contains(&run.root.hash);
+            run.rows > 0 && !is_given_up && !self.holds(run)
+        })
+    }
+
     /// As [`stock`](Self::stock), where a manifest that has not been counted yet is missing.
     pub(crate) fn stock_of(&self, history: &History) -> Stock {
         let Findings { stock, counted, .. } = &*self.findings.lock();
