@@ -9,13 +9,16 @@ use lightning::bolt11_invoice::{Currency, InvoiceBuilder, PaymentSecret};
 use picket_api::proto::lnrpc::Invoice;
 use picket_api::proto::lnrpc::htlc_attempt::HtlcStatus;
 use picket_config::Config;
+use picket_format::Level;
+use picket_history::History;
 use picket_kv::{Request, Response};
-use picket_lab::Scenario;
-use picket_testbed::{Action, Fault, Host, Service, Target};
+use picket_lab::{Scenario, Setup};
+use picket_router::{Item, Record};
+use picket_testbed::{Action, Fault, Heritage, Host, Service, Target};
 use tokio::runtime::Runtime;
 
 use crate::client::{AMOUNT_SAT, Client};
-use crate::{picket, round, standby, with_loops};
+use crate::{picket, round, standby, with_loops, with_loops_on};
 
 fn segment(scenario: &Scenario, host: Host, number: u64) -> PathBuf {
     let config = Config::load(&scenario.testbed.config_path(host)).unwrap();
@@ -71,14 +74,29 @@ fn invoice_dated_ahead(seconds: u64) -> String {
 
 #[test]
 fn after_a_write_off_the_books_add_up_and_nothing_is_paid_twice() {
-    with_loops(1, |scenario, runtime| {
+    write_off_a_paid_hash(Level::ONE);
+}
+
+#[test]
+fn after_a_write_off_at_level_2_only_the_hashes_that_were_paid_are_refused() {
+    write_off_a_paid_hash(Level::TWO);
+}
+
+fn write_off_a_paid_hash(level: Level) {
+    let setup = || {
+        let folder = tempfile::tempdir().unwrap().keep();
+        let record = Record::of(&Item::History(History::default().image())).bytes().into();
+        Setup { heritage: Some(Heritage { folder, record, level }), ..Setup::with_peers(1) }
+    };
+    with_loops_on(setup, |scenario, runtime| {
         let client = standby(scenario, 0);
         let pay = |invoice| {
             let route = round(scenario, 0, &invoice, AMOUNT_SAT);
             runtime.block_on(client.clone().send(invoice.r_hash, route))
         };
         let old = runtime.block_on(client.invoice());
-        assert_eq!(pay(old.clone()).unwrap().status(), HtlcStatus::Succeeded);
+        let paid = pay(old.clone()).unwrap();
+        assert_eq!(paid.status(), HtlcStatus::Succeeded);
 
         let files = Host::ALL.map(|host| segment(scenario, host, 1));
         scenario.eventually("refused calls to fill a segment", || {
@@ -94,18 +112,24 @@ fn after_a_write_off_the_books_add_up_and_nothing_is_paid_twice() {
         let before = picket(scenario, "export");
         assert_eq!(before.last().unwrap()["kind"], "lost-history");
         let again = runtime.block_on(client.search(old.payment_request.clone()));
-        for refusal in [pay(old).unwrap_err(), again.unwrap_err()] {
+        let choose = |r_preimage| {
+            runtime
+                .block_on(client.lnd().add_invoice(Invoice { r_preimage, ..Invoice::default() }))
+                .map(drop)
+        };
+        let refusal = runtime.block_on(client.search(invoice_dated_ahead(2 * 86_400))).unwrap_err();
+        assert!(refusal.message().contains("clock"), "{refusal}");
+        let mut refused = vec![pay(old).map(drop), again, choose(paid.preimage)];
+        // One that is dated after the write-off may be as old, if its payee's clock is fast.
+        let unpaid =
+            [runtime.block_on(client.search(invoice_dated_ahead(30))), choose(vec![7; 32])];
+        match level {
+            Level::ONE => refused.extend(unpaid),
+            _ => unpaid.into_iter().for_each(Result::unwrap),
+        }
+        for refusal in refused.into_iter().map(Result::unwrap_err) {
             assert!(refusal.message().contains("written off"), "{refusal}");
         }
-        // One that is dated after the write-off may be as old, if its payee's clock is fast.
-        for (ahead_s, why) in [(30, "written off"), (2 * 86_400, "clock")] {
-            let refusal = runtime.block_on(client.search(invoice_dated_ahead(ahead_s)));
-            let refusal = refusal.unwrap_err();
-            assert!(refusal.message().contains(why), "{refusal}");
-        }
-        let chosen = Invoice { r_preimage: vec![7; 32], ..Invoice::default() };
-        let refusal = runtime.block_on(client.lnd().add_invoice(chosen)).unwrap_err();
-        assert!(refusal.message().contains("written off"), "{refusal}");
         let new = runtime.block_on(client.invoice());
         assert_eq!(pay(new).unwrap().status(), HtlcStatus::Succeeded);
         scenario.eventually("the books to add up", || ask("balance").ok());

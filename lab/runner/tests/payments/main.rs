@@ -31,8 +31,15 @@ const STEPS: usize = 20;
 
 /// Peer `i` has the channels `2i` and `2i + 1`.
 fn with_loops(peers: usize, test: impl FnOnce(&Scenario, &Runtime) + Send) {
+    with_loops_on(|| Setup::with_peers(peers), test);
+}
+
+fn with_loops_on(
+    setup: impl FnOnce() -> Setup + Send,
+    test: impl FnOnce(&Scenario, &Runtime) + Send,
+) {
     isolated(|| {
-        let mut setup = Setup::with_peers(peers);
+        let mut setup = setup();
         let pair = |one: ChannelSpec| {
             let ours = THEIRS_SAT.map(|sat| (one.capacity_sat - sat as u64) * 1000);
             ours.map(|push_msat| ChannelSpec { push_msat, ..one })

@@ -12,6 +12,7 @@ use picket_log::{Observed, Observer};
 use picket_peers::{Direction, Message, PeerIndex, Presence, Verdict};
 use picket_router::{Item, Record, State};
 use picket_testbed::{Action, Fault, Host, Target};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
 use crate::open::Unpacked;
@@ -113,7 +114,8 @@ pub fn with_store<T>(cluster: &Unpacked, work: impl FnOnce() -> T) -> T {
     });
     let outcome = work();
     for mut member in members {
-        member.kill().and_then(|()| member.wait()).unwrap();
+        kill_process(Pid::from_child(&member), Signal::TERM).unwrap();
+        member.wait().unwrap();
     }
     outcome
 }
