@@ -59,10 +59,10 @@ It costs 11 to 21 µs of CPU for each packet at each end, and two more wake-ups,
 - **The relay uses raw sockets** and a listener that drops everything. The trial steered packets with `dup` in nftables. But a flush of the rules would then have the
   kernel reset every peer, and a saved ruleset that names a device does not load at boot. The trial's dropped packets also never reached the connection tracker, so a firewall
   that drops invalid output let nobody connect. Raw sockets get merged segments with unfinished checksums, so the relay splits them and none is verified. BOLT 8 catches a damaged one.
-- **Each process seals under a key of its own,** from the cluster's secret and a random id. There is no handshake to wait for.
+- **Each instance has [a key for each relay](zones-entry.md#keys)** while still a standby. There is no handshake to wait for.
 - **Each outgoing packet carries a permit:** the lease's deadline, on the relay's clock. The trial fenced by the highest epoch alone, which is not enough. A relay that
   was frozen, or that the successor cannot reach, would pass old packets on. Epochs still bar an instance whose clock has stood still. A lease that is released early
-  leaves a gap: what is already in the tunnel passes until the successor's greeting.
+  has its [permits recalled](zones-entry.md#a-lease-that-is-released-early) first.
 - **The MTU is 1,280.** With 1,444 or 1,450 on a path of 1,460 that drops fragments, small messages passed and no HTLC did, for VXLAN too.
 - **A tracker that picks up nothing in mid-stream** (`nf_conntrack_tcp_loose = 0`) needs the port untracked. With that, a move kept 3 of 3.
   By its documents, [AWS](https://docs.aws.amazon.com/AWSEC2/latest/UserGuide/security-group-connection-tracking.html) leaves flows untracked that are open to all both ways, and Google Cloud's pass-through
@@ -116,13 +116,13 @@ Piece 1 fixes the settings' names first. The others can then go side by side.
 
 | | Piece | Where | Done when |
 |---|---|---|---|
-| 1 | **Settings and the parent.** `cluster.entry`, `picket init`, a UDP port and ports for dials. The parent runs the relay ahead of other work, holds the routed address, and serves `/health/entry` on a port of its own, since the instance's dies with it. A lasting rule drops the kernel's resets while the parent restarts. Refused below level 2 | `config`, `node/parent.rs`, `log/gate/filter`, `packaging` | A restart of any parent and a flush of the rules end no connection |
+| 1 | **Settings and the parent.** Built: [where packets enter](zones-entry.md) | | Done |
 | 2 | **Sessions behind the tunnel.** Split ARP from `Floating`. Bind the raw socket, and dial from the relay's ports. A route names its entry, in new records. An entry's trials begin only once it carries packets. Undo as many doublings as the dark time needs, at both ends. Parking and stalls reset nothing. End and redial a lost entry's connections. Find the tail | `transport/floating`, `endpoint`, `node/takeover.rs` | Both workloads pass |
-| 3 | **Where packets enter,** as a function without I/O, tested in virtual time. With a proxy or own addresses, every live relay is an entry. A routed address stays until its relay is silent for a lease or loses its uplink, and then goes to the active's host, or before a planned stop. Only a packet through the new entry proves a move, so another host knocks when no peer speaks. Movers: the health check, a command, and a route for a BGP daemon to export. A slow move is retried and alerted, and counts for no host's reach. A relay that is cut off must stop asking for the address | New, beside `succession`; `node/duties` | A move of 8 s, a hung command and a one-way partition cause one takeover at most |
+| 3 | **Where packets enter.** Built, in `crates/entry` | | Done |
 | 4 | **Proof of fencing.** Relays in the lease's model and the simulation. A handover waits for each relay to confirm the epoch's end. The lab opens the tunnel's datagrams to attribute each packet, audits resumed streams there, follows `/health/entry`, drops its DNAT rule, can translate, and reports waits by entry. A sabotage switch for permits | `lab/sim`, `lab/testbed`, `lab/runner` | The switch is caught. **Pieces 1 to 3 stay unreachable until then** |
 | 5 | **Health by progress.** Greetings padded to full size test each link. Unacknowledged bytes, by entry and over many peers, tell our path from one peer's. Move the entry, or else the lease. Dial the newest address of any gossip | `succession`, `node/health` | Large packets lost, fence 3, votes 1 and votes 4 |
 | 6 | **Hosts by name,** and more names in the certificate. Keep the last good address; certificates alone admit a host | `config`, `mesh`, `kv`, `store` | A silent or wrong name server stops nothing |
-| 7 | **The cloud page,** recipes run with haproxy, a pass-through balancer and a BGP daemon, and a check of the tunnel's size, ICMP, a move in mid-stream and the source filter. Real peers in zones | `docs`, `lab/interop`, the command | 100 takeovers close no channel |
+| 7 | **The cloud page,** its recipes and `picket entry check` are built, with [these gaps](zones-entry.md#what-is-missing). Real peers in zones remain | `lab/interop` | 100 takeovers close no channel |
 
 The entry could be kept away from the active, so that losing the active's host needed no move. That only gives the same outage to the loss of a standby, so it is not planned.
 IPv6 and Tor connections stay outside the tunnel, and reconnect.
