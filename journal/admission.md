@@ -17,8 +17,7 @@ Nearly every test lifted the limits, and the tests against LDK offered through a
 | Hand it the shard's state to read | It could then depend on anything, and the shard could not be borrowed beside it |
 | **A context for one channel, and two steps** | Chosen. A peer's channels share a shard, so a choice among siblings or a limit for a peer needs no lock |
 
-One decision is still outside: in overload the scheduler picks how many new onions a signature keeps (`schedule/intake.rs`), since it needs the lag of its line.
-Those failures have the reason `overload` and no limit.
+It also picks how many new onions a signature keeps in [overload](overload.md#a-window-for-each-sender), given the lag of the scheduler's line.
 
 ## Dust
 

@@ -88,6 +88,24 @@ At 6,000 offered on four cores, 2.3 times what they complete, with a host lost a
 `backlog.toml` needs most of it. A smaller one for a successor whose predecessor was shedding is untried. We did not run the
 plain order without shedding here, so the gain is that of both. Peers that are slower than the node cause no lag, and no shedding.
 
+## A window for each sender
+
+On the shipped limits, forwards that waited for the wallet's cover caused no lag and used no allowance, so nothing bounded the queue. Those now count.
+The runs are of 2,800 offered a second on two cores for each instance, with a crash after 35 s. The machine had a load of 100 to 160 from other work, and the
+lab had priority over that. There is one run of each, and both were valid.
+
+| | Overload began after | Incoming HTLCs of one of two workers at the crash | Completed a second | First forward | Channels, p50 / p99 |
+|---|---|---|---|---|---|
+| A window for each incoming channel, waits of a second, and a successor that inherits overload | 30 s | 17,000 | 1,137 | 3.3 s | 13.9 / 24.6 s |
+| **And 16,000 of the allowance without an outage** | 15 s | 7,100 | 929 | 1.4 s | 7.0 / 22.8 s |
+
+The smaller queue costs a fifth of the goodput, since commitments then cover less. **The p99 barely moves.** Two offers in three must fail at this rate, a busy channel's sampled payment
+is among them, and each try takes three turns in a line of about a second. Failing an offer still costs about three commitments, so shedding harder does not shorten the line.
+
+At 1,800 offered, 1,306 completed, and channels took 2.7 / 8.6 s. `backlog.toml` on four cores passed, with 7.4 s and no payment failed.
+
+Not built: keeping back the largest senders' revocations. It slows a sender only once its slots are full, which takes a hub's channel over 3 s, and it stops our own forwards over that channel for as long.
+
 ## Long holds on hot channels: unsolved
 
 With near peers and holds of 1 to 60 s, the peers check 33 of our signatures for each attempt, against 6 on the usual mix.

@@ -22,4 +22,6 @@ and adds up to 12,000 forwards just when the successor is furthest behind.
 **On the shipped limits it is far worse.** Completions fell to about 400 a second before the takeover, little was shed, and 150,000 payments piled up. All had ended 80 s after the load did, with none lost
 and no channel out of balance. We suspect that forwards which wait for the wallet's cover cause no lag, and so no shedding. That was not traced.
 
-**Test.** `a_channel_forwards_within_ten_seconds_of_each_takeover_in_overload` in `crates/router` is expected to fail. It shows a channel's tries being shed, and not the time in line.
+**Since then** the queue is bounded, and the cause on the shipped limits is confirmed: see [a window for each sender](../overload.md#a-window-for-each-sender).
+
+**Test.** `a_channel_forwards_within_ten_seconds_of_each_takeover_in_overload` in `crates/router` now passes, since a quiet channel is spared. No test shows the time in line.

@@ -8,8 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use picket_channel::{Channel, ChannelKey, NodeId, PaymentHash, Preimage, ShortChannelId, Source};
 use picket_gossip::Catalog;
 
-use crate::admission::Burdens;
-use crate::schedule::Allowance;
+use crate::admission::{Allowance, Burdens};
 use crate::{Replays, own};
 
 const HUB_CHANNELS: usize = 4;
@@ -29,7 +28,7 @@ pub struct Directory {
     /// An onion may be replayed over any channel.
     pub(crate) replays: Mutex<Replays>,
     /// A backlog may fall on any shard.
-    pub(crate) allowance: Arc<Allowance>,
+    pub(crate) allowance: Arc<Mutex<Allowance>>,
     /// One wallet pays for the claims of all.
     pub(crate) burdens: Mutex<Burdens>,
     /// Our funding keys in the channels that we are proposing. Any peer may send one back.

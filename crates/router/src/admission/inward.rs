@@ -33,6 +33,11 @@ impl Line {
         self.0.binary_search_by_key(&id, |it| it.id).ok().map(|at| &self.0[at])
     }
 
+    /// When each came that waits for room.
+    pub fn held_up_since(&self) -> impl Iterator<Item = Duration> {
+        self.0.iter().filter(|it| matches!(it.hearing, Hearing::Ruled(_))).map(|it| it.since)
+    }
+
     pub fn find_mut(&mut self, id: HtlcId) -> Option<&mut Unrouted> {
         self.0.binary_search_by_key(&id, |it| it.id).ok().map(|at| &mut self.0[at])
     }

@@ -12,6 +12,7 @@ mod burdens;
 mod burn;
 mod checks;
 mod gauge;
+mod intake;
 mod interceptor;
 mod inward;
 mod losses;
@@ -34,6 +35,8 @@ use picket_onchain::exposure::Cover;
 use picket_onchain::{Feerates, View};
 
 pub(crate) use self::burdens::Burdens;
+pub(crate) use self::intake::Allowance;
+use self::intake::{Intake, LONG};
 pub use self::interceptor::{Intercepted, Interceptor, Ruling};
 pub(crate) use self::inward::Decision;
 pub use self::losses::Losses;
@@ -91,11 +94,17 @@ pub(crate) struct Admission {
     interception: interceptor::Interception,
     /// What each limit has refused since the takeover.
     pub losses: BTreeMap<Limit, Losses>,
+    pub intake: Intake,
     pub storage: Storage,
 }
 
 impl Admission {
-    pub fn new(shard: ShardId, directory: Arc<Directory>) -> Self {
+    pub fn new(shard: ShardId, directory: Arc<Directory>, settings: &Settings) -> Self {
+        let intake = Intake::new(
+            directory.allowance.clone(),
+            settings.backlog.allowance,
+            directory.shards(),
+        );
         let (inward, outward, paces, changed, claimed, terms, unfunded) = Default::default();
         let storage = Storage::new(shard, directory.clone());
         let (refilled_at, interception, losses) = Default::default();
@@ -111,6 +120,7 @@ impl Admission {
             claimed,
             terms,
             unfunded,
+            intake,
             storage,
         }
     }
@@ -157,8 +167,11 @@ impl Admission {
         DIRECTIONS.map(|direction| burdens.lane(direction).wake(cover, is_forced)).concat()
     }
 
-    /// Forgets what no longer bears on any wait.
+    /// Counts those that have waited long, and forgets what no longer bears on any wait.
     pub fn tick(&mut self, now: Duration, settings: &Settings) {
+        let inward = self.inward.values().flat_map(inward::Line::held_up_since);
+        let outward = self.outward.values().flatten().filter_map(|it| it.limit.and(Some(it.since)));
+        self.intake.tick(inward.chain(outward).filter(|since| now >= *since + LONG).count());
         self.refilled_at.retain(|_, at| *at > now);
         self.paces.retain(|_, pace| !pace.is_over(now, longest_wait(settings.reconnect_wait)));
     }

@@ -103,7 +103,7 @@ impl Wait {
     /// channels has `cover_moved_at`.
     pub(super) fn for_room(&mut self, since: Duration, cover_moved_at: Duration) -> bool {
         let from = since.max(cover_moved_at.min(since + LONGEST_LINE_FOR_COVER));
-        self.now < since + self.longest
+        self.now < since + self.outage_at.map_or(super::LONG, |_| self.longest)
             && self.waits(since, from, self.pace.moved_at.max(cover_moved_at))
     }
 

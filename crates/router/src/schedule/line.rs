@@ -13,7 +13,7 @@ use super::agenda::Agenda;
 use crate::{Backlog, Store};
 
 /// A shard is behind once its first job has waited this long.
-pub(super) const BEHIND: Duration = Duration::from_millis(250);
+pub(crate) const BEHIND: Duration = Duration::from_millis(250);
 /// What a commitment costs by itself, in HTLCs.
 pub(super) const COMMITMENT_COST: usize = 4;
 const CROWD_JOBS: usize = 12;

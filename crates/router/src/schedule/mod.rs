@@ -1,24 +1,19 @@
-//! When each channel checks its peer's signature and makes its own, and how much work is taken in.
+//! When each channel checks its peer's signature and makes its own.
 //!
 //! This is policy alone. It touches no channel, and any answer that it gives is safe.
 
 mod agenda;
-mod intake;
 mod line;
 mod order;
 mod pacing;
 
 use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use picket_channel::{ChannelKey, Work};
-use rand::Rng;
 
-pub(crate) use self::intake::Allowance;
-use self::intake::Intake;
-pub(crate) use self::line::Job;
 use self::line::Line;
+pub(crate) use self::line::{BEHIND, Job};
 use self::pacing::Pacing;
 use crate::{Backlog, Store};
 
@@ -31,20 +26,23 @@ pub(crate) struct Scheduler {
     checked: HashSet<ChannelKey>,
     line: Line,
     pacing: Pacing,
-    intake: Intake,
+    /// When the takeover was, the store was last slow, or no forward could leave.
+    outage_at: Duration,
+    is_overloaded: bool,
 }
 
 /// What the shard tells it.
 impl Scheduler {
-    /// The scheduler of one of so many `shards`, which share an `allowance`.
-    pub(crate) fn new(backlog: Backlog, shards: usize, allowance: Arc<Allowance>) -> Self {
+    /// The scheduler of one of so many `shards`.
+    pub(crate) fn new(backlog: Backlog, shards: usize) -> Self {
         Self {
             now: Duration::ZERO,
             touched: BTreeSet::new(),
             checked: HashSet::new(),
             line: Line::new(backlog, shards),
             pacing: Pacing::default(),
-            intake: Intake::new(allowance, backlog.allowance, shards),
+            outage_at: Duration::ZERO,
+            is_overloaded: false,
         }
     }
 
@@ -54,17 +52,19 @@ impl Scheduler {
 
     pub(crate) fn set_store(&mut self, store: Store) {
         self.line.store = store;
+        if store.is_slow {
+            self.outage_at = self.now;
+        }
     }
 
     /// No forward can leave at this moment, or none could until now.
     pub(crate) fn note_outage(&mut self) {
-        self.line.behind_at = self.now;
+        (self.line.behind_at, self.outage_at) = (self.now, self.now);
     }
 
     /// A second has passed.
     pub(crate) fn tick(&mut self) {
         self.pacing.tick(self.now);
-        self.intake.tick();
     }
 
     pub(crate) fn begin_turn(&mut self) {
@@ -103,7 +103,7 @@ impl Scheduler {
 
     /// In overload, taking offers in first would leave no time for the payments that are ending.
     fn gives_way(&self, in_a_backlog: Duration) -> Duration {
-        let is_ordered = self.line.is_behind() && !self.intake.is_spent();
+        let is_ordered = self.line.is_behind() && !self.is_overloaded;
         if is_ordered { in_a_backlog } else { Duration::ZERO }
     }
 
@@ -131,9 +131,8 @@ impl Scheduler {
         self.line.unanswered.remove(key);
     }
 
-    /// The predecessor took in so many `offers` that have not ended.
-    pub(crate) fn inherit(&mut self, offers: usize) {
-        self.intake.inherit(offers);
+    pub(crate) fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.is_overloaded = is_overloaded;
     }
 
     pub(crate) fn disconnected(&mut self, key: ChannelKey) {
@@ -172,14 +171,18 @@ impl Scheduler {
         self.pacing.pop_rested(self.now)
     }
 
-    /// In overload, how many of so many new `offers` may be forwarded.
-    pub(crate) fn ration(&mut self, offers: usize, rng: &mut impl Rng) -> Option<usize> {
-        self.intake.ration(offers, self.line.lag(self.now), self.now, rng)
+    /// How long the first job has waited.
+    pub(crate) fn lag(&self) -> Duration {
+        self.line.lag(self.now)
     }
 
     /// When the shard's last outage ended. `None` in overload, which has no end.
     pub(crate) fn caught_up_at(&self) -> Option<Duration> {
-        (!self.intake.is_spent()).then_some(self.line.behind_at)
+        (!self.is_overloaded).then_some(self.line.behind_at)
+    }
+
+    pub(crate) fn outage_at(&self) -> Duration {
+        self.outage_at
     }
 
     pub(crate) fn store(&self) -> Store {

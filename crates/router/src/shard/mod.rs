@@ -127,10 +127,9 @@ impl Shard {
         let present = state.peers.iter().filter(|(_, peer)| !peer.absent);
         let awaited = present.map(|(id, _)| (*id, settings.reconnect_wait)).collect();
         let keys: Vec<ChannelKey> = state.links.keys().copied().collect();
-        let scheduler =
-            Scheduler::new(settings.backlog, directory.shards(), directory.allowance.clone());
+        let scheduler = Scheduler::new(settings.backlog, directory.shards());
         let record = Record::at(settings.level.clone());
-        let admission = Admission::new(id, directory.clone());
+        let admission = Admission::new(id, directory.clone(), &settings);
         let mut shard = Self {
             id,
             settings,
@@ -160,6 +159,8 @@ impl Shard {
             turn: Turn { record, ..Turn::default() },
         };
         keys.into_iter().for_each(|key| shard.adopt(key));
+        let channels = shard.state.links().map(|link| &link.channel);
+        shard.admission.intake.inherit(channels, shard.scheduler.has_backlog());
         shard.measure_state();
         shard.ration_failures();
         shard
@@ -222,6 +223,9 @@ impl Shard {
         }
         self.now = now;
         self.scheduler.set_time(now.online);
+        let outage_at = self.scheduler.outage_at().max(self.peers.parked_at.unwrap_or_default());
+        self.admission.intake.follow_outages(now.online.saturating_sub(outage_at));
+        self.scheduler.set_overloaded(self.admission.intake.is_overloaded());
         while let Some((key, kept)) = self.scheduler.pop_rested() {
             self.decide(key, |_, _, effects| effects.messages = kept);
         }
@@ -274,7 +278,6 @@ impl Shard {
             self.admission.note_changed(key);
         }
         self.scheduler.count_htlcs(0, link.htlcs());
-        self.scheduler.inherit(channel.incoming().len());
         if channel.scid().is_none() {
             self.openings.unconfirmed.insert((channel.peer(), key));
         }

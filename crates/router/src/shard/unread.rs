@@ -52,8 +52,8 @@ impl Shard {
 
     /// In overload, how many onions the channel may hold once its waiting signature is taken in.
     fn ration(&mut self, key: ChannelKey) -> Option<usize> {
-        let channel = self.channel(key)?;
-        let (held, offers) = (channel.incoming().len(), channel.work().offered);
-        Some(held + self.scheduler.ration(offers, &mut self.rng)?)
+        let (channel, lag) = (&self.state.link(key)?.channel, self.scheduler.lag());
+        let more = self.admission.intake.ration(channel, lag, self.now.online, &mut self.rng)?;
+        Some(channel.incoming().len() + more)
     }
 }

@@ -1,9 +1,10 @@
 //! The line behind a backlog, forwards that wait for a slot, and overload.
 
 use picket_channel::{FailureCode, Limits};
-use picket_router::{Backlog, Store};
+use picket_router::{Backlog, Limit, Store};
 
 use crate::fixture::*;
+use crate::waiting::limits;
 use crate::{assert_each_ended_once, take_over_and_reconnect};
 
 fn hold_line(node: &mut Fixture, is_congested: bool) {
@@ -105,30 +106,29 @@ fn pay_while_behind(node: &mut Fixture, number: u8) {
 }
 
 #[test]
-fn overload_fails_most_offers_back_but_only_past_the_allowance_and_while_it_lasts() {
-    for (allowance, refused) in [(1, 0..=0), (0, 15..=19)] {
+fn overload_fails_a_busy_channels_offers_back_but_only_past_the_allowance_and_while_it_lasts() {
+    for (allowance, refused) in [(1, 0), (0, 19)] {
         let mut node = Fixture::with(Backlog { allowance, ..IN_LINE });
+        node.peers[RECEIVER].holds = true;
         (0..20).for_each(|half| pay_while_behind(&mut node, 2 * half));
-        let refusals = node.refusals();
-        assert!(refused.contains(&refusals.len()), "{refusals:?}");
-        assert!(refusals.iter().all(|code| *code == FailureCode::TemporaryChannelFailure));
+        assert_eq!(node.refusals(), vec![FailureCode::TemporaryChannelFailure; refused]);
+        assert_eq!(limits(&node), vec![Limit::Load; refused]);
         node.pay(Payment::new(40));
         node.wait(1);
-        assert_eq!(node.peers[RECEIVER].received.len(), 21 - refusals.len());
-        assert_eq!(node.peers[PAYER].outcomes.len(), 21);
+        assert_eq!(node.peers[RECEIVER].received.len(), 21 - refused);
+        assert_eq!(node.peers[PAYER].outcomes.len(), refused);
     }
 }
 
 /// Each try takes 4 s, so the third is the last to begin within 10 s.
 #[test]
-#[should_panic(expected = "known bug core 5")]
 fn a_channel_forwards_within_ten_seconds_of_each_takeover_in_overload() {
     let mut node = Fixture::with(Backlog { allowance: 0, ..IN_LINE });
     for takeover in 0..4 {
         take_over_and_reconnect(&mut node);
         let before = node.peers[RECEIVER].received.len();
         (0..3).for_each(|attempt| pay_while_behind(&mut node, 2 * (3 * takeover + attempt)));
-        assert!(node.peers[RECEIVER].received.len() > before, "known bug core 5");
+        assert!(node.peers[RECEIVER].received.len() > before);
     }
 }
 
@@ -170,3 +170,16 @@ also_with_lifted_limits!(
     a_revocation_is_logged_as_it_is_read_although_the_line_stands_still,
     a_forward_that_waited_for_its_peer_waits_for_a_slot_however_long_ago_the_takeover_was,
 );
+
+#[test]
+fn in_overload_a_forward_waits_a_second_for_room() {
+    let mut node = Fixture::configured(|settings| {
+        settings.backlog.allowance = 0;
+        settings.limits.max_unclaimable_sat = Some(6_000);
+    });
+    node.peers[RECEIVER].holds = true;
+    [2, 4].into_iter().for_each(|number| node.pay(Payment::new(number)));
+    node.settle();
+    node.wait(1);
+    assert_eq!(limits(&node), [Limit::IncomingSmall]);
+}

@@ -1,0 +1,172 @@
+//! In lasting overload the node fails some new offers back, so that it stays close behind its input.
+//!
+//! A peer's offer cannot be declined, and leaving its signature unanswered would also stop the
+//! payments that are ending on that channel. But an offer that is failed at once costs a fraction of
+//! a forward, and its onion is not logged. A backlog after an outage is not overload, so the node
+//! first takes in a whole allowance of offers. `journal/overload.md` has the measurements.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use picket_channel::{Channel, Failure, FailureCode, Route};
+use rand::Rng;
+
+use crate::schedule::BEHIND;
+
+/// Above the rate that Picket is built for, which is therefore never refused.
+const ALLOWANCE_PER_TICK: usize = 500;
+/// The forwards that one incoming channel may have pending when the node is just behind.
+const WIDEST_WINDOW: f64 = 64.0;
+/// That halves with each such further lag.
+const HALVES_IN: Duration = Duration::from_millis(80);
+/// Up to this lag, a channel with no forward pending gets one.
+const FAR_BEHIND: Duration = Duration::from_secs(5);
+/// So many forwards over all shards that have waited [`LONG`] for room also put the node behind.
+const MANY_WAITING: usize = 1_000;
+pub(super) const LONG: Duration = Duration::from_secs(1);
+/// Offers that are being failed back on so many channels of one shard show a predecessor's overload.
+const SHEDDING_CHANNELS: usize = 8;
+/// A node that falls behind this soon after an outage is taken to have a backlog.
+const BACKLOG_WITHIN: Duration = Duration::from_secs(10);
+const REPORT_EVERY: Duration = Duration::from_secs(60);
+
+/// The node's allowance of offers, which all shards use.
+#[derive(Debug, Default)]
+pub(crate) struct Allowance {
+    used: usize,
+    /// From when all is used, until a tenth has come back.
+    is_spent: bool,
+    /// Whether no outage explains what is used.
+    is_burst: bool,
+}
+
+impl Allowance {
+    /// Three fifths of the `whole` are for what an outage has piled up.
+    fn size(&self, whole: usize) -> usize {
+        if self.is_burst { whole - whole / 5 * 3 } else { whole }
+    }
+}
+
+/// One shard's use of the allowance.
+pub(crate) struct Intake {
+    allowance: Arc<Mutex<Allowance>>,
+    whole: usize,
+    shards: usize,
+    /// Whether many of its forwards had waited long at the last tick.
+    is_choked: bool,
+    /// Until when overload is not reported again.
+    reported_until: Duration,
+}
+
+impl Intake {
+    pub(super) fn new(allowance: Arc<Mutex<Allowance>>, whole: usize, shards: usize) -> Self {
+        Self { allowance, whole, shards, is_choked: false, reported_until: Duration::ZERO }
+    }
+
+    /// In overload, how many of the channel's new offers may be forwarded, with the line at this `lag`.
+    /// All channels get the same window, so those that send the most are the first to lose any.
+    pub fn ration(
+        &mut self,
+        channel: &Channel,
+        lag: Duration,
+        now: Duration,
+        rng: &mut impl Rng,
+    ) -> Option<usize> {
+        let offers = channel.work().offered;
+        let is_past_allowance =
+            offers > 0 && (lag > BEHIND || self.is_choked) && !self.take(offers);
+        // A node that only lacks room has time for each offer, and fails those that find none.
+        if !is_past_allowance || lag <= BEHIND {
+            return None;
+        }
+        if now >= self.reported_until {
+            self.reported_until = now + REPORT_EVERY;
+            tracing::warn!(
+                ?lag,
+                "payments arrive faster than the node forwards them, so some are failed back; \
+                 it needs more cores or a faster store"
+            );
+        }
+        let window = WIDEST_WINDOW / (lag - BEHIND).div_duration_f64(HALVES_IN).exp2();
+        let window = window.max(FAR_BEHIND.div_duration_f64(lag).min(1.0)) + rng.random::<f64>();
+        let pending = channel.incoming().filter(|it| it.route().and_then(Route::refusal).is_some());
+        Some((window as usize).saturating_sub(pending.count()))
+    }
+
+    /// Takes so many `offers`, unless the allowance is used up.
+    fn take(&self, offers: usize) -> bool {
+        let mut allowance = self.allowance.lock();
+        let has_room = allowance.used < allowance.size(self.whole);
+        allowance.used += if has_room { offers } else { 0 };
+        allowance.is_spent |= allowance.used >= allowance.size(self.whole);
+        has_room
+    }
+
+    /// A takeover renews nothing, or in overload the successor would take as many again.
+    pub fn inherit<'a>(&self, channels: impl Iterator<Item = &'a Channel>, has_backlog: bool) {
+        let shed = Route::Reject(Failure::Local(FailureCode::TemporaryChannelFailure));
+        let (mut offers, mut shedding) = (0, 0);
+        for channel in channels {
+            offers += channel.incoming().len();
+            shedding += usize::from(channel.incoming().any(|it| it.route() == Some(&shed)));
+        }
+        self.take(offers);
+        if has_backlog && shedding >= SHEDDING_CHANNELS {
+            *self.allowance.lock() =
+                Allowance { used: self.whole, is_spent: true, is_burst: false };
+        }
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.allowance.lock().is_spent
+    }
+
+    /// A second has passed, and so many forwards have waited [`LONG`] for room.
+    pub(super) fn tick(&mut self, waiting: usize) {
+        self.is_choked = waiting >= MANY_WAITING.div_ceil(self.shards);
+        let mut allowance = self.allowance.lock();
+        allowance.used = allowance.used.saturating_sub(ALLOWANCE_PER_TICK.div_ceil(self.shards));
+        allowance.is_spent &= allowance.used > allowance.size(self.whole) / 10 * 9;
+    }
+
+    /// The shard's last outage ended so long `ago`.
+    pub fn follow_outages(&self, ago: Duration) {
+        let mut allowance = self.allowance.lock();
+        if ago < BACKLOG_WITHIN {
+            allowance.is_burst &= allowance.is_spent;
+        } else {
+            allowance.is_burst |= allowance.used == 0;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn offers_until_overload(intake: &Intake) -> usize {
+        std::iter::from_fn(|| (!intake.is_overloaded()).then(|| intake.take(1))).count()
+    }
+
+    #[test]
+    fn only_a_backlog_that_began_with_an_outage_gets_the_whole_allowance() {
+        for (began_after_s, offers) in [(9, 40_000), (10, 16_000)] {
+            let intake = Intake::new(Arc::default(), 40_000, 1);
+            intake.follow_outages(Duration::from_secs(began_after_s));
+            intake.take(1);
+            intake.follow_outages(Duration::from_secs(60));
+            assert_eq!(1 + offers_until_overload(&intake), offers);
+        }
+    }
+
+    #[test]
+    fn overload_outlasts_a_quiet_second() {
+        let mut intake = Intake::new(Arc::default(), 40_000, 1);
+        offers_until_overload(&intake);
+        assert_eq!(
+            std::iter::from_fn(|| intake.is_overloaded().then(|| intake.tick(0))).count(),
+            8
+        );
+    }
+}
