@@ -1,19 +1,21 @@
-//! `forwards`. A day can have 19 million, so several pages are fetched and laid out at once.
+//! `forwards`. A day can have 19 million, so they come in columns, and a row allocates nothing.
 
-use std::time::Duration;
+use std::fmt::Write;
+use std::io;
+use std::ops::Range;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, bail, ensure};
-use futures_util::{FutureExt, StreamExt, stream};
-use serde_json::Value;
+use anyhow::{Result, ensure};
+use futures_util::FutureExt;
+use itertools::izip;
 
 use super::money::unix_time;
-use super::output::{Printer, timestamp};
+use super::output::{Printer, Rows, row, timestamp};
 use super::session::Session;
-use crate::proto::lnrpc::{ForwardingEvent, ForwardingHistoryRequest};
+use crate::proto::lnrpc::{ForwardColumns, ForwardingEvent, ForwardingHistoryRequest};
 use crate::short_id;
 
-const FORWARDS_PER_PAGE: usize = 50_000;
-pub const PAGES_AT_ONCE: usize = 8;
+const FORWARDS_PER_PAGE: u32 = 100_000;
 const COLUMNS: [&str; 7] =
     ["time", "from", "to", "amount_msat", "fee_msat", "from_alias", "to_alias"];
 
@@ -31,51 +33,84 @@ impl Forwards {
     pub async fn run(self, session: Session, printer: Printer<'_>) -> Result<()> {
         ensure!(self.until.is_none_or(|until| until > self.since), "--until must be after --since");
         let mut rows = printer.begin(COLUMNS)?;
-        let layout = rows.layout;
+        let span = self.since..self.until.unwrap_or(Duration::MAX);
+        let in_columns = !rows.is_table();
         let fetch = |index_offset| {
             let request = ForwardingHistoryRequest {
                 // LND's call takes whole seconds, so it is asked for more and the rest is left out here.
                 start_time: self.since.as_secs(),
                 end_time: self.until.map_or(0, |until| until.as_secs() + 1),
                 index_offset,
-                num_max_events: FORWARDS_PER_PAGE as u32,
+                num_max_events: FORWARDS_PER_PAGE,
+                in_columns,
                 peer_alias_lookup: true,
                 ..Default::default()
             };
-            let (mut lnd, span) =
-                (session.lnd.clone(), self.since..self.until.unwrap_or(Duration::MAX));
-            tokio::spawn(async move {
-                let page = lnd.forwarding_history(request).boxed().await?;
-                let events = page.into_inner().forwarding_events.into_iter();
-                let is_last = events.len() < FORWARDS_PER_PAGE;
-                let within =
-                    events.filter(|it| span.contains(&Duration::from_nanos(it.timestamp_ns)));
-                anyhow::Ok((layout.prepare(within.map(row)), is_last))
-            })
+            let mut lnd = session.lnd.clone();
+            tokio::spawn(async move { lnd.forwarding_history(request).boxed().await })
         };
-        let later = stream::iter(
-            (0..u32::MAX - FORWARDS_PER_PAGE as u32).step_by(FORWARDS_PER_PAGE).skip(1),
-        );
-        let mut pages = stream::once(fetch(0)).chain(later.map(fetch).buffered(PAGES_AT_ONCE));
-        while let Some(page) = pages.next().await {
-            let (batch, is_last) = page??;
-            rows.append(batch)?;
-            if is_last {
-                return Ok(rows.finish()?);
-            }
+        let (mut offset, mut next) = (0, Some(fetch(0)));
+        while let Some(page) = next {
+            let page = page.await??.into_inner();
+            let is_full = page.last_offset_index - offset == FORWARDS_PER_PAGE;
+            offset = page.last_offset_index;
+            ensure!(
+                offset < u32::MAX,
+                "the period has over four billion forwards; ask for it in parts"
+            );
+            next = is_full.then(|| fetch(offset));
+            print_events(&mut rows, page.forwarding_events, &span)?;
+            print_columns(&mut rows, page.columns.unwrap_or_default(), &span)?;
         }
-        bail!("the period has over four billion forwards; ask for it in parts")
+        Ok(rows.finish()?)
     }
 }
 
-fn row(event: ForwardingEvent) -> [Value; 7] {
-    [
-        timestamp(event.timestamp_ns / 1_000_000).into(),
-        short_id::format(event.chan_id_in).into(),
-        short_id::format(event.chan_id_out).into(),
-        event.amt_out_msat.into(),
-        event.fee_msat.into(),
-        event.peer_alias_in.into(),
-        event.peer_alias_out.into(),
-    ]
+fn print_events(
+    rows: &mut Rows<7>,
+    events: Vec<ForwardingEvent>,
+    span: &Range<Duration>,
+) -> io::Result<()> {
+    let mut within =
+        events.iter().filter(|it| span.contains(&Duration::from_nanos(it.timestamp_ns)));
+    within.try_for_each(|event| {
+        rows.push(row![
+            timestamp(event.timestamp_ns / 1_000_000),
+            short_id::format(event.chan_id_in),
+            short_id::format(event.chan_id_out),
+            event.amt_out_msat,
+            event.fee_msat,
+            event.peer_alias_in,
+            event.peer_alias_out,
+        ])
+    })
+}
+
+fn print_columns(
+    rows: &mut Rows<7>,
+    page: ForwardColumns,
+    span: &Range<Duration>,
+) -> io::Result<()> {
+    let channel = |(scid, alias)| [short_id::format(scid), alias].map(|it| rows.field(it.into()));
+    let channels = Vec::from_iter(izip!(page.chan_ids, page.peer_aliases).map(channel));
+    let (mut unix_ms, mut time, quote) = (0_u64, String::new(), rows.quote());
+    for (elapsed_ms, from, to, amount_msat, fee_msat) in
+        izip!(page.elapsed_ms, page.incoming, page.outgoing, page.amt_out_msat, page.fee_msat)
+    {
+        unix_ms = unix_ms.wrapping_add_signed(elapsed_ms);
+        let moment = Duration::from_millis(unix_ms);
+        if span.contains(&moment) {
+            time.clear();
+            _ = write!(
+                time,
+                "{quote}{}{quote}",
+                humantime::format_rfc3339_millis(UNIX_EPOCH + moment)
+            );
+            let [[from, from_alias], [to, to_alias]] = [from, to].map(|it| &channels[it as usize]);
+            let [mut amount, mut fee] = [itoa::Buffer::new(); 2];
+            let (amount, fee) = (amount.format(amount_msat), fee.format(fee_msat));
+            rows.push_fields([&time, from, to, amount, fee, from_alias, to_alias])?;
+        }
+    }
+    Ok(())
 }

@@ -130,7 +130,7 @@ pub struct With<T: clap::Args> {
 
 /// Runs a command, printing to standard output.
 pub fn run(command: Command) -> Result<()> {
-    match run_to(command, &mut io::BufWriter::new(io::stdout().lock())) {
+    match run_to(command, &mut io::BufWriter::with_capacity(1 << 16, io::stdout().lock())) {
         // The reader, such as `head`, has all that it wants.
         Err(error)
             if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) =>
@@ -143,10 +143,8 @@ pub fn run(command: Command) -> Result<()> {
 
 /// Runs a command, printing to `out`.
 pub fn run_to(command: Command, out: &mut dyn Write) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(forwards::PAGES_AT_ONCE)
-        .enable_all()
-        .build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let outcome = runtime.block_on(execute(command, out));
     out.flush()?;
     outcome.map_err(|error| match error.downcast::<tonic::Status>() {

@@ -4,7 +4,6 @@ use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
 use comfy_table::{Cell, CellAlignment, Table, presets};
-use serde::Serializer;
 use serde_json::Value;
 
 /// Builds a row from values of any serialisable types.
@@ -31,24 +30,11 @@ pub struct Printer<'a> {
 
 /// Rows under way. JSON and CSV leave as they come, so an export takes little memory.
 pub struct Rows<'a, const N: usize> {
-    out: &'a mut dyn Write,
-    pub layout: Layout<N>,
-    table: Table,
-    has_begun: bool,
-}
-
-/// Prepares rows for [`Rows::append`], on any thread.
-#[derive(Clone, Copy)]
-pub struct Layout<const N: usize> {
-    format: Format,
+    printer: Printer<'a>,
     columns: [&'static str; N],
-}
-
-/// Prepared rows: text for JSON and CSV, or else the rows of a table.
-#[derive(Default)]
-pub struct Batch<const N: usize> {
-    text: Vec<u8>,
-    rows: Vec<[Value; N]>,
+    table: Table,
+    count: usize,
+    line: String,
 }
 
 impl<'a> Printer<'a> {
@@ -72,64 +58,73 @@ impl<'a> Printer<'a> {
     }
 
     pub fn begin<const N: usize>(self, columns: [&'static str; N]) -> io::Result<Rows<'a, N>> {
-        let layout = Layout { format: self.format, columns };
         if self.format.csv {
-            self.out.write_all(&layout.prepare([columns.map(Value::from)]).text)?;
+            writeln!(self.out, "{}", columns.join(","))?;
         } else if self.format.json {
             write!(self.out, "[")?;
         }
         let mut table = Table::new();
         table.load_preset(presets::NOTHING).set_header(columns.map(str::to_uppercase));
         table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
-        Ok(Rows { out: self.out, layout, table, has_begun: false })
-    }
-}
-
-impl<const N: usize> Layout<N> {
-    pub fn prepare(self, rows: impl IntoIterator<Item = [Value; N]>) -> Batch<N> {
-        let mut batch = Batch::default();
-        if self.format.csv {
-            let mut writer = csv::Writer::from_writer(&mut batch.text);
-            for row in rows {
-                writer.write_record(row.map(csv_field)).expect("memory has room");
-            }
-        } else if self.format.json {
-            for row in rows {
-                let object = json_object(self.columns.iter().zip(row));
-                write!(batch.text, ",\n  {object}").expect("memory has room");
-            }
-        } else {
-            batch.rows.extend(rows);
-        }
-        batch
+        Ok(Rows { printer: self, columns, table, count: 0, line: String::new() })
     }
 }
 
 impl<const N: usize> Rows<'_, N> {
-    pub fn push(&mut self, row: [Value; N]) -> io::Result<()> {
-        self.append(self.layout.prepare([row]))
+    /// A value as [`push_fields`](Self::push_fields) takes it. A table has no such form.
+    pub fn field(&self, value: Value) -> String {
+        if self.printer.format.csv { csv_field(value, N == 1) } else { json_field(&value) }
     }
 
-    pub fn append(&mut self, Batch { text, rows }: Batch<N>) -> io::Result<()> {
-        let is_first_object = self.layout.format.json && !self.has_begun && !text.is_empty();
-        self.out.write_all(&text[usize::from(is_first_object)..])?;
-        self.has_begun |= !text.is_empty();
-        for row in rows {
+    pub fn is_table(&self) -> bool {
+        !self.printer.format.csv && !self.printer.format.json
+    }
+
+    /// What a [`field`](Self::field) has around text that needs no escaping.
+    pub fn quote(&self) -> &'static str {
+        if self.printer.format.json { "\"" } else { "" }
+    }
+
+    /// Pushes a row without allocating, for a caller that has millions.
+    pub fn push_fields(&mut self, fields: [&str; N]) -> io::Result<()> {
+        let (line, is_json) = (&mut self.line, self.printer.format.json);
+        line.clear();
+        if is_json {
+            line.push_str(if self.count == 0 { "\n  {" } else { ",\n  {" });
+        }
+        for (column, field) in self.columns.into_iter().zip(fields) {
+            if is_json {
+                line.extend(["\"", column, "\":"]);
+            }
+            line.push_str(field);
+            line.push(',');
+        }
+        line.pop();
+        line.push(if is_json { '}' } else { '\n' });
+        self.count += 1;
+        self.printer.out.write_all(line.as_bytes())
+    }
+
+    pub fn push(&mut self, row: [Value; N]) -> io::Result<()> {
+        if !self.is_table() {
+            let fields = row.map(|value| self.field(value));
+            self.push_fields(fields.each_ref().map(String::as_str))
+        } else {
             for (column, value) in self.table.column_iter_mut().zip(&row) {
                 if value.is_number() {
                     column.set_cell_alignment(CellAlignment::Right);
                 }
             }
             self.table.add_row(row.map(table_cell));
+            Ok(())
         }
-        Ok(())
     }
 
     pub fn finish(self) -> io::Result<()> {
-        match self.layout.format {
+        match self.printer.format {
             Format { csv: true, .. } => Ok(()),
-            Format { json: true, .. } => writeln!(self.out, "\n]"),
-            Format { .. } => writeln!(self.out, "{}", self.table.trim_fmt()),
+            Format { json: true, .. } => writeln!(self.printer.out, "\n]"),
+            Format { .. } => writeln!(self.printer.out, "{}", self.table.trim_fmt()),
         }
     }
 }
@@ -140,17 +135,10 @@ pub fn timestamp(unix_ms: u64) -> String {
 
 /// Spells out control, direction and other invisible characters.
 pub fn printable(text: &str) -> String {
-    escape_hidden(text.into(), spell_out)
+    escape_hidden(text, |hidden| hidden.escape_debug().to_string())
 }
 
-fn spell_out(hidden: char) -> String {
-    hidden.escape_debug().to_string()
-}
-
-fn escape_hidden(text: String, escape: fn(char) -> String) -> String {
-    if text.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
-        return text;
-    }
+fn escape_hidden(text: &str, escape: fn(char) -> String) -> String {
     let is_visible = |c: char| {
         // After a letter, the standard library escapes only what cannot be printed.
         c.is_ascii_graphic() || format!("a{c}").escape_debug().count() == 2
@@ -174,22 +162,27 @@ fn table_cell(value: Value) -> Cell {
     }
 }
 
-fn csv_field(value: Value) -> String {
-    match value {
+fn csv_field(value: Value, is_alone: bool) -> String {
+    let text = match value {
         Value::Null => String::new(),
         Value::String(text) if text.trim_start().starts_with(['=', '+', '-', '@']) => {
             format!("'{}", printable(&text))
         }
-        Value::String(text) => escape_hidden(text, spell_out),
+        Value::String(text) => printable(&text),
         other => other.to_string(),
+    };
+    let mut writer = csv::WriterBuilder::new().buffer_capacity(256).from_writer(Vec::new());
+    // An empty field is quoted only if it would be an empty line.
+    if is_alone || !text.is_empty() {
+        writer.write_record([text]).expect("memory has room");
     }
+    let line = writer.into_inner().expect("memory has room");
+    String::from_utf8_lossy(&line).trim_end_matches('\n').into()
 }
 
-/// Keeps the columns' order, and parses back to exactly the same text.
-fn json_object<'a>(fields: impl Iterator<Item = (&'a &'a str, Value)>) -> String {
-    let mut bytes = Vec::new();
-    serde_json::Serializer::new(&mut bytes).collect_map(fields).expect("the keys are strings");
-    escape_hidden(String::from_utf8(bytes).expect("JSON is text"), |hidden| {
+/// It parses back to exactly the same text.
+fn json_field(value: &Value) -> String {
+    escape_hidden(&value.to_string(), |hidden| {
         hidden.encode_utf16(&mut [0; 2]).iter().map(|unit| format!("\\u{unit:04x}")).collect()
     })
 }

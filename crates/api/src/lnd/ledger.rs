@@ -1,5 +1,6 @@
 //! Settled forwards and the fees that they earned.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use picket_history::{Forward, Selection};
@@ -26,20 +27,44 @@ pub async fn history(
     let [incoming, outgoing] =
         [request.incoming_chan_ids, request.outgoing_chan_ids].map(FromIterator::from_iter);
     let view = if request.peer_alias_lookup { Some(active.view().await?) } else { None };
-    let events = active.query(move |node| {
+    let answer = active.query(move |node| {
         let forwards = node.forwards(Selection { unix_ms, incoming, outgoing }, skip, limit)?;
-        Ok(Vec::from_iter(forwards.iter().map(|forward| event(forward, view.as_deref()))))
+        let (last_offset_index, view) =
+            (request.index_offset + forwards.len() as u32, view.as_deref());
+        let (forwarding_events, columns) = match request.in_columns {
+            true => (Vec::new(), Some(columns(&forwards, view))),
+            false => (forwards.iter().map(|forward| event(forward, view)).collect(), None),
+        };
+        Ok(ForwardingHistoryResponse { last_offset_index, forwarding_events, columns })
     });
-    let forwarding_events = events.await?;
-    let last_offset_index = request.index_offset + forwarding_events.len() as u32;
-    Ok(ForwardingHistoryResponse { last_offset_index, forwarding_events })
+    Ok(answer.await?)
+}
+
+fn alias(scid: u64, view: Option<&View>) -> String {
+    view.and_then(|view| Some(view.alias_of(&view.with_scid(scid)?.peer))).unwrap_or_default()
+}
+
+fn columns(forwards: &[Forward], view: Option<&View>) -> ForwardColumns {
+    let (mut columns, mut places, mut unix_ms) = (ForwardColumns::default(), HashMap::new(), 0);
+    for forward in forwards {
+        let [incoming, outgoing] = [forward.incoming_scid, forward.outgoing_scid].map(|scid| {
+            *places.entry(scid).or_insert_with(|| {
+                columns.chan_ids.push(scid);
+                columns.peer_aliases.push(alias(scid, view));
+                columns.chan_ids.len() as u32 - 1
+            })
+        });
+        columns.incoming.push(incoming);
+        columns.outgoing.push(outgoing);
+        columns.elapsed_ms.push(forward.unix_ms.wrapping_sub(unix_ms).cast_signed());
+        columns.amt_out_msat.push(forward.amount_msat);
+        columns.fee_msat.push(forward.fee_msat);
+        unix_ms = forward.unix_ms;
+    }
+    columns
 }
 
 fn event(forward: &Forward, view: Option<&View>) -> ForwardingEvent {
-    let alias = |scid| {
-        let view = view?;
-        Some(view.alias_of(&view.with_scid(scid)?.peer))
-    };
     ForwardingEvent {
         timestamp: forward.unix_ms / 1000,
         timestamp_ns: forward.unix_ms.saturating_mul(1_000_000),
@@ -51,8 +76,8 @@ fn event(forward: &Forward, view: Option<&View>) -> ForwardingEvent {
         amt_in_msat: forward.amount_msat + forward.fee_msat,
         amt_out_msat: forward.amount_msat,
         fee_msat: forward.fee_msat,
-        peer_alias_in: alias(forward.incoming_scid).unwrap_or_default(),
-        peer_alias_out: alias(forward.outgoing_scid).unwrap_or_default(),
+        peer_alias_in: alias(forward.incoming_scid, view),
+        peer_alias_out: alias(forward.outgoing_scid, view),
     }
 }
 

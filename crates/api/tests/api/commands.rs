@@ -179,6 +179,41 @@ fn an_export_has_every_forward_of_its_period_once() {
 }
 
 #[test]
+fn an_export_of_several_pages_says_what_lnds_call_does() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let forward = |n: u64| {
+        let [incoming_scid, outgoing_scid] = [n % 3, n % 7].map(scid);
+        Forward {
+            unix_ms: 1000 + n % 900,
+            incoming_scid,
+            outgoing_scid,
+            amount_msat: n,
+            fee_msat: n % 5,
+        }
+    };
+    cluster.world.lock().forwards = (0..101_000).map(forward).collect();
+    let rows = cluster.json("forwards --since 1970-01-01");
+    let request = picket_api::proto::lnrpc::ForwardingHistoryRequest {
+        index_offset: 99_000,
+        num_max_events: 9_000,
+        peer_alias_lookup: true,
+        ..Default::default()
+    };
+    let events =
+        cluster.wait(cluster.lnd(0).forwarding_history(request)).unwrap().forwarding_events;
+    let id = |scid: u64| format!("{}x{}x{}", scid >> 40, (scid >> 16) & 0xff_ffff, scid & 0xffff);
+    let expected = events.iter().map(|it| {
+        serde_json::json!({
+            "time": format!("1970-01-01T00:00:01.{:03}Z", it.timestamp_ns / 1_000_000 - 1000),
+            "from": id(it.chan_id_in), "to": id(it.chan_id_out),
+            "amount_msat": it.amt_out_msat, "fee_msat": it.fee_msat,
+            "from_alias": it.peer_alias_in, "to_alias": it.peer_alias_out,
+        })
+    });
+    assert!(rows.as_array().unwrap()[99_000..].iter().cloned().eq(expected));
+}
+
+#[test]
 fn the_span_of_forwards_keeps_fractions_of_a_second() {
     let cluster = Cluster::start(&[]);
     let forward = |unix_ms| picket_history::Forward {
