@@ -1,6 +1,6 @@
 # books 5: after a restart, history calls hang and segments pile up in the store
 
-Rank 2. Partly fixed.
+Rank 2. Fixed, from format level 2.
 
 **Found.** By an independent tester, a model.
 
@@ -15,8 +15,9 @@ rolling restart the new active has finished it.
 
 **Cost.** See books 1.
 
-**Left.** A host that takes over before its check has ended still reads and hashes the rest for its first query. Summaries are not
-kept on disk.
-`the_first_report_after_a_start_reads_only_the_segments_of_its_period` is expected to fail. Stopping at the first segment
-that is older than the period was rejected: history that 0.5.0 dated by a slow clock would then hide what came before it.
-Summaries on disk would have to be trusted unverified, since the log vouches only for the segments' own bytes, or be named by the log in a record that 0.5.0 cannot read.
+**What that left.** A host that took over before its check had ended still read and hashed the rest for its first query. Stopping at the first segment
+that is older than the period was rejected: history that 0.5.0 dated by a slow clock would then hide what came before it. Summaries on disk would have had to be trusted unverified.
+
+**The end of it.** At level 2 the summaries are the index of [runs](../history-tables.md), which the log vouches for. A first query reads the few segments that are not folded, and the blocks of its period.
+`the_first_report_after_a_start_needs_only_the_runs_of_its_period` deletes the older runs. It replaces the test that was expected to fail, which allowed one segment to be read.
+Level 1 may store nothing new, and stays as it was.

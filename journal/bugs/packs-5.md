@@ -1,6 +1,6 @@
 # packs 5: after a write-off, a paid invoice that is dated ahead is sent again
 
-Rank 2. Partly fixed: not for what 0.5.0 or `SendToRoute` paid.
+Rank 2. Fixed for segments of format level 2.
 
 **Found** by an independent tester, a model, from another's lead.
 
@@ -21,5 +21,10 @@ A record of such invoices outside the history would need no wait, but is a new s
 **Cost.** If a write-off takes a payment, others' invoices are refused for up to a day, and the error says for how long. There is no wait if it takes none, or if a later payment
 is over a day old. An invoice that is dated over a day ahead is always refused.
 
-**Left.** No date was checked for what 0.5.0 or `SendToRoute` paid. If such an invoice was dated over a day ahead, nothing that remains can tell it from a new one.
-No test shows that, since it would have to outlast the day.
+**What that left.** No date was checked for what 0.5.0 or `SendToRoute` paid. If such an invoice was dated over a day ahead, nothing that remained could tell it from a new one.
+
+**At level 2** the log keeps each segment's paid hashes until they are in a run, and a segment that is written off is folded with them. So a paid hash is refused whatever its date,
+and no other is in doubt. `a_paid_hash_outlasts_its_segment_and_no_other_is_in_doubt` fails without that record.
+
+**Left.** Where the hashes themselves are lost on all three hosts, the rule of dates is all there is, with its flaw. That is a segment of level 1, a block of the Hashes table,
+or a segment that stayed lost while 25,000 later hashes pushed its own out of the log.

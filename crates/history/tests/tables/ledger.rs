@@ -44,7 +44,7 @@ fn pages_and_fees_are_those_of_a_scan() {
         assert_eq!(archive.earned_msat(&history, start).unwrap(), fees.sum::<u64>());
     }
     // Some of these offsets are at the very end of a leaf.
-    for skip in 0..1200 {
+    for skip in 700..2000 {
         check(Selection { incoming: [1].into(), ..(0..u64::MAX).into() }, skip, 2);
     }
 }
