@@ -53,7 +53,9 @@ pub struct Dispatcher {
     instance: Arc<Instance>,
     pub tokens: Tokens,
     local: Routes,
-    hosts: Vec<Channel>,
+    /// For each host, the last URL that it was called at.
+    hosts: [Mutex<Option<(String, Channel)>>; 3],
+    ca_pem: String,
     /// Settings change one call at a time, in order of arrival. A call reads what it does not set.
     setting: Arc<Mutex<()>>,
     /// Readers have their own, and so cannot keep the operator out.
@@ -70,11 +72,12 @@ struct Declined(Status);
 
 /// How to reach a host's API, trusting only the cluster's authority.
 pub fn endpoint(config: &Config, host: HostId, ca_pem: &[u8]) -> anyhow::Result<Endpoint> {
+    let called = config.member_address(host, Service::Api);
     let tls =
-        ClientTlsConfig::new().domain_name(config.ip(host).to_string()).timeout(CONNECT_WITHIN);
+        ClientTlsConfig::new().domain_name(called.address.to_string()).timeout(CONNECT_WITHIN);
     // A host that has lost power never closes its connections.
-    Ok(Endpoint::from_shared(config.url(host, Service::Api))?
-        .tls_config_with_verifier(tls, picket_config::host_verifier(ca_pem)?)?
+    Ok(Endpoint::from_shared(format!("https://{called}"))?
+        .tls_config_with_verifier(tls, config.member().verifier(ca_pem)?)?
         .connect_timeout(CONNECT_WITHIN)
         .http2_keep_alive_interval(CONNECT_WITHIN)
         .keep_alive_timeout(PATIENCE / 2))
@@ -86,14 +89,12 @@ pub async fn dispatch(State(dispatcher): State<Arc<Dispatcher>>, request: Reques
 
 impl Dispatcher {
     pub fn new(instance: Arc<Instance>, local: Routes, ca_pem: &str) -> anyhow::Result<Self> {
-        let config = &instance.config;
-        let connect = |host| Ok(endpoint(config, host, ca_pem.as_bytes())?.connect_lazy());
-        let hosts = HostId::ALL.into_iter().map(connect).collect::<anyhow::Result<_>>()?;
         Ok(Self {
             tokens: Tokens::new(instance.clone())?,
             instance,
             local,
-            hosts,
+            hosts: Default::default(),
+            ca_pem: ca_pem.into(),
             setting: Arc::default(),
             for_readers: Budget::default(),
             for_operators: Budget::default(),
@@ -357,6 +358,16 @@ impl Dispatcher {
         (host != self.instance.config.host).then_some(host)
     }
 
+    async fn channel(&self, host: HostId) -> anyhow::Result<Channel> {
+        let (config, mut kept) = (&self.instance.config, self.hosts[host.index()].lock().await);
+        let url = config.url(host, Service::Api);
+        if let Some((_, channel)) = kept.as_ref().filter(|(called, _)| *called == url) {
+            return Ok(channel.clone());
+        }
+        let channel = endpoint(config, host, self.ca_pem.as_bytes())?.connect_lazy();
+        Ok(kept.insert((url, channel)).1.clone())
+    }
+
     async fn pass_on(
         &self,
         call: Call,
@@ -365,7 +376,7 @@ impl Dispatcher {
         request: Request<tonic::body::Body>,
     ) -> anyhow::Result<Response> {
         let exchange = async {
-            let response = self.hosts[host.index()].clone().oneshot(request).await?;
+            let response = self.channel(host).await?.oneshot(request).await?;
             if let Some(status) = Status::from_header_map(response.headers()) {
                 anyhow::ensure!(status.code() != Code::Unavailable, Declined(status));
                 return Ok(status.into_http());

@@ -133,7 +133,7 @@ impl Instance {
     async fn cluster_by(self: &Arc<Self>, pool: &Pooled<Vec<Host>>, age: Duration) -> Cluster {
         let this = self.clone();
         let survey = async move {
-            let machines = Vec::from_iter(this.config.cluster.machines().iter().cloned());
+            let machines = Vec::from_iter(this.config.cluster.machines().iter());
             join_all(machines.into_iter().map(|machine| this.survey(machine))).await
         };
         let mut hosts = name_mark(pool.get(age, survey).await);
@@ -162,7 +162,11 @@ impl Instance {
             network: self.config.network.name().to_owned(),
             hosts,
             arbiters,
-            survives: machines.survives(),
+            survives: machines
+                .roster()
+                .unfinished()
+                .into_iter()
+                .fold(machines.survives(), |layout, change| format!("{layout} For now, {change}.")),
             zone_warning: machines.warning().unwrap_or_default(),
             takeovers: self.member.takeovers().into_iter().map(takeover).collect(),
         }
@@ -219,7 +223,8 @@ impl Instance {
     }
 
     fn unreachable(&self, host: HostId, reason: String) -> Host {
-        let (name, address) = (host.to_string(), self.config.ip(host).to_string());
+        let (name, address) =
+            (host.to_string(), self.config.cluster.machines().address_of(host.into()).to_string());
         Host { name, address, role: "unreachable".to_owned(), reason, ..Host::default() }
     }
 }

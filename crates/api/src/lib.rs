@@ -32,6 +32,7 @@ mod upgrade;
 mod verdict;
 mod watch;
 
+pub use crate::instance::HOST_PATH;
 pub use lane::QueryLane;
 pub use node::{Change, Failure, Health, Member, Node, Unwatched};
 pub use payments::{Changes, Only, Page, PaymentError, Payments};

@@ -3,13 +3,14 @@
 
 use std::sync::Arc;
 
+use picket_kv::{Members, Seat};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
 use crate::Machines;
-use crate::names::{is_host, is_of};
+use crate::names::{is_host, is_in, is_of};
 
 /// The methods that both of rustls's verifiers have, left to `self.certified`.
 macro_rules! delegate_signatures {
@@ -38,11 +39,13 @@ macro_rules! delegate_signatures {
     };
 }
 
-/// Admits those whom the authority has certified for one of these machines.
+/// Admits those whom the authority has certified for the present machine of one of these members, or
+/// with none given, for any machine.
 #[derive(Debug)]
 pub struct PresentMachines {
     pub certified: Arc<dyn ClientCertVerifier>,
     pub machines: Machines,
+    pub members: Option<Members>,
 }
 
 impl ClientCertVerifier for PresentMachines {
@@ -53,7 +56,9 @@ impl ClientCertVerifier for PresentMachines {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         let verified = self.certified.verify_client_cert(certificate, intermediates, now)?;
-        require(self.machines.iter().any(|it| is_of(certificate, it) == Ok(true))).and(Ok(verified))
+        let has_it =
+            |all: Members| self.machines.holder_of(certificate).is_some_and(|id| all.contains(id));
+        require(self.members.is_none_or(has_it)).and(Ok(verified))
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
@@ -67,8 +72,9 @@ impl ClientCertVerifier for PresentMachines {
 #[derive(Debug)]
 pub struct CalledMachine {
     pub certified: Arc<dyn ServerCertVerifier>,
-    /// Any other address must be a host's.
-    pub arbiters: Machines,
+    pub machines: Machines,
+    /// The roster may not have it yet.
+    pub own: Seat,
 }
 
 impl ServerCertVerifier for CalledMachine {
@@ -80,15 +86,30 @@ impl ServerCertVerifier for CalledMachine {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let verified =
-            self.certified.verify_server_cert(certificate, intermediates, name, ocsp, now)?;
-        let is_own = match (self.arbiters.iter().find(|it| it.address.server_name() == *name), name)
-        {
-            (Some(arbiter), _) => is_of(certificate, arbiter)?,
-            (None, ServerName::IpAddress(ip)) => is_host(certificate, (*ip).into())?,
-            (None, _) => return Err(CertificateError::NotValidForName.into()),
+        let verify = |name: &_| {
+            self.certified.verify_server_cert(certificate, intermediates, name, ocsp, now)
         };
-        require(is_own).and(Ok(verified))
+        let roster = self.machines.roster();
+        let is_called = |Seat { machine, .. }: &&Seat| {
+            machine.address.server_name() == *name
+                || self.machines.ip_of(&machine.address).is_some_and(|ip| *name == ip.into())
+        };
+        let called = Vec::from_iter(roster.seats.iter().chain([&self.own]).filter(is_called));
+        // A file does not say which of a seat's machines is at an address.
+        let has_it = |seat: &&&Seat| match roster.voters.version {
+            0 => is_of(certificate, &seat.machine) == Ok(true),
+            _ => is_in(certificate, seat),
+        };
+        match (called.iter().find(has_it), name) {
+            (Some(seat), _) => verify(&seat.machine.address.server_name()),
+            (None, ServerName::IpAddress(ip)) if called.is_empty() => {
+                let verified = verify(name)?;
+                require(is_host(certificate, (*ip).into())?).and(Ok(verified))
+            }
+            (None, _) => {
+                verify(name).and(Err(CertificateError::ApplicationVerificationFailure.into()))
+            }
+        }
     }
 
     delegate_signatures!();

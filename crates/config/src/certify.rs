@@ -23,24 +23,29 @@ pub struct Args {
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let member = MemberConfig::load(&args.config.path)?;
-    let own = member.machines.address_of(member.id);
-    let mut names = vec![own.to_string()];
-    if member.is_arbiter() {
-        replace(&member, names::of_arbiter(own), &args.authority_key)?;
-    } else {
-        let config = args.config.load()?;
-        issue(&config, &args.authority_key)?;
-        names.extend(config.cluster.api_names.into_iter().map(|name| name.0));
-    }
+    let names = issue_for(&member, &args.authority_key)?;
     println!("{} is now for {}.", member.files.certificate.display(), names.join(", "));
     Ok(())
+}
+
+/// Does it for a host or an arbiter, and returns the names that an operator gave.
+pub(crate) fn issue_for(member: &MemberConfig, authority_key: &Path) -> Result<Vec<String>> {
+    let mut names = vec![member.seat().machine.address.to_string()];
+    if member.is_arbiter() {
+        replace(member, names::of_arbiter(&member.seat()), authority_key)?;
+    } else {
+        let config = Config::load(&member.path)?;
+        issue(&config, authority_key)?;
+        names.extend(config.cluster.api_names.into_iter().map(|name| name.0));
+    }
+    Ok(names)
 }
 
 /// Replaces the two files, but only with a pair that works.
 pub fn issue(config: &Config, authority_key: &Path) -> Result<()> {
     replace(
         &config.member(),
-        names::of_host(config.ip(config.host), &config.cluster),
+        names::of_host(&config.member().seat(), &config.cluster),
         authority_key,
     )
 }

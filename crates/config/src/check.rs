@@ -32,18 +32,18 @@ fn within(key: &str, value: u64, allowed: RangeInclusive<u64>) -> Result<()> {
 
 fn addresses(config: &Config) -> Result<()> {
     let hosts = &config.cluster.hosts;
-    Machines::checked(hosts, &config.cluster.arbiters, &config.cluster.zones)?;
+    Machines::check(hosts, &config.cluster.arbiters, &config.cluster.zones)?;
     if let Some(floating) = config.cluster.floating_address {
         ensure!(floating.ip.is_ipv4(), "`cluster.floating_address` must be an IPv4 address");
         ensure!(
-            !hosts.contains(&floating.ip)
+            !hosts.contains(&floating.ip.into())
                 && !config.cluster.arbiters.contains(&Address::Ip(floating.ip)),
             "`cluster.floating_address` is a machine's own address; it needs an unused one"
         );
     }
     for ip in config.cluster.api_names.iter().filter_map(ApiName::ip) {
         ensure!(
-            !hosts.contains(&ip),
+            !hosts.contains(&ip.into()),
             "`cluster.api_names` lists {ip}, a host's own address; remove it, since that host's \
              certificate has it already"
         );

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use percent_encoding::percent_decode_str;
 use picket_channel::text;
-use picket_kv::{Address, Machine, MemberId};
+use picket_kv::{Address, Machine, MemberId, Seat};
 use url::Url;
 
 use crate::certificates::Authority;
@@ -23,9 +23,9 @@ pub struct Args {
     /// The folder in which to make one for each machine
     #[arg(long, value_name = "DIR")]
     pub out: PathBuf,
-    /// The three hosts' own addresses
-    #[arg(long, value_name = "IP1,IP2,IP3", value_delimiter = ',', required = true)]
-    pub hosts: Vec<IpAddr>,
+    /// The three hosts' own addresses or DNS names
+    #[arg(long, value_name = "ADDRESS1,ADDRESS2,ADDRESS3", value_delimiter = ',', required = true)]
+    pub hosts: Vec<Address>,
     /// The addresses or DNS names of two arbiters, with which the node survives any two failures at once
     #[arg(long, value_name = "ADDRESS4,ADDRESS5", value_delimiter = ',')]
     pub arbiters: Vec<Address>,
@@ -63,7 +63,7 @@ impl Args {
     pub fn regtest(out: &Path, hosts: [IpAddr; 3], chain: &str) -> Args {
         Args {
             out: out.to_owned(),
-            hosts: hosts.to_vec(),
+            hosts: hosts.map(Address::Ip).to_vec(),
             arbiters: Vec::new(),
             zones: Vec::new(),
             floating_address: None,
@@ -92,7 +92,7 @@ pub fn run(args: Args) -> Result<()> {
     let machines = configs[0].cluster.machines();
     for Machine { id, address, zone } in machines.iter() {
         let zone = zone.as_ref().map(|zone| format!(" in {zone}")).unwrap_or_default();
-        println!("  {}  ->  {address}{zone}", args.folder(*id).display());
+        println!("  {}  ->  {address}{zone}", args.folder(id).display());
     }
     println!("On each host, run `picket store init` once, then `picket store` and `picket node`.");
     if !args.arbiters.is_empty() {
@@ -160,14 +160,16 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
         let path = folder.join("picket.toml");
         write_private(&path, settings).and(Ok(path))
     };
-    let mut configs = Vec::new();
+    let (mut configs, seats) = (Vec::new(), cluster.machines().roster().seats);
     for (host, settings) in HostId::ALL.into_iter().zip(settings) {
-        let certified = of_host(cluster.hosts[host.index()], &cluster);
+        let certified = of_host(&seats[host.index()], &cluster);
         configs.push(Config::load(&write_machine(host.into(), certified, &settings, &shared)?)?);
     }
     let public = [(names.ca_certificate, root.certificate)];
-    for (&arbiter, address) in cluster.arbiter_ids().iter().zip(&cluster.arbiters) {
-        write_machine(arbiter, of_arbiter(address), &render_arbiter(args, arbiter, &id), &public)?;
+    for seat @ Seat { machine: Machine { id: arbiter, .. }, .. } in &seats[configs.len()..] {
+        let data_dir = args.data_dir.replace("{host}", &u8::from(*arbiter).to_string());
+        let settings = render_arbiter(*arbiter, &data_dir, &id, &render_machines(args));
+        write_machine(*arbiter, of_arbiter(seat), &settings, &public)?;
     }
     Ok(configs.try_into().expect("one for each of three hosts"))
 }
@@ -211,23 +213,28 @@ fn render(args: &Args, host: HostId, id: &str, chain: &str) -> String {
     )
 }
 
-fn render_arbiter(args: &Args, arbiter: MemberId, id: &str) -> String {
-    let number = u8::from(arbiter).to_string();
+pub(crate) fn render_arbiter(
+    arbiter: MemberId,
+    data_dir: &str,
+    id: &str,
+    machines: &str,
+) -> String {
     format!(
         include_str!("arbiter.template.toml"),
         format = FORMAT,
-        arbiter = number,
-        data_dir = quoted(&args.data_dir.replace("{host}", &number)),
+        arbiter = u8::from(arbiter),
+        data_dir = quoted(data_dir),
         id = id,
-        machines = render_machines(args),
+        machines = machines,
     )
 }
 
 fn render_machines(args: &Args) -> String {
     [
-        "# Each host's own address. Every listener binds to it.",
+        "# The machines when this file was written. `picket members` changes them, with no edit here.",
+        "# Each host's own address or DNS name. Every listener binds to it.",
         &list("hosts", &args.hosts),
-        "# The arbiters' own addresses or DNS names. An edit here cannot add or remove them.",
+        "# The arbiters' own addresses or DNS names.",
         &list("arbiters", &args.arbiters),
         "# The zone of each host, and then of each arbiter. Machines of one zone may fail together.",
         &list("zones", &args.zones),

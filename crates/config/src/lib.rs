@@ -10,9 +10,11 @@ mod entry;
 mod file;
 mod hosts;
 pub mod init;
+mod learned;
 mod machines;
 mod member;
 mod names;
+pub mod newcomer;
 mod secrets;
 mod settings;
 mod shared;
@@ -23,19 +25,20 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use picket_channel::Limits;
+use picket_kv::Generation;
 use serde::Deserialize;
 
 pub use entry::{Entry, EntryArgs, Layout};
 use file::Document;
 pub use hosts::{FloatingAddress, HostId, Service};
-pub use machines::Machines;
+pub use machines::{Machines, NOWHERE, News};
 pub use member::MemberConfig;
 pub use names::ApiName;
 pub use picket_kv::{Machine, MemberId, Members};
 pub use secrets::{Files, Secret, Seed};
 pub use settings::{ChainEndpoint, Cluster, Fees, Lease, Network, Node, Ports, Store};
 pub use shared::{SharedSettings, Values};
-pub use tls::{Tls, host_verifier};
+pub use tls::Tls;
 
 /// The version of the file's format that this build reads and writes.
 pub const FORMAT: u32 = 1;
@@ -67,6 +70,9 @@ pub struct Config {
     pub format: u32,
     /// Which of the cluster's hosts this is.
     pub host: HostId,
+    /// Which of that host's machines this is. `picket members replace` sets it.
+    #[serde(default)]
+    pub generation: Generation,
     /// The Bitcoin network.
     pub network: Network,
     /// Holds `store/` and `node/`.
@@ -126,12 +132,15 @@ impl Config {
         let credentials = chain.iter_mut().filter_map(|chain| chain.credentials_file.as_mut());
         document.resolve(files.paths_mut().into_iter().chain(credentials).chain([data_dir]))?;
         *path = document.path.to_owned();
+        config.cluster.learned = learned::Learned::load(&config.data_dir, &config.cluster.id);
         Ok(config)
     }
 
-    /// A host's own address.
+    /// Where a host is now. One with a DNS name is [`NOWHERE`] until it has been found.
     pub fn ip(&self, host: HostId) -> IpAddr {
-        self.cluster.hosts[host.index()]
+        let (facts, listed) = (self.cluster.learned.0.borrow(), &self.cluster.hosts[host.index()]);
+        let address = facts.address_of(host.into(), Some(listed)).filter(|_| host != self.host);
+        facts.ip_of(address.unwrap_or(listed)).unwrap_or(NOWHERE)
     }
 
     /// Where a host serves `service`.
@@ -152,14 +161,15 @@ impl Config {
             (Some(addresses), _) => addresses.clone(),
             (None, Some(ip)) => vec![SocketAddr::new(ip, port).into()],
             (None, None) => {
-                HostId::ALL.map(|host| self.address(host, Service::Peers).into()).to_vec()
+                let all = HostId::ALL.map(|host| self.address(host, Service::Peers)).into_iter();
+                all.filter(|it| it.ip() != NOWHERE).map(Into::into).collect()
             }
         }
     }
 
     /// `https://` and the address at which a host serves `service`.
     pub fn url(&self, host: HostId, service: Service) -> String {
-        format!("https://{}", self.address(host, service))
+        format!("https://{}", self.member_address(host, service))
     }
 
     /// Where the three store members serve clients, in host order.

@@ -1,99 +1,181 @@
 //! The cluster's machines, and which losses they survive.
 
 use std::collections::{BTreeMap, HashSet};
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use picket_kv::{Address, Machine, MemberId, Members};
+use picket_kv::{Address, Machine, MemberId, Members, Roster, Seat};
 use rustls::pki_types::CertificateDer;
+use tokio::sync::watch;
 
+use crate::learned::{Facts, Learned};
 use crate::names;
 
 const LONGEST_ZONE: usize = 64;
 
-/// The hosts, and then any arbiters.
-#[derive(Clone, Debug, Default)]
-pub struct Machines(Vec<Machine>);
+/// Stands for the address of a machine that has not been found, or has just been removed. A call to it fails at once.
+pub const NOWHERE: IpAddr = IpAddr::V4(Ipv4Addr::BROADCAST);
+
+/// The hosts, and then any arbiters: those in `picket.toml`, until a roster is learned. Clones learn together.
+#[derive(Clone, Debug)]
+pub struct Machines {
+    pub(crate) listed: Arc<Roster>,
+    pub(crate) learned: Learned,
+}
+
+/// Wakes its holder whenever something has been learned.
+pub struct News(watch::Receiver<Facts>);
+
+impl News {
+    /// Returns once there is something since the last call. It is safe to cancel.
+    pub async fn next(&mut self) {
+        if self.0.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+}
 
 impl Machines {
-    pub(crate) fn new(hosts: &[IpAddr], arbiters: &[Address], zones: &[String]) -> Self {
-        let addresses = hosts.iter().map(|ip| Address::Ip(*ip)).chain(arbiters.iter().cloned());
-        let machine = |(id, address): (MemberId, _)| {
-            let zone = zones.get(id.index()).map(|zone| zone.trim().to_lowercase());
-            Machine { id, address, zone }
-        };
-        Self(Members::FIVE.iter().zip(addresses).map(machine).collect())
-    }
-
-    /// As `new`, but it names the first setting that is not allowed.
-    pub(crate) fn checked(
-        hosts: &[IpAddr],
+    pub(crate) fn new(
+        hosts: &[Address],
         arbiters: &[Address],
         zones: &[String],
-    ) -> Result<Self> {
+        learned: Learned,
+    ) -> Self {
+        let machine = |(id, address): (MemberId, &Address)| {
+            Machine::new(id, address.clone(), zones.get(id.index()))
+        };
+        let listed = Members::FIVE.iter().zip(hosts.iter().chain(arbiters)).map(machine);
+        Self { listed: Arc::new(Roster::founding(listed)), learned }
+    }
+
+    /// Names the first setting that is not allowed.
+    pub(crate) fn check(hosts: &[Address], arbiters: &[Address], zones: &[String]) -> Result<()> {
         ensure!(hosts.len() == 3, "`cluster.hosts` has {} addresses, but needs three", hosts.len());
         ensure!(
             matches!(arbiters.len(), 0 | 2),
             "`cluster.arbiters` needs two addresses or none, but has {}",
             arbiters.len()
         );
-        let machines = Self::new(hosts, arbiters, zones);
+        let count = hosts.len() + arbiters.len();
         ensure!(
-            zones.is_empty() || zones.len() == machines.0.len(),
-            "`cluster.zones` needs a name for each of the {} machines, hosts first, but has {}",
-            machines.0.len(),
+            zones.is_empty() || zones.len() == count,
+            "`cluster.zones` needs a name for each of the {count} machines, hosts first, but has {}",
             zones.len()
         );
-        let mut seen = HashSet::new();
-        for Machine { id, address, zone } in machines.iter() {
-            let key = if is_arbiter(*id) { "cluster.arbiters" } else { "cluster.hosts" };
-            ensure!(
-                seen.insert(address),
-                "with `{key}`, {address} is listed twice; each machine needs its own"
-            );
-            ensure!(
-                !matches!(address, Address::Ip(ip) if ip.is_unspecified() || ip.is_multicast()),
-                "`{key}` lists {address}, which is not the address of one machine"
-            );
-            let Some(zone) = zone else { continue };
-            ensure!(
-                (1..=LONGEST_ZONE).contains(&zone.chars().count())
-                    && zone.chars().all(|it| it.is_alphanumeric() || " -_./:".contains(it)),
-                "`cluster.zones` lists {zone:?}; a name has 1 to {LONGEST_ZONE} letters, digits, \
-                 spaces or any of -_./:"
-            );
-        }
-        Ok(machines)
+        check_roster(&Self::new(hosts, arbiters, zones, Learned::default()).listed)
     }
 
-    /// Each of them, in the order of their members.
-    pub fn iter(&self) -> impl Iterator<Item = &Machine> {
-        self.0.iter()
+    /// The latest that is known.
+    pub fn roster(&self) -> Roster {
+        self.learned.0.borrow().roster.as_ref().unwrap_or(&self.listed).clone()
+    }
+
+    /// Each of them, in the order of their members. `picket.toml` has the last word on the zones of those that it lists.
+    pub fn iter(&self) -> impl Iterator<Item = Machine> {
+        self.roster().seats.into_iter().map(|Seat { machine, .. }| {
+            let listed =
+                self.listed.seat(machine.id).filter(|it| it.machine.address == machine.address);
+            Machine {
+                zone: listed.and_then(|it| it.machine.zone.clone()).or(machine.zone),
+                ..machine
+            }
+        })
     }
 
     /// Their members.
     pub fn members(&self) -> Members {
-        self.iter().map(|machine| machine.id).collect()
+        self.learned.0.borrow().roster.as_ref().unwrap_or(&self.listed).members()
     }
 
-    /// The address of one of those members.
-    pub fn address_of(&self, id: MemberId) -> &Address {
-        &self.iter().find(|it| it.id == id).expect("only members are called").address
+    /// The address of a member, as its certificate has it.
+    pub fn address_of(&self, id: MemberId) -> Address {
+        let listed = self.listed.seat(id).map(|it| &it.machine.address);
+        self.learned.0.borrow().address_of(id, listed).cloned().unwrap_or(NOWHERE.into())
     }
 
-    /// Whether `certificate`, which the cluster's authority has signed, is that of member `id`.
-    pub fn is_certified(&self, id: MemberId, certificate: &CertificateDer) -> bool {
-        self.iter().any(|it| it.id == id && names::is_of(certificate, it) == Ok(true))
+    /// Where the machine with `address` was last found.
+    pub fn ip_of(&self, address: &Address) -> Option<IpAddr> {
+        self.learned.0.borrow().ip_of(address)
     }
 
-    pub(crate) fn only(&self, such: impl Fn(MemberId) -> bool) -> Self {
-        Self(self.iter().filter(|it| such(it.id)).cloned().collect())
+    /// The machine with a DNS name has shown its certificate at `ip`, where no other can then be.
+    pub fn set_found(&self, name: &Address, ip: IpAddr) {
+        self.learned.0.send_modify(|facts| {
+            facts.found.retain(|_, it| *it != ip);
+            facts.found.insert(name.to_string(), ip);
+        });
+    }
+
+    /// Takes a roster that has committed, if it is later than the one known.
+    pub fn learn(&self, roster: &Roster) {
+        self.learned.0.send_if_modified(|facts| {
+            let known = facts.roster.as_ref().map_or(0, |it| it.voters.version);
+            let is_news = roster.voters.version > known && check_roster(roster).is_ok();
+            if is_news {
+                facts.found.retain(|_, ip| {
+                    roster.seats.iter().all(|it| it.machine.address != (*ip).into())
+                });
+                facts.roster = Some(roster.clone());
+            }
+            is_news
+        });
+    }
+
+    /// The same on the word of the holder of `certificate`, who must be in it. A machine that is known to be
+    /// retired can be in none that follows.
+    pub fn hear(&self, roster: Roster, certificate: &CertificateDer) {
+        let is_member = roster.seats.iter().any(|it| names::is_in(certificate, it));
+        let known = self.roster();
+        // A newcomer's file lists itself, and so is no roster that the cluster has had.
+        let is_listed = known.voters.version == 0
+            && known.seats.iter().any(|it| names::is_of(certificate, &it.machine) == Ok(true));
+        if is_member && (is_listed || roster.follows(&known)) {
+            self.learn(&roster);
+        }
+    }
+
+    /// What they would be with these newcomers, apart from every clone of this.
+    pub fn with(&self, seats: &[Seat]) -> Result<Self> {
+        let (mut roster, mut found) = (self.roster(), self.learned.0.borrow().found.clone());
+        for seat in seats {
+            roster.place(seat);
+            found.remove(&seat.machine.address.to_string());
+        }
+        let listed = Roster::founding(
+            self.iter().filter(|it| seats.iter().all(|new| new.machine.id != it.id)),
+        );
+        check_roster(&roster)?;
+        Ok(Self {
+            listed: listed.into(),
+            learned: Learned::new(Facts { roster: Some(roster), found }),
+        })
+    }
+
+    /// What is learned from now on.
+    pub fn news(&self) -> News {
+        News(self.learned.0.subscribe())
+    }
+
+    /// Returns once they are `such`.
+    pub async fn until(&self, such: impl Fn(&Self) -> bool) {
+        let mut news = self.news();
+        while !such(self) {
+            news.next().await;
+        }
+    }
+
+    /// The member whose present machine has `certificate`, which the cluster's authority has signed.
+    pub fn holder_of(&self, certificate: &CertificateDer) -> Option<MemberId> {
+        self.roster().seats.iter().find(|it| names::is_in(certificate, it)).map(|it| it.machine.id)
     }
 
     /// Which losses the node survives, in a sentence or two.
     pub fn survives(&self) -> String {
-        let spare = self.members().minority();
-        let largest = self.zones().into_values().map(Members::count).max();
+        let spare = self.roster().voters.halves()[0].minority();
+        let are_known = self.iter().all(|it| it.zone.is_some());
+        let largest = self.zones().into_values().map(Members::count).max().filter(|_| are_known);
         let machines = if spare == 1 { "any one machine" } else { "any two machines at once" };
         let zones = match largest {
             None => ". Set `cluster.zones` to see which zones it can lose",
@@ -116,14 +198,43 @@ impl Machines {
         ))
     }
 
-    fn zones(&self) -> BTreeMap<&str, Members> {
+    fn zones(&self) -> BTreeMap<String, Members> {
         let mut zones = BTreeMap::<_, Members>::new();
-        for (zone, id) in self.iter().filter_map(|it| Some((it.zone.as_deref()?, it.id))) {
+        for (zone, id) in self.iter().filter_map(|it| Some((it.zone?, it.id))) {
             let held = zones.entry(zone).or_default();
             *held = held.with(id);
         }
         zones
     }
+}
+
+/// Names the first thing about these machines that is not allowed.
+pub(crate) fn check_roster(roster: &Roster) -> Result<()> {
+    let (members, mut seen) = (roster.members(), HashSet::new());
+    ensure!(
+        [Members::THREE, Members::FIVE].contains(&members)
+            && roster.seats.iter().map(|it| it.machine.id).eq(members.iter()),
+        "a cluster has three hosts, and two arbiters or none"
+    );
+    for Seat { machine: Machine { id, address, zone }, .. } in &roster.seats {
+        let key = if is_arbiter(*id) { "cluster.arbiters" } else { "cluster.hosts" };
+        ensure!(
+            seen.insert(address),
+            "with `{key}`, {address} is listed twice; each machine needs its own"
+        );
+        ensure!(
+            !matches!(address, Address::Ip(ip) if ip.is_unspecified() || ip.is_multicast() || *ip == NOWHERE),
+            "`{key}` lists {address}, which is not the address of one machine"
+        );
+        let Some(zone) = zone else { continue };
+        ensure!(
+            (1..=LONGEST_ZONE).contains(&zone.chars().count())
+                && zone.chars().all(|it| it.is_alphanumeric() || " -_./:".contains(it)),
+            "`cluster.zones` lists {zone:?}; a name has 1 to {LONGEST_ZONE} letters, digits, \
+             spaces or any of -_./:"
+        );
+    }
+    Ok(())
 }
 
 pub(crate) fn is_arbiter(id: MemberId) -> bool {

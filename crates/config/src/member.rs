@@ -1,14 +1,16 @@
 //! What a member of the store needs: a part of a host's file, or the whole of an arbiter's.
 
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use picket_kv::{Address, Endpoint, MemberId, Members};
+use anyhow::{Context, Result, bail, ensure};
+use picket_kv::{Address, Endpoint, Generation, MemberId, Members, Seat, Whereabouts};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use crate::file::{self, Document};
+use crate::learned::Learned;
 use crate::machines::is_arbiter;
 use crate::{Config, Files, Machines, Ports, Service, Store, check};
 
@@ -17,6 +19,8 @@ use crate::{Config, Files, Machines, Ports, Service, Store, check};
 pub struct MemberConfig {
     /// Which member this is.
     pub id: MemberId,
+    /// Which of its seat's machines this is.
+    pub generation: Generation,
     /// [`Cluster::id`](crate::Cluster::id).
     pub cluster_id: String,
     /// Where all the members are.
@@ -39,6 +43,8 @@ struct ArbiterFile {
     #[serde(rename = "format")]
     _format: IgnoredAny,
     arbiter: u8,
+    #[serde(default)]
+    generation: Generation,
     data_dir: PathBuf,
     cluster: ArbiterCluster,
     #[serde(default)]
@@ -53,7 +59,7 @@ struct ArbiterFile {
 #[serde(deny_unknown_fields)]
 struct ArbiterCluster {
     id: String,
-    hosts: Vec<IpAddr>,
+    hosts: Vec<Address>,
     arbiters: [Address; 2],
     #[serde(default)]
     zones: Vec<String>,
@@ -64,6 +70,7 @@ impl Config {
     pub fn member(&self) -> MemberConfig {
         MemberConfig {
             id: self.host.into(),
+            generation: self.generation,
             cluster_id: self.cluster.id.clone(),
             machines: self.cluster.machines(),
             data_dir: self.data_dir.clone(),
@@ -77,6 +84,12 @@ impl Config {
     /// Where a host's member, or an arbiter, serves `service`.
     pub fn member_address(&self, id: impl Into<MemberId>, service: Service) -> Endpoint {
         self.member().address(id.into(), service)
+    }
+
+    /// The same for a caller that keeps it, while the machine may be replaced.
+    pub fn whereabouts(&self, id: impl Into<MemberId>, service: Service) -> Whereabouts {
+        let (member, id) = (self.member(), id.into());
+        Whereabouts(Arc::new(move || member.address(id, service)))
     }
 }
 
@@ -96,15 +109,28 @@ impl MemberConfig {
     }
 
     fn of_arbiter(document: &Document) -> Result<Self> {
-        let ArbiterFile { arbiter, mut data_dir, cluster, ports, store, mut files, .. } =
-            document.deserialize()?;
+        let ArbiterFile {
+            arbiter, generation, mut data_dir, cluster, ports, store, mut files, ..
+        } = document.deserialize()?;
         let id = MemberId::try_from(arbiter).ok().filter(|id| is_arbiter(*id));
         let id = id.with_context(|| format!("`arbiter` is {arbiter}, but must be 4 or 5"))?;
-        let machines = Machines::checked(&cluster.hosts, &cluster.arbiters, &cluster.zones)?;
+        Machines::check(&cluster.hosts, &cluster.arbiters, &cluster.zones)?;
         check::member(&data_dir, &ports, &store, false)?;
         document.resolve(files.paths_mut().into_iter().chain([&mut data_dir]))?;
         let path = document.path.to_owned();
-        Ok(Self { id, cluster_id: cluster.id, machines, data_dir, ports, store, files, path })
+        let learned = Learned::load(&data_dir, &cluster.id);
+        let machines = Machines::new(&cluster.hosts, &cluster.arbiters, &cluster.zones, learned);
+        Ok(Self {
+            id,
+            generation,
+            cluster_id: cluster.id,
+            machines,
+            data_dir,
+            ports,
+            store,
+            files,
+            path,
+        })
     }
 
     /// Whether the machine runs no instance.
@@ -117,23 +143,74 @@ impl MemberConfig {
         self.machines.members()
     }
 
+    /// Those in the file, who count until the store has a roster.
+    pub fn founders(&self) -> Members {
+        self.machines.listed.members()
+    }
+
+    /// This machine. The roster has another in its seat before it has joined, and after it has been replaced.
+    pub fn seat(&self) -> Seat {
+        let listed = self.machines.listed.seat(self.id).expect("the file lists its own machine");
+        Seat { generation: self.generation, ..listed.clone() }
+    }
+
+    /// Fails if this machine is known to have been replaced or removed.
+    pub fn ensure_member(&self) -> Result<()> {
+        let (roster, Seat { machine: own, generation }) = (self.machines.roster(), self.seat());
+        let fate = match roster.seat(self.id) {
+            Some(Seat { machine, generation: theirs })
+                if *theirs > generation
+                    || *theirs == generation && machine.address != own.address =>
+            {
+                format!("it was replaced by the machine at {}", machine.address)
+            }
+            None if roster.voters.has_retired(self.id, generation) => "it was removed".into(),
+            _ => return Ok(()),
+        };
+        bail!(
+            "this machine is no longer {}: {fate}. Disable its services, and erase its data and its \
+             folder of settings",
+            self.id
+        )
+    }
+
     /// What this member's disk must be a part of. Two of three and three of five need not meet, so
     /// an edit of the files must not change the count.
     pub fn store_name(&self) -> String {
-        let count = if self.members() == Members::FIVE { " with arbiters" } else { "" };
+        let count = if self.founders() == Members::FIVE { " with arbiters" } else { "" };
         format!("{}{count}", self.cluster_id)
     }
 
     /// Where a member serves `service`.
     pub fn address(&self, id: MemberId, service: Service) -> Endpoint {
-        Endpoint { address: self.machines.address_of(id).clone(), port: self.ports.of(service) }
+        let address =
+            if id == self.id { self.seat().machine.address } else { self.machines.address_of(id) };
+        let address = self.machines.ip_of(&address).map_or(address, Address::Ip);
+        Endpoint { address, port: self.ports.of(service) }
     }
 
-    /// Where this member serves `service`. It blocks while a name is looked up.
+    /// Where this member serves `service`. It blocks to look up its name, unless it is still where it last was.
     pub fn listen(&self, service: Service) -> Result<SocketAddr> {
-        let own = self.address(self.id, service);
-        let problem = || format!("cannot look up {}, the name of {}", own.address, self.id);
-        own.to_string().to_socket_addrs().with_context(problem)?.min().with_context(problem)
+        let (own, port) = (self.seat().machine.address, self.ports.of(service));
+        let is_here = |ip: &IpAddr| own == (*ip).into() || UdpSocket::bind((*ip, 0)).is_ok();
+        if let Some(ip) = self.machines.ip_of(&own).filter(is_here) {
+            return Ok(SocketAddr::new(ip, port));
+        }
+        let named = format!("{own}, the name of {}", self.id);
+        let found = (own.to_string(), port).to_socket_addrs();
+        let found = Vec::from_iter(
+            found.with_context(|| format!("cannot look up {named}"))?.map(|it| it.ip()),
+        );
+        let ip = found.iter().copied().filter(is_here).min_by_key(|ip| (ip.is_loopback(), *ip));
+        let ip =
+            ip.with_context(|| format!("{named}, is {found:?}, which is not on this machine"))?;
+        // Debian's installer writes that line.
+        ensure!(
+            ip != IpAddr::from([127, 0, 1, 1]),
+            "{named}, is {ip} here, where no other machine can call it; take it out of /etc/hosts"
+        );
+        self.machines.set_found(&own, ip);
+        Ok(SocketAddr::new(ip, port))
     }
 
     /// The data folder of `picket store`.

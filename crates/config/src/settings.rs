@@ -1,6 +1,5 @@
 //! The tables of `picket.toml` and their defaults.
 
-use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -13,6 +12,7 @@ use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 
+use crate::learned::Learned;
 use crate::{ApiName, Config, FloatingAddress, Machines, Service};
 
 /// A Bitcoin test network. Mainnet is refused.
@@ -77,8 +77,8 @@ impl fmt::Display for Network {
 pub struct Cluster {
     /// A public fingerprint of the seed, in hex. It tells a wrong seed or another cluster's disk.
     pub id: String,
-    /// The three hosts' own addresses, in host order.
-    pub hosts: Vec<IpAddr>,
+    /// The three hosts' own addresses, in host order, as they were when the file was written.
+    pub hosts: Vec<Address>,
     /// The addresses of two more members of the store, or none.
     #[serde(default)]
     pub arbiters: Vec<Address>,
@@ -91,17 +91,19 @@ pub struct Cluster {
     /// Further names by which clients call the API, such as a balancer's.
     #[serde(default)]
     pub api_names: Vec<ApiName>,
+    #[serde(skip)]
+    pub(crate) learned: Learned,
 }
 
 impl Cluster {
-    /// The hosts and any arbiters.
+    /// The hosts and any arbiters, as they are now.
     pub fn machines(&self) -> Machines {
-        Machines::new(&self.hosts, &self.arbiters, &self.zones)
+        Machines::new(&self.hosts, &self.arbiters, &self.zones, self.learned.clone())
     }
 
     /// The members that are on no host.
     pub fn arbiter_ids(&self) -> &'static [MemberId] {
-        &MemberId::ARBITERS[..self.arbiters.len()]
+        &MemberId::ARBITERS[..self.machines().members().count() - self.hosts.len()]
     }
 }
 

@@ -6,19 +6,18 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::callers::{CalledMachine, PresentMachines};
-use crate::machines::is_arbiter;
 use crate::secrets::read_private;
-use crate::{Config, Machines, MemberConfig, Secret, names};
+use crate::{Config, MemberConfig, Members, Secret, names};
 
 /// The cluster's authority, and this host's certificate and key.
 ///
@@ -32,10 +31,12 @@ pub struct Tls {
     pub certificate_pem: String,
     /// This host's private key.
     pub key_pem: Secret<String>,
-    /// Serves only those whom the authority has certified for an address in `cluster.hosts`.
+    /// Serves only the present hosts.
     pub mutual_server: Arc<ServerConfig>,
     /// Serves the arbiters too.
     pub members_server: Arc<ServerConfig>,
+    /// Serves any machine that the authority has ever certified.
+    pub certified_server: Arc<ServerConfig>,
     /// Trusts only the authority, and presents this host's certificate.
     pub mutual_client: Arc<ClientConfig>,
 }
@@ -71,9 +72,9 @@ impl MemberConfig {
         let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes())
             .ok()
             .context("`files.key` does not hold a PEM private key")?;
-        let address = self.machines.address_of(self.id);
+        let address = self.seat().machine.address;
         ensure!(
-            self.machines.is_certified(self.id, &own),
+            names::is_in(&own, &self.seat()),
             "`files.certificate` is not for {address}, the address of {}; is it another host's? \
              (`picket certify` issues one for a new address)",
             self.id
@@ -88,33 +89,49 @@ impl MemberConfig {
         clients
             .verify_client_cert(&own, &[], Calendar::now())
             .context("`files.certificate` was not issued by `files.ca_certificate`")?;
-        let server = |machines| {
-            let callers = PresentMachines { certified: clients.clone(), machines };
-            ServerConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
-                .with_safe_default_protocol_versions()?
-                .with_client_cert_verifier(Arc::new(callers))
-                .with_single_cert(vec![own.clone()], key.clone_key())
-                .map(Arc::new)
-                .context("`files.key` is not the key of `files.certificate`")
+        let server = |members| {
+            let callers = PresentMachines {
+                certified: clients.clone(),
+                machines: self.machines.clone(),
+                members,
+            };
+            let mut server =
+                ServerConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
+                    .with_safe_default_protocol_versions()?
+                    .with_client_cert_verifier(Arc::new(callers))
+                    .with_single_cert(vec![own.clone()], key.clone_key())
+                    .context("`files.key` is not the key of `files.certificate`")?;
+            // A resumed session shows no certificate, and its machine may have been replaced since.
+            server.session_storage = Arc::new(NoServerSessionStorage {});
+            anyhow::Ok(Arc::new(server))
         };
-        let mutual_server = server(self.machines.only(|id| !is_arbiter(id)))?;
-        let members_server = server(self.machines.clone())?;
-        let client = ClientConfig::builder_with_details(provider, Arc::new(Calendar))
+        let mutual_server = server(Some(Members::THREE))?;
+        let members_server = server(Some(Members::FIVE))?;
+        let certified_server = server(None)?;
+        let mut client = ClientConfig::builder_with_details(provider, Arc::new(Calendar))
             .with_safe_default_protocol_versions()?
             .dangerous()
-            .with_custom_certificate_verifier(verifier(
-                ca_pem.as_bytes(),
-                self.machines.only(is_arbiter),
-            )?)
+            .with_custom_certificate_verifier(self.verifier(ca_pem.as_bytes())?)
             .with_client_auth_cert(vec![own], key)?;
+        client.resumption = Resumption::disabled();
         Ok(Tls {
             ca_pem,
             certificate_pem,
             key_pem: Secret(key_pem),
             mutual_server,
             members_server,
+            certified_server,
             mutual_client: Arc::new(client),
         })
+    }
+
+    /// Accepts only the machine whose own address was called, on the word of the authority in `ca_pem`.
+    pub fn verifier(&self, ca_pem: &[u8]) -> Result<Arc<dyn ServerCertVerifier>> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(ca_pem).context("`files.ca_certificate`")?)?;
+        let certified =
+            WebPkiServerVerifier::builder_with_provider(roots.into(), provider()).build()?;
+        Ok(Arc::new(CalledMachine { certified, machines: self.machines.clone(), own: self.seat() }))
     }
 }
 
@@ -135,19 +152,6 @@ impl Config {
         );
         Ok(())
     }
-}
-
-/// Accepts only the host whose own address was called, on the word of the authority in `ca_pem`.
-pub fn host_verifier(ca_pem: &[u8]) -> Result<Arc<dyn ServerCertVerifier>> {
-    verifier(ca_pem, Machines::default())
-}
-
-fn verifier(ca_pem: &[u8], arbiters: Machines) -> Result<Arc<dyn ServerCertVerifier>> {
-    let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(ca_pem).context("`files.ca_certificate`")?)?;
-    let certified =
-        WebPkiServerVerifier::builder_with_provider(roots.into(), provider()).build()?;
-    Ok(Arc::new(CalledMachine { certified, arbiters }))
 }
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange")]

@@ -42,7 +42,7 @@ fn an_arbiter_is_given_no_secret_but_its_own_key_and_runs_no_node() {
 fn an_arbiters_certificate_makes_no_host_of_one_that_is_given_its_address() {
     let (folder, mut host) = cluster(ARBITERS, "").unwrap();
     host.files = MemberConfig::load(&folder.path().join("arbiter-4/picket.toml")).unwrap().files;
-    (host.cluster.hosts[0], host.cluster.arbiters) = ([192, 0, 2, 4].into(), Vec::new());
+    (host.cluster.hosts[0], host.cluster.arbiters) = ("192.0.2.4".parse().unwrap(), Vec::new());
     assert!(host.tls().unwrap_err().to_string().contains("is not for 192.0.2.4"));
 }
 
@@ -83,4 +83,35 @@ fn a_layout_survives_the_zones_that_leave_a_majority() {
         assert_eq!(machines.warning().is_some(), warning.is_some(), "{zones}");
         assert!(machines.warning().unwrap_or_default().contains(warning.unwrap_or_default()));
     }
+}
+
+#[test]
+fn a_removed_arbiter_is_told_so_and_cannot_talk_its_way_back_in() {
+    use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::pem::PemObject;
+
+    let (folder, host) = cluster(ARBITERS, "").unwrap();
+    let load = || MemberConfig::load(&folder.path().join("arbiter-4/picket.toml")).unwrap();
+    let (machines, arbiter) = (host.cluster.machines(), load());
+    let [of_host, of_arbiter] = [&host.files, &arbiter.files]
+        .map(|files| CertificateDer::from_pem_file(&files.certificate).unwrap());
+    let (five, mut three) = (machines.roster(), machines.roster());
+    three.seats.truncate(3);
+    three.voters.version = 2;
+    three.voters.generations[3..].fill(picket_kv::Generation(1));
+    three.goal = three.voters;
+    machines.learn(&three);
+
+    let mut as_host = three.clone();
+    as_host.seats[2].machine.address = arbiter.seat().machine.address;
+    for mut claimed in [five, as_host] {
+        claimed.voters.version = 9;
+        machines.hear(claimed, &of_arbiter);
+        assert_eq!(machines.roster(), three);
+    }
+    arbiter.machines.hear(three, &of_host);
+    arbiter.save_learned().unwrap();
+    assert!(load().ensure_member().unwrap_err().to_string().contains("it was removed"));
+    fs::write(arbiter.data_dir.join("members.json"), "{").unwrap();
+    assert_eq!(load().members(), Members::FIVE);
 }

@@ -122,7 +122,7 @@ fn an_error_names_the_key_and_the_cause_and_quotes_no_password() {
         ("#min_htlc_msat = 1", "max_htlcs = 500", ["`channels`", "max_htlcs must be"]),
         ("#api = 10009", "api = 9735", ["`ports.api`", "`ports.peers`"]),
         ("\"192.0.2.2\"", "\"192.0.2.1\"", ["`cluster.hosts`", "twice"]),
-        ("\"192.0.2.2\"", "\"kestrel-2\"", ["`cluster.hosts[1]`", "IP address"]),
+        ("\"192.0.2.2\"", "\"kestrel-2:9740\"", ["`cluster.hosts[1]`", "IP address"]),
         ("address = \"none\"", "address = \"192.0.2.7\"", ["`cluster.floating_address`", "prefix"]),
         ("http://", "http://rpc:hunter2@", ["`chain[0].url`", "credentials_file"]),
         ("http://", "http://rpc:2024#hunter2@", ["`chain[0].url`", "%23"]),

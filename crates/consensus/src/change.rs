@@ -131,12 +131,7 @@ pub(crate) fn aim(mut roster: Roster, change: &Change, fit: Members) -> Result<R
     if let Some(unfit) = needed.iter().find(|id| !fit.contains(*id)) {
         return Err(Refusal::Needs(unfit));
     }
-    for seat in change.newcomers() {
-        roster.goal.generations[seat.machine.id.index()] = seat.generation;
-        roster.seats.retain(|it| it.machine.id != seat.machine.id);
-        roster.seats.push(seat.clone());
-    }
-    roster.seats.sort_by_key(|it| it.machine.id);
+    change.newcomers().iter().for_each(|seat| roster.place(seat));
     Ok(roster)
 }
 

@@ -23,6 +23,11 @@ pub fn hear(other: usize, unix_ms: u64) {
     CLOCK.lock().hear(other, unix_ms, START.elapsed());
 }
 
+/// Drops the vote of a machine that was removed.
+pub fn forget(other: usize) {
+    CLOCK.lock().forget(other);
+}
+
 /// Takes the time of a chain source's newest block.
 pub fn hear_tip(unix_s: u64) {
     CLOCK.lock().hear_tip(unix_s);

@@ -16,7 +16,10 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::link::{self, Protocol, Reader, Writer};
-use crate::{Endpoint, LARGEST_ANSWER_BYTES, LARGEST_TXN_BYTES, Pair, Request, Response, Revision};
+use crate::{
+    Endpoint, LARGEST_ANSWER_BYTES, LARGEST_TXN_BYTES, Pair, Request, Response, Revision,
+    Whereabouts,
+};
 
 /// What a member's client port speaks: [`Ask`] one way, and [`Reply`] the other.
 pub const CLIENT_PROTOCOL: Protocol = Protocol {
@@ -64,7 +67,7 @@ pub struct Unanswered {
 /// A connection to one member. Clones share it, and it closes with the last of them.
 #[derive(Clone)]
 pub struct Client {
-    member: Endpoint,
+    member: Whereabouts,
     jobs: mpsc::Sender<Job>,
     next_id: Arc<AtomicU64>,
 }
@@ -85,7 +88,7 @@ enum Job {
 
 impl Client {
     /// Starts connecting, on the current Tokio runtime, and connects again after each failure.
-    pub fn new(member: impl Into<Endpoint>, tls: Arc<ClientConfig>) -> Self {
+    pub fn new(member: impl Into<Whereabouts>, tls: Arc<ClientConfig>) -> Self {
         let (jobs, queue) = mpsc::channel(MOST_REQUESTS);
         let member = member.into();
         tokio::spawn(keep_connected(member.clone(), tls, queue));
@@ -104,7 +107,7 @@ impl Client {
         async move {
             let response = responses.recv().await;
             let response = response.unwrap_or_else(|| Err("too many requests are waiting".into()));
-            response.map_err(|problem| Unanswered { member, problem })
+            response.map_err(|problem| Unanswered { member: member.now(), problem })
         }
     }
 
@@ -141,16 +144,22 @@ impl Drop for Watch {
     }
 }
 
-async fn keep_connected(member: Endpoint, tls: Arc<ClientConfig>, mut queue: mpsc::Receiver<Job>) {
+async fn keep_connected(
+    member: Whereabouts,
+    tls: Arc<ClientConfig>,
+    mut queue: mpsc::Receiver<Job>,
+) {
     let mut first = None;
     loop {
         let callers = Mutex::default();
         let conversation = async {
+            let called = member.now();
             let (reader, writer) =
-                link::connect(member.clone(), tls.clone(), CLIENT_PROTOCOL).await?;
+                link::connect(called.clone(), tls.clone(), CLIENT_PROTOCOL).await?;
             tokio::select! {
                 sent = send(writer, &mut first, &mut queue, &callers) => sent,
                 Err(error) = receive(reader, &callers) => Err(error),
+                () = moved(&member, &called) => Err(io::Error::other("the member has moved")),
             }
         };
         let Err(error) = conversation.await else { return };
@@ -167,6 +176,13 @@ async fn keep_connected(member: Endpoint, tls: Arc<ClientConfig>, mut queue: mps
             Ok(None) => return,
             job => first = job.ok().flatten(),
         }
+    }
+}
+
+/// The kernel of a frozen machine would keep its connection up after it has been replaced.
+async fn moved(member: &Whereabouts, called: &Endpoint) {
+    while member.now() == *called {
+        sleep(IDLE_RETRY_AFTER).await;
     }
 }
 

@@ -10,7 +10,7 @@ mod status;
 mod voters;
 
 pub use client::{Ask, CLIENT_PROTOCOL, Client, Reply, Unanswered, Watch};
-pub use machines::{Address, Endpoint, Machine};
+pub use machines::{Address, Endpoint, Machine, Whereabouts};
 pub use members::{MemberId, Members, PerMember};
 pub use request::{
     DOUBT_KEY, Freshness, GAP_KEY, Guard, Item, LARGEST_ANSWER_BYTES, LARGEST_TXN_BYTES, LEVEL_KEY,

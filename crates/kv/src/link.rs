@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::Endpoint;
+use crate::{Address, Endpoint};
 
 /// How long a host may acknowledge nothing before its connection fails. Without this, TCP's backoff
 /// would keep a healed link idle for many seconds.
@@ -71,10 +71,20 @@ pub async fn connect(
 ) -> io::Result<(Reader, Writer)> {
     let to = to.into();
     let found = Vec::from_iter(timeout(LOOK_UP_WITHIN, lookup_host(to.to_string())).await??);
+    connect_at(found, &to.address, tls, protocol).await
+}
+
+/// The same, if the machine with `address` is the first to answer among the places where it was `found`.
+pub async fn connect_at(
+    found: Vec<SocketAddr>,
+    address: &Address,
+    tls: Arc<ClientConfig>,
+    protocol: Protocol,
+) -> io::Result<(Reader, Writer)> {
     let tcp = timeout(CONNECT_WITHIN, dial(found)).await??;
     tune(&tcp)?;
     let handshake = async {
-        let stream = TlsConnector::from(tls).connect(to.address.server_name(), tcp).await?;
+        let stream = TlsConnector::from(tls).connect(address.server_name(), tcp).await?;
         greet(stream.into(), protocol).await
     };
     timeout(HANDSHAKE_WITHIN, handshake).await?

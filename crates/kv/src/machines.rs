@@ -3,6 +3,7 @@
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use rustls::pki_types::{DnsName, ServerName};
 use serde::{Deserialize, Serialize};
@@ -20,13 +21,20 @@ pub struct Machine {
     pub zone: Option<String>,
 }
 
+impl Machine {
+    /// With its zone as an operator wrote it.
+    pub fn new(id: MemberId, address: Address, zone: Option<&String>) -> Self {
+        Self { id, address, zone: zone.map(|zone| zone.trim().to_lowercase()) }
+    }
+}
+
 /// A machine's own address.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Address {
     /// As it is.
     Ip(IpAddr),
-    /// Looked up for each connection.
+    /// Any address at which the machine shows its certificate for this name.
     Name(DnsName<'static>),
 }
 
@@ -37,6 +45,12 @@ impl Address {
             Self::Ip(ip) => (*ip).into(),
             Self::Name(name) => ServerName::DnsName(name.clone()),
         }
+    }
+}
+
+impl From<IpAddr> for Address {
+    fn from(ip: IpAddr) -> Self {
+        Self::Ip(ip)
     }
 }
 
@@ -99,5 +113,28 @@ impl fmt::Display for Endpoint {
             Address::Ip(ip) => SocketAddr::new(*ip, self.port).fmt(formatter),
             name => write!(formatter, "{name}:{}", self.port),
         }
+    }
+}
+
+/// A port of whichever machine has a seat at the time of each call.
+#[derive(Clone)]
+pub struct Whereabouts(pub Arc<dyn Fn() -> Endpoint + Send + Sync>);
+
+impl Whereabouts {
+    /// Where it is now.
+    pub fn now(&self) -> Endpoint {
+        self.0()
+    }
+}
+
+impl From<Endpoint> for Whereabouts {
+    fn from(fixed: Endpoint) -> Self {
+        Self(Arc::new(move || fixed.clone()))
+    }
+}
+
+impl From<SocketAddr> for Whereabouts {
+    fn from(fixed: SocketAddr) -> Self {
+        Endpoint::from(fixed).into()
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, Machine, MemberId, Members, Voters};
+use crate::{Generation, Machine, MemberId, Members, Size, Voters};
 
 /// Holds the [`Roster`], in postcard, from the first change on. Only a leader writes it.
 pub const ROSTER_KEY: &str = "picket/roster";
@@ -71,6 +71,37 @@ impl Roster {
     /// `machine` as the next to have its seat.
     pub fn successor(&self, machine: Machine) -> Seat {
         Seat { generation: self.goal.generations[machine.id.index()].next(), machine }
+    }
+
+    /// The change that is under way, for an operator.
+    pub fn unfinished(&self) -> Option<String> {
+        Some(match (self.voters.vacant.iter().next(), self.goal.size) {
+            _ if self.is_settled() => return None,
+            (Some(id), _) => format!("{id} is being replaced, which needs a quorum of the others"),
+            (_, Size::Five) => "the arbiters are being added, which needs all five members up; \
+                `picket members remove-arbiters` undoes it"
+                .into(),
+            _ => "the arbiters are being removed, which needs two hosts and a third member".into(),
+        })
+    }
+
+    /// Whether changes could have led from `earlier` to this one.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        let is_possible = |Seat { machine, generation }: &Seat| {
+            let is_same =
+                |it: &Seat| (it.generation, &it.machine.address) == (*generation, &machine.address);
+            *generation > earlier.goal.generations[machine.id.index()]
+                || earlier.seat(machine.id).is_some_and(is_same)
+        };
+        self.voters.version > earlier.voters.version && self.seats.iter().all(is_possible)
+    }
+
+    /// Puts a machine in its seat, in place of any other.
+    pub fn place(&mut self, seat: &Seat) {
+        self.goal.generations[seat.machine.id.index()] = seat.generation;
+        self.seats.retain(|it| it.machine.id != seat.machine.id);
+        self.seats.push(seat.clone());
+        self.seats.sort_by_key(|it| it.machine.id);
     }
 
     /// Whether no change is under way.

@@ -1,6 +1,5 @@
 //! What a member needs to know to join a log.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -12,7 +11,7 @@ use crate::{HolderId, Report, Timings};
 pub struct StoreOptions {
     /// Each member's client port. Put this host's own first: standbys prefer to read from it, and
     /// the holder asks it to lead.
-    pub endpoints: Vec<SocketAddr>,
+    pub endpoints: Vec<picket_kv::Whereabouts>,
     /// Trusts the members' certificates, and presents this host's.
     pub tls: Arc<rustls::ClientConfig>,
     /// The cluster's name or id. A store that another cluster has written is refused.

@@ -73,7 +73,7 @@ async fn each_side_turns_away_another_clusters_certificate() {
 #[tokio::test]
 async fn a_machine_that_was_replaced_at_another_address_is_turned_away() {
     let (_folder, [mut server, kept, retired]) = cluster(hosts());
-    server.cluster.hosts[2] = [192, 0, 2, 4].into();
+    server.cluster.hosts[2] = "192.0.2.4".parse().unwrap();
     let to = serve(&server);
     let [kept, retired] = [kept, retired].map(|host| Client::new(&host.tls().unwrap()));
     kept.post(to, "/echo", "", PATIENCE).await.unwrap();
@@ -86,7 +86,7 @@ async fn a_further_address_that_becomes_a_hosts_lets_no_machine_pass_for_that_ho
     let balancer = hosts()[0];
     retired.cluster.api_names = vec![balancer.to_string().parse().unwrap()];
     certify::issue(&retired, &folder.path().join("ca.key")).unwrap();
-    kept.cluster.hosts[2] = balancer;
+    kept.cluster.hosts[2] = balancer.into();
     let retired = retired.tls().unwrap();
     let called = Client::new(&retired).post(serve(&kept), "/echo", "", PATIENCE).await;
 
@@ -98,13 +98,21 @@ async fn a_further_address_that_becomes_a_hosts_lets_no_machine_pass_for_that_ho
 
 /// Its successor has a new certificate, for the same address.
 #[tokio::test]
-#[should_panic(expected = "known bug units 4")]
 async fn a_machine_that_was_replaced_at_the_same_address_is_turned_away() {
-    let (folder, [server, _, host]) = cluster(hosts());
-    let (to, retired) = (serve(&server), Client::new(&host.tls().unwrap()));
+    let (folder, [server, _, mut host]) = cluster(hosts());
+    let (to, retired) = (serve(&server), host.tls().unwrap());
+    let mut roster = server.cluster.machines().roster();
+    let seat = roster.successor(host.member().seat().machine);
+    host.generation = seat.generation;
     certify::issue(&host, &folder.path().join("ca.key")).unwrap();
-    Client::new(&host.tls().unwrap()).post(to, "/echo", "", PATIENCE).await.unwrap();
-    assert!(retired.post(to, "/echo", "", PATIENCE).await.is_err(), "known bug units 4");
+    let is_served = async |tls| Client::new(tls).post(to, "/echo", "", PATIENCE).await.is_ok();
+    let successor = host.tls().unwrap();
+    assert_eq!([is_served(&retired).await, is_served(&successor).await], [true, false]);
+
+    roster.place(&seat);
+    roster.voters.version += 1;
+    server.cluster.machines().learn(&roster);
+    assert_eq!([is_served(&retired).await, is_served(&successor).await], [false, true]);
 }
 
 #[tokio::test]

@@ -1,7 +1,6 @@
 //! What instances ask each other, over mutual TLS: their marks, their health, and segments of history.
 
 use std::io;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -39,13 +38,13 @@ pub struct Hosts {
 #[derive(Clone)]
 struct Host {
     client: Client,
-    address: SocketAddr,
+    address: picket_kv::Whereabouts,
 }
 
 impl Hosts {
     pub fn new(config: &Config, client: &Client, runtime: Handle) -> anyhow::Result<Self> {
         let hosts = |client: &Client| {
-            let address = |id| config.address(id, Service::NodeMesh);
+            let address = |id| config.whereabouts(id, Service::NodeMesh);
             config.host.others().map(|id| Host { client: client.clone(), address: address(id) })
         };
         let tls = config.tls()?;
@@ -75,25 +74,25 @@ impl Hosts {
         path: &str,
     ) -> Result<T, Error> {
         let Host { client, address } = &self.patient[other];
-        client.get_json(*address, path, LARGE_ANSWER).await
+        client.get_json(address.now(), path, LARGE_ANSWER).await
     }
 
     /// What the first or the second of them answers, if it does.
     pub async fn ask<T: DeserializeOwned>(&self, other: usize, path: &str) -> Option<T> {
         let Host { client, address } = &self.others[other];
-        client.get_json(*address, path, SMALL_ANSWER).await.ok()
+        client.get_json(address.now(), path, SMALL_ANSWER).await.ok()
     }
 
     /// A file of the first or the second of them, if it gives it.
     pub fn download(&self, other: usize, path: &str) -> Option<Bytes> {
         let Host { client, address } = &self.others[other];
-        self.runtime.block_on(client.get(*address, path, LARGE_ANSWER)).ok()
+        self.runtime.block_on(client.get(address.now(), path, LARGE_ANSWER)).ok()
     }
 
     /// What the first or the second of them answers to `body`, if it does.
     pub async fn post(&self, other: usize, path: &str, body: Vec<u8>) -> Option<Bytes> {
         let Host { client, address } = &self.others[other];
-        client.post(*address, path, body, SMALL_ANSWER).await.ok()
+        client.post(address.now(), path, body, SMALL_ANSWER).await.ok()
     }
 
     /// Whether the store member beside the first or the second of them answers promptly.
@@ -170,7 +169,7 @@ impl Source for Shelf {
         let (Host { client, address }, path) =
             (self.0.clone(), format!("/runs/{name}/{start}/{end}"));
         self.1.spawn(async move {
-            let answer = client.get_unless_silent(address, &path, LARGE_ANSWER).await;
+            let answer = client.get_unless_silent(address.now(), &path, LARGE_ANSWER).await;
             reply(answer.map(Vec::from).map_err(io_error));
         });
     }
@@ -179,20 +178,20 @@ impl Source for Shelf {
 impl picket_log::OtherHost for Host {
     fn report(&self) -> Pin<Box<dyn Future<Output = Option<Report>> + Send>> {
         let Host { client, address } = self.clone();
-        Box::pin(async move { client.get_json(address, "/report", SMALL_ANSWER).await.ok() })
+        Box::pin(async move { client.get_json(address.now(), "/report", SMALL_ANSWER).await.ok() })
     }
 }
 
 impl picket_history::OtherHosts for Hosts {
     fn copies(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
         self.fetch(number, async |Host { client, address }, path| {
-            client.get(address, &path, LARGE_ANSWER).await
+            client.get(address.now(), &path, LARGE_ANSWER).await
         })
     }
 
     fn copies_patiently(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
         self.fetch(number, async |Host { client, address }, path| {
-            client.get_unless_silent(address, &path, LARGE_ANSWER).await
+            client.get_unless_silent(address.now(), &path, LARGE_ANSWER).await
         })
     }
 

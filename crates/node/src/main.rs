@@ -23,6 +23,7 @@ mod journal;
 mod life;
 mod local;
 mod logging;
+mod members;
 mod open_files;
 mod outages;
 mod parent;
@@ -51,6 +52,7 @@ enum Command {
     Init(picket_config::init::Args),
     Store(picket_store::Args),
     Node(parent::Args),
+    Members(members::Args),
     Migrate(picket_migrate::Args),
     #[command(subcommand)]
     Upgrade(upgrade::Step),
@@ -75,6 +77,7 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Init(args) => picket_config::init::run(args),
         Command::Store(args) => store(args),
+        Command::Members(args) => members::run(args),
         Command::Migrate(args) => picket_migrate::run(args),
         Command::Node(args) => parent::run(args),
         Command::Upgrade(step) => upgrade::run(step),

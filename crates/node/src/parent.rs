@@ -35,6 +35,7 @@ pub fn run(args: Args) -> Result<()> {
     crate::open_files::raise()?;
     picket_migrate::refuse_old_folder(&config)?;
     let _lock = crate::folder::lock(&config.node_dir())?;
+    picket_store::follow_roster(config.member(), || _ = kill(Pid::this(), Signal::SIGTERM))?;
     crate::floating::check(&config)?;
     crate::fencing::check(&config)?;
     let relay = RelayService::start(&config)?;

@@ -79,6 +79,7 @@ impl Standing {
     pub fn take_over(self, instance: &Arc<Instance>, mut replica: Replica, log: Log) -> Result<()> {
         let Self { mut settings, directory, endpoints, floating, mut chain } = self;
         Arc::make_mut(&mut settings).level = log.level().clone();
+        Arc::make_mut(&mut settings).profile.addresses = instance.config.peer_addresses();
         chain.level = log.level().clone();
         shared::impose(&instance.shared.choices(), Arc::make_mut(&mut settings));
         if !log.memory_survived() {

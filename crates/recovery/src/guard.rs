@@ -1,7 +1,8 @@
 //! Keeps a recovery from closing the channels of a node that still runs.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,7 +67,17 @@ fn running(answers: [Answer; 4]) -> Option<usize> {
 /// Fails unless every host shows that no instance runs, or the operator vouches for silent ones.
 pub fn ensure_stopped(config: &Config, silent_hosts_are_off: bool) -> Result<()> {
     let at = |ip: IpAddr| SERVICES.map(|service| SocketAddr::new(ip, config.ports.of(service)));
-    let hosts = HostId::ALL.map(|host| (host, at(config.ip(host))));
+    let mut hosts = Vec::new();
+    for host in HostId::ALL {
+        // One with a DNS name may have moved since this machine last ran.
+        let name = config.cluster.machines().address_of(host.into());
+        let found = (name.to_string(), 0).to_socket_addrs().into_iter().flatten();
+        let mut places = BTreeSet::from_iter(found.map(|it| it.ip()));
+        if places.is_empty() || config.ip(host) != picket_config::NOWHERE {
+            places.insert(config.ip(host));
+        }
+        hosts.extend(places.into_iter().map(|ip| (host, at(ip))));
+    }
     let floating = config.cluster.floating_address.map(|floating| at(floating.ip));
     let (tls, mesh_and_api) = (config.tls().ok(), &hosts[0].1[..2]);
     judge(&hosts, floating, silent_hosts_are_off, |at| {

@@ -14,6 +14,7 @@ mod mesh;
 mod missing;
 mod parent;
 mod report;
+mod roster;
 mod sealed;
 mod segments;
 mod space;
@@ -22,7 +23,12 @@ pub use command::{Args, run};
 pub use deposits::Deposits;
 pub use disk::{Salvage, check_cluster, found, init, is_founded, salvage};
 pub use log_access::store_options;
-pub use mesh::{clock_of, hand_over_segment, report_of, reports, space_of};
+pub use mesh::{
+    Wish, ask_for_change, clock_of, hand_over_segment, report_at, report_of, reports,
+    reports_without, space_of,
+};
+pub use picket_consensus::change::Refusal;
 pub use picket_kv::Waiting;
 pub use report::Report;
+pub use roster::follow_roster;
 pub use space::DiskSpace;

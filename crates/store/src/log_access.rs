@@ -1,12 +1,13 @@
 //! How a host's programs reach the log in this store.
 
 use anyhow::Result;
-use picket_config::Config;
+use picket_config::{Config, HostId, Service};
 use picket_log::StoreOptions;
 
 /// How this host reaches the log.
 pub fn store_options(config: &Config) -> Result<StoreOptions> {
-    let mut endpoints = config.store_endpoints();
+    let mut endpoints =
+        HostId::ALL.map(|host| config.whereabouts(host, Service::StoreClient)).to_vec();
     endpoints.rotate_left(config.host.index());
     Ok(StoreOptions {
         endpoints,

@@ -11,21 +11,33 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use picket_config::{Config, MemberConfig, MemberId, Service};
 use picket_consensus::Order;
+use picket_kv::{Address, Change, Endpoint, Seat};
 use picket_mesh::{Bytes, Client, Error};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::spawn_blocking;
 
 use crate::member::{Event, Events};
-use crate::{DiskSpace, Report, missing, segments};
+use crate::{DiskSpace, Refusal, Report, missing, segments};
 
 const REPORT_PATH: &str = "/v2/report";
 const ORDER_PATH: &str = "/v2/order";
+const CHANGE_PATH: &str = "/v2/change";
 const SPACE_PATH: &str = "/v2/space";
 const CLOCK_PATH: &str = "/v2/clock";
 const SEGMENT_PATH: &str = "/v2/segment";
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// A segment takes three syncs.
 const KEEP_WITHIN: Duration = Duration::from_secs(10);
+
+/// An operator's request for a change of members.
+#[derive(Serialize, Deserialize)]
+pub struct Wish {
+    /// The change.
+    pub change: Change,
+    /// Whether it only asks if the leader would take it.
+    pub is_trial: bool,
+}
 
 #[derive(Clone)]
 struct Shared {
@@ -54,6 +66,7 @@ pub fn router(
         .route(CLOCK_PATH, get(async || Json(picket_history::clock::own_unix_ms())))
         .route(SEGMENT_PATH, post(keep_segment))
         .route(ORDER_PATH, post(obey))
+        .route(CHANGE_PATH, post(change))
         .route(missing::REACH_PATH, post(reach))
         .with_state(Shared { config: config.clone().into(), client: client.into(), report, events })
         .merge(crate::deposits::router(config))
@@ -98,13 +111,69 @@ async fn obey(
     answered.await.unwrap_or(Err("this member is stopping")).map(Json).map_err(refuse)
 }
 
-/// Asks all members at once. The answers are in their order.
+async fn change(State(shared): State<Shared>, Json(wish): Json<Wish>) -> Json<Result<(), Refusal>> {
+    // No machine would take such a roster.
+    if shared.config.machines.with(wish.change.newcomers()).is_err() {
+        return Json(Err(Refusal::Outdated));
+    }
+    let (answer, answered) = oneshot::channel();
+    // Like an order, it must not wait for a member that has not started.
+    if shared.report.lock().is_leader() {
+        _ = shared.events.send(Event::Change(wish, answer)).await;
+    } else {
+        drop(answer);
+    }
+    Json(answered.await.unwrap_or(Err(Refusal::NoLeader)))
+}
+
+/// Asks the member that leads for a change of members.
+pub async fn ask_for_change(
+    config: &MemberConfig,
+    client: &Client,
+    leader: MemberId,
+    wish: &Wish,
+) -> Result<Result<(), Refusal>, Error> {
+    client
+        .post_json(config.address(leader, Service::StoreMesh), CHANGE_PATH, wish, ANSWER_WITHIN)
+        .await
+}
+
+/// Asks the machine at `address` about its member, whether or not it has a seat.
+pub async fn report_at(
+    config: &MemberConfig,
+    client: &Client,
+    address: &Address,
+) -> Result<Report, Error> {
+    let port = Endpoint { address: address.clone(), port: config.ports.of(Service::StoreMesh) };
+    client.get_json(port, REPORT_PATH, ANSWER_WITHIN).await
+}
+
+/// Asks all members at once, and again if they know a later roster. The answers are in their order.
 pub async fn reports(
     config: &MemberConfig,
     client: &Client,
 ) -> Vec<(MemberId, Result<Report, Error>)> {
+    reports_without(config, client, None).await
+}
+
+/// The same, but for one machine.
+pub async fn reports_without(
+    config: &MemberConfig,
+    client: &Client,
+    skipped: Option<&Seat>,
+) -> Vec<(MemberId, Result<Report, Error>)> {
     let ask = |id| async move { (id, ask_report(config, client, id).await) };
-    join_all(Vec::from_iter(config.members().iter().map(ask))).await
+    loop {
+        let asked = config.machines.roster();
+        let ids = asked.seats.iter().filter(|it| Some(*it) != skipped).map(|it| it.machine.id);
+        let reports = join_all(Vec::from_iter(ids.map(ask))).await;
+        for (_, report) in &reports {
+            report.iter().flat_map(|it| &it.roster).for_each(|it| config.machines.learn(it));
+        }
+        if config.machines.roster() == asked {
+            return reports;
+        }
+    }
 }
 
 /// Asks one member about itself.

@@ -11,6 +11,7 @@ use nix::sys::prctl::{set_name, set_pdeathsig};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use picket_config::{MemberConfig, Service};
+use picket_kv::Endpoint;
 use tokio::process::{Child, Command};
 use tokio::select;
 use tokio::signal::unix::{self, SignalKind};
@@ -93,13 +94,18 @@ async fn hung(memory: &MemoryFile) {
 /// If the children of two parents took turns, each parent's memory would be stale. A lock on a file
 /// would not survive a swap of the folder.
 fn lock(config: &MemberConfig) -> Result<UnixListener> {
-    let name = format!("picket-store {}", config.address(config.id, Service::StorePeer));
+    let own = Endpoint {
+        address: config.seat().machine.address,
+        port: config.ports.of(Service::StorePeer),
+    };
+    let name = format!("picket-store {}", own);
     UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)
         .with_context(|| format!("`picket store` already runs for {}", config.id))
 }
 
 /// Finds the mistakes that no restart of the member would mend.
 fn check(config: &MemberConfig) -> Result<()> {
+    config.ensure_member()?;
     config.tls()?;
     for service in [Service::StoreMesh, Service::StoreClient, Service::StorePeer] {
         let address = config.listen(service)?;
@@ -122,6 +128,11 @@ fn start(config: &MemberConfig, memory: &MemoryFile) -> Result<Child> {
 /// Gives the child the name that `ps` and `top` would otherwise show as `exe`.
 pub fn name_child() -> Result<()> {
     Ok(set_name(c"picket-member")?)
+}
+
+/// Has the parent of this member stop it, and end.
+pub fn ask_to_stop() {
+    _ = kill(Pid::parent(), Signal::SIGTERM);
 }
 
 async fn end(mut child: Child) -> Result<()> {

@@ -2,8 +2,9 @@
 
 use std::fmt;
 
+use picket_config::MemberConfig;
 use picket_format::Level;
-use picket_kv::{MemberId, Members, Phase, Status, Waiting};
+use picket_kv::{Generation, MemberId, Members, Phase, Roster, Status, Waiting};
 use serde::{Deserialize, Serialize};
 
 /// A member whose disk takes this long to sync still follows, but helps to commit nothing.
@@ -21,6 +22,10 @@ pub struct Report {
     pub reads_level: Level,
     /// All of the store's members. 0.6.0 names none.
     pub members: Members,
+    /// Which of its seat's machines it runs on.
+    pub generation: Generation,
+    /// The latest that it knows, if the members have ever changed.
+    pub roster: Option<Roster>,
     /// The witnesses of its pact. 0.6.0 names its one only in `status`.
     pub witnesses: Members,
     /// The member's state, once it has loaded its disk.
@@ -38,8 +43,15 @@ pub struct Report {
 }
 
 impl Report {
-    pub(crate) fn own(members: Members) -> Self {
-        Self { pid: std::process::id(), reads_level: Level::NEWEST, members, ..Self::default() }
+    pub(crate) fn own(config: &MemberConfig) -> Self {
+        let (members, generation) = (config.members(), config.generation);
+        Self {
+            pid: std::process::id(),
+            reads_level: Level::NEWEST,
+            members,
+            generation,
+            ..Self::default()
+        }
     }
 
     /// Whether the member is a full part of a working quorum.
@@ -64,6 +76,11 @@ impl Report {
         !self.is_loading && self.status.as_ref().is_some_and(|status| status.revision.0 == 0)
     }
 
+    fn has_yet_to_join(&self, status: &Status) -> bool {
+        let goal = self.roster.as_ref().map(|it| it.goal.generations[status.id.index()]);
+        goal.unwrap_or_default() < self.generation
+    }
+
     /// Why it cannot be part of a quorum.
     pub fn waiting(&self) -> Option<Waiting> {
         self.status.as_ref()?.waiting
@@ -86,6 +103,9 @@ impl fmt::Display for Report {
                      nothing: see \"A damaged disk\" in the runbooks",
                 )?;
             }
+            (Some(status), _) if self.has_yet_to_join(status) => f.write_str(
+                "waiting: it is no member yet. The `picket members` command that wrote its folder makes it one",
+            )?,
             (Some(status), _) => f.write_str(&describe(self, status))?,
             (None, Some(problem)) => write!(f, "failed: {problem}")?,
             (None, None) => f.write_str("loading its disk")?,

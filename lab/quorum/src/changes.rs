@@ -43,7 +43,7 @@ impl Quorum {
     pub fn change(&mut self, change: &Change) -> Result<(), Refusal> {
         for id in self.members().iter() {
             let Some(process) = &mut self.hosts[id.index()].process else { continue };
-            let outcome = process.member.handle_change(&founding(self.settings.members), change);
+            let outcome = process.member.handle_change(&self.roster, change);
             self.carry_out(id);
             if outcome != Err(Refusal::NoLeader) {
                 return outcome;

@@ -37,6 +37,7 @@ pub use findings::{
     Audit, CommittedChannel, Content, EpochSeen, Lack, Outage, SentMessage, Tally, Usage,
 };
 pub use hosts::heritage::{Heritage, hold_epoch};
+pub use hosts::newcomer::Newcomer;
 pub use layout::{Entry, Layout, within};
 pub use options::{Attach, Options};
 pub use picket_config::{HostId as Host, MemberId};

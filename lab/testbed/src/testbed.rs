@@ -138,6 +138,13 @@ impl Testbed {
         self.config.member().members()
     }
 
+    /// Starts the machine whose `picket.toml` `picket members` has written. The lab's view then follows the
+    /// roster, with the certificate of host 1, which must not be replaced.
+    pub fn start_newcomer(&self, config: &Path) -> Result<crate::Newcomer> {
+        picket_store::follow_roster(self.config.member(), || {})?;
+        self.hosts().context("attached machines are not the lab's to start")?.start_newcomer(config)
+    }
+
     /// A machine's `picket.toml`.
     pub fn config_path(&self, host: impl Into<MemberId>) -> PathBuf {
         hosts::config_path(&self.cluster, host)

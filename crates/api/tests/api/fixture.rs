@@ -184,8 +184,7 @@ impl Cluster {
         let mut config = self.configs[host].clone();
         for other in config.host.others() {
             let IpAddr::V4(ip) = config.ip(other) else { unreachable!("the hosts have IPv4") };
-            config.cluster.hosts[other.index()] =
-                std::net::Ipv4Addr::from(u32::from(ip) + 10).into();
+            config.cluster.hosts[other.index()] = IpAddr::V4((u32::from(ip) + 10).into()).into();
         }
         let (scripted, tls) = (Scripted(config.host, self.world.clone()), config.tls().unwrap());
         self.apis.lock()[host] =

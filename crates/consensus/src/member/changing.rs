@@ -19,20 +19,27 @@ impl Member {
         self.roster.as_ref().map(|(_, roster)| roster)
     }
 
-    /// Begins a change, if this member leads. `founding` stands for the roster until there is one.
+    /// Begins a change from the roster that is `known`, if this member leads and that is its last.
     ///
     /// If its first step commits, any leader finishes it. If not, nothing has changed.
-    pub fn handle_change(&mut self, founding: &Roster, change: &Change) -> Result<(), Refusal> {
+    pub fn handle_change(&mut self, known: &Roster, change: &Change) -> Result<(), Refusal> {
+        let (roster, lead) = self.aim(known, change)?;
+        self.step_towards_goal(roster, lead).then_some(()).ok_or(Refusal::NoLeader)
+    }
+
+    /// Says whether it would.
+    pub fn check_change(&self, known: &Roster, change: &Change) -> Result<(), Refusal> {
+        self.aim(known, change).map(drop)
+    }
+
+    fn aim(&self, known: &Roster, change: &Change) -> Result<(Roster, Lead), Refusal> {
         let lead = self.lead().filter(Lead::may_step).ok_or(Refusal::NoLeader)?;
         if level_in(Some(self.image()), &[]) < Level::TWO {
             return Err(Refusal::Level);
-        }
-        let roster = self.roster().unwrap_or(founding).clone();
-        if roster.voters != self.voters() {
+        } else if known.voters != self.voters() {
             return Err(Refusal::Outdated);
         }
-        let roster = change::aim(roster, change, self.fit())?;
-        self.step_towards_goal(roster, lead).then_some(()).ok_or(Refusal::NoLeader)
+        Ok((change::aim(known.clone(), change, self.fit())?, lead))
     }
 
     pub(super) fn tend_roster(&mut self) {

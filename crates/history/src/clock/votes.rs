@@ -62,6 +62,11 @@ impl Clock {
         self.others.entry(other).or_default().hear(unix_ms, steady);
     }
 
+    /// Drops the vote of a machine that was removed.
+    pub fn forget(&mut self, other: usize) {
+        self.others.remove(&other);
+    }
+
     /// Takes the time of a chain source's newest block.
     pub fn hear_tip(&mut self, unix_s: u64) {
         self.tip_unix_ms = self.tip_unix_ms.max(unix_s.saturating_mul(1000).try_into().ok());

@@ -20,7 +20,8 @@ pub(super) fn connect(store: &StoreOptions) -> Result<(Runtime, Vec<Client>), Er
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let inside = runtime.enter();
-    let clients = store.endpoints.iter().map(|&member| Client::new(member, store.tls.clone()));
+    let clients =
+        store.endpoints.iter().map(|member| Client::new(member.clone(), store.tls.clone()));
     let clients = clients.collect();
     drop(inside);
     Ok((runtime, clients))

@@ -13,14 +13,19 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 
 pub fn start(instance: &Arc<Instance>, client: &Client) {
     let hosts = instance.config.host.others().map(MemberId::from);
-    for (other, &id) in hosts.iter().chain(instance.config.cluster.arbiter_ids()).enumerate() {
+    for (other, &id) in hosts.iter().chain(&MemberId::ARBITERS).enumerate() {
         instance.runtime.spawn(listen(instance.clone(), client.clone(), other, id));
     }
 }
 
 async fn listen(instance: Arc<Instance>, client: Client, other: usize, id: MemberId) {
     let mut was_outvoted = false;
+    let machines = instance.config.cluster.machines();
     loop {
+        if !machines.members().contains(id) {
+            clock::forget(other);
+            machines.until(|it| it.members().contains(id)).await;
+        }
         let mut asked = Instant::now();
         let mut answer = match HostId::of(id) {
             Some(_) => instance.hosts.ask(other, "/clock").await,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use picket_config::MemberId;
+use picket_config::{MemberId, Members};
 use picket_mesh::Client;
 use tokio::time::sleep;
 
@@ -25,9 +25,20 @@ pub fn start(instance: &Arc<Instance>, client: &Client) {
     for (index, host) in own.others().into_iter().chain([own]).enumerate() {
         instance.runtime.spawn(watch_member(instance.clone(), client.clone(), index, host.into()));
     }
-    for &arbiter in instance.config.cluster.arbiter_ids() {
-        let index = instance.health.disks.add();
-        instance.runtime.spawn(watch_member(instance.clone(), client.clone(), index, arbiter));
+    instance.runtime.spawn(watch_arbiters(instance.clone(), client.clone()));
+}
+
+async fn watch_arbiters(instance: Arc<Instance>, client: Client) {
+    let (machines, disks) = (instance.config.cluster.machines(), &instance.health.disks);
+    loop {
+        machines.until(|it| it.members() == Members::FIVE).await;
+        let [fourth, fifth] = MemberId::ARBITERS
+            .map(|id| watch_member(instance.clone(), client.clone(), disks.add(), id));
+        tokio::select! {
+            () = machines.until(|it| it.members() == Members::THREE) => {}
+            _ = async { tokio::join!(fourth, fifth) } => {}
+        }
+        disks.remove_arbiters();
     }
 }
 

@@ -75,6 +75,10 @@ impl Disks {
         all.len() - 1
     }
 
+    pub fn remove_arbiters(&self) {
+        self.0.lock().truncate(Self::OWN + 1);
+    }
+
     /// Takes in a measurement, if there was one.
     pub fn note(&self, host: usize, space: Option<Space>) {
         if let Some(space) = space {

@@ -117,8 +117,11 @@ impl Cluster {
         let StoreOptions { endpoints, tls, .. } = self.store();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let response = runtime.block_on(async {
-            tokio::time::timeout(PATIENCE / 8, Client::new(endpoints[member], tls).call(request))
-                .await
+            tokio::time::timeout(
+                PATIENCE / 8,
+                Client::new(endpoints[member].clone(), tls).call(request),
+            )
+            .await
         });
         response.ok()?.ok().filter(|response| *response != Response::Failed)
     }
@@ -144,7 +147,7 @@ impl Cluster {
 
     pub fn store(&self) -> StoreOptions {
         StoreOptions {
-            endpoints: self.configs[0].store_endpoints(),
+            endpoints: self.configs[0].store_endpoints().into_iter().map(Into::into).collect(),
             tls: self.configs[0].tls().unwrap().mutual_client,
             cluster: "test".into(),
             key: [7; 32],
@@ -160,10 +163,13 @@ impl Cluster {
     }
 
     pub fn instance_with(&self, host: usize, adjust: impl FnOnce(&mut Options)) -> Instance {
-        let relay = Relay::start(self.store().endpoints);
+        let relay = Relay::start(self.configs[0].store_endpoints());
         let other = |other| Arc::new(Other(self.handles.clone(), other)) as Arc<dyn OtherHost>;
         let mut options = Options {
-            store: StoreOptions { endpoints: relay.endpoints.clone(), ..self.store() },
+            store: StoreOptions {
+                endpoints: relay.endpoints.iter().map(|&it| it.into()).collect(),
+                ..self.store()
+            },
             host: format!("host-{host}"),
             holder: HolderId::random(),
             mark_path: self.mark_path(host),

@@ -12,7 +12,7 @@ fn a_holder_that_cannot_reach_the_stores_leader_still_knows_how_full_it_is() {
     let StoreOptions { endpoints, tls, .. } = cluster.store();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let ask = async |member: usize| {
-        Client::new(endpoints[member], tls.clone()).call(Request::Status).await
+        Client::new(endpoints[member].clone(), tls.clone()).call(Request::Status).await
     };
     let leads = |member: &usize| match runtime.block_on(ask(*member)) {
         Ok(Response::Status(status)) => status.leader == Some(status.id),
@@ -21,10 +21,10 @@ fn a_holder_that_cannot_reach_the_stores_leader_still_knows_how_full_it_is() {
     let follower = (0..3).find(|member| !leads(member)).unwrap();
     let instance = cluster.instance_with(0, |options| {
         let endpoints = &mut options.store.endpoints;
-        let reached = endpoints[follower];
-        endpoints.fill(reached);
+        let reached = endpoints[follower].now();
+        endpoints.fill(reached.clone().into());
         // The first is the one that is asked to take the lead.
-        endpoints[0].set_port(1);
+        endpoints[0] = picket_kv::Endpoint { port: 1, ..reached }.into();
     });
     let log = instance.lead();
     let filler = vec![0; 1 << 20];

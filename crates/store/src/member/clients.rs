@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::io;
 
 use anyhow::Result;
-use picket_config::{MemberConfig, Service, Tls};
+use picket_config::{Machines, MemberConfig, Service, Tls};
 use picket_consensus::{Call, ClientId};
 use picket_kv::link::{Reader, Writer};
 use picket_kv::{Ask, CLIENT_PROTOCOL};
@@ -16,9 +16,10 @@ use super::{Event, Events, listener, outbox};
 const MOST_QUEUED_BYTES: usize = 64 << 20;
 
 pub async fn start(config: &MemberConfig, tls: &Tls, events: &Events) -> Result<()> {
-    let events = events.clone();
-    let serve =
-        move |number, reader, writer| serve(ClientId(number), reader, writer, events.clone());
+    let (events, machines) = (events.clone(), config.machines.clone());
+    let serve = move |number, reader, writer| {
+        serve(ClientId(number), reader, writer, events.clone(), machines.clone())
+    };
     listener::start(
         config.listen(Service::StoreClient)?,
         tls.mutual_server.clone(),
@@ -28,10 +29,18 @@ pub async fn start(config: &MemberConfig, tls: &Tls, events: &Events) -> Result<
     .await
 }
 
-async fn serve(client: ClientId, reader: Reader, writer: Writer, events: Events) {
+async fn serve(
+    client: ClientId,
+    reader: Reader,
+    writer: Writer,
+    events: Events,
+    machines: Machines,
+) {
+    let Some(certificate) = reader.certificate().cloned() else { return };
     let (outbox, sending) = outbox::open(writer, MOST_QUEUED_BYTES);
     _ = events.send(Event::ClientCame(client, outbox)).await;
     select! {
+        () = machines.until(|it| it.holder_of(&certificate).is_none()) => {}
         _ = sending => {}
         _ = receive(client, reader, &events) => {}
     }

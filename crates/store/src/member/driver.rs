@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use picket_config::Machines;
 use picket_consensus::{ClientId, Effect, Frame, Member, Order, SessionId, TICK};
 use picket_format::{ClusterLevel, Level};
 use picket_kv::{MemberId, PerMember, Reply};
@@ -15,10 +16,10 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use super::outbox::Outbox;
 use super::{Event, QUEUED_EVENTS};
-use crate::Report;
 use crate::disk::{Threads, Trouble, raise_level};
 use crate::memory::MemoryFile;
 use crate::parent::Stop;
+use crate::{Report, Wish};
 
 const LASTING: Duration = Duration::from_secs(1);
 
@@ -29,6 +30,7 @@ pub enum Ending {
 
 pub struct Driver<'a> {
     member: Member,
+    machines: Machines,
     memory: &'a MemoryFile,
     disk: Threads,
     sessions: PerMember<Option<(SessionId, Level, Outbox<Frame>)>>,
@@ -44,6 +46,7 @@ pub struct Driver<'a> {
 impl<'a> Driver<'a> {
     pub fn new(
         member: Member,
+        machines: Machines,
         memory: &'a MemoryFile,
         disk: Threads,
         level: ClusterLevel,
@@ -52,7 +55,19 @@ impl<'a> Driver<'a> {
         let ((sessions, clients, state), state_since) = (Default::default(), Instant::now());
         let own = member.status();
         let quotas = MemberId::ALL.map(|id| if id == own.id { own.quota_bytes } else { 0 });
-        Self { member, memory, disk, sessions, level, clients, quotas, report, state, state_since }
+        Self {
+            member,
+            machines,
+            memory,
+            disk,
+            sessions,
+            level,
+            clients,
+            quotas,
+            report,
+            state,
+            state_since,
+        }
     }
 
     pub async fn run(mut self, mut inbox: Receiver<Event>, mut stop: Stop) -> Ending {
@@ -77,7 +92,9 @@ impl<'a> Driver<'a> {
 
     fn turn(&mut self, events: &mut Vec<Event>) -> ControlFlow<Ending> {
         events.drain(..).try_for_each(|event| self.handle(event))?;
-        self.member.poll().into_iter().try_for_each(|effect| self.perform(effect))
+        let effects = self.member.poll();
+        self.member.roster().inspect(|roster| self.machines.learn(roster));
+        effects.into_iter().try_for_each(|effect| self.perform(effect))
     }
 
     fn handle(&mut self, event: Event) -> ControlFlow<Ending> {
@@ -104,6 +121,14 @@ impl<'a> Driver<'a> {
             Event::Order(order, answer) => {
                 let outcome = self.member.handle_order(order);
                 tracing::warn!(?order, ?outcome, "an operator gave an order");
+                _ = answer.send(outcome);
+            }
+            Event::Change(Wish { change, is_trial: true }, answer) => {
+                _ = answer.send(self.member.check_change(&self.machines.roster(), &change));
+            }
+            Event::Change(Wish { change, .. }, answer) => {
+                let outcome = self.member.handle_change(&self.machines.roster(), &change);
+                tracing::warn!(?change, ?outcome, "an operator asked for a change of members");
                 _ = answer.send(outcome);
             }
             Event::Synced(number) => self.member.handle_synced(number),
@@ -162,6 +187,9 @@ impl<'a> Driver<'a> {
         (report.status, report.is_loading) = (Some(self.member.status()), self.member.is_loading());
         report.contradicted_by = self.member.contradicted_by();
         report.witnesses = self.member.witnesses();
+        let roster = self.machines.roster();
+        report.members = roster.members();
+        report.roster = Some(roster).filter(|it| it.voters.version > 0);
         let state = report.to_string();
         if state != self.state {
             tracing::info!("the member is {state}");

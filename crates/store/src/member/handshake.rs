@@ -19,7 +19,8 @@ fn offers() -> impl Iterator<Item = (Level, Vec<u8>)> {
 pub fn offering_levels(tls: &Tls) -> Tls {
     let (mut tls, names) = (tls.clone(), Vec::from_iter(offers().map(|(_, name)| name)));
     Arc::make_mut(&mut tls.mutual_client).alpn_protocols = names.clone();
-    Arc::make_mut(&mut tls.members_server).alpn_protocols = names;
+    Arc::make_mut(&mut tls.certified_server).alpn_protocols =
+        [names, vec![crate::roster::ALPN.into()]].concat();
     tls
 }
 

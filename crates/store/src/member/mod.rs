@@ -27,10 +27,11 @@ use tokio::time::sleep;
 
 use self::driver::{Driver, Ending};
 use self::outbox::Outbox;
+pub(crate) use self::peers::PROTOCOL as PEER_PROTOCOL;
 use crate::disk::{Disk, Folder, Threads, Trouble};
 use crate::memory::MemoryFile;
 use crate::parent::{self, Stop};
-use crate::{Report, descent, mesh};
+use crate::{Refusal, Report, Wish, descent, mesh};
 
 const QUEUED_EVENTS: usize = 256;
 /// A disk that takes longer is read while the member already votes.
@@ -54,6 +55,7 @@ pub enum Event {
     Request(Call, Request),
     ClientGone(ClientId),
     Order(Order, oneshot::Sender<Result<(), &'static str>>),
+    Change(Wish, oneshot::Sender<Result<(), Refusal>>),
     Synced(WriteNumber),
     Loaded(Image, Vec<Entry>),
     SetAside(Option<String>),
@@ -65,15 +67,18 @@ pub async fn run(config: &MemberConfig) -> Result<()> {
     parent::name_child()?;
     let (memory_file, memory) = MemoryFile::inherit()?;
     tokio::spawn(memory_file.keep_beating()?);
+    config.ensure_member().inspect_err(|_| parent::ask_to_stop())?;
+    crate::follow_roster(config.clone(), parent::ask_to_stop)?;
     let (tls, folder) = (config.tls()?, Folder::of(config));
     let (events, inbox) = mpsc::channel(QUEUED_EVENTS);
-    let report = Arc::new(Mutex::new(Report::own(config.members())));
+    let report = Arc::new(Mutex::new(Report::own(config)));
     let router = mesh::router(config, Client::new(&tls), report.clone(), events.clone());
     let address = config.listen(Service::StoreMesh)?;
     tokio::spawn(picket_mesh::serve_to(address, tls.members_server.clone(), router)?);
 
     let settings = Settings {
-        members: config.members(),
+        members: config.founders(),
+        generation: config.generation,
         failover: config.store.failover(),
         quota_bytes: config.store.quota_mb << 20,
         descent_by_keys: descent::by_log,
@@ -102,10 +107,12 @@ pub async fn run(config: &MemberConfig) -> Result<()> {
     peers::start(config, &tls, level.clone(), &events).await?;
     clients::start(config, &tls, &events).await?;
     let fail = |trouble: &Trouble| {
-        *report.lock() =
-            Report { problem: Some(trouble.to_string()), ..Report::own(config.members()) };
+        *report.lock() = Report { problem: Some(trouble.to_string()), ..Report::own(config) };
     };
-    match Driver::new(member, &memory_file, threads, level, report.clone()).run(inbox, stop).await {
+    match Driver::new(member, config.machines.clone(), &memory_file, threads, level, report.clone())
+        .run(inbox, stop)
+        .await
+    {
         Ending::Left => sleep(LINGER).await,
         Ending::Trouble(Trouble::Damaged(reason)) => {
             spawn_blocking(move || folder.set_aside(&reason)).await??;

@@ -5,21 +5,22 @@ use std::io;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use picket_config::{HostId, MemberConfig, Service, Tls};
+use anyhow::{Context, Result, ensure};
+use picket_config::{HostId, Machines, MemberConfig, Service, Tls};
 use picket_consensus::SessionId;
 use picket_format::ClusterLevel;
 use picket_kv::link::{self, Protocol, Reader, Writer};
-use picket_kv::{LARGEST_TXN_BYTES, MemberId};
+use picket_kv::{LARGEST_TXN_BYTES, MemberId, Members};
 use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 use tokio::select;
 use tokio::time::{sleep, timeout};
 
 use super::{Event, Events, handshake, listener, outbox};
+use crate::roster;
 
 /// A frame holds about a megabyte and one largest transaction, whose encoding adds to it.
-const PROTOCOL: Protocol =
+pub const PROTOCOL: Protocol =
     Protocol { name: *b"pkt-rft", version: 1, largest_frame_bytes: 4 * LARGEST_TXN_BYTES };
 /// More than the longest log that a leader keeps in memory, with which the frames share their bytes.
 const MOST_QUEUED_BYTES: usize = 320 << 20;
@@ -62,18 +63,27 @@ pub async fn start(
 ) -> Result<()> {
     let tls = &handshake::offering_levels(tls);
     let peers = Arc::new(Peers { config: config.clone(), level, events: events.clone() });
-    for host in config.members().iter().filter(|host| *host > config.id) {
+    for host in Members::FIVE.iter().filter(|host| *host > config.id) {
         tokio::spawn(peers.clone().keep_dialling(host, tls.mutual_client.clone()));
     }
     let serve = move |number, reader, writer| peers.clone().answer(number, reader, writer);
-    listener::start(config.listen(Service::StorePeer)?, tls.members_server.clone(), PROTOCOL, serve)
-        .await
+    listener::start(
+        config.listen(Service::StorePeer)?,
+        tls.certified_server.clone(),
+        PROTOCOL,
+        serve,
+    )
+    .await
 }
 
 impl Peers {
     async fn keep_dialling(self: Arc<Self>, host: MemberId, tls: Arc<ClientConfig>) {
-        let (address, mut last_problem) = (self.config.address(host, Service::StorePeer), None);
+        let (machines, mut last_problem) = (&self.config.machines, None);
         for number in 1.. {
+            // The roster's thread looks names up, at a pace that a name server can bear.
+            let is_found = |it: &Machines| it.ip_of(&it.address_of(host)).is_some();
+            machines.until(|it| it.members().contains(host) && is_found(it)).await;
+            let address = self.config.address(host, Service::StorePeer);
             let attempt = async {
                 let (reader, writer) =
                     link::connect(address.clone(), tls.clone(), PROTOCOL).await?;
@@ -89,6 +99,9 @@ impl Peers {
     }
 
     async fn answer(self: Arc<Self>, number: u64, reader: Reader, writer: Writer) {
+        if reader.application_protocol() == Some(roster::ALPN) {
+            return drop(roster::exchange(&self.config.machines, reader, writer).await);
+        }
         let may_dial = |other| other < self.config.id;
         if let Err(error) = self.converse(number, reader, writer, may_dial).await {
             tracing::debug!(%error, "a member's connection was refused");
@@ -109,14 +122,15 @@ impl Peers {
             "it reads only format level {reads}, and the store is at {}; upgrade it",
             self.level.get()
         );
+        let certificate = reader.certificate().context("it has no certificate")?.clone();
+        let holder = config.machines.holder_of(&certificate).context("its machine is no member")?;
         let (cluster, quota_mb) = (config.cluster_id.clone(), config.store.quota_mb);
         writer.send(&Greeting { cluster, host: config.id, quota_mb }).await?;
         let greeting = timeout(SILENCE, reader.receive()).await?;
         let Greeting { cluster, host, quota_mb } = greeting.inspect_err(warn_if_too_old)?;
         ensure!(cluster == config.cluster_id, "it belongs to cluster {cluster:?}");
         ensure!(
-            is_expected(host)
-                && reader.certificate().is_some_and(|it| config.machines.is_certified(host, it)),
+            is_expected(host) && host == holder,
             "it calls itself {host}; `cluster.hosts` and `cluster.arbiters` must be the same everywhere"
         );
 
@@ -129,6 +143,7 @@ impl Peers {
         let error = select! {
             sent = sending => sent.err(),
             Err(error) = self.receive(peer, session, reader) => Some(error),
+            () = config.machines.until(|it| it.holder_of(&certificate).is_none()) => None,
         };
         tracing::info!(%host, error = error.map(tracing::field::display), "a session ended");
         _ = self.events.send(Event::Disconnected(peer, session)).await;

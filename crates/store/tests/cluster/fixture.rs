@@ -26,7 +26,7 @@ pub struct Cluster {
     pub configs: [Config; 3],
     pub clients: [Client; 3],
     parents: [Option<Child>; 3],
-    mesh: picket_mesh::Client,
+    pub mesh: picket_mesh::Client,
     folder: TempDir,
 }
 
@@ -65,17 +65,31 @@ pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
 }
 
+/// Starts a service that dies with the test.
+pub fn spawn(command: &mut Command, config: &Path, log: &Path) -> Child {
+    let log = File::options().create(true).append(true).open(log).unwrap();
+    command.env("PICKET_CONFIG", config).stdout(Stdio::null()).stderr(log).process_group(0);
+    // SAFETY: `prctl` is one system call, which is safe between `fork` and `exec`.
+    unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
+    command.spawn().unwrap()
+}
+
 impl Cluster {
     /// Configured, with nothing founded or running.
     pub fn new() -> Cluster {
-        let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let (x, y) = (rand::random_range(1..255), rand::random());
-        let hosts = [1, 2, 3].map(|host| IpAddr::from([127, x, y, host]));
-        let args = init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
-        let configs = init::write(&args).unwrap();
+        Self::of([1, 2, 3].map(|host| IpAddr::from([127, x, y, host]).into()))
+    }
+
+    pub fn of(hosts: [picket_kv::Address; 3]) -> Cluster {
+        let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let args =
+            init::Args::regtest(folder.path(), [picket_config::NOWHERE; 3], "http://127.0.0.1:1");
+        let configs = init::write(&init::Args { hosts: hosts.into(), ..args }).unwrap();
         let tls = configs[0].tls().unwrap();
-        let client =
-            |it: &Config| Client::new(it.listen(Service::StoreClient), tls.mutual_client.clone());
+        let client = |it: &Config| {
+            Client::new(it.whereabouts(it.host, Service::StoreClient), tls.mutual_client.clone())
+        };
         let (clients, mesh) = (configs.each_ref().map(client), picket_mesh::Client::new(&tls));
         Cluster { configs, clients, parents: [None, None, None], mesh, folder }
     }
@@ -112,15 +126,8 @@ impl Cluster {
 
     /// `command` must become `picket store`.
     pub fn start_by(&mut self, host: HostId, command: &mut Command) {
-        let log = File::options().create(true).append(true).open(self.log(host)).unwrap();
-        command
-            .env("PICKET_CONFIG", &self.config(host).path)
-            .stdout(Stdio::null())
-            .stderr(log)
-            .process_group(0);
-        // SAFETY: `prctl` is one system call, which is safe between `fork` and `exec`.
-        unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
-        assert!(self.parents[host.index()].replace(command.spawn().unwrap()).is_none());
+        let parent = spawn(command, &self.config(host).path, &self.log(host));
+        assert!(self.parents[host.index()].replace(parent).is_none());
     }
 
     /// Runs `picket store` with these words, and returns what it printed.

@@ -6,6 +6,8 @@ mod fixture;
 mod history;
 mod level;
 mod load;
+mod members;
+mod names;
 mod orders;
 mod restarts;
 mod rolling;

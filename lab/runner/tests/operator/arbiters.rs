@@ -38,7 +38,7 @@ fn wait_until_whole(scenario: &Scenario) {
 }
 
 /// Strikes until the returned faults are undone.
-fn strike(scenario: &Scenario, machines: &[MemberId], action: Action) -> Vec<usize> {
+pub fn strike(scenario: &Scenario, machines: &[MemberId], action: Action) -> Vec<usize> {
     let fault = |&id| Fault { for_s: None, ..Fault::new(Target::whole_machine(id), action, 0.0) };
     let struck = scenario.testbed.inject(&Vec::from_iter(machines.iter().map(fault)));
     struck.iter().map(|struck| struck.id).collect()

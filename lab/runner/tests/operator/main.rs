@@ -6,6 +6,7 @@ mod control;
 mod disks;
 mod fencing;
 mod health;
+mod members;
 mod shared;
 
 use std::io::{Read, Write};

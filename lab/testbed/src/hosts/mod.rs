@@ -5,6 +5,7 @@ mod clock;
 pub(crate) mod heritage;
 mod meter;
 mod network;
+pub(crate) mod newcomer;
 mod process;
 mod strike;
 mod unit;

@@ -21,6 +21,7 @@ use crate::{Cores, Service};
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// How to start a service.
+#[derive(Clone)]
 pub(super) struct Launch {
     pub(super) service: Service,
     pub(super) program: PathBuf,

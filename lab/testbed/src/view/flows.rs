@@ -1,7 +1,7 @@
 //! Turns captured packets into what each host sent to the peers and the chain.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddrV4};
+use std::net::SocketAddrV4;
 use std::time::Instant;
 
 use picket_config::{Config, Service};
@@ -62,7 +62,14 @@ impl Flows {
     pub(super) fn follow(&mut self, packet: Captured) -> Option<Emission> {
         let Captured { at, source, destination: to, ref tcp, .. } = packet;
         let by = Host::ALL.into_iter().find(|&host| {
-            self.config.ip(host) == IpAddr::V4(*source.ip()) || host_mac(host) == packet.source_mac
+            // Both the first machine and one that has replaced it count as the host.
+            let ip = self.config.ip(host);
+            let has_mac = |place| host_mac(place) == packet.source_mac;
+            ip == *source.ip()
+                || has_mac(host.into())
+                || crate::MemberId::ARBITERS
+                    .into_iter()
+                    .any(|it| has_mac(it) && ip == host_address(it))
         })?;
         // In zones, what hosts send each other passes through the lab's router.
         if picket_kv::Members::FIVE
@@ -78,6 +85,7 @@ impl Flows {
             Service::Health,
             Service::NodeMesh,
             Service::StoreMesh,
+            Service::StorePeer,
             Service::Entry,
             Service::Tunnel,
         ];
@@ -143,7 +151,7 @@ mod tests {
     fn a_hosts_dials_messages_and_broadcasts_are_captured_with_their_times() {
         crate::isolated(|| {
             // Loopback dials come from 127.0.0.1, which plays the first host.
-            let hosts = [1, 2, 3].map(|last| IpAddr::from([127, 0, 0, last]));
+            let hosts = [1, 2, 3].map(|last| std::net::IpAddr::from([127, 0, 0, last]));
             let folder = std::env::temp_dir().join("cluster");
             let arguments = init::Args::regtest(&folder, hosts, "http://a:b@127.0.0.9:18443");
             let mut flows = Flows::new(&init::write(&arguments).unwrap()[0]);

@@ -32,7 +32,7 @@ pub(super) fn poll(
     let runtime = builder.worker_threads(1).thread_name("store-view").enable_all().build()?;
     let (_inside, tls) = (runtime.enter(), config.tls()?.mutual_client);
     for host in config.member().members().iter() {
-        let endpoint = config.member_address(host, Service::StoreClient);
+        let endpoint = config.whereabouts(host, Service::StoreClient);
         for question in [Question::Head, Question::Status, Question::Rewrites] {
             let (client, timeline) = (Client::new(endpoint.clone(), tls.clone()), timeline.clone());
             runtime.spawn(Poller { host, client, question, timeline }.run(hurry.subscribe()));

@@ -1,0 +1,80 @@
+//! Hosts that have DNS names. Each has a hosts file of the test's in place of a name server.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use picket_config::{Config, HostId};
+use picket_kv::Address;
+
+use crate::fixture::{ALL, Cluster, eventually, picket};
+
+fn name(host: HostId) -> Address {
+    format!("{host}.picket.test").parse().unwrap()
+}
+
+fn start(cluster: &mut Cluster, host: HostId, names: &Path) {
+    let switch = names.with_file_name("nsswitch.conf");
+    let script = r#"mount --bind "$1" /etc/hosts && mount --bind "$2" /etc/nsswitch.conf && exec "$0" store"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).args([
+        &picket(),
+        names,
+        &switch,
+    ]);
+    cluster.start_by(host, &mut command);
+}
+
+#[tokio::test]
+async fn hosts_are_found_by_name_and_a_wrong_or_silent_name_server_changes_nothing() {
+    let (mut cluster, [first, second, third]) = (Cluster::of(ALL.map(name)), ALL);
+    let folder = tempfile::tempdir().unwrap();
+    let [names, silent] = ["hosts", "silent"].map(|it| folder.path().join(it));
+    fs::write(folder.path().join("nsswitch.conf"), "hosts: files\n").unwrap();
+    nix::unistd::mkfifo(&silent, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let (x, y) = (rand::random_range(1..255), rand::random());
+    let ip = |last: u8| [127, x, y, last].into();
+    let serve = |lasts: [u8; 3]| {
+        let line = |host: HostId| format!("{} {}\n", ip(lasts[host.index()]), name(host));
+        fs::write(&names, ALL.map(line).concat()).unwrap();
+    };
+    let views = cluster.configs.each_ref().map(|it| it.cluster.machines());
+    let note = |host, last| views.iter().for_each(|it| it.set_found(&name(host), ip(last)));
+    ALL.into_iter().for_each(|host| note(host, host.into()));
+    let all_know = async |cluster: &Cluster, lasts: [u8; 3]| {
+        let known = |it: &Config| ALL.map(|host| Config::load(&it.path).unwrap().ip(host));
+        let are_right =
+            async || cluster.configs.iter().all(|it| known(it) == lasts.map(ip)).then_some(());
+        eventually("the addresses", are_right).await;
+    };
+
+    serve([1, 2, 3]);
+    ALL.into_iter().for_each(|host| picket_store::init(cluster.config(host)).unwrap());
+    ALL.into_iter().for_each(|host| start(&mut cluster, host, &names));
+    cluster.write(first, "old").await;
+    all_know(&cluster, [1, 2, 3]).await;
+
+    // The others look for the third, and are sent to a member whose certificate is as good.
+    cluster.healthy().await;
+    serve([2, 1, 2]);
+    cluster.kill_host(third).await;
+    tokio::time::sleep(std::time::Duration::from_millis(1_500)).await;
+    all_know(&cluster, [1, 2, 3]).await;
+    start(&mut cluster, third, &names);
+    cluster.all_hold("old").await;
+
+    serve([1, 4, 3]);
+    cluster.kill_host(second).await;
+    fs::remove_dir_all(&cluster.config(second).data_dir).unwrap();
+    start(&mut cluster, second, &names);
+    all_know(&cluster, [1, 4, 3]).await;
+    note(second, 4);
+    cluster.all_hold("old").await;
+
+    for host in ALL {
+        cluster.kill_host(host).await;
+    }
+    ALL.into_iter().for_each(|host| start(&mut cluster, host, &silent));
+    cluster.write(second, "new").await;
+    cluster.all_hold("new").await;
+}
