@@ -118,24 +118,9 @@ The first version of the odd seeds began the next storm once all members reporte
 
 A member that is still loading or catching up counts as failed. So does one that is rebooting when two return from a power loss: they may then hear all four before it is sure, and raise doubt.
 
-## Changes of members: a design
+## Changes of members
 
-Not built. `model/rosters.rs` checks its one new question, with one log, no elections, and no production code.
-
-- The *roster* names machines, each with a seat, an address and a certificate. It is in the log and the image, and the file has only addresses to try. A replacement is a new machine.
-- A new machine first catches up without a vote. The roster then changes by joint consensus, which raft-rs has. Steps of one member would pass through four, for which no rule here holds.
-- No pact is made under a joint roster, and a change waits until those in force have ended.
-- Any leader that finds a joint roster finishes the change. One that has not reached the log is undone by doing nothing. The command refuses unless a quorum of each half is whole and sure.
-- **Answers carry the roster.** A floor's answers must meet every quorum of the latest roster among them, and of each half of a joint one.
-- A machine outside the committed roster is told that roster and nothing else. Its instance must be refused too.
-
-| Change, with two disks put back at any moments | States |
-|---|---|
-| Three to five; five to three | 883,584; 769,474 |
-| One of three replaced; one of five | 101,071; 6,092,189 |
-
-None loses a write. A floor by the disk's own roster does, and so do one by either half of a joint roster, and a change with no joint roster. Still to model, on production rules: elections
-during a change, a roster that never commits, floors from members that are not sure, and a pact whose witness is replaced.
+They have [their own entry](changes-of-members.md).
 
 ## What remains to build
 

@@ -1,6 +1,6 @@
 # units 4: a machine that was replaced takes the lease when it boots
 
-Rank 2. Partly fixed: not at the same address.
+Rank 2. Fixed.
 
 **Found** by an independent tester, a model.
 
@@ -13,8 +13,7 @@ runbook says to wipe the old machine.
 
 **Test.** `a_machine_that_was_replaced_at_another_address_is_turned_away`.
 
-**Cost.** A host at a new address becomes a standby only once another host's file has that address.
+**At the same address** the two could not be told apart, since both had a good certificate for it. `picket members replace` now gives the successor's certificate the
+seat's next generation, and the [roster](../changes-of-members.md) says which one counts. `a_machine_that_was_replaced_at_the_same_address_is_turned_away` shows it.
 
-**Left.** A machine that was replaced at the same address cannot be told from its successor: both have a good certificate for that address. Telling them apart needs
-a list of revoked certificates that all hosts share before the store is up, which is a new stored format. That is reasoning; nothing was built.
-`a_machine_that_was_replaced_at_the_same_address_is_turned_away` is expected to fail.
+**Left.** A machine that is rebuilt without that command, for lack of a quorum, shares the old one's standing until it is replaced.
