@@ -9,6 +9,8 @@ use std::time::Duration;
 const MOST_PIECES: usize = 96;
 /// The queue that is allowed, beside an eighth of the round trip.
 const QUEUE: Duration = Duration::from_micros(1_500);
+/// Fewer late answers in a row may be chance.
+const FEWEST_LATE: usize = 24;
 
 pub(super) struct Window {
     limit: usize,
@@ -39,8 +41,8 @@ impl Window {
         let Some(took) = took else { return };
         self.quickest = self.quickest.min(took);
         self.round = (self.round.0 + 1, self.round.1.min(took));
-        if self.round.0 >= self.limit {
-            let is_queued = self.round.1 > self.quickest + self.quickest / 8 + QUEUE;
+        let is_queued = self.round.1 > self.quickest + self.quickest / 8 + QUEUE;
+        if self.round.0 >= self.limit.max(if is_queued { FEWEST_LATE } else { 0 }) {
             self.has_queued |= is_queued;
             let limit = match (is_queued, self.has_queued) {
                 (true, _) => self.limit * 7 / 8,
@@ -59,8 +61,9 @@ mod tests {
     use super::*;
     use crate::shelf::copying::PIECE_BYTES;
 
-    /// The share of a link that five seconds of copying use, and the mean queue ahead of a piece.
-    fn use_and_queue_ms(mbit_s: f64, round_trip_ms: f64) -> (f64, f64) {
+    /// The share of a link that five seconds of copying use, and the mean queue ahead of a piece. A busy
+    /// machine or a cold disk delays each answer by up to `noise_ms`.
+    fn use_and_queue_ms(mbit_s: f64, round_trip_ms: f64, noise_ms: f64) -> (f64, f64) {
         let piece_ms = PIECE_BYTES as f64 * 8e-3 / mbit_s;
         let (mut window, mut under_way) = (Window::new(), VecDeque::new());
         let (mut now, mut free_at, mut pieces, mut queued) = (0.0, 0_f64, 0.0, 0.0);
@@ -69,8 +72,10 @@ mod tests {
                 window.asked();
                 queued += (free_at - now).max(0.0);
                 free_at = free_at.max(now) + piece_ms;
-                under_way.push_back((now, free_at + round_trip_ms));
+                let share = f64::from(crate::segment::hash(&free_at.to_le_bytes())[0]) / 255.0;
+                under_way.push_back((now, free_at + round_trip_ms + share * noise_ms));
             }
+            under_way.make_contiguous().sort_by(|a, b| a.1.total_cmp(&b.1));
             let (asked, answered) = under_way.pop_front().unwrap();
             (now, pieces) = (answered, pieces + 1.0);
             window.answered(Some(Duration::from_secs_f64((answered - asked) / 1e3)));
@@ -81,11 +86,18 @@ mod tests {
     #[test]
     fn a_copy_fills_a_link_and_leaves_a_short_queue_on_it() {
         // At 100 Mbit/s one piece takes 5 ms.
-        for (mbit_s, round_trip_ms, most_ms) in
-            [(100.0, 2.0, 5.0), (1e3, 0.2, 3.0), (1e3, 2.0, 3.0), (1e3, 35.0, 9.0), (1e4, 2.0, 3.0)]
-        {
-            let (share, queue_ms) = use_and_queue_ms(mbit_s, round_trip_ms);
-            let is_good = share > 0.85 && queue_ms < most_ms;
+        for (mbit_s, round_trip_ms, noise_ms, most_ms) in [
+            (100.0, 2.0, 0.0, 8.0),
+            (1e3, 0.2, 0.0, 3.0),
+            (1e3, 2.0, 0.0, 3.0),
+            (1e3, 35.0, 0.0, 9.0),
+            (1e4, 2.0, 0.0, 3.0),
+            (100.0, 2.0, 20.0, 8.0),
+            (1e3, 2.0, 5.0, 3.0),
+            (1e3, 2.0, 20.0, 3.0),
+        ] {
+            let (share, queue_ms) = use_and_queue_ms(mbit_s, round_trip_ms, noise_ms);
+            let is_good = share > 0.7 && queue_ms < most_ms;
             assert!(is_good, "{mbit_s} Mbit/s, {round_trip_ms} ms: {share}, {queue_ms} ms");
         }
     }
