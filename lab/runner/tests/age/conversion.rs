@@ -1,0 +1,66 @@
+//! HTLCs that level 1 stored are still punished after the conversion.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use picket_format::Level;
+use picket_lab::{Age, Scenario};
+use picket_testbed::{Action, Host, Layout, Target, isolated};
+use rand::seq::IndexedRandom;
+
+use crate::*;
+
+/// Takes the power of one of `hosts`, at any moment of the next half second.
+fn cut_power(scenario: &Scenario, hosts: &[Host]) {
+    let (host, after_ms) = (*hosts.choose(&mut rand::rng()).unwrap(), rand::random_range(0..500));
+    println!("{host} loses power after {after_ms} ms");
+    sleep(Duration::from_millis(after_ms));
+    heal(scenario, strike(scenario, Target::Host(host), Action::PowerLoss));
+}
+
+#[test]
+fn a_host_that_was_wiped_after_the_conversion_punishes_older_htlcs_through_power_losses() {
+    isolated(|| {
+        let scratch = tempfile::tempdir().unwrap();
+        let age = Age { attempts: 400_000, closed_channels: 0 };
+        let past = age.build_to_a_fold(&scratch.path().join("past"), Level::ONE).unwrap();
+        let segment = past.history.tip().number + 1;
+        let scenario = &start(past, Layout { bits_per_s: Some(60e6), ..Layout::default() });
+        seal_a_segment(scenario);
+        let file = |host| history(scenario, host).join(format!("{segment:010}.segment"));
+        let is_saved = || Host::ALL.into_iter().all(|host| file(host).exists()).then_some(());
+        scenario.eventually("the cheaters' segment", is_saved);
+
+        scenario.eventually("level 2", || scenario.ask(Host::ALL[0], "upgrade finish").ok());
+        (0..3).for_each(|_| cut_power(scenario, &Host::ALL));
+        await_metric(scenario, "history_folded_segments", segment as f64);
+        await_status(scenario, Host::ALL[0], "It is safe");
+
+        // It punishes the first cheater from the others' blocks, since it can copy nothing.
+        let wiped = scenario.testbed.active().others()[0];
+        let pause = strike(scenario, Target::Instance(wiped), Action::Kill);
+        scenario.testbed.undo(strike(scenario, Target::Host(wiped), Action::WipeDisk));
+        let (folder, obstacle) = (history(scenario, wiped), history(scenario, wiped).join("parts"));
+        fs::create_dir_all(&folder).and_then(|()| fs::write(&obstacle, [])).unwrap();
+        heal(scenario, pause);
+        await_status(scenario, wiped, "Touch no other");
+        assert!(!scenario.passes(wiped, "standby"));
+        scenario.hand_over_to(wiped);
+        scenario.assert_punished(CHEATERS[0], HTLC_SAT, || {});
+        assert_eq!((scenario.testbed.active(), names(&folder.join("runs"))), (wiped, vec![]));
+
+        // And the second from its own copy, with no other instance left.
+        fs::remove_file(&obstacle).unwrap();
+        scenario.eventually("the copy to begin", || obstacle.exists().then_some(()));
+        cut_power(scenario, &[wiped]);
+        cut_power(scenario, &Host::ALL);
+        await_status(scenario, wiped, "It is safe");
+        for other in wiped.others() {
+            strike(scenario, Target::Instance(other), Action::Kill);
+        }
+        scenario.assert_punished(CHEATERS[1], HTLC_SAT, || cut_power(scenario, &[wiped]));
+        assert!(!file(wiped).exists(), "the HTLC came from a run");
+        scenario.assert_nothing_stale();
+    });
+}
