@@ -1,6 +1,6 @@
 # History that does not slow with age
 
-[history.md](history.md) has the design that this replaces at format level 2.
+[history.md](history.md) has the design that this replaces at format level 2. [history-books.md](history-books.md) has the books' part.
 
 ## The problem
 
@@ -156,6 +156,27 @@ This is a loss against 0.6.0, where any older store found its segments. It takes
 
 With three machines it folds nothing, since a run would be on one disk. Starts and queries then slow as in 0.6.0, by the segments of those days alone, and an
 alert says so. The log keeps up to 1 MiB about them, which is two weeks of hashes, and the oldest then fall back on their chain. With an arbiter, it folds.
+
+### A conversion, measured once
+
+Three hosts converted 575 made-up segments of level 1, from 8.5 million attempts, while a payment was forwarded every few seconds. Our crates were built
+at opt-level 1, on 32 cores with a load of 130, so the times are far from the best.
+
+| | |
+|---|---|
+| Reading the segments | 10 s |
+| 71 steps | 165 s, of which the era's merge took over 15 |
+| The history, before and after | 603 and 617 MB |
+
+So the guess of a tenth more was wrong: storing each row relative to the one before leaves 2%. The refusal first asked for 1,968 MB here, with two eras and 40 bytes a forward. It now
+asks for one era and about a quarter, which is an allowance and no bound. Each step checks the room again, and waits with a remark if it is short.
+
+### What went wrong on the way
+
+- A manifest that was written off still counted as a file to hold, so no host was whole again and folding never resumed. The model has no write-offs, and the first test called the fold directly.
+- Each check read the whole record of segments' hashes, which grows by 50 MB a year. It now reads the slots of unfolded segments only.
+
+The old reader, that record and the votes below a gap are not dead: level 1 and the unfolded segments use them.
 
 ### Not built
 

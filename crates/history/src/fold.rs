@@ -26,8 +26,8 @@ pub const ERA_SEGMENTS: u64 = 512;
 /// Runs take at most this many times the room of their segments, as each forward has three rows.
 const MOST_GROWTH: u64 = 4;
 
-/// What a forward's two rows by channel take.
-const GROWTH_BYTES_PER_FORWARD: u64 = 40;
+/// What a forward's three rows are allowed beyond its entry.
+const GROWTH_BYTES_PER_FORWARD: u64 = 24;
 
 type FoldTables = fn(&mut Step) -> Result<(), Error>;
 
@@ -179,8 +179,9 @@ impl Archive {
         let read = self.summaries.lock();
         let forwards: u64 = read.values().map(|summary| summary.forwards).sum();
         let forwards = forwards * (bytes / SEGMENT_BYTES as u64) / read.len().max(1) as u64;
-        let growth = bytes / 8 + forwards * GROWTH_BYTES_PER_FORWARD;
-        growth + 2 * (bytes + growth) / (segments / ERA_SEGMENTS).max(1)
+        let growth = bytes / 16 + forwards * GROWTH_BYTES_PER_FORWARD;
+        let era = (bytes + growth) / segments.max(ERA_SEGMENTS) * ERA_SEGMENTS;
+        growth + era + MOST_GROWTH * bytes.min(FOLD_SEGMENTS * SEGMENT_BYTES as u64)
     }
 
     /// Does the step that is due, if any, and syncs its files. Nothing reads them until the log has

@@ -5,6 +5,7 @@ mod clocks;
 mod control;
 mod disks;
 mod fencing;
+mod folding;
 mod health;
 mod members;
 mod shared;

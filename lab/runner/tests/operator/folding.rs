@@ -1,0 +1,67 @@
+//! What keeps the history from being folded, and how the operator ends that.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use picket_config::Config;
+use picket_format::Level;
+use picket_lab::{Age, Scenario, Setup};
+use picket_testbed::{Host, isolated};
+
+fn mount(folder: &Path, options: &str) {
+    let mut mount = Command::new("mount");
+    assert!(
+        mount.args(["-t", "tmpfs", "-o", options, "none"]).arg(folder).status().unwrap().success()
+    );
+}
+
+fn history(scenario: &Scenario, host: Host) -> PathBuf {
+    Config::load(&scenario.testbed.config_path(host)).unwrap().node_dir().join("history")
+}
+
+#[track_caller]
+fn await_folded(scenario: &Scenario, segments: f64) {
+    let names = ["picket_history_folded_segments".to_owned()];
+    scenario.eventually("a fold", || scenario.metrics(&names).filter(|it| it[0] == segments));
+}
+
+#[test]
+fn conversion_is_refused_for_a_small_disk_and_folding_goes_on_once_all_is_written_off() {
+    isolated(|| {
+        let scratch = tempfile::tempdir().unwrap();
+        let age = Age { attempts: 180_000, ..Age::default() };
+        let past = age.build_to_a_fold(&scratch.path().join("past"), Level::ONE).unwrap();
+        assert_eq!(past.history.tip().number, 15);
+        let scenario =
+            &Scenario::start(Setup { heritage: Some(past.heritage), ..Setup::with_peers(2) });
+        let ask = |line| scenario.ask(scenario.testbed.active(), line);
+
+        let small = scenario.testbed.active().others()[0];
+        mount(&history(scenario, small), "size=12m");
+        let is_named =
+            |refusal: &String| refusal.contains(&format!("`node/history`: {small} needs"));
+        scenario.eventually("the refusal", || {
+            Some(ask("upgrade finish").unwrap_err()).filter(is_named)
+        });
+        mount(&history(scenario, small), "remount,size=100m");
+        scenario.eventually("level 2", || ask("upgrade finish").ok());
+        await_folded(scenario, 8.0);
+
+        let folders = Host::ALL.map(|host| history(scenario, host));
+        scenario.eventually("all files to be gone", || {
+            folders.iter().for_each(|folder| _ = fs::remove_dir_all(folder));
+            let status = scenario.testbed.command(small, &["status"]).output().unwrap().stdout;
+            let status = String::from_utf8(status).unwrap();
+            (status.matches("7 history segments are lost").count() == 3).then_some(())
+        });
+        scenario.eventually("the write-off", || ask("write-off-history --accept-data-loss").ok());
+        (0..20).for_each(|_| scenario.pay(0, 1, 5_000));
+        await_folded(scenario, 16.0);
+        scenario.eventually("the books to add up", || ask("balance").ok());
+        for host in scenario.testbed.active().others() {
+            scenario
+                .eventually("a whole standby", || scenario.passes(host, "standby").then_some(()));
+        }
+    });
+}
