@@ -24,8 +24,9 @@ impl Archive {
             let mut earlier = history.clone();
             earlier.folding_mut().manifest = start;
             let next = self.catalog(&earlier)?.into_iter().next();
-            // It may be another history's.
-            if earlier.folded() == 0 || next.is_some_and(|next| next.previous == tip) {
+            let is_of_another_history =
+                next.is_some_and(|it| it.previous.number == tip.number && it.previous != tip);
+            if !is_of_another_history {
                 let step = self.fold(&earlier)?;
                 return Ok(step.is_some_and(|step| step.manifest.label.last < history.folded()));
             }

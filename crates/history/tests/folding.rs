@@ -193,6 +193,19 @@ fn runs_that_no_host_has_are_made_again_from_an_older_manifest_and_the_segments_
 }
 
 #[test]
+fn folding_again_gets_past_a_segment_that_is_written_off_between_two_steps() {
+    let host = Host::new();
+    let history = host.grow(at_level_2(), 16, 1);
+    fs::remove_file(host.segment(9)).unwrap();
+    let losses = host.start().write_off(&history, 0, |_| 16).unwrap().losses;
+    let history = changed(history, losses.into_iter().map(Entry::WrittenOff).map(Change::Add));
+    let history = host.fold(&host.fold(&history));
+    fs::remove_dir_all(host.start().shelf().folder()).unwrap();
+    assert_eq!([(); 2].map(|()| host.start().refold(&history).unwrap()), [true, false]);
+    assert!(host.files().is_superset(&host.files_named_by(&history)));
+}
+
+#[test]
 fn the_log_alone_shows_damage_below_a_gap() {
     let host = Host::new();
     let history = host.grow(at_level_2(), 4, 1);

@@ -49,6 +49,12 @@ fn conversion_is_refused_for_a_small_disk_and_folding_goes_on_once_all_is_writte
         await_folded(scenario, 8.0);
 
         let folders = Host::ALL.map(|host| history(scenario, host));
+        let runs = |folder: &PathBuf| fs::read_dir(folder.join("runs")).map_or(0, Iterator::count);
+        let all = folders.each_ref().map(runs);
+        folders.iter().for_each(|it| fs::rename(it.join("runs"), it.join("gone")).unwrap());
+        let are_back = || (folders.each_ref().map(runs) == all).then_some(());
+        scenario.eventually("the segments to be folded again", are_back);
+
         scenario.eventually("all files to be gone", || {
             folders.iter().for_each(|folder| _ = fs::remove_dir_all(folder));
             let status = scenario.testbed.command(small, &["status"]).output().unwrap().stdout;
