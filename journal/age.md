@@ -175,6 +175,7 @@ asks for one era and about a quarter, which is an allowance and no bound. Each s
 
 - A manifest that was written off still counted as a file to hold, so no host was whole again and folding never resumed. The model has no write-offs, and the first test called the fold directly.
 - Folding again took its own manifest for another history's if the next segment was written off, and repeated that step for ever.
+  Mended, it made other bytes, because the log had dropped that segment's paid hashes. The log now keeps those for good.
 - Each check read the whole record of segments' hashes, which grows by 50 MB a year. It now reads the slots of unfolded segments only.
 
 The old reader, that record and the votes below a gap are not dead: level 1 and the unfolded segments use them.

@@ -1,7 +1,7 @@
 //! The part of history that lives in the log: what vouches for the rest, and what the hosts' disks do
 //! not hold yet.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,8 @@ pub struct Folding {
     pub(crate) written_off: BTreeSet<[u8; 32]>,
     /// The last is the tip's.
     sealed: VecDeque<Sealed>,
+    /// Of the segments that are written off, for good, so that their steps always make the same runs.
+    lost: BTreeMap<u64, Sealed>,
 }
 
 /// How far the log may forget segments, and on whose word.
@@ -133,6 +135,11 @@ impl History {
     }
 
     fn add(&mut self, entry: &Entry) {
+        if let Entry::WrittenOff(loss) = entry
+            && let Some(sealed) = self.sealed(loss.segment).cloned()
+        {
+            self.folding_mut().lost.insert(loss.segment, sealed);
+        }
         postcard::to_io(entry, &mut self.open).expect("writing to memory succeeds");
         if self.open.len() >= SEGMENT_BYTES {
             let segment = Segment::seal(self.tip, &self.open);
@@ -179,10 +186,11 @@ impl History {
         self.folding.as_ref().map_or(0, |folding| folding.base)
     }
 
-    /// What the log knows of that segment, unless it is folded, is from level 1, or is far behind.
+    /// What the log knows of that segment, unless its entries are in runs, it is from level 1, or it is far behind.
     pub(crate) fn sealed(&self, number: u64) -> Option<&Sealed> {
         let behind_tip = self.tip.number.checked_sub(number)?;
-        self.folding.as_ref()?.sealed.iter().nth_back(behind_tip as usize)
+        let Folding { sealed, lost, .. } = self.folding.as_deref()?;
+        sealed.iter().nth_back(behind_tip as usize).or(lost.get(&number))
     }
 
     /// The last sealed segment.
