@@ -16,8 +16,6 @@ use crate::socket::unread_bytes;
 
 /// A session with more unread input than this at a handover is reset.
 const MOST_UNREAD_BYTES: usize = 32 << 10;
-/// A trial shows which peers need hurrying, and from here on its round trip is too long to wait for.
-const FAR: Duration = Duration::from_millis(200);
 
 impl Connection {
     pub fn resumed(restored: Restored, address: SocketAddr, heirloom: &Heirloom) -> Self {
@@ -47,10 +45,11 @@ impl Connection {
     }
 
     /// Packets pass again after so long. Has the peer send at once what it sent in vain, if anything.
+    /// A trial finds out first whether there is.
     pub fn hurry_peer(&self, dark_for: Duration, gate: &Gate) {
         let is_on_trial = matches!(&self.cipher, Cipher::Session(it, _) if it.is_on_trial());
         if let Some(route) = &self.route
-            && (!is_on_trial || route.tcp().round_trip() >= FAR)
+            && !is_on_trial
             && let Ok(unread) = unread_bytes(self.socket.descriptor())
             && let Some(pass) = gate.enter()
         {

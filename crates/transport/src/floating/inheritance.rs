@@ -18,7 +18,6 @@ pub(crate) struct Heirloom {
     id: RouteId,
     route: Route,
     offsets: Offsets,
-    rests: u32,
     pub saved: Box<Saved>,
     pub rest: Rest,
 }
@@ -33,10 +32,10 @@ pub(crate) struct Restored {
 
 impl Heirloom {
     pub(super) fn of(id: RouteId, entry: &Entry) -> Option<Self> {
-        let Entry { route, offsets, saved, rest, rests, .. } = entry.clone();
+        let Entry { route, offsets, saved, rest, .. } = entry.clone();
         let mut offsets = offsets?;
         offsets.sent = offsets.sent.wrapping_sub(sabotaged("resume_a_byte_early").into());
-        Some(Self { id, route, offsets, rests, saved: saved?, rest: rest? })
+        Some(Self { id, route, offsets, saved: saved?, rest: rest? })
     }
 
     pub fn remote(&self) -> SocketAddrV4 {
@@ -55,7 +54,7 @@ impl Floating {
     /// On an error the session has ended, in the log too, and its peer will be reset.
     pub(crate) fn restore(
         &self,
-        Heirloom { id, route, offsets, rests, saved, rest }: &Heirloom,
+        Heirloom { id, route, offsets, saved, rest }: &Heirloom,
         our_init: &[u8],
         gate: &Gate,
     ) -> io::Result<Restored> {
@@ -68,8 +67,7 @@ impl Floating {
         let socket = GatedSocket::restore((route.inner, route.remote), *offsets, gate, |socket| {
             repair::restore(socket, (local, route.remote), *offsets, (tcp, timestamps))
         })?;
-        let subject =
-            Subject { route: logged.route, offsets: *offsets, tcp, timestamps, rests: *rests };
+        let subject = Subject { route: logged.route, offsets: *offsets, tcp, timestamps };
         Ok(Restored { route: logged, resting, socket, subject })
     }
 

@@ -64,9 +64,6 @@ pub(super) struct Entry {
     pub is_open: bool,
     pub saved: Option<Box<Saved>>,
     pub rest: Option<Rest>,
-    /// How often this process has seen it come to rest, since the last checkpoint.
-    #[serde(skip)]
-    pub rests: u32,
 }
 
 /// Stored by variant position: add new variants only at the end.
@@ -134,7 +131,7 @@ impl Record {
 
 impl Entry {
     fn new(route: Route, offsets: Option<Offsets>) -> Self {
-        Self { route, offsets, is_open: true, saved: None, rest: None, rests: 0 }
+        Self { route, offsets, is_open: true, saved: None, rest: None }
     }
 
     fn end(&mut self) {
@@ -210,10 +207,7 @@ impl Routes {
                 self.edit(id, |entry| (entry.saved, entry.rest) = (Some(saved), None));
             }
             Record::Rested(id, offsets, rest) => {
-                self.edit(id, |entry| {
-                    (entry.offsets, entry.rest) = (Some(offsets), Some(rest));
-                    entry.rests = entry.rests.saturating_add(1);
-                });
+                self.edit(id, |entry| (entry.offsets, entry.rest) = (Some(offsets), Some(rest)));
             }
             Record::Stirred(id) => self.edit(id, |entry| entry.rest = None),
             Record::Ended(id) => self.edit(id, Entry::end),

@@ -4,11 +4,9 @@
 //! ends. Nothing is sent before that, so even a log that is wrongly trusted reuses no nonce.
 //!
 //! *The peer's stream* is whole if it ends where the log says, or once the peer sends the missing
-//! bytes again. It never will if the predecessor's kernel acknowledged them. That shows when the peer
-//! retransmits from further on. If it has nothing more to send, nothing tells that apart from a slow
-//! retransmission. After a stall it is the likelier, so nobody waits to see.
+//! bytes again. It never will if the predecessor's kernel acknowledged them, and no segment tells
+//! that apart from a slow retransmission. After a stall it is the likelier, so nobody waits to see.
 
-use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io::{self, Read};
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -41,11 +39,8 @@ const LOST_AFTER: Duration = Duration::from_secs(6);
 /// A segment that acknowledges something further off than this is not of this connection.
 const PLAUSIBLE_BYTES: u32 = 1 << 24;
 const REVIEW_EVERY_MS: u8 = 10;
-/// Probes go in turns, with pauses behind the tunnel, where the busy peers would queue behind them.
+/// Probes sent before answers are looked at again.
 const PROBES_PER_TURN: usize = 64;
-const TURNS_APART: Duration = Duration::from_millis(1);
-/// So many of the busiest peers are probed first, and then the farthest.
-const BUSIEST: usize = 128;
 /// A successor does not know how long the outage was. This is enough for about three seconds.
 const LEAST_DOUBLINGS: u32 = 3;
 /// Room for the longest IP and TCP headers.
@@ -58,8 +53,6 @@ pub(crate) struct Subject {
     pub offsets: Offsets,
     pub tcp: Negotiated,
     pub timestamps: Timestamps,
-    /// How busy it has been.
-    pub rests: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,8 +78,6 @@ pub(crate) struct Trial {
     worker: (Sender<Ruling>, Arc<Waker>),
     /// The first probe and the latest.
     probed: Option<(Instant, Instant)>,
-    /// How far beyond the log the peer is known to have sent.
-    peers_lead: i32,
     may_send: bool,
     is_input_whole: bool,
     is_hurried: bool,
@@ -110,17 +101,7 @@ impl Subject {
 impl Trial {
     pub fn new(subject: Subject, conn: ConnId, worker: (Sender<Ruling>, Arc<Waker>)) -> Self {
         let [may_send, is_input_whole, is_hurried, is_slow] = [false; 4];
-        Self {
-            subject,
-            conn,
-            worker,
-            probed: None,
-            peers_lead: 0,
-            may_send,
-            is_input_whole,
-            is_hurried,
-            is_slow,
-        }
+        Self { subject, conn, worker, probed: None, may_send, is_input_whole, is_hurried, is_slow }
     }
 
     /// Returns the last verdict, if this settles it.
@@ -143,15 +124,7 @@ impl Trial {
                 _ => return Some(Verdict::Broken),
             }
         }
-        // The last segment may come again as a probe for loss (RFC 8985). Any other is the first
-        // that the peer still has.
-        let lead = segment.data_bytes.wrapping_sub(before) as i32;
-        let skips_input = segment.data_bytes > 0 && (1..self.peers_lead).contains(&lead);
-        self.peers_lead = self.peers_lead.max(lead);
-        match self.is_input_whole {
-            true => self.may_send.then_some(Verdict::Whole),
-            false => (self.is_hurried && skips_input).then_some(Verdict::Lost),
-        }
+        (self.may_send && self.is_input_whole).then_some(Verdict::Whole)
     }
 
     /// Returns the last verdict, if time has run out.
@@ -221,13 +194,9 @@ impl Court {
                 self.trials.values_mut().for_each(|it| (it.probed, it.is_hurried) = (None, false));
             }
             let due = self.trials.values().filter(|it| passage.is_open() && it.needs_probe(now));
-            let mut due: Vec<_> = due.map(|trial| trial.subject).collect();
-            due.sort_by_key(|subject| Reverse(subject.rests));
-            let others = due.get_mut(BUSIEST..).unwrap_or_default();
-            others.sort_by_key(|subject| Reverse(subject.tcp.round_trip()));
-            for subjects in due.chunks(PROBES_PER_TURN) {
-                subjects.iter().for_each(|subject| self.probe(&subject.route));
-                std::thread::sleep(TURNS_APART * u32::from(self.inner.is_some()));
+            let due: Vec<_> = due.map(|trial| trial.subject.route).collect();
+            for routes in due.chunks(PROBES_PER_TURN) {
+                routes.iter().for_each(|route| self.probe(route));
                 self.hear_all();
             }
             let review_at = now + Duration::from_millis(REVIEW_EVERY_MS.into());
@@ -303,35 +272,4 @@ fn parse(packet: &[u8], inner: Option<Ipv4Addr>) -> Option<(Route, Segment)> {
     };
     let is_ordinary = tcp.ack() && !tcp.syn() && !tcp.rst();
     is_ordinary.then_some((Route { inner, local_port: tcp.destination_port(), remote }, segment))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The verdict after each of a hurried peer's segments: where it starts, and its length.
-    fn verdicts<const N: usize>(segments: [(u32, u32); N]) -> [Option<Verdict>; N] {
-        let subject = Subject {
-            route: picket_golden::value(&[]),
-            offsets: Offsets::default(),
-            tcp: picket_golden::value(&[]),
-            timestamps: Timestamps::starting_at(picket_golden::value(&[])),
-            rests: 0,
-        };
-        let waker = Waker::new(mio::Poll::new().unwrap().registry(), mio::Token(0)).unwrap();
-        let worker = (crossbeam_channel::unbounded().0, Arc::new(waker));
-        let mut trial =
-            Trial { is_hurried: true, ..Trial::new(subject, ConnId::default(), worker) };
-        segments.map(|(sequence, data_bytes)| {
-            trial.hear(Segment { sequence, data_bytes, acknowledged: 0 }, Instant::now())
-        })
-    }
-
-    #[test]
-    fn only_a_retransmission_from_beyond_the_log_that_is_no_loss_probe_ends_the_wait() {
-        let (answer, new, last_again) = ((3_000, 0), (3_000, 100), (3_000, 100));
-        let until = |first| verdicts([answer, new, last_again, (first, 1_000)]);
-        assert_eq!(until(0), [None, None, None, Some(Verdict::Whole)]);
-        assert_eq!(until(200), [None, None, None, Some(Verdict::Lost)]);
-    }
 }
