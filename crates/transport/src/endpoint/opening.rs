@@ -20,6 +20,8 @@ const ACCEPTS_PER_POLL: usize = 16;
 const CALLER_GRACE: Duration = Duration::from_millis(500);
 /// How long callers are left in the kernel's backlog when there is no room for them.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(5);
+/// Calls that a peer makes together may be accepted this long after the first has gone live.
+const TWINS_APART: Duration = Duration::from_millis(500);
 
 impl Endpoint {
     pub(super) fn listen(&mut self) -> io::Result<()> {
@@ -156,7 +158,7 @@ impl Endpoint {
             other.inbound
                 && other.socket.inner() != call.socket.inner()
                 && self.passages.of(other.socket.inner()).is_open()
-                && (other.phase == Phase::Opening || other.since > call.since)
+                && (other.phase == Phase::Opening || other.since + TWINS_APART > call.since)
         })
     }
 
