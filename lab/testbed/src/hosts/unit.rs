@@ -171,7 +171,7 @@ impl Unit {
                 }
                 let may_live = !barred.load(Ordering::SeqCst);
                 match may_live {
-                    true if is_run_by_an_instance(pid) => {}
+                    true if is_run_by_an_instance(pid) || !is_run_by_main_thread(pid, leader) => {}
                     true => born.lock().push(Instant::now()),
                     false => *refused.lock() = Some(Instant::now()),
                 }
@@ -209,6 +209,13 @@ impl Drop for Unit {
     fn drop(&mut self) {
         self.stop();
     }
+}
+
+/// A parent's other threads run `nft` and the command that moves an address. Until its `execve`, a
+/// process has the name of the thread that made it.
+fn is_run_by_main_thread(pid: Pid, leader: Option<Pid>) -> bool {
+    let name = |pid| std::fs::read(format!("/proc/{pid}/comm")).ok();
+    name(pid) == leader.and_then(name)
 }
 
 /// An instance runs `nft`, which is no new instance. Until its `execve`, a process has its parent's words.
