@@ -72,7 +72,8 @@ DURATION := 600
 SEED := $(shell date +%s)
 check: build
 	python3 lab/check run $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
-		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %) $(if $(ARBITERS),--arbiters)
+		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %) $(if $(ARBITERS),--arbiters) \
+		$(if $(CHANGES),--changes)
 
 # Other Lightning programs as peers. One whose path is not given is reported as not run.
 BITCOIND := $(TARGET)/tools/bin/bitcoind

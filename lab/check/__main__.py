@@ -25,11 +25,16 @@ def run(options: argparse.Namespace) -> int:
     workload = folder / "workload.toml"
     workload.write_text(
         plan.workload(
-            options.seed, options.seconds, not is_attached, options.floating, options.arbiters
+            options.seed,
+            options.seconds,
+            not is_attached,
+            options.floating,
+            options.arbiters or options.changes,
         )
     )
     picket, lab = (str(options.programs.resolve() / name) for name in ("picket", "picket-lab"))
     client = [sys.executable, str(Path(__file__).resolve().parent), "client", str(folder), picket]
+    client += ["--changes"] * options.changes
     command = [lab, "run", str(workload), "--report", str(folder / "lab.json"), "--progress"]
     command += ["--transcript", str(folder), "--client", shlex.join(client)]
     if not is_attached:
@@ -62,7 +67,7 @@ def judge(options: argparse.Namespace) -> int:
 
 
 def client(options: argparse.Namespace) -> int:
-    Client(options.folder, options.picket).run()
+    Client(options.folder, options.picket, options.changes).run()
     return 0
 
 
@@ -117,11 +122,13 @@ def main() -> int:
     running.add_argument("--programs", type=Path, required=True, help="holds picket, picket-lab")
     start = running.add_mutually_exclusive_group()
     start.add_argument("--arbiters", action="store_true", help="five members, and double faults")
+    start.add_argument("--changes", action="store_true", help="the same, and the members change")
     start.add_argument("--upgrade-from", type=Path, help="the picket that the hosts start with")
     running.add_argument(
         "--lab", dest="lab_options", type=shlex.split, default=[], metavar="OPTIONS"
     )
     calling.add_argument("picket")
+    calling.add_argument("--changes", action="store_true")
     striking.add_argument("--config", type=Path, required=True)
     striking.add_argument("--schedule", type=Path, required=True)
     striking.add_argument("--upgrade-to", type=Path, required=True, help="the picket under test")

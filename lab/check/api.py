@@ -59,7 +59,9 @@ def upgrade_completes(record: Record) -> Result:
             took, failure = step["end"] - step["start"], step["no_effect"]
             said = f"upgrade at {record.when(step['start'])} took {took:.0f} s: {failure}"
             result.expect(failure is None and took <= STEP_S, said)
-    for call in record.calls["upgrade"] + record.calls["handover"] + record.calls["finish"]:
+    for call in (
+        c for what in ("upgrade", "handover", "finish", "change") for c in record.calls[what]
+    ):
         failure = f"{call.what} of {call.host} at {record.when(call.start)}: {call.error}"
         result.expect(call.error is None, failure)
     return result

@@ -141,6 +141,11 @@ def faults(record: Record) -> list[Fault]:
         for what in ("upgrade", "handover")
         for call in record.calls[what]
     ]
+    steps += [
+        Fault(call.start, call.end, "reboot", None, HOSTS & {*call.asked}, {*call.asked}, call.end)
+        for call in record.calls["change"]
+        if call.answer == "replace"
+    ]
     return sorted([*map(Fault.of, record.end["faults"]), *steps], key=lambda fault: fault.start)
 
 

@@ -25,6 +25,7 @@ from typing import Any
 import bitcoind
 import upgrade
 from api import FIRST_SETTING, SETTING
+from members import Changer
 from own import AMOUNT_SAT
 from record import Json, short_id
 from wallet import PAYEE
@@ -45,8 +46,8 @@ Rows = list[dict[str, str]]
 
 
 class Client:
-    def __init__(self, folder: Path, picket: str) -> None:
-        self.folder, self.picket = folder, picket
+    def __init__(self, folder: Path, picket: str, changes_members: bool) -> None:
+        self.folder, self.picket, self.changes_members = folder, picket, changes_members
         self.log = (folder / "calls").open("x", buffering=1)
         self.writing = threading.Lock()
         self.stopped = threading.Event()
@@ -54,8 +55,8 @@ class Client:
         config = tomllib.loads(self.config.read_text())
         self.addresses = dict(zip(HOSTS, config["cluster"]["hosts"], strict=True))
         start = json.loads((folder / "start.json").read_text())
-        load_start, self.load_end = start["load"]
-        is_long = self.load_end - load_start > 2 * EXPIRY_S
+        self.load_start, self.load_end = start["load"]
+        is_long = self.load_end - self.load_start > 2 * EXPIRY_S
         self.last_close = self.load_end - (EXPIRY_S if is_long else 10)
         routers = [short_id(c["short_id"]) for c in start["channels"] if c["class"] == "router"]
         self.priced, self.spare = routers[:FEE_WRITERS], routers[FEE_WRITERS:-PARTNERS]
@@ -270,6 +271,8 @@ class Client:
         self.upgrade_host(second)
         self.upgrade_host(last)
         self.call("finish", "upgrade", "finish")
+        if self.changes_members:
+            Changer(self.folder, self.picket, self.note).run(self.load_start, self.load_end)
 
     def read_forwards(self, what: str, *span: str) -> Json:
         columns = ("time", "from", "to", "amount_msat", "fee_msat")

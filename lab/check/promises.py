@@ -70,6 +70,8 @@ def describe(record: Record) -> None:
     print(f"{len(struck)} faults, {overlapping} of them during another: {kinds}.")
     print(f"Seconds: {seconds}.")
     print(f"The chain was reorganised {len(record.calls['reorganisation'])} times.")
+    for kind, count in Counter(call.answer for call in record.answered("change")).items():
+        print(f"`picket members {kind}` succeeded {count} times.")
     for fault in record.end["faults"]:
         if fault["no_effect"]:
             print(f"The fault at {record.when(fault['start'])} had no effect: {fault['no_effect']}")

@@ -37,11 +37,12 @@ def install(folder: Path, host: int, program: Path) -> None:
 
 
 def supervisor(folder: Path, host: int, service: str) -> int | None:
-    wanted = f"{installed(folder, host)}\0{service}\0--config\0".encode()
+    machine = f"host-{host}" if host in HOSTS else f"arbiter-{host}"
+    wanted = f"\0{service}\0--config\0{folder / 'hosts' / machine}/".encode()
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
             pid = int(process.name)
-            if (process / "cmdline").read_bytes().startswith(wanted) and os.getsid(pid) == pid:
+            if wanted in (process / "cmdline").read_bytes() and os.getsid(pid) == pid:
                 return pid
     return None
 
