@@ -75,7 +75,9 @@ That is two forgetful disks of three, which the storm had counted as one. It now
 A roster is believed if its teller is in it and it could follow the one known, so a retired machine cannot talk its way back. TLS sessions are no longer resumed, since a resumed one shows no certificate.
 The same connection finds a machine with a DNS name: the address counts once the handshake there has succeeded.
 
-In `operator::members`, on a loaded machine and with one payment at a time, none failed. The slowest took 72 ms through adding and removing arbiters, and 173 ms through two replacements and four handovers.
+In `operator::members`, on a loaded machine and with one payment at a time, none failed. In three runs the slowest took 66 to 283 ms through adding and removing arbiters, and 134 to 337 ms through two replacements and four handovers.
+
+One run of the independent check with `--changes` (seed 7, 240 s, a tenth of its channels) broke no promise. It had a removal, an addition and five replacements, only one of them among the faults.
 
 ## What remains
 
@@ -83,5 +85,6 @@ In `operator::members`, on a loaded machine and with one payment at a time, none
 - An `override` that goes back to before a change leaves `members.json` ahead of the log. Changes are then refused until that file is deleted everywhere. No test has this.
 - With three hosts, replacing one that is well counts as a failure until the new one is whole. Catching up first would need a sixth session.
 - A name server that sends two members to a retired machine is refused by its certificate, which only the same-address test shows.
-- The lab has two spare addresses, and its router and proxy know only the first hosts. So no test replaces a host behind `[entry]`, runs instances by name, or replaces an arbiter at a new address on real processes.
+- The lab has two spare addresses, and its router and proxy know only the first hosts. So no test has packets enter at a new host, runs instances by name, or replaces an arbiter at a new address on real processes.
+- No test has a replacement refused because another host still copies the history.
 - `MemberId::ALL`, `others` and `third` mean the hosts, and should be renamed.

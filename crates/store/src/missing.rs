@@ -25,7 +25,9 @@ pub async fn check_is_off(
     client: &Client,
     status: &Status,
 ) -> Result<(), String> {
-    if status.waiting.is_none() || status.hears.len() < config.members().minority() {
+    // Arbiters that are still joining have seats, but two hosts are a quorum.
+    let fewest = config.machines.roster().voters.halves()[0].minority();
+    if status.waiting.is_none() || status.hears.len() < fewest {
         return Ok(());
     }
     let missing = config.members().without(config.id).filter(|id| !status.hears.contains(&id));

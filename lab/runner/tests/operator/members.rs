@@ -14,7 +14,7 @@ use crate::arbiters::strike;
 const FIRST: Host = Host::ALL[0];
 
 /// `test` returns the machines that must run until the end.
-fn under_load<T>(test: impl FnOnce(&Scenario) -> T) {
+fn under_load<T>(entry: Entry, test: impl FnOnce(&Scenario) -> T) {
     struct End<'a>(&'a AtomicBool);
     impl Drop for End<'_> {
         fn drop(&mut self) {
@@ -22,7 +22,7 @@ fn under_load<T>(test: impl FnOnce(&Scenario) -> T) {
         }
     }
     let scenario = &Scenario::start(Setup {
-        layout: Layout { entry: Some(Entry::Segment), ..Layout::default() },
+        layout: Layout { entry: Some(entry), ..Layout::default() },
         faults: vec![Fault::new(Target::ActiveHost, Action::PowerLoss, 1.0)],
         ..Setup::with_peers(2)
     });
@@ -69,7 +69,9 @@ fn wait_until_protected(scenario: &Scenario, machines: usize) {
             .iter()
             .filter(|it| it["role"] == "standby" && it["quorum"] == true && it["reach"] == true);
         let all_vote = rows.iter().all(|it| it["store"] == "voting" || it["store"] == "leader");
-        (ready.count() == 2 && all_vote).then_some(())
+        let outlook = scenario.testbed.command(FIRST, &["status"]).output().ok()?.stderr;
+        let is_safe = String::from_utf8_lossy(&outlook).contains("It is safe");
+        (ready.count() == 2 && all_vote && is_safe).then_some(())
     });
 }
 
@@ -86,7 +88,7 @@ fn wait_until_retired(scenario: &Scenario, host: Host) {
 #[test]
 fn added_arbiters_carry_the_node_through_the_loss_of_two_hosts_and_are_removed() {
     isolated(|| {
-        under_load(|scenario| {
+        under_load(Entry::Segment, |scenario| {
             wait_until_protected(scenario, 3);
             let [fourth, fifth] = MemberId::ARBITERS.map(host_address);
             let epoch = scenario.testbed.epoch().epoch;
@@ -97,10 +99,12 @@ fn added_arbiters_carry_the_node_through_the_loss_of_two_hosts_and_are_removed()
 
             strike(scenario, &FIRST.others().map(Into::into), Action::PowerLoss);
             scenario.eventually("a write", || scenario.ask(FIRST, "wallet address").ok());
+            let mut removal = scenario.testbed.command(FIRST, &["members", "remove-arbiters"]);
+            let refusal = String::from_utf8(removal.output().unwrap().stderr).unwrap();
+            assert!(refusal.contains("may lack some of the history"), "{refusal}");
             scenario.testbed.end_faults();
             wait_until_protected(scenario, 5);
 
-            let mut removal = scenario.testbed.command(FIRST, &["members", "remove-arbiters"]);
             assert!(removal.status().unwrap().success());
             wait_until_protected(scenario, 3);
             drop(arbiters);
@@ -113,7 +117,7 @@ fn added_arbiters_carry_the_node_through_the_loss_of_two_hosts_and_are_removed()
 #[test]
 fn the_active_host_and_a_dead_one_are_replaced_and_neither_comes_back() {
     isolated(|| {
-        under_load(|scenario| {
+        under_load(Entry::Segment, |scenario| {
             let ([second, third], [fourth, fifth]) =
                 (FIRST.others(), MemberId::ARBITERS.map(host_address));
             scenario.hand_over_to(second);
@@ -138,6 +142,26 @@ fn the_active_host_and_a_dead_one_are_replaced_and_neither_comes_back() {
                 scenario.eventually("a call through a standby", passed_on);
             }
             [new_second, new_third]
+        });
+    });
+}
+
+#[test]
+fn a_new_host_in_a_routed_network_serves_through_the_tunnel() {
+    isolated(|| {
+        under_load(Entry::Routed, |scenario| {
+            let (third, spare) = (Host::ALL[2], host_address(MemberId::ARBITERS[0]));
+            wait_until_protected(scenario, 3);
+            let new =
+                bring_in(scenario, &format!("members replace {third} {spare}"), [third.into()]);
+            wait_until_retired(scenario, third);
+            wait_until_protected(scenario, 3);
+            scenario.ask(FIRST, &format!("handover --to {third}")).unwrap();
+            let count = || scenario.ask(FIRST, "forwards --since 1d").ok().map(|rows| rows.len());
+            let before = scenario.eventually("the ledger", count);
+            scenario.eventually("its forwards", || count().filter(|now| *now > before + 20));
+            assert_eq!(scenario.testbed.active(), third);
+            new
         });
     });
 }
