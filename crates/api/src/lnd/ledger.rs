@@ -83,10 +83,11 @@ fn event(forward: &Forward, view: Option<&View>) -> ForwardingEvent {
 
 pub async fn fee_report(active: &Active) -> Result<FeeReportResponse, Status> {
     let now = Duration::from_millis(picket_history::clock::unix_ms());
-    let earned_sat = async |days: u32| {
-        let since_ms = now.saturating_sub(DAY * days).as_millis() as u64;
-        active.query(move |node| Ok(node.earned_msat(since_ms)? / 1000)).await
-    };
+    let earned_sat = active.query(move |node| {
+        let since_ms = |days: u32| now.saturating_sub(DAY * days).as_millis() as u64;
+        let sat = |days| node.earned_msat(since_ms(days)).map(|msat| msat / 1000);
+        Ok([sat(1)?, sat(7)?, sat(30)?])
+    });
     let report = |channel: &Channel| ChannelFeeReport {
         chan_id: channel.id(),
         channel_point: channel.terms.funding.to_string(),
@@ -97,10 +98,6 @@ pub async fn fee_report(active: &Active) -> Result<FeeReportResponse, Status> {
         inbound_fee_per_mil: channel.policy.inbound.1,
     };
     let channel_fees = active.view().await?.open_channels().map(report).collect();
-    Ok(FeeReportResponse {
-        channel_fees,
-        day_fee_sum: earned_sat(1).await?,
-        week_fee_sum: earned_sat(7).await?,
-        month_fee_sum: earned_sat(30).await?,
-    })
+    let [day_fee_sum, week_fee_sum, month_fee_sum] = earned_sat.await?;
+    Ok(FeeReportResponse { channel_fees, day_fee_sum, week_fee_sum, month_fee_sum })
 }

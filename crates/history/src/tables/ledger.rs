@@ -1,15 +1,17 @@
 //! Settled forwards: once in the order of the log, and again under each of their two channels.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 
 use crate::fold::Step;
-use crate::run::{self, Place, Span, Sums, Table, TableId, Times};
+use crate::run::{self, Label, Place, Span, Sums, Table, TableId, Times};
 use crate::{Entry, Error, Folded, Forward, Part, Selection, Standing};
 
-/// A query for more channels than this reads all forwards, since each takes a leaf's worth of memory.
+/// A run that has more of a query's channels than this is read whole, since each takes a leaf's memory.
 const MOST_CHANNELS: usize = 128;
 
 pub(crate) fn fold(step: &mut Step) -> Result<(), Error> {
@@ -164,10 +166,15 @@ pub(crate) fn fill(
     let skips = |rows| skip.get().checked_sub(rows).map(|left| skip.set(left)).is_some();
     let Selection { unix_ms: period, incoming, outgoing } = selection;
     let sides = [(Side::Incoming, incoming), (Side::Outgoing, outgoing)].into_iter();
-    let sides = sides.filter(|(_, scids)| (1..=MOST_CHANNELS).contains(&scids.len()));
+    let sides = sides.filter(|(_, scids)| !scids.is_empty());
     let index = sides.min_by_key(|(_, scids)| scids.len());
 
     for part in folded.parts(if index.is_some() { ByChannel::ID } else { Forwards::ID }) {
+        if page.len() == limit {
+            break;
+        }
+        let whole = index.and_then(|index| instead_of_index(folded, part, index, period));
+        let (part, index) = whole.map_or((part, index), |whole| (whole, None));
         // Lost rows are on no page, so they must not count towards an offset.
         let can_count =
             incoming.len() + outgoing.len() <= 1 && part.standing != Standing::WrittenOff;
@@ -195,6 +202,23 @@ pub(crate) fn fill(
         wanted.take(limit - page.len()).process_results(|forwards| page.extend(forwards))?;
     }
     Ok(())
+}
+
+/// The same segments' forwards in the log's order, if `part` has too many of these channels to merge.
+fn instead_of_index<'a>(
+    folded: &'a Folded,
+    part: &Part,
+    (side, scids): (Side, &BTreeSet<u64>),
+    period: &Range<u64>,
+) -> Option<&'a Part> {
+    if scids.len() <= MOST_CHANNELS {
+        return None;
+    }
+    let is_wanted = |_, _, unix_ms: Times| unix_ms.overlap(period);
+    let has_any = |scid: &&u64| legs(folded, part, (**scid, side), &is_wanted).next().is_some();
+    scids.iter().filter(has_any).nth(MOST_CHANNELS)?;
+    let label = Label { table: Forwards::ID, ..part.run.label };
+    folded.parts(Forwards::ID).iter().find(|whole| whole.run.label == label)
 }
 
 /// One side of one channel. `is_wanted` learns whether some rows are all of it, their count and times.

@@ -70,6 +70,22 @@ fn the_first_report_after_a_start_needs_only_the_runs_of_its_period() {
 }
 
 #[test]
+fn many_channels_are_looked_up_unless_a_run_has_too_many_of_them() {
+    let mut host = Host::new();
+    let forward =
+        |n| Forward { unix_ms: n, incoming_scid: n, outgoing_scid: 0, amount_msat: 1, fee_msat: 1 };
+    (0..300).rev().for_each(|n| host.add(Entry::Forward(forward(n))));
+    host.fold(8);
+    let from = |host: &Host, least| {
+        let selection = Selection { incoming: (least..1000).collect(), ..(0..u64::MAX).into() };
+        host.archive.forwards(&host.history, selection, 1, 1000)
+    };
+    assert!((100..299).rev().map(forward).eq(from(&host, 100).unwrap()));
+    host.lose(TableId::Forwards, 0);
+    assert!((200..299).rev().map(forward).eq(from(&host, 200).unwrap()));
+}
+
+#[test]
 fn pages_pass_over_what_is_written_off_and_repeat_nothing() {
     let (mut host, all) = busy(&mut StdRng::seed_from_u64(3));
     let lost = host.lose(TableId::Forwards, 1);
