@@ -11,7 +11,7 @@ use tonic::Code;
 use super::output::{Printer, printable, row, timestamp};
 use super::session::Session;
 use crate::Health;
-use crate::instance::CLUSTER_WITHIN;
+use crate::instance::{ARBITER, CLUSTER_WITHIN};
 use crate::proto::picket::{Cluster, Empty, HandoverRequest, Host, Takeover};
 
 const HANDOVER_WITHIN: Duration = Duration::from_secs(15);
@@ -45,7 +45,8 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
         }
     }
     let row = |host: &Host| {
-        let known = Some(host).filter(|host| !host.version.is_empty());
+        let version = Some(&host.version).filter(|it| !it.is_empty());
+        let known = version.and(Some(host)).filter(|host| host.role != ARBITER);
         let alerts = host.activity.iter().flat_map(|activity| activity.alerts.clone());
         let notes =
             [reason_of(host).to_owned()].into_iter().chain(alerts).chain(host.warnings.clone());
@@ -61,7 +62,7 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
             known.filter(|host| !is_joining(host)).map(|host| host.quorum),
             known.map(|host| host.eligible),
             store,
-            known.map(|host| &host.version),
+            version,
             notes.collect::<Vec<_>>().join("; "),
         ]
     };

@@ -84,6 +84,8 @@ fn any_two_machines_fail_together_with_no_doubt_and_no_operator() {
         }
         assert!(scenario.testbed.faults().iter().all(|struck| struck.no_effect.is_none()));
         assert!(get(Host::ALL[0], "/metrics").contains("\npicket_arbiters_voting 2"));
+        let row = &picket(scenario, "status")[3];
+        assert!(row["store"] == "voting" && row["quorum"].is_null(), "{row}");
         assert!(run(scenario, fifth, "upgrade check").0);
         assert!(!has_doubt(scenario));
         scenario.assert_safe();
