@@ -6,7 +6,7 @@ Three members cannot go on without two, and cannot tell two power losses from tw
 for 2 s put every channel in doubt. Two more members end both limits, but [every rule of recovery](store-recovery.md) said "both others" or "the third".
 
 The aim: any two of five may be lost, cut off, restarted, wiped or put back together, with no write lost, no doubt and no operator. Three failures stop the store safely.
-This entry is the protocol and its checks. No configuration reaches five yet.
+This entry is the protocol and its checks. [Arbiters](arbiters.md) has the programs, and the runs on them.
 
 ## One protocol
 
@@ -121,12 +121,3 @@ A member that is still loading or catching up counts as failed. So does one that
 ## Changes of members
 
 They have [their own entry](changes-of-members.md).
-
-## What remains to build
-
-- **Configuration:** arbiters' addresses, certificates and zones, and `picket store` with no seed. Five need level 2. The count must be stored, since a member of three ignores frames of five but could still
-  make a quorum with another that has the old file.
-- **`crates/store`** dials `HostId::ALL`, keeps three sessions and quotas, and asks "the third" in `missing.rs`. `unreadable.rs` takes two whole members, or one witness, for enough; with five it needs three, or both.
-  The texts in `report.rs` speak of three, and `Status` names only the first witness. `MemberId::ALL`, `others` and `third` now mean the hosts, and should be renamed.
-- **The node** must ask the arbiters' clocks, and history must be kept on them.
-- Changes of members, the lab's `arbiters` field, and every run on real processes.

@@ -73,6 +73,16 @@ is 50 s, the longest that has the pact in force well within a minute. No pact at
 all end: with a host gone for days, each power loss would need an operator. For the same reason a goodbye's pact now ends as soon as its
 member is whole again, unless the 50 s have passed.
 
+**Measured again** with today's members, for 6 hours of faults 30 s apart and at most 120 s long:
+
+| Faults | 2 s | 10 s | 20 s | 30 s | 50 s | Never |
+|---|---|---|---|---|---|---|
+| All five | 396 | 365 | 373 | 345 | 358 | 318 |
+| Power loss and reboot only | 416 | 475 | 489 | 501 | 519 | 508 |
+
+A pact can safely come at any time: the model has no clock, and the simulation waits under 600 ms. But 2 s costs 11% more time offline in the first mix, and saves 20% in the second.
+No delay helps two hosts that lose power together. It stays at 50 s, and [arbiters](arbiters.md) end both waits.
+
 ## Slow disks
 
 **The leader applies what two other disks have.** raft-rs hands over a committed entry only once the member's own disk has it, so

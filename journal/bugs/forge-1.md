@@ -1,6 +1,6 @@
 # forge 1: an instance that reads the log from another host throws most pages away, and fills the link
 
-Rank 2. Partly fixed. It needs links of about 100 Mbit/s or less between the hosts.
+Rank 2. Fixed, but for the time that one copy takes. It needs links of about 100 Mbit/s or less between the hosts.
 
 **Found.** By an independent tester, a model.
 
@@ -20,8 +20,18 @@ had loaded 12 MB at the first look, after 4 s, and had received 12 MB. The cold 
 **Cost.** If a member stalls with a page under way, another is asked 500 ms after the page was, and not as soon as it shows a newer
 head. After slow pages that is up to 2.5 s. A standby that keeps up reads no pages.
 
-**Left.** The returning host still costs 11 to 14 s at 50 Mbit/s (three runs), and 4 s at 100. Its member and its instance each fetch the log
-over the one link, and the quorum waits for the member. The first pages can also be sent twice, before their speed is known.
-`a_load_leaves_the_link_to_a_member_that_is_catching_up` shows the former, and is expected to fail.
-To have the instance wait for its own member was weighed and not built. A member that is being sent a snapshot looks to the tail like
-one that is cut off for good, so the wait would delay the takeovers that need this instance.
+**The second cause.** A returning host's member and its instance each fetched the log over the one link, while the quorum waited for the member.
+We had not let the instance wait, since a member that is being sent a snapshot looks to the tail like one that is cut off for good.
+
+**Its fix.** The member's own report tells them apart. While it hears a leader, is behind, and is not held up by its disk, the instance reads only from it. That ends
+500 ms after the last such report, and after 30 s in any case. `a_load_leaves_the_link_to_a_member_that_is_catching_up` was expected to fail. It now gives the tail that word, and passes.
+
+At 50 Mbit/s, with 4,000 channels and 400 payments a second, a host returns after 40 s, and the active's loses power 3 s later. Three pairs of runs, at load averages near 100:
+
+| | First forward, s | 99% of channels, s |
+|---|---|---|
+| Before | 20.2, 20.1, 20.5 | 29.0, 40.3, 25.5 |
+| After | 11.3, 12.9, 11.3 | 15.9, 16.8, 11.4 |
+
+**Left.** That is still over 10 s. In the run that we traced, the member took 11.6 s to catch up with a store of up to 94 MB, and the takeover followed 0.4 s later.
+With arbiters the quorum does not need that member.

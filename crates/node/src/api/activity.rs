@@ -73,7 +73,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
         (
             instance.health.disks.short_hosts(),
             1,
-            "hosts are short of disk space under `data_dir`; with two, new forwards fail",
+            "machines are short of disk space under `data_dir`; with most, new forwards fail",
         ),
         (
             needs.unfounded_estimate.map_or(0, |rate| rate.to_sat_per_vb_floor() as usize),
