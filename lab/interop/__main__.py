@@ -4,6 +4,7 @@ import argparse
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import machines
@@ -24,6 +25,7 @@ def arguments() -> argparse.Namespace:
         "--only", default="", metavar="TEXT", help="the flows with this in the name"
     )
     parser.add_argument("--takeovers", type=int, default=34, help="for each trial of takeovers")
+    parser.add_argument("--together", action="store_true", help="run the trials side by side")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--lease-s", type=int, default=90, help="of LND's cluster")
     parser.add_argument("--pairs", type=int, default=1, help="of nodes of each program, in a race")
@@ -46,11 +48,26 @@ def lacking(trial: str, programs: dict[str, Path]) -> list[str]:
     return [name for name in (*hub, "bitcoind", *peers) if name not in programs]
 
 
+def launch(trial: str, programs: dict[str, Path], holds_output: bool) -> str:
+    """Runs the trial in namespaces of its own, and returns its outcome."""
+    if missing := lacking(trial, programs):
+        return f"NOT RUN: no path for {', '.join(missing)}"
+    command = ["unshare", *NAMESPACES, sys.executable, "-u", *sys.argv, "--inside", trial]
+    output = subprocess.PIPE if holds_output else None
+    done = subprocess.run(command, stdout=output, stderr=subprocess.STDOUT, text=True, check=False)
+    print(done.stdout or "", end="", flush=True)
+    outcome = "FAILED" if done.returncode else "passed"
+    if trial in TAKEOVERS and (absent := sorted(KINDS.keys() - programs)):
+        outcome += f", NOT RUN with {', '.join(absent)}"
+    return outcome
+
+
 def main() -> int:
     args = arguments()
     programs = {name: getattr(args, name) for name in PROGRAMS if getattr(args, name)}
     # Only the first process of new namespaces may change mounts and links.
     if (trial := args.inside) and os.getpid() == 1:
+        print(f"== {trial}")
         machines.make_bridge()
         out = args.out.absolute() / trial
         race = Race(args.lease_s, args.pairs, args.channels)
@@ -59,16 +76,9 @@ def main() -> int:
         is_good = all((TRIALS | MEASUREMENTS)[trial](setup, trial))
         # Payers may still wait for an answer. The kernel ends every program with this process.
         os._exit(not is_good)
-    outcomes = {}
-    for trial in args.trials:
-        if missing := lacking(trial, programs):
-            outcomes[trial] = f"NOT RUN: no path for {', '.join(missing)}"
-            continue
-        print(f"== {trial}", flush=True)
-        command = ["unshare", *NAMESPACES, sys.executable, "-u", *sys.argv, "--inside", trial]
-        outcomes[trial] = "FAILED" if subprocess.run(command, check=False).returncode else "passed"
-        if trial in TAKEOVERS and (absent := sorted(KINDS.keys() - programs)):
-            outcomes[trial] += f", NOT RUN with {', '.join(absent)}"
+    with ThreadPoolExecutor(len(args.trials) if args.together else 1) as pool:
+        results = pool.map(lambda trial: launch(trial, programs, args.together), args.trials)
+        outcomes = dict(zip(args.trials, results, strict=True))
     for trial, outcome in outcomes.items():
         print(f"{trial}: {outcome}")
     ran = [outcome for outcome in outcomes.values() if not outcome.startswith("NOT RUN")]

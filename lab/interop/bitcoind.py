@@ -19,7 +19,7 @@ class Bitcoind:
         # Knots relays less than Core unless it is told otherwise, and Core ignores the line.
         (folder / "bitcoin.conf").write_text(
             f"""regtest=1\ncorepolicy=1\n[regtest]\nlisten=0\nconnect=0\ntxindex=1
-            rpcbind={ADDRESS}\nrpcallowip={SUBNET}.0/24\nrpcuser={USER}\nrpcpassword={PASSWORD}
+            rpcbind={ADDRESS}\nrpcallowip={SUBNET}.0/16\nrpcuser={USER}\nrpcpassword={PASSWORD}
             rpcworkqueue=256\nfallbackfee=0.00002\naddresstype=bech32\nchangetype=bech32
             zmqpubrawblock={ZMQ_BLOCKS}\nzmqpubrawtx={ZMQ_TRANSACTIONS}
             zmqpubhashblock={ZMQ_HASHES}\nunsafesqlitesync=1\nmaxmempool=5\nmaxtxfee=1\n"""

@@ -6,24 +6,34 @@ from pathlib import Path
 
 import bitcoind
 from hub import Hub
-from machines import FLOATING, Machine, run, until
+from machines import FLOATING, ROUTED, SUBNET, ZONES, Machine, run, until
 from peer import PORT, Peer
 from web import Json
+from zones import Router, Zone
 
 SERVICES = ("store", "node")
+LAYOUTS = {
+    "floating": [f"--floating-address={FLOATING}/24"],
+    "fixed": ["--no-floating-address"],
+    "routed": ["--entry=routed", f"--entry-address={ROUTED}"],
+}
 
 
 class Cluster(Hub):
-    def __init__(self, program: Path, folder: Path, floats: bool, resumes: bool) -> None:
+    def __init__(self, program: Path, folder: Path, layout: str, resumes: bool) -> None:
         self.program, self.resumes = program, resumes
         self.version = run(program, "--version").strip()
+        addresses = ZONES if layout == "routed" else [f"{SUBNET}.{n}" for n in (1, 2, 3)]
         run(
             *(program, "init", "--out", folder, "--network", "regtest", "--data-dir", "data"),
-            *("--hosts", "10.9.0.1,10.9.0.2,10.9.0.3", "--chain"),
+            *("--hosts", ",".join(addresses), "--chain"),
             f"http://{bitcoind.USER}:{bitcoind.PASSWORD}@{bitcoind.ADDRESS}:{bitcoind.PORT}",
-            f"--floating-address={FLOATING}/24" if floats else "--no-floating-address",
+            *LAYOUTS[layout],
         )
-        self.hosts = [Machine(f"host-{n}", n, folder / f"host-{n}") for n in (1, 2, 3)]
+        kind = Zone if layout == "routed" else Machine
+        self.hosts = [kind(f"host-{n}", n, folder / f"host-{n}") for n in (1, 2, 3)]
+        zones = [host for host in self.hosts if isinstance(host, Zone)]
+        self.router = Router(zones) if zones else None
         for host in self.hosts:
             config = host.folder / "picket.toml"
             setting = f"resume_sessions = {json.dumps(resumes)}"
@@ -51,7 +61,7 @@ class Cluster(Hub):
 
     def address(self) -> str:
         uris = [row["uri"].split("@")[1].split(":")[0] for row in self.ask("id")]
-        return FLOATING if FLOATING in uris else self.active().address
+        return next((it for it in uris if it in (FLOATING, ROUTED)), None) or self.active().address
 
     def wait_until_whole(self) -> None:
         def is_whole() -> bool:

@@ -4,6 +4,7 @@ import random
 import threading
 import time
 from dataclasses import dataclass
+from statistics import median
 
 import web
 from machines import Failure, expect, until
@@ -73,6 +74,22 @@ class Load:
                 for name in (payment.payer.name, payment.payee.name):
                     first[name] = min(first.get(name, payment.end), payment.end)
         return first
+
+    def usual_s(self) -> dict[Peer, float]:
+        """What each peer's payments have taken so far, at the median."""
+        paid = [p for p in self.payments[:] if p.is_paid]
+        payers = {p.payer for p in paid}
+        return {it: median(p.end - p.start for p in paid if p.payer is it) for it in payers}
+
+    def added_waits(self, start: float, end: float) -> dict[str, float]:
+        """For each payer, how much longer than usual its slowest payment of that time took."""
+        waits: dict[str, float] = {}
+        usual_s = self.usual_s()
+        for p in self.payments:
+            if p.start < end and p.end > start:
+                added = p.end - p.start - usual_s.get(p.payer, 0)
+                waits[p.payer.name] = max(waits.get(p.payer.name, 0), added)
+        return waits
 
     def stop(self, patience_s: float = web.TIMEOUT_S) -> None:
         self.is_over.set()

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable
@@ -12,6 +13,10 @@ from typing import TypeVar
 SUBNET = "10.9.0"
 LAB = f"{SUBNET}.254"
 FLOATING = f"{SUBNET}.100"
+# In routed zones: the hosts' addresses, and the one that peers dial.
+ZONES = tuple(f"10.9.{n}.{n}" for n in (1, 2, 3))
+ROUTED = "10.9.100.100"
+CLUSTER = (*(f"{SUBNET}.{n}" for n in (1, 2, 3)), FLOATING, *ZONES, ROUTED)
 # The peers' hosts drop what fits no connection, as most firewalls do.
 FIREWALL = "table ip f { chain i { type filter hook input priority 0; ct state invalid drop; }; }"
 ESTABLISHED = "01"
@@ -70,15 +75,22 @@ class Machine:
         self.plug_in()
 
     def plug_in(self) -> None:
-        name = self.name
-        outside = f"""netns add {name}
-            link add {name} type veth peer name eth0 address {mac(self.number)} netns {name}
-            link set {name} master bridge up\n"""
-        inside = f"link set lo up\naddress add {self.address}/24 dev eth0\nlink set eth0 up\n"
         # With fixed neighbours, a silent host never turns into a "no route" error.
-        inside += "".join(f"neigh add {SUBNET}.{n} lladdr {mac(n)} dev eth0\n" for n in (1, 2, 3))
-        run("ip", "-batch", "-", stdin=outside)
-        run("ip", "-netns", name, "-batch", "-", stdin=inside)
+        inside = "".join(f"neigh add {SUBNET}.{n} lladdr {mac(n)} dev eth0\n" for n in (1, 2, 3))
+        inside += "".join(f"route add {address} via {LAB}\n" for address in (*ZONES, ROUTED))
+        self.attach(f"link set {self.name} master bridge up\n", inside)
+
+    def attach(self, outside: str, inside: str) -> None:
+        """Makes the namespace and its link, and then gives `ip` these commands at each end."""
+        name = self.name
+        link = f"""netns add {name}
+            link add {name} type veth peer name eth0 address {mac(self.number)} netns {name}\n"""
+        up = f"link set lo up\naddress add {self.address}/24 dev eth0\nlink set eth0 up\n"
+        run("ip", "-batch", "-", stdin=link + outside)
+        run("ip", "-netns", name, "-batch", "-", stdin=up + inside)
+
+    def unplug(self) -> None:
+        run("ip", "link", "set", self.name, "nomaster")
 
     def inside(self, *command: str | Path) -> list[str | Path]:
         return ["nsenter", f"--net=/run/netns/{self.name}", *command]
@@ -109,7 +121,7 @@ class Machine:
 
     def lose_power(self) -> None:
         """Nothing more leaves it, and it comes back with a new network stack and no program."""
-        run("ip", "link", "set", self.name, "nomaster")
+        self.unplug()
         for program in list(self.programs):
             self.kill(program)
         run("ip", "link", "delete", self.name)
@@ -117,7 +129,7 @@ class Machine:
 
     def connections(self, program: str) -> set[tuple[str, str]]:
         """Both ends of each TCP connection with one of the cluster's addresses."""
-        cluster = tuple(f"{number:02X}00090A" for number in (1, 2, 3, 100))
+        cluster = tuple(socket.inet_aton(address)[::-1].hex().upper() for address in CLUSTER)
         net = Path(f"/proc/{self.programs[program].pid}/net")
         rows = [
             row.split() for t in ("tcp", "tcp6") for row in (net / t).read_text().splitlines()[1:]

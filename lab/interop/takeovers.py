@@ -5,14 +5,28 @@ import signal
 import statistics
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
-from cluster import Cluster
+from cluster import SERVICES, Cluster
 from load import Load
-from machines import Machine, expect, send, until
+from machines import Machine, expect, run, send, until
 from network import Network, together
 from peer import Peer
+from zones import Router
 
 FAULTS = ("handover", "crash", "host loss", "freeze")
+# Without the last, few losses would meet the address: it moves only when its own host is lost.
+ZONE_FAULTS = (*FAULTS, "host pause", "host and entry loss")
+PAUSE_S = 2
+
+
+def faults(picket: Cluster, draws: random.Random) -> Iterator[str]:
+    """In zones each round has every kind, so that a short run leaves none out."""
+    while True:
+        if picket.router:
+            yield from draws.sample(ZONE_FAULTS, len(ZONE_FAULTS))
+        else:
+            yield draws.choice(FAULTS)
 
 
 def strike(picket: Cluster, host: Machine, fault: str) -> float:
@@ -24,11 +38,44 @@ def strike(picket: Cluster, host: Machine, fault: str) -> float:
         send(picket.instance(host), signal.SIGKILL)
     elif fault == "freeze":
         send(frozen := picket.instance(host), signal.SIGSTOP)
+    elif fault == "host pause":
+        send(frozen := [pid for it in SERVICES for pid in host.family(it)], signal.SIGSTOP)
+        time.sleep(PAUSE_S)
+        send(frozen, signal.SIGCONT)
     else:
         host.lose_power()
     until("a successor", lambda: picket.active() is not host)
     send(frozen, signal.SIGCONT)
     return start
+
+
+def bring_entry(picket: Cluster, router: Router) -> None:
+    def is_at_active() -> bool:
+        host = picket.active()
+        run(
+            picket.program,
+            "entry",
+            "move",
+            str(host.number),
+            "--config",
+            host.folder / "picket.toml",
+        )
+        return router.entry() is host
+
+    until("the address at the active's host", is_at_active)
+    # The move's own waits must not count as the fault's.
+    time.sleep(1)
+
+
+def describe_waits(load: Load, spans: list[tuple[str, float, float]]) -> list[str]:
+    waits: dict[str, list[float]] = defaultdict(list)
+    for fault, start, end in spans:
+        waits[fault] += load.added_waits(start, end).values()
+    return [
+        f"{fault}: a payer's longest added wait was {statistics.median(times):.1f} s, "
+        f"at worst {max(times):.1f} s, of {len(times)}"
+        for fault, times in sorted(waits.items())
+    ]
 
 
 def connection(peer: Peer) -> set[tuple[str, str]]:
@@ -49,33 +96,39 @@ def take_over(network: Network[Cluster], count: int, seed: int) -> list[str]:
     load = Load(peers, lanes=2, pause_s=0.4)
     waits: dict[tuple[str, str], list[float]] = defaultdict(list)
     kept: Counter[tuple[str, str]] = Counter()
+    spans: list[tuple[str, float, float]] = []
     draws = random.Random(seed)
 
     def once(fault: str) -> str:
+        if picket.router and fault == "host and entry loss":
+            bring_entry(picket, picket.router)
         time.sleep(draws.uniform(0.2, 1))
         old = [connection(peer) for peer in peers]
         host = picket.active()
+        is_entry = picket.router is not None and picket.router.entry() is host
         start = strike(picket, host, fault)
+        if is_entry and fault in ("host loss", "host pause"):
+            fault = fault.replace("host", "host and entry")
         # Payments that began just after the fault may still have met the old instance.
         since = start + 0.25
         until(f"payments after a {fault}", lambda: len(load.served(since)) == len(peers), 240)
         served, said = load.served(since), []
+        spans.append((fault, start, max(served.values())))
         for peer, was in zip(peers, old, strict=True):
             is_kept = bool(was & connection(peer))
             kept[fault, peer.name] += is_kept
             waits[fault, peer.name].append(served[peer.name] - start)
             said.append(f"{peer.name} {served[peer.name] - start:.1f} s{' kept' * is_kept}")
         # Back any sooner, it would reset the connections that it left behind.
-        if fault == "host loss":
+        if fault.endswith("loss"):
             host.plug_in()
             picket.boot(host)
         picket.wait_until_whole()
-        return ", ".join(said)
+        return f"{fault}: {', '.join(said)}"
 
     try:
-        for number in range(count):
-            fault = draws.choice(FAULTS)
-            print(f"  {number + 1} {fault}: {once(fault)}", flush=True)
+        for number, fault in zip(range(count), faults(picket, draws), strict=False):
+            print(f"  {number + 1} {once(fault)}", flush=True)
             closed = [c.short_id for c in channels if not network.chain.is_unspent(c.point)]
             expect(not closed, f"{closed} closed after a {fault}")
     finally:
@@ -88,7 +141,8 @@ def take_over(network: Network[Cluster], count: int, seed: int) -> list[str]:
     slips = picket.logged("disconnecting a peer")
     expect(not slips, f"we hung up {len(slips)} times: {slips[:3]}")
     failed = Counter(p.payer.name for p in load.payments if not p.is_paid)
-    return [f"{count} takeovers, {len(load.payments)} payments, failed: {dict(failed)}"] + [
+    total = f"{count} takeovers, {len(load.payments)} payments, failed: {dict(failed)}"
+    return [total, *describe_waits(load, spans)] + [
         f"{fault}, {name}: {kept[fault, name]} of {len(times)} connections kept, paid again after "
         f"{statistics.median(times):.1f} s, at worst {max(times):.1f} s"
         for (fault, name), times in sorted(waits.items())

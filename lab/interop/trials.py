@@ -26,8 +26,13 @@ from rival import LndCluster
 from takeovers import take_over
 
 KINDS: dict[str, type[Peer]] = {"lnd": Lnd, "cln": CoreLightning, "eclair": Eclair, "ldk": LdkNode}
-# Whether the cluster has a floating address, and whether it resumes sessions.
-TAKEOVERS = {"resumed": (True, True), "reset": (True, False), "no-floating": (False, False)}
+# The cluster's layout, and whether it resumes sessions.
+TAKEOVERS = {
+    "resumed": ("floating", True),
+    "reset": ("floating", False),
+    "no-floating": ("fixed", False),
+    "zones": ("routed", True),
+}
 REPEATS = 3
 
 H = TypeVar("H", bound=Hub)
@@ -45,8 +50,8 @@ class Setup:
     def chain(self) -> Bitcoind:
         return Bitcoind(self.programs["bitcoind"], self.out / "bitcoind")
 
-    def picket(self, floats: bool = True, resumes: bool = True) -> Cluster:
-        return Cluster(self.programs["picket"], self.out / "picket", floats, resumes)
+    def picket(self, layout: str = "floating", resumes: bool = True) -> Cluster:
+        return Cluster(self.programs["picket"], self.out / "picket", layout, resumes)
 
     def network(self, chain: Bitcoind, hub: H, names: Iterable[str], pairs: int = 1) -> Network[H]:
         kinds = {
@@ -123,7 +128,7 @@ def takeovers(setup: Setup, way: str) -> Iterator[bool]:
 
 
 def connections(setup: Setup, _: str) -> Iterator[bool]:
-    network = setup.network(setup.chain(), setup.picket(floats=False, resumes=False), KINDS)
+    network = setup.network(setup.chain(), setup.picket("fixed", resumes=False), KINDS)
     yield judge("payments between every pair", partial(pairs, network))
     for habit in (habits.second_connection, habits.reset, habits.silence):
         yield judge(habit.__name__.replace("_", " "), partial(habit, network))
