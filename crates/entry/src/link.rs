@@ -24,6 +24,8 @@ pub enum Defect {
     NoUplink,
     /// Its service is about to stop.
     Stopping,
+    /// Large packets were lately lost between it and most of its peers.
+    Stalled,
 }
 
 #[derive(Default)]
@@ -33,6 +35,7 @@ pub(crate) struct Link {
     /// The answers since the last padded one.
     small_answers: u64,
     pub lacks_uplink: bool,
+    pub has_stalled: bool,
     /// When a peer's packet last came through it.
     pub arrival: Option<Time>,
 }

@@ -144,6 +144,11 @@ impl Links {
         self.links.iter_mut().zip(lacking).for_each(|(link, lacks)| link.lacks_uplink = lacks);
     }
 
+    /// Says at which hosts most connections have lately passed no large packets.
+    pub fn handle_stalls(&mut self, stalled: [bool; HOSTS]) {
+        self.links.iter_mut().zip(stalled).for_each(|(link, has)| link.has_stalled = has);
+    }
+
     /// Has the routed address move to `host`, unless that could not serve.
     pub fn move_to(&mut self, now: Time, host: usize) -> Result<(), Defect> {
         self.defect(now, host).map_or(Ok(()), Err)?;
@@ -243,7 +248,15 @@ impl Links {
         link.answer.is_none() || link.unanswered(self.number) > greetings_in(self.options.lease)
     }
 
+    /// Stalls may be no fault of the host's, so they count only while another could do better.
     fn defect(&self, now: Time, host: usize) -> Option<Defect> {
+        let is_sound =
+            |it: usize| !self.links[it].has_stalled && self.sure_defect(now, it).is_none();
+        let is_avoided = self.links[host].has_stalled && (0..HOSTS).any(is_sound);
+        self.sure_defect(now, host).or(is_avoided.then_some(Defect::Stalled))
+    }
+
+    fn sure_defect(&self, now: Time, host: usize) -> Option<Defect> {
         let link = &self.links[host];
         let is_quiet = link.arrival.is_none_or(|at| now >= at + UPLINK_SHOWN_FOR);
         let defects = [
@@ -258,7 +271,10 @@ impl Links {
     /// A proxy cuts the connections of a host that withdraws, so a pause or a restart loses no path.
     fn is_lost(&self, now: Time, host: usize) -> bool {
         self.links[host].unanswered(self.number) > greetings_in(self.options.lost_after)
-            || matches!(self.defect(now, host), Some(Defect::Narrow | Defect::NoUplink))
+            || matches!(
+                self.defect(now, host),
+                Some(Defect::Narrow | Defect::NoUplink | Defect::Stalled)
+            )
     }
 
     /// The host through which the packets of `path` pass both ways.

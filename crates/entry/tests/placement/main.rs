@@ -160,6 +160,22 @@ fn a_link_that_drops_large_datagrams_loses_the_address_and_is_not_given_it() {
 }
 
 #[test]
+fn a_host_whose_connections_stalled_is_no_entry_unless_it_is_the_last() {
+    let [mut routed, mut fixed] = [ROUTED, Layout::Fixed].map(|layout| {
+        let mut zones = Zones::settled(layout, 0);
+        zones.links().handle_stalls([true, true, false]);
+        zones.run(2_000);
+        zones
+    });
+    assert_eq!((routed.exit(), fixed.state(0)), (Some(2), Lost));
+    for zones in [&mut routed, &mut fixed] {
+        zones.lose(2);
+        zones.run(2_000);
+    }
+    assert_eq!((routed.exit(), fixed.state(0)), (Some(0), Carrying));
+}
+
+#[test]
 fn where_knocks_do_not_pass_a_new_node_speaks_first_and_a_quiet_one_moves_nothing() {
     let mut zones = Zones::cold(TRANSLATED);
     zones.passes_knocks = false;

@@ -86,6 +86,9 @@ impl Entry {
                 "the network drops packets of 1,380 bytes to or from its relay".into()
             }
             (Defect::NoUplink, _) => "it reaches no peer".into(),
+            (Defect::Stalled, _) => {
+                "large packets were lately lost between it and most of its peers".into()
+            }
             (Defect::Stopping, _) => "its service is stopping".into(),
         }
     }

@@ -129,6 +129,11 @@ impl Tunnel {
         self.shared.state.lock().links.handle_uplinks(lacking);
     }
 
+    /// As [`Links::handle_stalls`].
+    pub fn set_stalled(&self, stalled: [bool; HOSTS]) {
+        self.shared.state.lock().links.handle_stalls(stalled);
+    }
+
     /// As [`Links::move_to`].
     pub fn move_to(&self, host: usize) -> Result<(), Defect> {
         self.shared.state.lock().links.move_to(Time::now(), host)
