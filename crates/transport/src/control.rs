@@ -14,6 +14,8 @@ const PONG: u16 = 19;
 
 /// A `ping` that asks for this many bytes or more wants no answer.
 const NO_PONG: u16 = 65_532;
+/// A little more than an `update_add_htlc`: one full packet and a small one.
+const LARGE_BYTES: u16 = 1_500;
 
 /// BOLT 9's features that need another, each with that one, by their even bits.
 const DEPENDENCIES: [(usize, usize); 5] = [(16, 14), (40, 44), (50, 46), (60, 26), (66, 38)];
@@ -55,6 +57,11 @@ pub fn init(options: &Options) -> Vec<u8> {
 
 pub fn ping() -> Vec<u8> {
     (PING, Ping { ponglen: 0, byteslen: 0 }).encode()
+}
+
+/// A `ping` that is as large as an HTLC, and asks for such a `pong`.
+pub fn large_ping() -> Vec<u8> {
+    (PING, Ping { ponglen: LARGE_BYTES, byteslen: LARGE_BYTES }).encode()
 }
 
 /// Checks a peer's first message, and returns its features. It need not name those that this node

@@ -32,7 +32,7 @@ mod turns;
 mod visitor;
 
 pub use deathwatch::Deathwatch;
-pub use endpoint::Endpoint;
+pub use endpoint::{Endpoint, Progress, Stall};
 pub use event::{ConnId, Event};
 pub use mio::Waker;
 pub use options::{Limits, Options, ShardOf};

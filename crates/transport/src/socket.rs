@@ -230,6 +230,19 @@ impl GatedSocket {
         Ok((Duration::from_micros(info.tcpi_rtt.into()), info.tcpi_backoff))
     }
 
+    /// How often in a row output has gone unacknowledged, and whether the peer has reported later
+    /// output. A reader's closed window does not count.
+    pub fn timeouts(&self) -> io::Result<(u8, bool)> {
+        let info: libc::tcp_info = crate::tcp_options::get(self.descriptor(), libc::TCP_INFO)?;
+        Ok((info.tcpi_retransmits, info.tcpi_sacked > 0))
+    }
+
+    /// Whether the kernel holds input that cannot be read, because a packet before it is missing.
+    pub fn has_gap(&self) -> io::Result<bool> {
+        Ok(crate::tcp_options::input_memory(self.descriptor())? > 0
+            && rustix::io::ioctl_fionread(self.descriptor())? == 0)
+    }
+
     pub fn watch(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut *self.0, token, Interest::READABLE | Interest::WRITABLE)
     }

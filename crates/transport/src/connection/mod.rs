@@ -84,6 +84,12 @@ pub struct Vitals {
     pub pong_bytes: usize,
     /// The socket has reported an end, so a short read does not mean that it is drained.
     pub hung_up: bool,
+    /// How TCP was getting nowhere at the last look.
+    pub stall: Option<crate::Stall>,
+    /// Where input waits for a missing packet, and since when.
+    pub gap: Option<(u32, Instant)>,
+    /// When the last large ping was queued.
+    pub probed: Option<Instant>,
 }
 
 enum Cipher {

@@ -6,6 +6,7 @@ mod lifecycle;
 mod opening;
 mod reading;
 mod resuming;
+mod stalls;
 mod upkeep;
 mod uplink;
 mod writing;
@@ -26,6 +27,7 @@ use mio::{Events, Poll, Token, Waker};
 use picket_log::{Gate, GateState, Held, Position, Subscription};
 use slotmap::{Key, KeyData, SlotMap};
 
+pub use self::stalls::{Progress, Stall};
 use crate::connection::{Connection, Ended, Input, Output, Phase};
 use crate::crowd::Crowd;
 use crate::dial_plan::DialPlan;

@@ -123,6 +123,7 @@ impl Endpoint {
             return Ok(());
         }
         let limits = &self.shared.options.limits;
+        connection.look_for_stall();
         let is_proxied = connection.is_proxied();
         let vitals = &mut connection.vitals;
         vitals.pong_bytes = 0;

@@ -93,6 +93,18 @@ pub fn drop_silently(number: u8) {
     run("nft", &format!("add rule bridge cut output oifname port{number} ether type ip drop"));
 }
 
+/// No packet on loopback is then larger than on a wire.
+pub fn limit_packet_size() {
+    ip("link set lo mtu 1500 gso_max_segs 1");
+}
+
+/// Drops the packets that match `filter`.
+pub fn drop_on_loopback(filter: &str) {
+    run("nft", "add table ip narrow");
+    run("nft", "add chain ip narrow input { type filter hook input priority 0 ; }");
+    run("nft", &format!("add rule ip narrow input {filter} drop"));
+}
+
 /// How a host's instance starts.
 pub struct Start {
     pub number: u8,

@@ -12,4 +12,5 @@ mod limits;
 mod protocol;
 mod reconnect;
 mod resuming;
+mod stalls;
 mod tunnel;

@@ -1,0 +1,95 @@
+//! Connections on which TCP gets nowhere. Only the two kernels and the path have a part in that, so
+//! neither a slow peer nor a busy worker looks like it.
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use bitcoin::secp256k1::PublicKey;
+
+use super::Endpoint;
+use crate::connection::{Connection, Phase};
+use crate::control;
+
+/// One timeout is an ordinary loss.
+const STALLED_TIMEOUTS: u8 = 2;
+/// By then a near peer has sent a missing packet again.
+const STALLED_GAP: Duration = Duration::from_millis(400);
+/// Peers may hang up on a node that pings much more often.
+const PROBES_APART: Duration = Duration::from_secs(10);
+
+/// How a connection gets nowhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stall {
+    /// Nothing is acknowledged.
+    Dark,
+    /// In one direction the small end of a message has arrived, and its start keeps being lost.
+    Narrow,
+}
+
+/// What a connection shows of its path.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// Its address behind the tunnel.
+    pub inner: Option<Ipv4Addr>,
+    /// `None` if it moves, or is idle.
+    pub stall: Option<Stall>,
+}
+
+impl Endpoint {
+    /// Whether the connection of any kept peer was so at the last look, about a second ago.
+    pub fn has_stall(&self, stall: Stall) -> bool {
+        self.connections.values().any(|connection| connection.vitals.stall == Some(stall))
+    }
+
+    /// `None` without a connection, through a proxy of ours, and while its entry passes no packets.
+    pub fn progress(&mut self, peer: &PublicKey) -> Option<Progress> {
+        let connection = &mut self.connections[*self.live.get(peer)?];
+        connection.look_for_stall();
+        let (inner, stall) = (connection.socket.inner(), connection.vitals.stall);
+        (self.passages.of(inner).is_open() && !connection.is_proxied())
+            .then_some(Progress { inner, stall })
+    }
+
+    /// An idle connection shows no stall, so now and then this gives it a large ping and pong to carry.
+    pub fn probe(&mut self, peer: &PublicKey) {
+        let Some(&conn) = self.live.get(peer) else { return };
+        let connection = &mut self.connections[conn];
+        let vitals = &mut connection.vitals;
+        if vitals.stall.is_none() && vitals.probed.is_none_or(|at| at.elapsed() >= PROBES_APART) {
+            vitals.probed = Some(Instant::now());
+            connection.push_control(control::large_ping());
+            self.plan_flush(conn);
+        }
+    }
+
+    /// Packets take a new way, after up to so long. Has the peers of stalled connections send again.
+    pub fn hurry_stalled(&self, stalled_for: Duration) {
+        let stalled = self.connections.values().filter(|it| it.vitals.stall == Some(Stall::Narrow));
+        stalled.for_each(|connection| connection.hurry_peer(stalled_for, &self.gate));
+    }
+}
+
+impl Connection {
+    pub(super) fn look_for_stall(&mut self) {
+        let is_watched = self.kept && self.phase == Phase::Live;
+        self.vitals.stall = if is_watched { self.find_stall() } else { None };
+    }
+
+    fn find_stall(&mut self) -> Option<Stall> {
+        if self.has_lasting_gap() {
+            return Some(Stall::Narrow);
+        }
+        let (timeouts, has_later_arrived) = self.socket.timeouts().ok()?;
+        let stall = if has_later_arrived { Stall::Narrow } else { Stall::Dark };
+        (timeouts >= STALLED_TIMEOUTS).then_some(stall)
+    }
+
+    fn has_lasting_gap(&mut self) -> bool {
+        let at = self.socket.offsets().received;
+        let earlier = self.vitals.gap.take().filter(|(place, _)| *place == at);
+        if self.socket.has_gap().unwrap_or(false) {
+            self.vitals.gap = earlier.or_else(|| Some((at, Instant::now())));
+        }
+        self.vitals.gap.is_some_and(|(_, since)| since.elapsed() >= STALLED_GAP)
+    }
+}

@@ -1,0 +1,54 @@
+//! Paths that drop large packets, and what must not be taken for one.
+
+use picket_testbed::isolated;
+use picket_transport::Stall;
+
+use crate::fixture::*;
+use crate::hosts::{drop_on_loopback, limit_packet_size};
+
+fn probe(node: &Node, peer: &Peer) -> Option<Stall> {
+    let ((give, take), id) = (crossbeam_channel::bounded(1), peer.id);
+    node.on(&peer.id, move |endpoint| {
+        endpoint.probe(&id);
+        give.send(endpoint.progress(&id).unwrap().stall).unwrap();
+    });
+    take.recv().unwrap()
+}
+
+fn assert_found(lost: &str, stall: Stall) {
+    limit_packet_size();
+    let node = Node::start();
+    let (mut peer, _) = node.connect_kept();
+    drop_on_loopback(lost);
+    peer.send(&[&[0, 19, 5, 220][..], &[0; 1_500]].concat()).unwrap();
+    wait_until("the stall is seen", || probe(&node, &peer).is_some());
+    assert_eq!(probe(&node, &peer), Some(stall));
+}
+
+#[test]
+fn a_path_that_drops_our_large_packets_is_narrow() {
+    isolated(|| assert_found("tcp sport 9735 ip length > 1400", Stall::Narrow));
+}
+
+#[test]
+fn a_path_that_drops_the_peers_large_packets_is_narrow() {
+    isolated(|| assert_found("tcp dport 9735 ip length > 1400", Stall::Narrow));
+}
+
+#[test]
+fn a_path_that_drops_everything_is_dark() {
+    isolated(|| assert_found("ip protocol tcp", Stall::Dark));
+}
+
+#[test]
+fn a_connection_that_neither_end_reads_is_not_stalled() {
+    let node = Node::start();
+    let (mut peer, conn) = node.connect_kept();
+    node.post(&peer.id, Box::new(|_, read| *read = false));
+    node.send_bulk(&peer, conn, 100);
+    peer.send(&NOTE).unwrap();
+    for _ in 0..15 {
+        assert_eq!(probe(&node, &peer), None);
+        std::thread::sleep(QUIET);
+    }
+}
